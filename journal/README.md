@@ -80,6 +80,7 @@ Older entries also use these words:
 - [copysets.md](decisions/copysets.md): two partners for each node, and even leads with no coordinator.
 - [slow-nodes.md](decisions/slow-nodes.md): finding a slow node by signals that leading does not cause.
 - [counting-time.md](decisions/counting-time.md): holds that count elapsed time, with no poll.
+- [gaps-and-uptime.md](decisions/gaps-and-uptime.md): what tells a pause or an outage from a leap of every clock.
 - [the-stores-clock.md](decisions/the-stores-clock.md): a witness outside the cluster, and holds that need no timer.
 - [fence-lease.md](decisions/fence-lease.md): why a replaced cluster cannot spend, and what that costs.
 - [checking-declarations.md](decisions/checking-declarations.md): how a false `--stopped` is found, and when it cannot be.

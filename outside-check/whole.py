@@ -36,7 +36,6 @@ WEAKENED = {
     "old_copy_and_an_absent_node": "W10",
     "old_folders_that_nothing_outdates": "W11",
     "trusted_old_copy": "W11",
-    "clocks_behind_by_less_than_the_outage": "W12",
     "holds_while_half_the_nodes_are_down": "W12",
 }
 

@@ -14,4 +14,10 @@
 
 That cost was a double spend: see [bug 447](447-frozen-nodes-outvote-a-paused-one.md).
 
-**Open again.** [Bug 465](465-a-short-freeze-pays-twice.md) was a second one, so the vote is gone. `known_bug_342_*` is expected to fail. A safe fix needs each node's uptime and boot id in its packets, which format 4 lacks.
+**Open again.** [Bug 465](465-a-short-freeze-pays-twice.md) was a second one, so the vote is gone.
+
+**Fixed again, by the uptime.** Both double spends came from taking a peer's *count* for its stopwatch, which leaves out pauses. A packet now says how far its sender's wall clock has moved against its uptime, in either direction, so the receiver reads both. No vote excuses what an uptime gains. What a wall clock gains beyond it is excused once a shard's quorum has answered without it. A clock that was excused has no vote until the fence is read, so machines that are set right one by one do stop. It needs no upgrade, and a peer of `158f405f` is never excused.
+
+**Cost.** If *every* machine was frozen with its uptime, and only one has had its wall clock set right, the others now serve on where they used to stop. That is the very run of this bug, so no fix can avoid it. Their quorum has no clock that ran, so it is a case of [bug 461](461-a-frozen-quorum-outlives-its-lease.md). A clock that leaps with its uptime still ends every lease, as [bug 460](460-a-start-with-a-wrong-clock-ends-every-lease.md) does.
+
+**Tests.** The first test above is back, with the same body, and failed without the fix. Those of bugs 447, 465 and 466 are unchanged. `a_cluster_that_was_frozen_whole_*` guards the cost.

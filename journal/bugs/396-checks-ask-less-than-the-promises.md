@@ -14,4 +14,4 @@ An account with an unanswered `up_to` or closing is judged exactly until that ca
 
 - Promise 33 still excepts a zone's loss (bug 264).
 - The simulator's archive loses no unsynced names, and no invariant says that a breaker stays closed for a shard that serves.
-- [Eight tests](../verification/test-changes-format-5.md#less-strict) became less strict with the fixes of format 5, and two outside scenes of clocks need new stories.
+- Of [the tests that became less strict](../verification/test-changes-format-5.md#less-strict) with format 5, those of clocks [are restored or replaced](../verification/test-changes.md#the-tests-of-clocks-after-the-uptime).

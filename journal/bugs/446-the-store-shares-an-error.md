@@ -6,6 +6,14 @@
 
 **Cause.** Every clock that there is shows what it would after a real outage, or a real correction.
 
-**Open.** Nothing can tell those apart but a further clock. To wait whenever the store is silent would end that part, and would stop a cluster with right clocks that restarts or pauses in an outage of the archive.
+**Fixed in part, by [the uptime](../decisions/gaps-and-uptime.md).** A change while the nodes are down shortens no hold unless most machines have rebooted. While the store is away, clocks that step ahead, or restart wrong, date nothing. The restarts need format 5. `stops::a_hold_is_whole_though_the_store_shares_*` and `clocks_that_contradict_their_uptimes_*` failed without that.
 
-**Test.** `known_bug_446_*` is expected to fail.
+**The rest has no fix.** In each pair, every clock, packet and file is the same.
+
+| history | its twin | why no answer suits both |
+| --- | --- | --- |
+| A power cut of a second, after which every clock is three hours ahead. | A power cut of three hours, with right clocks. | Promises 10 and 25 want the twin served, and its holds closed. To wait is to wait for ever, since no clock will be set. |
+| Every clock steps an hour ahead, the store's too. | Every clock was an hour behind, and is set right. | The old time misdates the twin, whose clocks are all right (promise 30). A wait never ends there. |
+| Every node's clocks and uptime leap while the store is away. | All are paused, in an outage of the archive. | Promise 16 wants the twin served. |
+
+**Tests.** The two tests `known_bug_446_*` are expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** To the others that is just like a freeze of their own while it was down.
 
-**Open.** After a reboot nothing can tell. After a mere restart, the lease in the witness could.
+**Fixed for a restart.** The witness keeps the clocks of the node's first start in this boot, so the node knows its step, and [that is excused](342-one-clock-ends-every-lease.md). `a_node_that_restarts_with_its_clock_ahead_*` failed without it.
 
-**Test.** `known_bug_460_*` is expected to fail.
+**After a reboot there is no fix.** A machine that boots an hour ahead shows the others just what a right one does after they were frozen for an hour. Promise 16 wants the first served, and promise 23 forbids the second. `known_bug_460_*` is expected to fail.

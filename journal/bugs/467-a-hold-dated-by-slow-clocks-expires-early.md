@@ -8,6 +8,10 @@ In modes `two` and `two-restart` the hold lasts, but is dated 25 s early 4 s aft
 
 **Cause, by reading.** Nodes that share the error confirm the date, so the hold has no timer. After the restart, all from the logged time to the store's passes for the outage. A lead of the store's clock that grows by under a second a look passes for its own drift.
 
-**Open.** Logging that lead would cover the drift, and needs a new record. The freeze needs a look at the store before a hold's date is confirmed. Neither has been tried.
+**Fix.** `Record::Clocks` of format 5 logs the uptime and the store's lead. [A restart is no longer than the uptime shows](../decisions/gaps-and-uptime.md), and a power cut no longer than the store's clock has moved. The rest is a step, so holds get timers. Two parts need no upgrade: a drift of over 3 s ties the clocks, and a hold whose key does not match the leader's clock waits for a look at the store.
 
-**Test.** `known_bug_467_*` is expected to fail. It has the freeze, and not the drift.
+**Cost.** A store that drifts by over 3 s stops new transfers.
+
+**What is left** belongs to [bug 178](178-a-slow-answer-upholds-an-old-date.md): every machine is frozen, the key matches their clocks, and all reboot before their next look. A bucket's whole seconds hide about a second of drift.
+
+**Tests.** `a_hold_that_slow_clocks_have_dated_*` and `clocks_that_have_all_drifted_*` failed without it.

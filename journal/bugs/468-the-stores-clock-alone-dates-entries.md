@@ -10,6 +10,6 @@
 
 **Cost.** The clocks are tied instead, until one is set. So they are after a pause of all nodes in which their clocks also step ahead.
 
-**Open.** If the store's clock has lost as much as the pause lasts, and no look has seen that before, it still wins. The nodes see just what they would after a leap of their own clocks. To wait in both cases has not been tried.
+**The rest.** A store that had just lost as much as the pause lasted still won, since the nodes saw what they would after a leap of their own clocks. They now wait in both cases: a count does not replace wall clocks that its own gaps explain. Nodes that leap one after another still go by their counts, since no pause ends just at the time that a peer showed before it.
 
-**Tests.** `weak_witness::a_store_whose_clock_*` failed before the fix. `known_bug_468_*` is expected to fail. The script now gets a 503, and stops at "no payment", since it does not expect a wait.
+**Tests.** `weak_witness::a_store_whose_clock_*` and `nor_does_one_that_has_just_lost_*` failed before their fixes. The script now gets a 503, and stops at "no payment", since it does not expect a wait.

@@ -6,10 +6,8 @@
 
 **Cause.** A run's first look takes several requests, and a check waited only half a second for it.
 
-**Fix.** It waits 5 seconds for a run's first reading, unless the look fails.
+**Fix.** The first was to wait 5 seconds, which only moved the limit. Now [the uptime](../decisions/gaps-and-uptime.md) decides. Clocks that it bears out wait half a second. Others wait until the look ends, and if that fails they date nothing. In format 4, whose log has no uptime, all wait until the look ends. A folder's clock is also given as long to answer as the look took.
 
-**Cost.** If all nodes restart while the store hangs, entries wait for those 5 seconds.
+**Cost.** In format 4, a restart of all nodes beside a store that hangs delays new transfers for the look's timeout, 20 to 60 s.
 
-**Open.** A slower look is still no witness. With no limit, a store that hangs would stop right clocks for a look's timeout, which is 20 s or more.
-
-**Tests.** `weak_witness::nodes_that_start_*` failed before the fix. `known_bug_530_*` is expected to fail.
+**Tests.** `they_wait_for_it_however_slow_it_is` and `right_clocks_do_not_wait_for_a_store_that_hangs_*` failed without it.

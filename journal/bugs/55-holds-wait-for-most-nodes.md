@@ -30,3 +30,5 @@ A timer is slow if its leader's monotonic clock is. And if the clocks that are l
 **Since [holds count time](../decisions/counting-time.md).** Such a late hold is not captured, and gets no payment rejected: see [bug 144](144-an-overdue-hold-decides-payments.md). The lateness itself is outside the fault model.
 
 **Fixed by [the store's clock](../decisions/the-stores-clock.md).** A pause or an outage counts as far as that and the nodes' clocks both show it. The tests are `a_hold_from_before_a_restart_expires_on_time_though_most_nodes_are_gone` and `a_hold_is_on_time_after_a_pause_of_every_node`.
+
+**Open again in part, as the price of [bug 464](464-a-shared-leap-shortens-holds.md).** A pause of all nodes that no signal tells of is the same run as a leap of every clock. A minority that reboots alone sees what it would with clocks as wrong as the store's. Both now make holds late, as in `158f405f`. `known_bug_55_*` is expected to fail.

@@ -25,7 +25,7 @@ Nodes that are cut off cannot tell an outage from a replacement. So either they 
 
 ## Peers' clocks
 
-A wrong clock may cost a wait, never a payment. So each peer's clock is a stopwatch, and nothing but a later lease excuses its gain ([bug 465](../bugs/465-a-short-freeze-pays-twice.md), [bug 466](../bugs/466-a-step-back-hides-a-freeze.md)).
+A wrong clock may cost a wait, never a payment. So each peer's clock is a stopwatch, and nothing but a later lease excuses what its uptime gains ([bug 465](../bugs/465-a-short-freeze-pays-twice.md), [bug 466](../bugs/466-a-step-back-hides-a-freeze.md)).
 
 | what lost | why |
 | --- | --- |
@@ -33,6 +33,7 @@ A wrong clock may cost a wait, never a payment. So each peer's clock is a stopwa
 | The kept time tells a step from a freeze | It leaves out pauses, and follows most clocks. |
 | A packet says "my lease has run out" | So does that of a node that was only cut off, which would stop the rest. |
 | Uptime and boot id in each packet | It could fix bug 342 too, but would protect no cluster before its upgrade. The setback goes as an empty `ThisLease`, which format 4 has. |
+| One stopwatch, the wall clock plus its setback | It could not excuse a step ahead (bug 342), and a restart set it back (bug 560). The same message now carries steps in both directions. |
 | A setback is forgotten at the next lease | A peer that is frozen for longer would miss it. |
 
 ## Costs

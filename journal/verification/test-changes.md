@@ -2032,3 +2032,25 @@ No second reader has checked these yet.
 - Those of bugs 414 and 453 have the same bodies. That of 400 asserts more, and a new `known_bug_400_*` has the case that is left.
 - That of 451 waited until the node had archived to the old folder, which it now never does. It waits for the finding, and then gives the node the new folder.
 - That of 87 asked for a 401 while nothing in reach had the revocation. It now also takes the fence away, as a restore by 0.1.0 leaves it, and asserts that the token is refused in any way.
+
+## The tests of clocks, after the uptime
+
+These answer [the second reading](test-changes-format-5.md#less-strict). Nobody else has read them yet.
+
+| test | now |
+| --- | --- |
+| Bug 342's | Restored, with the same body. |
+| The stories that call `leap_all` | Restored: the store leaps too, so no clock is right. |
+| The seeds of `leaps` | Restored: the store follows each leap at its healing, and the operator changes nothing. The seeds with a right store, whose dates are judged, are now `witnessed-leaps`. There the operator only sets clocks that are wrong to the store's. |
+| `long-power-cut-with-clocks-reset` | Its old fault is back as `long-power-cut-with-every-clock-reset`. The old output was wrong: it paid a key 10 minutes ahead of the time that dated it, which is bug 71. The payment must now wait, and be paid once the clocks are set. |
+| `a_leader_asks_six_nodes_*` | It has a bound for each second again: 600 questions for 2,000 holds. The old one, of 24 for 30 holds in turn, left each date unconfirmed for up to a second, which was bug 260. |
+| `slow_answers_move_no_date_off_a_right_clock` | Payments must be dated within the old 10 ms. Holds still wait for a round trip, for the same bug. |
+| The scene `holds_through_leaps_of_callers_too` | The store's clock leaps with the callers', so no clock is right, as when it was written. Its claims are the same. |
+| The scene `clocks_behind_by_less_than_the_outage` | It demanded transfers by clocks that are 15 s wrong, and never passed. The same fault must now leave reads served, no key paid or called early, and the tie reported. Transfers must go on within 2 s of the clocks being set. |
+
+Other changes:
+
+- `a_store_whose_clock_drifts_*` demanded service at 4.5 s of drift. Nodes that drift see the same, so it demanded a breach of promise 30. It demands service up to 3 s, and a wait with right answers beyond, with both kinds of store.
+- `open_in_a_wrong_time` and `but_not_before_their_dates_*` need nodes that take wrong clocks for right. The uptime now shows those up, so it leaps too. Their assertions are the same.
+- Bug 467's test has a key that matches the frozen clocks. Its old one was 5 s ahead, which now gives the freeze away.
+- In the simulator a leap moves the uptime, a freeze's loss of uptime outlasts a restart, and a node reads a wrong clock from its first moment.

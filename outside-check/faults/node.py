@@ -99,6 +99,12 @@ class Node:
         with open(self.flag("clock"), "r+b") as file:  # not truncated, since the node has it mapped
             file.write(struct.pack("qqq", *(round(it * 10**9) for it in (error, leap, error * shared))))
 
+    def set_stores_clock(self, error: int) -> None:
+        """The seconds by which it finds the archive's clock wrong."""
+        with open(self.flag("clock"), "r+b") as file:
+            file.seek(struct.calcsize("qq"))
+            file.write(struct.pack("q", error * 10**9))
+
     def flag(self, fault):
         return self.witnesses.with_suffix(f".{fault}")
 

@@ -82,7 +82,9 @@ async def holds_through_restarts(stage: Stage) -> None:
 
 
 async def leap_under_holds(stage: Stage, riders_too: bool) -> None:
-    """Both clocks of one node leap ahead, then the others', and then all at once, with failovers between. At last the wall clocks step."""
+    """Both clocks of one node leap ahead, then the others', and then all at once, with failovers between. At last the wall clocks step.
+
+    The store's clock goes with the riders'."""
     nodes, leap = await stage.found(3), 30
 
     def riders_lead() -> float:
@@ -92,18 +94,20 @@ async def leap_under_holds(stage: Stage, riders_too: bool) -> None:
         async with watching_holds(stage, riders_lead), stage.repeating(stage.api.health, 2):
             for node in nodes:
                 node.set_clock(leap, leap)
+                for reader in nodes:
+                    reader.set_stores_clock(int(riders_lead()))
                 if not (riders_too and node is nodes[1]):  # the riders stay with most of the nodes
                     await sleep(5)
             for turn, victim in enumerate(nodes, 2):
                 for node in nodes:
-                    node.set_clock(turn * leap, turn * leap)
+                    node.set_clock(turn * leap, turn * leap, shared=riders_too)
                 await sleep(turn - 1.5)
                 await stage.kill(victim)
                 await stage.start(victim)
                 await sleep(7)
             await sleep(5)
             for node in nodes:
-                node.set_clock(5 * leap, 4 * leap)
+                node.set_clock(5 * leap, 4 * leap, shared=riders_too)
             await sleep(5)
         await learn_outcomes(stage.api, stage.lines(), tries=120)  # a payment may wait for a hold that is late by every leap
         await stage.close_books()

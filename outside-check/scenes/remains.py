@@ -66,14 +66,26 @@ async def trusted_old_copy(stage):
 
 
 async def clocks_behind_by_less_than_the_outage(stage):
-    """Bug 33."""
+    """Bug 33. Only the store's clock is right, and nothing tells that from a store which is ahead."""
     nodes = await stage.found(3)
+
+    async def probe() -> None:
+        payer, payee = stage.rng.sample(stage.world.wallets, 2)
+        status, reply = await stage.api.read(payer, patience=2)
+        stage.claim("G10", "a shard is read after a power cut, whatever its clocks say", status == 200, [status, reply])
+        status, reply = await stage.api.transfer(new_key(stage.rng), payer, payee, 1, "committed", patience=7)
+        is_waiting = status == 503 and reply.get("code") != "id_in_future"
+        stage.claim("N18", "clocks that are behind neither date a transfer nor call its key early", is_waiting, [status, reply])
+
     with stage.fault("all_clocks_behind", "one", [], by=-15):
         await restart_with_clocks(stage, nodes, -15, off=20)
-        async with stage.served("G10", "a shard serves after a power cut, whatever its clocks say", stage.world.wallets, nodes, 2):
+        async with stage.repeating(probe, 10):
             await sleep(3)
+        stage.claim("N18", "status reports the tie", "clocks_tied" in await stage.listing("findings"), None)
         for node in nodes:
             node.set_clock(0)
+    async with stage.served("G10", "a shard serves as soon as its clocks are set", stage.world.wallets, nodes, 2):
+        await sleep(3)
     stage.is_closed = True
 
 

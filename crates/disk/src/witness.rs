@@ -17,7 +17,7 @@
 use std::{io, time::Duration};
 
 use ledger::Timestamp;
-use node::Lease;
+use node::{Lease, Now};
 use wire::{Boot, ClusterId, DiskId};
 
 use crate::{Fault, File, format, replay::Tail, segments::Head};
@@ -89,6 +89,7 @@ impl WitnessState {
 pub struct KeptLease {
     cluster: ClusterId,
     machine_boot: u64,
+    offset: u64,
 }
 
 impl KeptLease {
@@ -96,16 +97,25 @@ impl KeptLease {
     const OFFSET: u64 = 128;
 
     pub fn new(cluster: ClusterId, machine_boot: u64) -> KeptLease {
-        KeptLease { cluster, machine_boot }
+        KeptLease { cluster, machine_boot, offset: KeptLease::OFFSET }
+    }
+
+    /// The clocks at the node's first start in this boot. None if that is this one, and then it keeps `now` for the next, as far as it can.
+    pub fn first_start(witness: &impl File, machine_boot: u64, now: Now) -> Option<Lease> {
+        let place = KeptLease { cluster: ClusterId(0), machine_boot, offset: KeptLease::OFFSET * 3 / 2 };
+        place.read(witness).or_else(|| {
+            _ = place.write(witness, Lease::new(now, Duration::ZERO));
+            None
+        })
     }
 
     pub fn write(&self, witness: &impl File, lease: Lease) -> io::Result<()> {
-        witness.write(KeptLease::OFFSET, &self.encode(lease))
+        witness.write(self.offset, &self.encode(lease))
     }
 
     pub fn read(&self, witness: &impl File) -> Option<Lease> {
         let bytes = witness.read_up_to(0, 2 * KeptLease::OFFSET).ok()?;
-        let bytes = bytes.get(KeptLease::OFFSET as usize..)?;
+        let bytes = bytes.get(self.offset as usize..)?;
         let [uptime_end, wall_end, length] = format::words(bytes)?;
         let [uptime_end, length] = [uptime_end, length].map(Duration::from_nanos);
         let lease = Lease { uptime_end, wall_end: Timestamp(wall_end), length };

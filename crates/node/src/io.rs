@@ -18,6 +18,10 @@ pub struct Now {
     pub wall: Timestamp,
     /// The time since the machine booted. It goes on while the machine is suspended, and from one process to the next.
     pub uptime: Duration,
+    /// Names the boot of the machine from which that is counted, if the system tells.
+    pub boot: Option<u64>,
+    /// Whether the system has said, since the last reading, that it had stopped this process and lets it go on.
+    pub was_continued: bool,
 }
 
 /// The right to answer about money until either of the machine's clocks reaches its end. A clock can stand still or be set
@@ -192,6 +196,8 @@ pub enum ArchiveResult {
     Halted,
     /// The lease that an earlier run on this machine has left in the witness. This is the result of no task.
     KeptLease(Lease),
+    /// The clocks at the node's first start in this boot of the machine, as a lease of no length. It comes before `KeptLease`.
+    FirstStart(Lease),
     /// None if the archive could not be read, or belongs to nobody.
     Owner(Option<ClusterId>),
     /// It names the write's first file, and is `Ok` only once all are durable. After an error any of them may exist.

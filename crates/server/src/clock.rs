@@ -1,9 +1,23 @@
 //! The time that the node is told.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::{
+    fs,
+    sync::{
+        LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant, SystemTime},
+};
 
 use ledger::Timestamp;
 use node::Now;
+use uuid::Uuid;
+
+/// The kernel draws it at each boot, which is also when the clock of [`Now::uptime`] starts again.
+pub static MACHINE_BOOT: LazyLock<Option<u64>> = LazyLock::new(|| {
+    let id: Uuid = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().parse().ok()?;
+    Some(id.as_u64_pair().1)
+});
 
 pub fn since_1970() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -16,16 +30,18 @@ pub fn last_multiple_of(period: Duration) -> Instant {
 }
 
 /// Reads the clocks of one moment. A pause between two of them would look like a step of the wall clock.
-pub fn read(start: Instant, skew_ms: i64) -> Now {
+/// SIGCONT sets `continued`.
+pub fn read(start: Instant, skew_ms: i64, continued: &AtomicBool) -> Now {
     loop {
         let now = now(start.elapsed(), skew_ms);
         if start.elapsed().saturating_sub(now.elapsed).as_millis() == 0 {
-            return now;
+            return Now { was_continued: continued.swap(false, Relaxed), ..now };
         }
     }
 }
 
 pub fn now(elapsed: Duration, skew_ms: i64) -> Now {
     let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default();
-    Now { elapsed, wall: Timestamp((since_1970().as_millis() as u64).saturating_add_signed(skew_ms)), uptime }
+    let wall = Timestamp((since_1970().as_millis() as u64).saturating_add_signed(skew_ms));
+    Now { elapsed, wall, uptime, boot: *MACHINE_BOOT, was_continued: false }
 }

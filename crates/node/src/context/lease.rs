@@ -22,7 +22,7 @@ use crate::{
     ArchiveTask, Lease, Now,
     cluster::{gossip::Hints, peers::Peers},
     env::{Env, output::Output},
-    time::{MAX_SKEW, lead},
+    time::{MAX_SKEW, MIN_INTERVAL, lead},
 };
 
 /// The most nodes that are asked for their lease in one round.
@@ -32,8 +32,10 @@ const MAX_ASKED: usize = 3;
 pub(crate) struct Leaseholder {
     /// As of the latest turn, or result of a look.
     now: Now,
-    /// The most that the wall clock less the uptime has been.
-    latest_origin: Timestamp,
+    /// The wall clock less the uptime, when a node first ran in this boot of the machine.
+    first_origin: Option<Timestamp>,
+    /// The clocks then, or at its last look at the fence, as a lease from then.
+    at_look: Option<Lease>,
     peer_clocks: PeerClocks,
     lease: Lease,
     /// The lease of the last run. It is taken up once a look is in trouble.
@@ -55,7 +57,10 @@ pub(crate) struct Leaseholder {
 
 impl Leaseholder {
     pub fn read_clocks(&mut self, now: Now) {
-        (self.now, self.latest_origin) = (now, self.latest_origin.max(now.wall.minus(now.uptime)));
+        self.now = now;
+        if self.first_origin.is_none() {
+            self.recall_first_start(Lease::new(now, Duration::ZERO));
+        }
     }
 
     pub fn begin_turn(&mut self, now: Now) {
@@ -63,16 +68,20 @@ impl Leaseholder {
         self.peer_clocks.read(now.uptime);
     }
 
-    /// Says in a packet by how much the wall clock has gone back, so that no such step hides a freeze of the receiver.
-    pub fn with_setback(&self, mut messages: Vec<PeerMessage>) -> Vec<PeerMessage> {
-        let setback = lead(self.latest_origin.plus(self.now.uptime), self.now.wall);
-        messages.extend((setback > MAX_SKEW).then(|| PeerMessage::setback(setback)));
+    /// Says in a packet how far the wall clock has stepped, so that the receiver can read this machine's uptime from it.
+    pub fn with_steps(&self, mut messages: Vec<PeerMessage>) -> Vec<PeerMessage> {
+        let unstepped = self.first_origin.map_or(self.now.wall, |origin| origin.plus(self.now.uptime));
+        let (ahead, back) = (lead(self.now.wall, unstepped), lead(unstepped, self.now.wall));
+        messages.extend((ahead.max(back) > MAX_SKEW).then(|| PeerMessage::steps(ahead, back)));
         messages
     }
 
     pub fn hear_clock(&mut self, from: &Addr, packet: &Packet) {
-        let setback = packet.messages.last().and_then(PeerMessage::as_setback).unwrap_or_default();
-        self.peer_clocks.hear(from, packet.clock.plus(setback), packet.trusted_time);
+        self.peer_clocks.hear(from, packet);
+    }
+
+    pub fn hear_time(&mut self, from: &Addr, question: u64) {
+        self.peer_clocks.hear_answer(from, question);
     }
 
     fn left(&self) -> Duration {
@@ -114,18 +123,39 @@ impl Leaseholder {
         // A step of the wall clock, or a suspension, can end a lease long before its renewal is due.
         let has_lapsed_early = !self.is_held() && self.trouble.is_none();
         if self.look_began.is_none() && (env.now >= self.next_look || has_lapsed_early) {
-            (self.look_began, self.origins_at_look) = (Some(env.now), self.peer_clocks.origins());
             if has_lapsed_early {
                 // The fence usually answers before another node need be asked.
                 self.next_round = env.now + URGENT_LEASE_INTERVAL;
             }
-            env.use_archive(ArchiveTask::LookAtFence { since: self.now });
+            self.look(env);
         }
         let renewal = wire::renewal_interval(self.lease.length);
         if env.now >= self.next_round && (!self.is_held() || self.age_of_held() > 2 * renewal) {
             self.next_round =
                 env.now + if self.is_held() { LEASE_RETRY_INTERVAL.min(renewal) } else { URGENT_LEASE_INTERVAL };
             self.ask_peers(peers, env);
+            self.poll_about_steps(hints, env);
+        }
+    }
+
+    fn poll_about_steps(&mut self, hints: &mut Hints, env: &mut Env) {
+        let (was_held, look) = (self.is_held(), self.at_look.unwrap_or_default());
+        // A wall clock may gain a tenth on an uptime that is as slow as a lease allows.
+        let drift = |lease: Lease| MAX_SKEW + (self.now.uptime + lease.length).saturating_sub(lease.uptime_end) / 10;
+        let is_sound = lead(self.now.wall.minus(self.now.uptime), origin_of(look)) <= drift(look);
+        self.peer_clocks.poll(self.now.uptime + drift(self.lease), is_sound, hints, env);
+        hints.owners_changed |= !was_held && self.is_held();
+    }
+
+    fn look(&mut self, env: &mut Env) {
+        (self.look_began, self.origins_at_look) = (Some(env.now), self.peer_clocks.origins());
+        env.use_archive(ArchiveTask::LookAtFence { since: self.now });
+    }
+
+    /// Looks without waiting for a tick.
+    pub fn look_soon(&mut self, env: &mut Env) {
+        if self.look_began.is_none() && env.is_due(self.look_ended + MIN_INTERVAL) {
+            self.look(env);
         }
     }
 
@@ -151,13 +181,21 @@ impl Leaseholder {
             wire::renewal_interval(lease.length).saturating_sub(self.age(lease))
         });
         (self.look_began, self.look_ended, self.next_look) = (None, self.now.elapsed, self.now.elapsed + pause);
+        if let Ok(lease) = result {
+            self.at_look = Some(lease);
+            self.peer_clocks.excused.clear();
+        }
         let origins = std::mem::take(&mut self.origins_at_look);
         self.trouble = result.map(|lease| self.take(lease, origins, hints)).err();
     }
 
     /// A node that can see the fence does not go by this lease, since its cluster may have been replaced while it was stopped.
     pub fn recall(&mut self, kept: Lease) {
-        (self.kept, self.latest_origin) = (Some(kept), self.latest_origin.max(origin_of(kept)));
+        (self.kept, self.at_look) = (Some(kept), Some(kept));
+    }
+
+    pub fn recall_first_start(&mut self, clocks: Lease) {
+        (self.first_origin, self.at_look) = (Some(origin_of(clocks)), Some(clocks));
     }
 
     pub fn hear_question(&mut self, from: &Addr, question: u64) {

@@ -6,6 +6,7 @@ pub(crate) mod network;
 mod peer_clocks;
 mod pending;
 mod placing;
+mod stopwatches;
 mod timeouts;
 
 use std::{

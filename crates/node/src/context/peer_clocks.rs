@@ -1,85 +1,109 @@
 //! How much of this node's lease has passed by other nodes' clocks.
 //!
-//! A virtual machine may be frozen with all of its clocks. So each peer's clock serves as a stopwatch, and a lease ends before
-//! such a node can commit with another, or lend to it. What date a clock shows does not matter, only how far it has moved.
+//! A virtual machine may be frozen with all of its clocks. So each peer's wall clock and uptime serve as
+//! [stopwatches](super::stopwatches), and a lease ends before such a node can commit with another, or lend to it.
 //!
-//! **Invariant:** whatever a peer's clock gains during a lease counts as time that has passed. No vote excuses it, since a step
-//! of one clock looks just like a freeze of the others. Only a later lease does.
+//! **Invariant:** whatever a peer's uptime gains during a lease counts as time that has passed, and only a later lease excuses it.
+//! What its wall clock gains beyond that counts until a shard's quorum has since shown clocks that all lack it: the lease assumes
+//! that some clock of each quorum runs on.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use ledger::Timestamp;
-use wire::Addr;
+use rand::Rng;
+use wire::{Addr, Packet, PeerMessage};
 
-use crate::time::{MAX_SKEW, lead};
+use super::stopwatches::{self, Stopwatches};
+use crate::{cluster::gossip::Hints, env::Env};
 
 #[derive(Default)]
 pub(super) struct PeerClocks {
-    /// The clocks and kept times in the packets since the last turn.
-    arrived: Vec<(Addr, Timestamp, Option<Timestamp>)>,
-    last: BTreeMap<Addr, Reading>,
-    /// As of the beginning of the lease.
-    origins: Origins,
-    /// It stands in for the origin of a peer that had not been heard by then.
-    own_origin: Timestamp,
-    uptime: Duration,
+    walls: Stopwatches,
+    uptimes: Stopwatches,
+    poll: Option<Poll>,
+    /// The peers whose steps a poll has excused since this node last read the fence. Their clocks may be the right ones, so they
+    /// speak against no other.
+    pub excused: BTreeSet<Addr>,
 }
 
-struct Reading {
-    clock: Timestamp,
-    /// This node's uptime when it was heard.
-    heard: Duration,
-}
-
-/// What each peer's clock showed when this node's uptime was zero. A packet's delay makes it earlier, and a lease shorter.
 #[derive(Clone, Default)]
-pub(super) struct Origins(BTreeMap<Addr, Timestamp>);
+pub(super) struct Origins {
+    walls: stopwatches::Origins,
+    uptimes: stopwatches::Origins,
+}
+
+/// Asks voters for their clocks, after the wall clocks of some peers have stepped ahead.
+struct Poll {
+    question: u64,
+    stepped: stopwatches::Origins,
+    answered: BTreeSet<Addr>,
+}
 
 impl PeerClocks {
-    pub fn hear(&mut self, from: &Addr, clock: Timestamp, kept: Option<Timestamp>) {
-        self.arrived.push((from.clone(), clock, kept));
+    pub fn hear(&mut self, from: &Addr, packet: &Packet) {
+        self.walls.hear(from, packet.clock, packet.trusted_time);
+        self.uptimes.hear(from, packet.unstepped_clock(), packet.trusted_time.max(Some(packet.clock)));
+    }
+
+    pub fn hear_answer(&mut self, from: &Addr, question: u64) {
+        if let Some(poll) = self.poll.as_mut().filter(|poll| poll.question == question) {
+            poll.answered.insert(from.clone());
+        }
     }
 
     /// Takes an uptime that was read after the packets had come.
     pub fn read(&mut self, heard: Duration) {
-        for (from, clock, kept) in self.arrived.drain(..) {
-            let first = self.own_origin.minus(lead(kept.unwrap_or_default(), clock)).min(clock.minus(heard));
-            let origin = self.origins.0.entry(from.clone()).or_insert(first);
-            // A clock that has gone back counts on from where it was.
-            let last = self.last.insert(from, Reading { clock, heard });
-            if let Some(step) = last.map(|last| lead(last.clock, clock)).filter(|&step| step > MAX_SKEW) {
-                *origin = origin.minus(step);
-            }
-            self.uptime = self.uptime.max(lead(clock, *origin));
-        }
+        self.walls.read(heard);
+        self.uptimes.read(heard);
     }
 
     /// What this node's uptime would be by the clock that has moved furthest.
     pub fn uptime(&self) -> Duration {
-        self.uptime
+        self.walls.uptime().max(self.uptimes.uptime())
     }
 
     pub fn origins(&self) -> Origins {
-        Origins(self.last.iter().map(|(node, last)| (node.clone(), last.clock.minus(last.heard))).collect())
+        Origins { walls: self.walls.origins(), uptimes: self.uptimes.origins() }
     }
 
-    fn origin_of(&self, node: &Addr) -> Timestamp {
-        self.origins.0.get(node).copied().unwrap_or(self.own_origin)
-    }
-
-    /// A lender may have been frozen too, so its lease excuses no more than its own clock has gained.
-    pub fn limit_to_lender(&self, lender: &Addr, mut origins: Origins) -> Origins {
-        let gain = origins.0.get(lender).map_or(Duration::ZERO, |&origin| lead(origin, self.origin_of(lender)));
-        for (node, origin) in &mut origins.0 {
-            *origin = self.origin_of(node).plus(gain).min(*origin);
+    pub fn limit_to_lender(&self, lender: &Addr, Origins { walls, uptimes }: Origins) -> Origins {
+        Origins {
+            walls: self.walls.limit_to_lender(lender, walls),
+            uptimes: self.uptimes.limit_to_lender(lender, uptimes),
         }
-        origins
     }
 
-    /// Goes by a new lease, which is counted from the moment of these origins.
-    pub fn begin_lease(&mut self, own_origin: Timestamp, origins: Origins) {
-        (self.own_origin, self.origins) = (own_origin, origins);
-        let uptimes = self.last.iter().map(|(node, last)| lead(last.clock, self.origin_of(node)));
-        self.uptime = uptimes.max().unwrap_or_default();
+    pub fn begin_lease(&mut self, own_origin: Timestamp, Origins { walls, uptimes }: Origins) {
+        self.walls.begin_lease(own_origin, walls);
+        self.uptimes.begin_lease(own_origin, uptimes);
+        self.poll = None;
+    }
+
+    /// Goes on with a poll about the wall clocks by which this node's uptime would be over `limit`. The node's own clocks
+    /// have a vote if they are `sound`.
+    pub fn poll(&mut self, limit: Duration, sound: bool, hints: &Hints, env: &mut Env) {
+        let stepped = self.walls.beyond(limit);
+        if stepped.nodes().next().is_none() {
+            return self.poll = None;
+        }
+        let own = env.config.addr.clone();
+        let begin = || Poll { question: env.rng.random(), stepped: stepped.clone(), answered: BTreeSet::new() };
+        let poll = self.poll.get_or_insert_with(begin);
+        let lacks_it = |node: &Addr| match *node == own {
+            true => sound,
+            false => poll.answered.contains(node) && !stepped.nodes().chain(&self.excused).any(|it| it == node),
+        };
+        // A node that holds no replica asks the first shard.
+        let rosters = hints.routes().spans().map(|(_, route)| &route.roster).enumerate();
+        for (_, roster) in rosters.filter(|(place, it)| *place == 0 || it.voters.iter().any(|voter| voter.addr == own))
+        {
+            if roster.is_quorum(|voter| roster.member(voter).is_some_and(|it| lacks_it(&it.addr))) {
+                self.excused.extend(poll.stepped.nodes().cloned());
+                self.walls.restart(std::mem::take(&mut poll.stepped));
+                return self.poll = None;
+            }
+            let unanswered = roster.voters.iter().filter(|it| it.addr != own && !poll.answered.contains(&it.addr));
+            unanswered.for_each(|voter| env.output.send(&voter.addr, PeerMessage::WhatTime(poll.question)));
+        }
     }
 }

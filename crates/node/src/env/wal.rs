@@ -73,6 +73,8 @@ pub(crate) enum Record {
     Halted(Format),
     /// A leader has committed other entries than this replica has. Since [`Format::V5`].
     Contradicted(ReplicaId),
+    /// The successor of `Time`. Since [`Format::V5`].
+    Clocks(super::logged_time::LoggedTime),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

@@ -1,6 +1,6 @@
 //! Ends holds whose time is over, and none sooner.
 
+pub(crate) mod confirmations;
 pub(crate) mod expiry;
-pub(crate) mod openings;
 mod timeouts;
 pub(crate) mod timers;

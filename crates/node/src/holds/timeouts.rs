@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-/// An opening waits no longer for a check of the clocks. Its hold then gets a timer.
-pub(super) const OPENING_TIMEOUT: Duration = Duration::from_millis(200);
+/// A request waits no longer for a check of the clocks. A hold then gets a timer.
+pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The pause between two passes over the timers, and so about how late such a hold expires.
 pub(super) const PASS_INTERVAL: Duration = Duration::from_millis(100);
 /// A lap may lose the millisecond by which the cluster's time wavers, so it is long beside that.

@@ -4,7 +4,7 @@
 //! Its age is what leaders have counted since they saw it open, by their own clocks or their peers', whichever ran slower.
 //! Time that none has counted, as in an outage, is lost, which only makes the hold last longer.
 //!
-//! A hold is opened with a timer unless a check has [confirmed its date](super::openings).
+//! A hold is opened with a timer unless a check has [confirmed its date](super::confirmations).
 //! Once a check has confirmed the time, any leader replaces the timer by a *deadline*: the date at which it would run out.
 //! A hold gets a timer again if most clocks step forward, or if it seems due to a node that can confirm no time.
 //! Such a node has one other witness: the caller's clock dated the hold's key, and has since run on by the hold's age at least.

@@ -10,8 +10,14 @@ impl Node {
                 self.fence = Some(Fence::seen(&self.cx.hints, &mut self.cx.env))
             }
             ArchiveResult::Halted => self.halt(self.cx.env.format),
-            ArchiveResult::Lease(result) => self.cx.lease.looked(result, &mut self.cx.hints),
+            ArchiveResult::Lease(result) => {
+                if result.is_ok() {
+                    self.cx.clock.hear_fence();
+                }
+                self.cx.lease.looked(result, &mut self.cx.hints)
+            }
             ArchiveResult::StoreTime { since, shown } => self.cx.clock.hear_store(since, shown),
+            ArchiveResult::FirstStart(clocks) => self.cx.lease.recall_first_start(clocks),
             ArchiveResult::KeptLease(lease) => self.cx.lease.recall(lease),
             ArchiveResult::Foreign(reason) => self.cx.archive.found_foreign(reason, &self.cx.env),
             ArchiveResult::Owner(owner) => {

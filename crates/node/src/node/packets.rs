@@ -103,7 +103,10 @@ impl Node {
             PeerMessage::Create(create) => self.create_replica(from, *create, 0),
             PeerMessage::CreateSized(create, accounts) => self.create_replica(from, *create, accounts),
             PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
-            PeerMessage::ThisTime(question) => cx.clock.hear_answer(question),
+            PeerMessage::ThisTime(question) => {
+                cx.clock.hear_answer(question);
+                cx.lease.hear_time(from, question)
+            }
             PeerMessage::Response(response) => self.answered(from, response),
             PeerMessage::Forward(envelope) => self.receive_envelope(from, envelope),
             PeerMessage::Mail(envelopes) => {

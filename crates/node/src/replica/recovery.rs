@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{HashSecret, MAX_DEPTH, Restore, Timestamp};
+use ledger::{HashSecret, MAX_DEPTH, Restore};
 use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, MemoryQuota, NodeRecord, Policy, ReplicaId};
 
 use super::replay::{Damaged, Loading, Recovered};
@@ -13,6 +13,7 @@ use crate::{
     Replay, SnapshotId, Tokens,
     cluster::lost_disks::{LostDisks, NOWHERE},
     consensus::Flaw,
+    env::logged_time::LoggedTime,
     env::wal::Record,
 };
 
@@ -25,7 +26,7 @@ pub struct Recovery {
     /// Oldest first.
     pub(crate) node_records: Vec<NodeRecord>,
     pub(crate) policy: Option<(u64, Policy)>,
-    pub(crate) time: Option<Timestamp>,
+    pub(crate) time: Option<LoggedTime>,
     pub(crate) jumps: wire::Jumps,
     pub(crate) tokens: Tokens,
     pub(crate) quotas: BTreeMap<Addr, MemoryQuota>,
@@ -84,7 +85,8 @@ impl Recovery {
             Record::Policy(version, policy) => self.policy = Some((version, policy)),
             Record::Token(token) => _ = self.tokens.merge(&token),
             Record::Format(format) => self.format = self.format.max(Some(format)),
-            Record::Time(time) => self.time = Some(time),
+            Record::Time(time) => self.time = Some(LoggedTime { time, ..LoggedTime::default() }),
+            Record::Clocks(time) => self.time = Some(time),
             Record::Jumps(jumps) => self.jumps = jumps,
             Record::Archive(_) => {}
             Record::MemoryQuota(node, quota) if node.as_str() == NOWHERE => self.lost_disks.merge_quota(quota),
@@ -234,7 +236,7 @@ mod tests {
         let receipts = vec![Receipt { number: 1, transfer: 1.into(), from: 1.into(), to: 2.into(), amount, currency }];
         let delivery =
             Delivery { stream: Stream(Key(0)), prefix: Prefix::ROOT, after: 0, through: 1, receipts, terms: [].into() };
-        let credit_to_nobody = Batch { at: Timestamp(0), commands: vec![Command::Deliver(delivery.into())] };
+        let credit_to_nobody = Batch { at: ledger::Timestamp(0), commands: vec![Command::Deliver(delivery.into())] };
         assert!(matches!(first_effect(encode(&credit_to_nobody), false), Some(Effect::Stop(_))));
         assert!(matches!(first_effect(encode(&Roster::default()), true), Some(Effect::Stop(_))));
         assert!(!matches!(first_effect(Vec::new(), false), Some(Effect::Stop(_))));

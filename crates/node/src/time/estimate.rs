@@ -12,12 +12,20 @@ use wire::Jumps;
 
 use super::{
     check::{Majority, Reading},
-    limits::{MAX_JITTER, MAX_LEAD, MAX_OUTAGE, MAX_SKEW, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT},
+    limits::{
+        MAX_GAP, MAX_JITTER, MAX_LEAD, MAX_OUTAGE, MAX_SKEW, MAX_UNWITNESSED, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT,
+    },
     origin::{Bounds, Running, lead},
-    store::StoreTime,
+    store::{StoreClock, StoreTime},
     ties::{Known, by_their_counts, without_losers},
 };
-use crate::env::Env;
+use crate::{
+    Now,
+    env::{
+        Env,
+        logged_time::{Gaps, LoggedTime},
+    },
+};
 
 /// How well a node knows the time.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,10 +52,8 @@ pub(super) struct Estimate {
     pub kept: Option<Running>,
     /// Whether the kept time has been carried over the node's own outage, so that it may vouch for it.
     pub keeps_time: bool,
-    /// The sum of the gaps that the kept time has not been carried over.
-    pub missed: Duration,
-    /// The part of that which the store's clock has neither borne out nor refuted.
-    unwitnessed: Duration,
+    /// Those that the kept time has not been carried over. None if nothing bounds them, as after a reboot.
+    pub gaps: Option<Gaps>,
     /// The earliest that the wall clocks allow.
     pub earliest: Running,
     /// The time that dates entries. It is the node's own wall clock, unless an answer refutes that.
@@ -66,16 +72,15 @@ pub(super) struct Estimate {
 }
 
 impl Estimate {
-    pub fn new(own: Timestamp, now: Duration, logged: Option<Timestamp>, jumps: Jumps) -> Estimate {
+    pub fn new(own: Timestamp, now: Now, logged: Option<LoggedTime>, jumps: Jumps) -> Estimate {
         let wall = Running { origin: own, own };
         Estimate {
             standing: Standing::Unknown,
             is_tied: false,
-            passed: logged,
-            kept: logged.map(|time| Running { origin: time.minus(now), own }),
+            passed: logged.map(|it| it.time),
+            kept: logged.map(|it| Running { origin: it.time.minus(now.elapsed), own }),
             keeps_time: false,
-            missed: Duration::from_millis(u64::MAX / 2),
-            unwitnessed: Duration::from_millis(u64::MAX / 2),
+            gaps: logged.and_then(|it| Gaps::since(it.uptime?, now)),
             earliest: wall,
             date: wall,
             slack: Duration::ZERO,
@@ -95,41 +100,48 @@ impl Estimate {
         self.kept.map(|kept| kept.at(own).low)
     }
 
-    /// What the kept time would be if every gap that it has left out was a pause.
-    pub fn kept_with_gaps(&self, own: Timestamp) -> Option<Timestamp> {
-        self.kept.map(|kept| kept.at(own).high.plus(self.missed))
+    /// What the kept time would be if only the stops had passed, and if every gap had.
+    pub fn kept_with_gaps(&self, own: Timestamp) -> Option<Bounds> {
+        let (kept, gaps) = (self.kept?.at(own), self.gaps?);
+        Some(Bounds { low: kept.low.plus(gaps.measured()), high: kept.high.plus(gaps.all.max(gaps.stops)) })
     }
 
-    /// Notes a gap that the kept time has left out.
-    pub fn miss(&mut self, gap: Duration) {
-        self.missed += gap;
-        self.unwitnessed += gap;
+    /// The latest time that the stops can explain.
+    fn kept_with_stops(&self, own: Timestamp) -> Option<Timestamp> {
+        Some(self.kept?.at(own).high.plus(self.gaps?.stops))
     }
 
-    /// Carries the kept time over as much of its gaps as has passed both by the store's clock, and by the nodes' `walls`.
-    pub fn count_gaps(&mut self, store: Bounds, walls: Timestamp, own: Timestamp) {
-        let Some(kept) = self.kept(own).filter(|_| !self.unwitnessed.is_zero()) else { return };
+    /// Whether the node's own wall clock needs no witness, since its count and its stops come near that.
+    pub fn may_have_reached(&self, own: Timestamp) -> bool {
+        let reach = self.kept_with_gaps(own).zip(self.kept_with_stops(own));
+        reach.is_some_and(|(count, high)| Bounds { high, ..count }.is_near(Bounds::exactly(own), MAX_UNWITNESSED))
+    }
+
+    /// Carries the kept time over as much of its stops as has passed both by the store's clock, and by the nodes' `walls`.
+    /// After a reboot it takes their word, if they are those of `most` nodes.
+    pub fn count_stops(&mut self, store: StoreTime, walls: Timestamp, most: bool, own: Timestamp) {
+        let Some(kept) = self.kept(own) else { return };
+        let agree = Bounds::exactly(walls).is_near(store.time, MAX_SKEW);
+        if most && agree {
+            self.gaps.get_or_insert(Gaps { all: lead(walls, kept), stops: lead(walls, kept) });
+        }
+        let Some(gaps) = self.gaps.filter(|it| !it.stops.is_zero()) else { return };
         // A count that stopped at the store's time, short of the wall clocks, would bear out the store's clock against them.
-        let is_disputed = self.keeps_time && lead(walls, store.high) > MAX_SKEW;
-        let passed = if is_disputed { Duration::ZERO } else { lead(store.low.min(walls), kept) };
-        let origin = kept.plus(self.unwitnessed.min(passed));
+        let is_disputed = self.keeps_time && lead(walls, store.time.high) > MAX_SKEW;
+        let shown = if is_disputed { Duration::ZERO } else { lead(store.time.low.minus(store.lead).min(walls), kept) };
+        let origin = kept.plus(if shown > gaps.stops { gaps.measured() } else { shown });
         self.keep(origin, own);
-        // A node that keeps no time yet cannot tell whether the store's clock is behind.
-        if self.keeps_time || Bounds::exactly(walls).is_near(store, MAX_SKEW) {
-            self.unwitnessed = self.unwitnessed.min(lead(store.high, origin));
+        // Of two clocks that differ, either may yet be set right.
+        if let Some(left) = self.gaps.as_mut().filter(|_| agree) {
+            let latest = if store.lead > MAX_JITTER { store.time.high.minus(store.lead) } else { walls };
+            left.stops = if shown > gaps.stops { Duration::ZERO } else { left.stops.min(lead(latest, origin)) };
         }
     }
 
     fn keep(&mut self, origin: Timestamp, own: Timestamp) {
-        self.unwitnessed = self.unwitnessed.saturating_sub(lead(origin, self.kept(own).unwrap_or(origin)));
+        let gain = lead(origin, self.kept(own).unwrap_or(origin));
+        self.gaps = self.gaps.map(|it| Gaps { all: it.all.saturating_sub(gain), stops: it.stops.saturating_sub(gain) });
         self.kept = Some(Running { origin, own });
-    }
-
-    /// The node's own outage is accounted for.
-    fn begin_to_keep_time(&mut self) {
-        if !std::mem::replace(&mut self.keeps_time, true) {
-            self.unwitnessed = Duration::ZERO;
-        }
     }
 
     /// Goes by a majority that agrees. `counted` is the node's count of time.
@@ -142,7 +154,8 @@ impl Estimate {
         // A node whose two times are both ahead of most clocks has witnessed no step. Its clocks are fast.
         let witnesses = readings.iter().filter(|it| it.wall.low <= high.plus(MAX_SKEW) || !is_borne_out(it, readings));
         let inherited = lower_median(witnesses.filter_map(|it| Some(it.kept?.low)));
-        let logged = self.kept(own).filter(|&kept| kept > high.plus(MAX_SKEW));
+        let exceeds_outage = self.kept_with_stops(own).is_some_and(|latest| low > latest.plus(MAX_GAP));
+        let logged = self.kept(own).filter(|&kept| exceeds_outage || kept > high.plus(MAX_SKEW));
         let kept = if self.keeps_time { self.kept(own).max(inherited) } else { inherited.or(logged) };
         self.pending_jumps = self.jumps;
         let disputed = kept.filter(|_| !is_vouched(most.time, readings)).filter(|&kept| {
@@ -164,11 +177,13 @@ impl Estimate {
             !has_lasted
         });
         if disputed.is_none() {
-            (self.standing, self.step, self.missed) = (Standing::Confirmed, None, Duration::ZERO);
-            self.unwitnessed = Duration::ZERO;
+            (self.standing, self.step, self.gaps) = (Standing::Confirmed, None, Some(Gaps::default()));
         }
-        if disputed.is_none() || inherited.is_some() {
-            self.begin_to_keep_time();
+        // The node's own outage is then accounted for, though the count that it inherits may have gaps.
+        if !self.keeps_time && (self.standing != Standing::SteppedBack || inherited.is_some()) {
+            let all = lead(high, self.kept(own).unwrap_or(high));
+            self.gaps = Some(Gaps { all: disputed.map_or(Duration::ZERO, |_| all), stops: Duration::ZERO });
+            self.keeps_time = true;
         }
         let counts = readings.iter().filter_map(|it| it.kept).map(|it| it.low).filter(|&it| it <= date);
         let origin = disputed.unwrap_or_else(|| counts.fold(low, Timestamp::max));
@@ -191,18 +206,31 @@ impl Estimate {
     /// Whether the clocks had agreed on a later time than this, and the others cannot have followed a step since.
     fn has_lately_passed(&self, origin: Timestamp, own: Timestamp, now: Duration) -> bool {
         let passed = self.passed.unwrap_or_default();
-        let away = self.own_reading(own).kept.map(|kept| lead(kept.high.plus(now), passed) + self.missed);
+        let away = self.kept_with_gaps(own).filter(|_| self.keeps_time).map(|kept| lead(kept.high.plus(now), passed));
         passed > origin.plus(now) && away.is_none_or(|away| away < STEP_TIMEOUT)
     }
 
     /// Goes by the clocks in reach, which may all be wrong, unless they are tied. `asked` is when the check began.
-    pub fn make_do(&mut self, readings: &[Reading], store: Option<StoreTime>, own: Timestamp, asked: Duration) {
+    pub fn make_do(
+        &mut self,
+        readings: &[Reading],
+        store: &StoreClock,
+        own: Timestamp,
+        asked: Duration,
+        now: Duration,
+    ) {
+        // A store that can tell no time would never end a wait.
+        let (with_gaps, store) = (self.kept_with_gaps(own).filter(|_| !store.has_no_clock()), store.time(own, now));
+        // A leap of every node's clocks looks just like a pause in which the store's stood still.
+        let may_be_right = |store: Bounds| {
+            with_gaps.is_some_and(|it| Bounds::exactly(own).is_near(it, MAX_SKEW) && self.keeps_time)
+                && !readings.iter().any(|it| it.wall.is_near(store, MAX_SKEW))
+        };
         let readings = &store
-            .filter(|it| it.has_vote)
+            .filter(|it| it.has_vote && !may_be_right(it.time))
             .map_or_else(|| readings.to_vec(), |store| by_their_counts(readings, store.time));
         let expected = (self.keeps_time && !self.is_tied).then(|| self.expected(own));
-        let (passed, with_gaps) =
-            (self.passed.unwrap_or_default().minus(asked), self.kept_with_gaps(own).filter(|_| self.keeps_time));
+        let passed = self.passed.unwrap_or_default().minus(asked);
         let winners = without_losers(readings, Known { passed, expected, with_gaps, store });
         match &winners {
             Some(winners) => self.go_by(winners, own),
@@ -227,7 +255,7 @@ impl Estimate {
             let origin = self.kept(own).filter(|_| self.keeps_time).map_or(reached, |kept| kept.max(reached));
             self.keep(origin, own);
             if time <= origin.plus(MAX_JITTER) {
-                (self.keeps_time, self.missed, self.unwitnessed) = (true, Duration::ZERO, Duration::ZERO);
+                (self.keeps_time, self.gaps) = (true, Some(Gaps::default()));
             }
         }
         let kept = self.kept(own).unwrap_or_default();

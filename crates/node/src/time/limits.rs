@@ -29,7 +29,9 @@ pub(super) const MAX_ROUND_TRIP: Duration = MAX_GAP.saturating_sub(MAX_JITTER);
 /// Once a quorum has answered, a new hold waits for the rest of a check for so many of its usual round trips, or else this long.
 pub(super) const PATIENT_ROUND_TRIPS: u32 = 4;
 pub(super) const MIN_PATIENCE: Duration = Duration::from_millis(5);
-/// The least time between two checks for which no new hold waits, and between two questions of one check to one node.
+/// The least time between two checks, or two looks at the fence, that requests ask for. So their number does not grow with the load.
+pub(crate) const MIN_INTERVAL: Duration = Duration::from_millis(10);
+/// The least time between two checks for which no request waits, and between two questions of one check to one node.
 pub(super) const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The time between the checks of a node whose leaders are opening or closing holds, or that finds no majority.
 pub(super) const BUSY_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,9 +41,7 @@ pub(super) const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 pub(super) const OUTLIER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A reading of the store's clock has a vote for this long. An older one says more about the clocks that have carried it on.
 pub(super) const VOTE_TTL: Duration = Duration::from_secs(2);
-/// A check waits this long for a run's first reading of that clock, whose look takes several requests. A store that hangs costs no more.
-pub(super) const FIRST_READING_TIMEOUT: Duration = Duration::from_secs(5);
-/// Most clocks end an outage only if they are no further ahead of what the store has shown. It may tell only whole seconds.
+/// Most clocks date nothing once they are further than this from the store's. It may tell only whole seconds.
 pub(super) const MAX_UNWITNESSED: Duration = Duration::from_secs(3);
 
 /// The kept time follows a step of most clocks once that has lasted so long. A bad time server is often mended sooner.

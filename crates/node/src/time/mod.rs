@@ -9,6 +9,7 @@
 
 mod check;
 mod estimate;
+mod gaps;
 mod limits;
 mod origin;
 mod store;
@@ -21,12 +22,12 @@ use std::{
 };
 
 use ledger::Timestamp;
-use wire::{Addr, Jumps, Note, PeerMessage};
+use wire::{Addr, Format, Jumps, Note, PeerMessage};
 
 pub(crate) use self::{
     check::Members,
     estimate::Standing,
-    limits::{MAX_JITTER, MAX_SKEW},
+    limits::{MAX_JITTER, MAX_SKEW, MIN_INTERVAL},
     origin::lead,
 };
 use self::{
@@ -41,16 +42,19 @@ use self::{
 };
 use crate::{
     Now,
-    env::{Env, wal::Record},
+    env::{Env, logged_time::LoggedTime, wal::Record},
 };
 
 pub(crate) struct Clock {
     /// The [origin] of the node's wall clock, and when that was read.
     own: Timestamp,
     read_at: Duration,
-    uptime: Duration,
-    /// When the last gap ended.
+    last: Now,
+    /// When the last gap ended, and its length by the uptime until it is known to be a [stop](gaps).
     resumed_at: Duration,
+    last_gap: Option<Duration>,
+    /// Whether no check has ended yet. Any gap until then is part of the outage.
+    is_starting: bool,
     /// The count of time. Nothing ever corrects it, so only its differences mean anything.
     count: Running,
     estimate: Estimate,
@@ -102,17 +106,19 @@ struct Peer {
 }
 
 impl Clock {
-    pub fn new(now: Now, logged: Option<Timestamp>, jumps: Jumps) -> Clock {
+    pub fn new(now: Now, logged: Option<LoggedTime>, jumps: Jumps) -> Clock {
         let own = now.wall.minus(now.elapsed);
         Clock {
             own,
             read_at: now.elapsed,
-            uptime: now.uptime,
+            last: now,
+            last_gap: None,
+            is_starting: true,
             resumed_at: now.elapsed,
             // Gaps lower an origin, so this one leaves room below it.
             count: Running { origin: Timestamp(1 << 48), own },
-            estimate: Estimate::new(own, now.elapsed, logged, jumps),
-            store: StoreClock::default(),
+            estimate: Estimate::new(own, now, logged, jumps),
+            store: StoreClock::with_lead(logged.unwrap_or_default().store_lead),
             arrived: Vec::new(),
             has_heard_store: false,
             peers: BTreeMap::new(),
@@ -140,15 +146,29 @@ impl Clock {
         let (own, span) = (now.wall.minus(now.elapsed), now.elapsed.saturating_sub(self.read_at));
         self.read_at = now.elapsed;
         // The monotonic clock stands still while the machine is suspended. The wall clock seems to step, or stood still too.
-        if now.uptime > self.uptime + span + MAX_GAP {
-            self.estimate.miss(lead(own, self.own));
+        let uptime = now.uptime.saturating_sub(self.last.uptime);
+        if uptime > span + MAX_GAP {
+            self.note_stop(uptime - span);
             self.store.forget(now.elapsed);
             self.begin_afresh();
         }
         if own != self.own || span > MAX_GAP {
             self.follow_own_clocks(own, span);
         }
-        (self.own, self.uptime) = (own, now.uptime);
+        if span > MAX_GAP {
+            self.last_gap = Some(uptime.min(span));
+        }
+        // The signal may reach another thread, and so come just after the gap.
+        if (now.was_continued || self.is_starting)
+            && let Some(gap) = self.last_gap.take().filter(|_| now.elapsed < self.resumed_at + MAX_GAP)
+        {
+            self.note_stop(gap);
+        }
+        (self.own, self.last) = (own, now);
+    }
+
+    fn note_stop(&mut self, uptime: Duration) {
+        self.estimate.gaps.iter_mut().for_each(|it| it.stops += gaps::at_most(uptime));
     }
 
     fn follow_own_clocks(&mut self, own: Timestamp, span: Duration) {
@@ -160,7 +180,11 @@ impl Clock {
         }
         if span > MAX_GAP {
             [&mut self.count].into_iter().chain(kept).for_each(|time| time.origin = time.origin.minus(span));
-            self.estimate.miss(span);
+            // No pause ends just at the time that a peer's clock showed before it.
+            let had_shown_it = |peer: &Peer| lead(peer.shown.minus(peer.heard), own).abs_diff(span) <= MAX_JITTER;
+            if !self.peers.values().any(had_shown_it) {
+                self.estimate.gaps.iter_mut().for_each(|it| it.all += span);
+            }
             self.store.forget(self.read_at);
             self.resumed_at = self.read_at;
             self.check.iter_mut().for_each(|check| check.answers.clear());
@@ -189,9 +213,8 @@ impl Clock {
         let before = verdict(self);
         self.store.hear(since, shown, self.own, self.read_at);
         self.has_heard_store = true;
-        let time = self.estimate.expected(self.own).high.max(self.own);
-        let has_jumped = self.store.time(self.own, self.read_at).is_some_and(|it| self.store.compare(it.time, time));
-        if has_jumped || self.standing() != Standing::Confirmed && verdict(self) != before {
+        self.compare_store();
+        if self.standing() != Standing::Confirmed && verdict(self) != before {
             self.interval = Duration::ZERO;
             if verdict(self) == Some(false) {
                 self.estimate.standing = Standing::Unknown;
@@ -199,9 +222,34 @@ impl Clock {
         }
     }
 
+    /// Notes that a look has read the fence, whether or not it has read a clock.
+    pub fn hear_fence(&mut self) {
+        self.store.hear_fence();
+    }
+
+    /// Has the store's clock read after this moment. Says whether that is done, or not worth waiting for.
+    pub fn hear_store_after(&mut self, moment: Duration) -> bool {
+        self.store.want_after(moment)
+    }
+
+    fn compare_store(&mut self) {
+        let Some(count) = self.estimate.kept_with_gaps(self.own).filter(|_| self.estimate.keeps_time) else { return };
+        let (date, contradicted) = (self.estimate.expected(self.own), self.store.contradicts());
+        let time = Bounds { high: date.high.max(count.high), ..date };
+        self.store.compare(time, self.standing() == Standing::Confirmed, self.own, self.read_at);
+        if self.store.contradicts() && !contradicted {
+            (self.estimate.standing, self.interval) = (Standing::Unknown, Duration::ZERO);
+        }
+    }
+
     /// How soon after the last look at the fence it wants the next. None if it needs none.
     pub fn wanted_look(&self) -> Option<Duration> {
         self.store.wanted_pause()
+    }
+
+    /// Whether a request waits for that look.
+    pub fn awaits_look(&mut self) -> bool {
+        std::mem::take(&mut self.store.is_awaited)
     }
 
     /// Takes the times in a packet from a node of this cluster.
@@ -222,6 +270,11 @@ impl Clock {
     }
 
     pub fn hear_jumps(&mut self, jumps: Jumps) {
+        let new = jumps.sum.saturating_sub(self.estimate.jumps.sum);
+        // What the others have followed while this node was down is no new step.
+        if jumps > self.estimate.jumps && !self.estimate.keeps_time {
+            self.estimate.gaps = self.estimate.gaps.map(|it| it.plus(new));
+        }
         self.estimate.jumps = self.estimate.jumps.max(jumps);
     }
 
@@ -242,9 +295,7 @@ impl Clock {
             // The node may be the only one.
             self.conclude(members, env);
         }
-        if self.standing() == Standing::Confirmed {
-            self.store.calibrate(self.estimate.expected(self.own), self.own, env.now);
-        }
+        self.compare_store();
         if self.is_tied() {
             self.want_urgent_check();
         }
@@ -323,7 +374,8 @@ impl Clock {
         let majority = check.majority(own, env).filter(|it| it.spread <= MAX_SKEW);
         let store = self.store.time(own, env.now);
         if let Some(store) = store {
-            self.estimate.count_gaps(store.time, majority.map_or_else(|| check.earliest(own), |it| it.time.low), own);
+            let walls = majority.map_or_else(|| check.earliest(own), |it| it.time.low);
+            self.estimate.count_stops(store, walls, majority.is_some(), own);
         }
         let readings = check.readings(self.estimate.own_reading(own), members, env);
         let majority = majority.filter(|it| !check.is_sample(members) || !is_contested(it.time, &readings));
@@ -339,8 +391,10 @@ impl Clock {
             }
             return;
         }
-        let needs_store = self.store.has_jumped() || !majority.is_some_and(|it| is_vouched(it.time, &readings));
-        if needs_store && (is_over || self.estimate.standing != Standing::Confirmed) && self.store.want(env.now) {
+        let needs_store = self.store.contradicts() || !majority.is_some_and(|it| is_vouched(it.time, &readings));
+        let is_patient = self.store.contradicts()
+            || !self.estimate.may_have_reached(own) && !readings.iter().any(|it| is_vouched(it.wall, &readings));
+        if needs_store && (is_over || self.standing() != Standing::Confirmed) && self.store.want(is_patient, env.now) {
             return;
         }
         let have_all_started = readings.iter().all(|it| it.kept.is_none());
@@ -348,14 +402,17 @@ impl Clock {
         let majority = majority.filter(|it| match store {
             _ if !needs_store => true,
             Some(store) => it.time.is_near(store.time, MAX_SKEW) && it.time.low <= store.time.low.plus(MAX_UNWITNESSED),
-            None => !have_all_started,
+            None => {
+                let latest = self.estimate.kept_with_gaps(own).filter(|_| !self.store.has_no_clock());
+                !have_all_started && latest.is_none_or(|latest| it.time.low <= latest.high.plus(MAX_UNWITNESSED))
+            }
         });
         if is_confirmed || is_over {
             let counted = self.counted();
             match majority {
                 Some(majority) => self.estimate.follow(majority, &readings, own, counted, env),
                 None => {
-                    self.estimate.make_do(&readings, store, own, check.began);
+                    self.estimate.make_do(&readings, &self.store, own, check.began, env.now);
                     self.interval = self.interval.min(BUSY_INTERVAL);
                 }
             }
@@ -376,12 +433,13 @@ impl Clock {
                 self.silent = check.unanswered().cloned().collect();
             }
             (self.checked_at, self.check, self.is_asking_again) = (check.began, None, false);
+            self.is_starting = false;
         } else if self.estimate.standing == Standing::Unknown {
             // Entries wait neither for the nodes that the last check waited for in vain, nor after a power cut for one that keeps time.
             let is_down =
                 |node| self.silent.contains(node) && self.peers.get(node).is_none_or(|it| it.heard < self.checked_at);
             if check.unanswered().all(is_down) || have_all_started && is_close {
-                self.estimate.make_do(&readings, store, own, check.began);
+                self.estimate.make_do(&readings, &self.store, own, check.began, env.now);
                 self.checked_lead = check.lead_of(self.estimate.date.origin, own);
             }
         }
@@ -408,8 +466,8 @@ impl Clock {
                 (1 + check.answers.len() >= quorum(env) && env.is_due(check.began + patience)).then_some(false)
             }
             (_, None) => {
-                self.interval = Duration::ZERO;
-                env.wake_by(env.now);
+                self.interval = self.interval.min(MIN_INTERVAL);
+                env.wake_by(env.now.max(self.checked_at + self.interval));
                 None
             }
         }
@@ -428,22 +486,30 @@ impl Clock {
             env.wal.append(&Record::Jumps(jumps));
         }
         if env.now + early >= self.next_record
-            && let Some(kept) = self.time_to_log()
+            && let Some(record) = self.record(env.format)
         {
             self.next_record = env.now + RECORD_INTERVAL;
-            env.wal.append(&Record::Time(kept));
+            env.wal.append(&record);
         }
     }
 
     /// What the node's next run must know.
-    pub fn restate(&self) -> impl Iterator<Item = Record> + use<> {
+    pub fn restate(&self, format: Format) -> impl Iterator<Item = Record> + use<> {
         let jumps = Some(self.logged_jumps).filter(|&jumps| jumps != Jumps::default());
-        jumps.map(Record::Jumps).into_iter().chain(self.time_to_log().map(Record::Time))
+        jumps.map(Record::Jumps).into_iter().chain(self.record(format))
     }
 
-    /// The next run takes any clock that is behind this for a wrong one, so a restart must not decide a tie.
-    fn time_to_log(&self) -> Option<Timestamp> {
-        if self.is_tied() { self.estimate.passed } else { self.kept() }
+    fn record(&self, format: Format) -> Option<Record> {
+        // The next run takes any clock that is behind this for a wrong one, so a restart must not decide a tie.
+        let time = if self.is_tied() { self.estimate.passed } else { self.kept() }?;
+        if format < Format::V5 {
+            return Some(Record::Time(time));
+        }
+        // The next run follows a step that is under way at once, since the log has its jump.
+        let next = if self.standing() == Standing::SteppedForward { self.latest() } else { self.kept() };
+        let rest = lead(next.unwrap_or(time), time);
+        let uptime = self.estimate.gaps.and_then(|it| it.plus(rest).to_log(self.last));
+        Some(Record::Clocks(LoggedTime { time, store_lead: self.store.lead(), uptime }))
     }
 
     /// Has the next check come soon, because holds depend on it.
@@ -492,7 +558,7 @@ impl Clock {
 
     /// The kept time, if this node can vouch for it to others.
     pub fn vouched(&self) -> Option<Timestamp> {
-        self.kept().filter(|_| self.estimate.keeps_time && !self.store.has_jumped())
+        self.kept().filter(|_| self.estimate.keeps_time && !self.store.contradicts())
     }
 
     /// The best guess, for what does no harm if it is early or late.
@@ -535,7 +601,7 @@ impl Clock {
     /// The latest time that both the count and the date allow.
     fn kept_at_most(&self) -> Timestamp {
         let date = self.estimate.date.at(self.own).high;
-        self.estimate.kept_with_gaps(self.own).map_or(date, |time| time.min(date)).plus(self.read_at)
+        self.estimate.kept_with_gaps(self.own).map_or(date, |time| time.high.min(date)).plus(self.read_at)
     }
 
     /// The latest date that a right clock may show. None while the node waits for a check, and in a tie.

@@ -8,8 +8,8 @@ use std::{ops::RangeInclusive, time::Duration};
 use ledger::Timestamp;
 
 use super::{
-    limits::{BUSY_INTERVAL, CHECK_TIMEOUT, FIRST_READING_TIMEOUT, MAX_SKEW, VOTE_TTL},
-    origin::{Bounds, Running, lead},
+    limits::{BUSY_INTERVAL, CHECK_TIMEOUT, MAX_SKEW, MAX_UNWITNESSED, VOTE_TTL},
+    origin::{Bounds, Running},
 };
 use crate::Now;
 
@@ -22,12 +22,18 @@ pub(super) struct StoreClock {
     wanted_at: Option<Duration>,
     /// Whether the last look gave no time.
     is_silent: bool,
-    /// The most by which the store's clock was ahead of the node's time, before any jump.
-    lead: Option<Duration>,
+    /// How far the store's clock is ahead of the node's time, in milliseconds. Each reading moves it as little as it must.
+    offset_ms: i64,
+    /// The part of a negative offset that came at once. No fault of the nodes' clocks explains that, so it is the store's.
+    setback_ms: i64,
+    /// The most that the offset can have been before any jump ahead, and whether it has made one.
+    steady_ms: Option<i64>,
     has_jumped: bool,
-    /// Whether it was behind the last confirmed time that it was compared with. It then has no vote.
-    is_behind: bool,
+    /// When the last look that has ended began.
+    looked_at: Option<Duration>,
+    pub is_awaited: bool,
     has_been_read: bool,
+    has_been_reached: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -40,10 +46,18 @@ struct Reading {
 #[derive(Clone, Copy)]
 pub(super) struct StoreTime {
     pub time: Bounds,
+    /// See [`LoggedTime::store_lead`](crate::env::logged_time::LoggedTime::store_lead).
+    pub lead: Duration,
     pub has_vote: bool,
+    /// See [`StoreClock::contradicts`].
+    pub contradicts: bool,
 }
 
 impl StoreClock {
+    pub fn with_lead(lead: Duration) -> StoreClock {
+        StoreClock { offset_ms: millis(lead), ..StoreClock::default() }
+    }
+
     pub fn forget(&mut self, now: Duration) {
         (self.reading, self.doubted_at, self.wanted_at) = (None, now, None);
     }
@@ -61,7 +75,7 @@ impl StoreClock {
 
     /// The store's clock showed this at some moment between `since` and `now`.
     pub fn hear(&mut self, since: Now, shown: Option<RangeInclusive<Timestamp>>, own: Timestamp, now: Duration) {
-        self.is_silent = shown.is_none();
+        (self.is_silent, self.looked_at) = (shown.is_none(), Some(since.elapsed));
         if let Some(shown) = shown.filter(|_| since.elapsed >= self.doubted_at) {
             let earliest = Running { origin: shown.start().minus(now), own };
             let latest = Running { origin: shown.end().minus(since.elapsed), own: since.wall.minus(since.elapsed) };
@@ -73,45 +87,73 @@ impl StoreClock {
     pub fn time(&self, own: Timestamp, now: Duration) -> Option<StoreTime> {
         let Reading { earliest, latest, fresh_until } = self.reading?;
         let time = Bounds { low: earliest.at(own).low, high: latest.at(own).high };
-        Some(StoreTime { time, has_vote: now < fresh_until && !self.is_behind })
+        let has_vote = now < fresh_until && self.offset_ms >= -millis(MAX_SKEW);
+        Some(StoreTime { time, lead: self.lead(), has_vote, contradicts: self.contradicts() })
     }
 
-    /// Compares a new reading with the node's time. Says whether the store's clock has just jumped ahead of that.
-    pub fn compare(&mut self, store: Bounds, time: Timestamp) -> bool {
-        let had_jumped = self.has_jumped;
-        self.has_jumped = self.lead.is_some_and(|before| lead(store.low, time) > before + MAX_SKEW);
+    /// Compares a fresh reading with the node's time. Only a confirmed one can put the store behind, or one wrong clock would.
+    pub fn compare(&mut self, time: Bounds, is_confirmed: bool, own: Timestamp, now: Duration) {
+        let Some(reading) = self.reading.filter(|it| now < it.fresh_until) else { return };
+        let between = |one: Timestamp, other: Timestamp| one.0.wrapping_sub(other.0) as i64;
+        let (least, most) =
+            (between(reading.earliest.at(own).low, time.high), between(reading.latest.at(own).high, time.low));
+        let offset = self.offset_ms.max(least).min(if is_confirmed { most } else { most.max(0) });
+        let has_gone_back = offset < self.offset_ms - millis(MAX_UNWITNESSED);
+        self.setback_ms = if has_gone_back { offset } else { self.setback_ms.max(offset) }.min(0);
+        self.offset_ms = offset;
+        self.has_jumped = self.steady_ms.is_some_and(|before| least > before + millis(MAX_SKEW));
         if !self.has_jumped {
-            self.lead = self.lead.max(Some(lead(store.high, time)));
-        }
-        self.has_jumped && !had_jumped
-    }
-
-    /// Compares a fresh reading with a time that a check has confirmed. Nothing else lowers the lead, or one wrong clock would.
-    pub fn calibrate(&mut self, confirmed: Bounds, own: Timestamp, now: Duration) {
-        if let Some(reading) = self.reading.filter(|it| now < it.fresh_until) {
-            let latest = reading.latest.at(own).high;
-            self.lead = self.lead.min(Some(lead(latest, confirmed.high)));
-            self.is_behind = lead(confirmed.low, latest) > MAX_SKEW;
+            self.steady_ms = self.steady_ms.filter(|_| !is_confirmed).max(Some(most.max(0)));
         }
     }
 
-    /// Either the store's clock is wrong, or the node has been frozen with all of its own, and perhaps every other node too.
-    pub fn has_jumped(&self) -> bool {
-        self.has_jumped
+    pub fn lead(&self) -> Duration {
+        Duration::from_millis(self.offset_ms.try_into().unwrap_or(0))
+    }
+
+    /// Either the store's clock is wrong, or the node's have all drifted or been frozen, and perhaps every other node's too.
+    pub fn contradicts(&self) -> bool {
+        self.has_jumped || (self.offset_ms - self.setback_ms).abs() > millis(MAX_UNWITNESSED)
+    }
+
+    pub fn hear_fence(&mut self) {
+        self.has_been_reached = true;
+    }
+
+    /// So it is with a folder that the node may not write to.
+    pub fn has_no_clock(&self) -> bool {
+        self.has_been_reached && !self.has_been_read
     }
 
     /// Asks for a look, unless there has just been one. Says whether a check should wait for that.
-    pub fn want(&mut self, now: Duration) -> bool {
+    /// One that `is_patient` waits until the look fails, however long that takes.
+    pub fn want(&mut self, is_patient: bool, now: Duration) -> bool {
         if self.reading.is_some_and(|it| now + VOTE_TTL / 2 < it.fresh_until) {
             return false;
         }
         let since = *self.wanted_at.get_or_insert(now);
-        let timeout = if self.has_been_read { CHECK_TIMEOUT } else { FIRST_READING_TIMEOUT };
-        self.reading.is_none_or(|it| now >= it.fresh_until) && !self.is_silent && now < since + timeout
+        let is_worth_it = is_patient && self.reading.is_none() || now < since + CHECK_TIMEOUT;
+        self.reading.is_none_or(|it| now >= it.fresh_until) && !self.is_silent && is_worth_it
+    }
+
+    /// Asks for a look that begins at this moment or later. Says whether one has ended, or the last gave no time.
+    pub fn want_after(&mut self, moment: Duration) -> bool {
+        if self.looked_at >= Some(moment) {
+            return true;
+        }
+        if self.is_silent {
+            self.wanted_at.get_or_insert(moment);
+        }
+        self.is_awaited |= !self.is_silent;
+        self.is_silent
     }
 
     /// The least pause between two looks, while one is wanted.
     pub fn wanted_pause(&self) -> Option<Duration> {
         self.wanted_at.map(|_| if self.is_silent { BUSY_INTERVAL } else { Duration::ZERO })
     }
+}
+
+fn millis(span: Duration) -> i64 {
+    span.as_millis() as i64
 }

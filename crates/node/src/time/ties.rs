@@ -28,8 +28,8 @@ pub(super) struct Known {
     pub passed: Timestamp,
     /// Where its clocks have taken the last time that it went by.
     pub expected: Option<Bounds>,
-    /// What its count would be if every gap that it has left out was a pause. None unless it keeps time.
-    pub with_gaps: Option<Timestamp>,
+    /// What its count may be, given the [gaps](super::gaps) that it has left out. None if nothing bounds those.
+    pub with_gaps: Option<Bounds>,
     pub store: Option<StoreTime>,
 }
 
@@ -72,7 +72,10 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
         // Every node's clock is known to be wrong. If the store's is too, the node goes by the kept time.
         return Some(store.filter(|it| !is_behind(it)).map_or_else(|| readings.to_vec(), |store| vec![store]));
     };
-    if store.is_some_and(|store| !is_behind(&store) || votes(winner) < readings.len()) && !is_witnessed(winner) {
+    let is_contradicted = known.store.is_some_and(|store| store.contradicts);
+    if store.is_some_and(|store| is_contradicted || !is_behind(&store) || votes(winner) < readings.len())
+        && !is_witnessed(winner)
+    {
         return None;
     }
 
@@ -90,9 +93,8 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
         return None;
     }
     let has_sound_count = readings.iter().filter_map(|it| it.kept).any(|it| it.high.plus(MAX_SKEW) >= known.passed);
-    let may_follow_a_pause = votes(winner) == readings.len()
-        && (is_witnessed(winner) || known.with_gaps.is_none_or(|latest| winner.low <= latest.plus(MAX_SKEW)));
-    if has_sound_count && !is_counted(winner) && !may_follow_a_pause {
+    let is_explained = is_witnessed(winner) || known.with_gaps.is_none_or(|count| agree(count, winner));
+    if !is_counted(winner) && (!is_explained || has_sound_count && votes(winner) < readings.len()) {
         return None;
     }
     // The count of a node whose wall clock has lost may still bear the winner out.

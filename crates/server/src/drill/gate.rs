@@ -64,7 +64,7 @@ impl Gate {
                         ArchiveResult::Lease(cut.map(|()| Default::default()))
                     }
                     ArchiveResult::StoreTime { since, .. } => ArchiveResult::StoreTime { since, shown: None },
-                    kept @ ArchiveResult::KeptLease(_) => kept,
+                    kept @ (ArchiveResult::KeptLease(_) | ArchiveResult::FirstStart(_)) => kept,
                     ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),

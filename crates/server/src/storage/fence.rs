@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs, io,
+    io,
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -24,7 +24,6 @@ use tokio::{
     task::{JoinHandle, spawn_blocking},
     time::timeout,
 };
-use uuid::Uuid;
 use wire::{Addr, ClusterId, Fingerprint};
 
 use super::unfenced::Unfenced;
@@ -37,7 +36,7 @@ use crate::{
 /// it passes, so that a slow store gives a lease too.
 const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_LOOK_TIMEOUT: Duration = Duration::from_secs(160);
-/// A folder's clock is read by a write, which may hang while reads do not. The lease waits no longer for it.
+/// A folder's clock is read by a write, which may hang while reads do not. It may take this much longer than they did.
 const CLOCK_TIMEOUT: Duration = Duration::from_millis(400);
 /// The store's clock and this machine's agree if they differ by no more.
 const MAX_SKEW: Duration = Duration::from_secs(1);
@@ -109,9 +108,13 @@ pub fn spawn(
     to_loop: InboxSender,
 ) -> io::Result<Sender<Look>> {
     let tell = move |result| to_loop.post(Message::Event(Event::Archive(result)));
-    let witness = witness.zip(machine_boot());
+    let witness = witness.zip(*crate::clock::MACHINE_BOOT);
     let kept =
         witness.as_ref().zip(cluster).and_then(|((file, boot), cluster)| KeptLease::new(cluster, *boot).read(file));
+    if let Some((file, boot)) = &witness {
+        let first = KeptLease::first_start(file, *boot, crate::clock::now(Duration::ZERO, 0));
+        first.into_iter().for_each(|clocks| tell(ArchiveResult::FirstStart(clocks)));
+    }
     kept.into_iter().for_each(|lease| tell(ArchiveResult::KeptLease(lease)));
     let (seen, lease) = ((None, Instant::now()), kept.unwrap_or_default());
     let mut lookout = Lookout {
@@ -137,7 +140,8 @@ pub fn spawn(
         for look in looks {
             let Look { since, .. } = look;
             let result = runtime.block_on(lookout.look(look));
-            tell(ArchiveResult::StoreTime { since, shown: runtime.block_on(lookout.read_clock(since)) });
+            let has_read = matches!(result, ArchiveResult::Lease(Ok(_)));
+            tell(ArchiveResult::StoreTime { since, shown: runtime.block_on(lookout.read_clock(since, has_read)) });
             if let Some(revoked) = lookout.inherited.as_mut().filter(|it| !it.is_empty()) {
                 tell(ArchiveResult::Revoked(std::mem::take(revoked)));
             }
@@ -145,12 +149,6 @@ pub fn spawn(
         }
     })?;
     Ok(sender)
-}
-
-/// The kernel draws it at each boot, which is also when the clock of [`Now::uptime`] starts again.
-fn machine_boot() -> Option<u64> {
-    let id: Uuid = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().parse().ok()?;
-    Some(id.as_u64_pair().1)
 }
 
 impl Lookout {
@@ -203,14 +201,15 @@ impl Lookout {
     }
 
     /// What the store's clock has shown during the look that began at `since`.
-    async fn read_clock(&mut self, since: Now) -> Option<RangeInclusive<Timestamp>> {
+    async fn read_clock(&mut self, since: Now, has_read: bool) -> Option<RangeInclusive<Timestamp>> {
         if self.reading.as_ref().is_some_and(|it| !it.is_finished()) {
             return None;
         }
         let reading = self.reading.insert(tokio::spawn(self.fence.as_ref()?.read_clock()));
-        let shown = timeout(CLOCK_TIMEOUT, reading).await.ok()?.ok()??;
-        let took = crate::clock::now(Duration::ZERO, 0).uptime.saturating_sub(since.uptime);
-        let differ = shown.end().plus(MAX_SKEW) < since.wall || *shown.start() > since.wall.plus(took + MAX_SKEW);
+        let took = || crate::clock::now(Duration::ZERO, 0).uptime.saturating_sub(since.uptime);
+        let patience = if has_read { took() } else { Duration::ZERO };
+        let shown = timeout(CLOCK_TIMEOUT + patience, reading).await.ok()?.ok()??;
+        let differ = shown.end().plus(MAX_SKEW) < since.wall || *shown.start() > since.wall.plus(took() + MAX_SKEW);
         if !std::mem::replace(&mut self.do_clocks_differ, differ) && differ {
             let lead_ms = shown.start().0.wrapping_sub(since.wall.0) as i64;
             tracing::warn!(

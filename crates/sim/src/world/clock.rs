@@ -8,7 +8,7 @@ use node::Now;
 /// The true date at which every run begins.
 pub const DAWN: Timestamp = Timestamp(1_800_000_000_000);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Clock {
     /// The true time of the last change, and what the clock read then.
     set_at: Duration,
@@ -17,30 +17,41 @@ pub struct Clock {
     rate: u32,
     skew_ms: i64,
     /// The time for which the machine was frozen, which none of its clocks has counted.
-    pub missed: Duration,
+    missed: Duration,
+    /// What freezes have taken from the uptime, and what leaps have added. Unlike the rest, these outlast the process.
+    uptime_lost: Duration,
+    uptime_gained: Duration,
+    pub boot: u64,
 }
 
 impl Clock {
-    pub fn start(now: Duration) -> Clock {
-        Clock { set_at: now, read: Duration::ZERO, rate: 100, skew_ms: 0, missed: Duration::ZERO }
+    /// The clocks of a new process on this machine.
+    pub fn start(&self, now: Duration) -> Clock {
+        Clock { set_at: now, read: Duration::ZERO, rate: 100, missed: Duration::ZERO, ..*self }
+    }
+
+    pub fn miss(&mut self, span: Duration) {
+        self.missed += span;
+        self.uptime_lost += span;
     }
 
     pub fn set(&mut self, now: Duration, rate: u32, skew_ms: i64) {
         *self = Clock { set_at: now, read: self.now(now).elapsed, rate, skew_ms, ..*self };
     }
 
-    /// Moves the monotonic clock ahead at once.
+    /// Moves the monotonic clock and the uptime ahead at once.
     pub fn leap(&mut self, span: Duration) {
         self.read += span;
+        self.uptime_gained += span;
     }
 
     pub fn now(&self, now: Duration) -> Now {
         let passed = now - self.set_at;
         let elapsed = self.read + if self.rate == 100 { passed } else { passed * self.rate / 100 };
-        let now = now - self.missed;
         // The machine's own clock is as slow as a lease allows.
-        let uptime = now * 10 / 11;
-        Now { elapsed, wall: Timestamp(DAWN.plus(now).0.saturating_add_signed(self.skew_ms)), uptime }
+        let uptime = (now - self.uptime_lost) * 10 / 11 + self.uptime_gained;
+        let wall = Timestamp(DAWN.plus(now - self.missed).0.saturating_add_signed(self.skew_ms));
+        Now { elapsed, wall, uptime, boot: Some(self.boot), was_continued: false }
     }
 
     /// The true time by which it will read `elapsed`. It must be running.

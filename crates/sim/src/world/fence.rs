@@ -32,6 +32,8 @@ pub struct Leases {
     pub is_halted: bool,
     /// Whether the store's clock tells only whole seconds, as a bucket's does. That of every other seed does.
     pub is_coarse: bool,
+    /// The sum of the leaps that it has followed.
+    pub leapt_ms: i64,
     /// Looks draw from a stream of their own, as the network does, so that they leave the course of other faults alone.
     pub rng: SmallRng,
 }
@@ -43,6 +45,7 @@ impl Leases {
             is_apart: true,
             is_halted: false,
             is_coarse: seed % 2 == 1,
+            leapt_ms: 0,
             rng: SmallRng::seed_from_u64(!seed),
         }
     }
@@ -93,14 +96,18 @@ impl World {
             Fault::StoreClock { skew_ms } | Fault::TimeServer { skew_ms, store: true, .. } => Some(skew_ms),
             _ => None,
         });
-        let time = self.date().0.saturating_add_signed(skews.last().unwrap_or(0));
+        let time = self.date().0.saturating_add_signed(self.leases.leapt_ms + skews.last().unwrap_or(0));
         let unit = if self.leases.is_coarse { 1000 } else { 1 };
         Timestamp(time - time % unit)..=Timestamp(time - time % unit + unit)
     }
 
     /// Tells a node that has just started of the lease in its witness.
     pub(super) fn recall_lease(&mut self, node: usize) {
-        if let Some(lease) = KeptLease::new(self.cluster, 0).read(&self.hosts[node].memory.open_or_create("witness")) {
+        let (witness, now) = (self.hosts[node].memory.open_or_create("witness"), self.hosts[node].clock.now(self.now));
+        if let Some(first) = KeptLease::first_start(&witness, 0, now) {
+            self.hosts[node].tell(self.now, Event::Archive(ArchiveResult::FirstStart(first)));
+        }
+        if let Some(lease) = KeptLease::new(self.cluster, 0).read(&witness) {
             self.hosts[node].tell(self.now, Event::Archive(ArchiveResult::KeptLease(lease)));
         }
     }

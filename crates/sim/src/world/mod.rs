@@ -335,6 +335,12 @@ impl World {
         &self.shape
     }
 
+    /// The latest date in the node's shards. It must be running.
+    pub fn date_of_last_entry(&self, node: usize) -> Timestamp {
+        let shards = self.hosts[node].process.iter().flat_map(|process| process.node.shards());
+        shards.map(|(.., shard)| shard.present().date()).max().unwrap_or_default()
+    }
+
     pub fn status(&self, node: usize) -> Option<wire::NodeStatus> {
         self.hosts[node].process.as_ref().map(|process| process.node.status())
     }

@@ -8,6 +8,7 @@ mod overdue;
 mod rules;
 mod slow_answers;
 mod steps_back;
+mod stops;
 mod ties;
 mod unaffordable;
 mod weak_witness;
@@ -412,6 +413,11 @@ fn set_clocks(world: &mut World, nodes: &[usize], skew_ms: i64) {
     }
 }
 
+fn set_clocks_and_uptimes(world: &mut World, nodes: &[usize], skew_ms: i64) {
+    set_clocks(world, nodes, skew_ms);
+    world.leap_uptimes(skew_ms as u32 * MS);
+}
+
 fn cut_off_the_store(world: &mut World) -> FaultId {
     world.keep_fence_in_the_archive();
     world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap()
@@ -711,7 +717,7 @@ fn but_not_before_their_dates_if_the_clocks_that_are_left_are_ahead() {
     destroy_most_nodes(&mut world);
     let holders = holders(&world);
     cut_off_the_store(&mut world);
-    restart_all(&mut world, |world| set_clocks(world, &holders, 60_000));
+    restart_all(&mut world, |world| set_clocks_and_uptimes(world, &holders, 60_000));
     assert_lasted(time_a_hold(&mut world, Duration::ZERO, |_| ()), 120..=125);
 }
 
@@ -847,6 +853,13 @@ fn a_leader_asks_six_nodes_for_each_batch_of_holds_however_many_nodes_there_are(
         }
         await_answers(&mut world);
         assert!(questions(&world) - before <= 2 * 6, "it asked {} times for one batch", questions(&world) - before);
+        let before = questions(&world);
+        for serial in 1000..3000 {
+            let (id, amount) = (TransferId::new(world.date(), serial), 1.try_into().unwrap());
+            let hold = Hold { id, account: GATE.into(), amount, expires_in: 60.try_into().unwrap() };
+            world.ask(0, Ask::Hold(hold)).and_then(|_| world.run_for(MS / 2)).unwrap();
+        }
+        assert!(questions(&world) - before <= 100 * 6, "it asked {} times in a second", questions(&world) - before);
     }
 }
 
@@ -1137,7 +1150,9 @@ fn outside_the_fault_model_a_hold_keeps_its_date_though_its_key_and_the_clocks_t
     assert!(held(&mut world) > 0 || world.date() >= expires, "the hold was closed before its date");
 }
 
+/// No clock is right afterwards, not even the store's.
 fn leap_all(world: &mut World, skew_ms: i64) {
+    set_stores_clock(world, skew_ms);
     let nodes = Vec::from_iter(world.nodes());
     let pauses =
         Vec::from_iter(nodes.iter().map(|&node| world.inject(Fault::Pause { node, suspended: false }).unwrap()));

@@ -150,8 +150,7 @@ fn one_clock_that_steps_past_the_end_of_the_lease_lengthens_none_and_stops_nothi
 }
 
 #[test]
-#[should_panic(expected = "has stopped the cluster")]
-fn known_bug_342_one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away() {
+fn one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away() {
     for (node, dies_after) in (0..3).flat_map(|node| [None, Some(SECOND / 20), Some(SECOND)].map(|it| (node, it))) {
         let mut world = cluster();
         let began = world.now();
@@ -269,13 +268,56 @@ fn a_clock_that_is_ahead_hides_no_freeze_of_its_own_node() {
     assert!(!reads_within(5 * SECOND, &mut world), "n{node} has revived the cluster");
 }
 
+#[test]
+fn a_restart_long_after_a_step_of_the_clock_hides_no_freeze_of_the_others() {
+    for (before, during) in [([60_000, 0], 0), ([0, -60_000], -60_000), ([0, -60_000], -120_000), ([0, 60_000], 0)] {
+        let mut world = cluster();
+        let set = |world: &mut World, skew_ms| _ = world.inject(Fault::Clock { node: 2, skew_ms, rate: 100 }).unwrap();
+        for skew_ms in before {
+            set(&mut world, skew_ms);
+            world.run_for(15 * SECOND).unwrap();
+        }
+        world.inject(cut(Parties::NODES)).unwrap();
+        let outage = world.inject(Fault::Crash { node: 2, loses_power: false, damage: None }).unwrap();
+        set(&mut world, during);
+        world.freeze_all(&[0, 1], 2 * LEASE).and_then(|()| world.heal(outage)).unwrap();
+        world.run_for(SECOND).unwrap();
+        assert!(!reads_within(5 * SECOND, &mut world), "{before:?} and {during} have hidden the freeze");
+    }
+}
+
+/// The first clock that is set right is just like one that goes wrong.
+#[test]
+fn a_cluster_that_was_frozen_whole_stops_once_each_quorum_has_a_clock_that_is_set_right() {
+    let orders = (0..3).flat_map(|first| [1, 2].map(|place| [first, (first + place) % 3]));
+    for ([first, second], dies) in orders.flat_map(|order| [(order, false), (order, true)]) {
+        let mut world = cluster();
+        world.inject(cut(Parties::NODES)).and_then(|_| world.freeze_all(&[0, 1, 2], 2 * LEASE)).unwrap();
+        let set_right = |node| Fault::Clock { node, skew_ms: 20_000, rate: 100 };
+        let crash = Fault::Crash { node: first, loses_power: false, damage: None };
+        for fault in [if dies { crash } else { set_right(first) }, set_right(second)] {
+            world.inject(fault).and_then(|_| world.run_for(SECOND)).unwrap();
+        }
+        assert!(!reads_within(5 * SECOND, &mut world), "n{first} and n{second} were outvoted");
+    }
+}
+
+#[test]
+fn a_node_that_restarts_with_its_clock_ahead_stops_nothing_while_the_fence_is_away() {
+    start_with_a_clock_ahead(false);
+}
+
 /// To the other two, that is just like a freeze of their own while the third was down.
 #[test]
 #[should_panic(expected = "one clock has stopped the cluster")]
-fn known_bug_460_a_node_that_starts_with_its_clock_ahead_stops_nothing_while_the_fence_is_away() {
+fn known_bug_460_nor_does_one_whose_machine_boots_so() {
+    start_with_a_clock_ahead(true);
+}
+
+fn start_with_a_clock_ahead(loses_power: bool) {
     let mut world = cluster();
     world.inject(cut(Parties::NODES)).unwrap();
-    let outage = world.inject(Fault::Crash { node: 2, loses_power: false, damage: None }).unwrap();
+    let outage = world.inject(Fault::Crash { node: 2, loses_power, damage: None }).unwrap();
     world.inject(Fault::Clock { node: 2, skew_ms: 3_600_000, rate: 100 }).unwrap();
     world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
     assert!(pays_within(2 * SECOND, &mut world), "one clock has stopped the cluster");

@@ -88,8 +88,10 @@ fn a_minority_of_wrong_clocks_and_old_packets_date_nothing_early() {
 fn clocks_that_leap_in_turn_get_no_overdue_hold_captured() {
     // The last two once failed.
     (0..40).into_par_iter().chain([88, 147]).for_each(|seed| {
-        let hint = "to see why: cargo run --release -p sim -- trace --faults leaps";
-        seeded::run(Faults::Leaps, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+        for (faults, name) in [(Faults::Leaps, "leaps"), (Faults::WitnessedLeaps, "witnessed-leaps")] {
+            let hint = format!("to see why: cargo run --release -p sim -- trace --faults {name}");
+            seeded::run(faults, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+        }
     });
 }
 

@@ -177,16 +177,21 @@ pub enum Payload {
     Letter(crate::Letter),
 }
 
-impl PeerMessage {
-    /// Ends each packet of a node whose wall clock has gone back by so much against its uptime. It has the form of an empty
-    /// loan that nobody asked for, so that format 4 can carry it.
-    pub fn setback(length: Duration) -> PeerMessage {
-        PeerMessage::ThisLease { question: 0, left: Duration::ZERO, length }
+impl Packet {
+    /// What the sender's wall clock would show if it had only run on with its uptime.
+    pub fn unstepped_clock(&self) -> Timestamp {
+        match self.messages.last() {
+            Some(&PeerMessage::ThisLease { question: 0, left, length }) => self.clock.minus(left).plus(length),
+            _ => self.clock,
+        }
     }
+}
 
-    pub fn as_setback(&self) -> Option<Duration> {
-        let &PeerMessage::ThisLease { question: 0, left: Duration::ZERO, length } = self else { return None };
-        Some(length)
+impl PeerMessage {
+    /// Ends each packet of a node whose wall clock has moved by so much against its uptime. It has the form of a loan that
+    /// nobody asked for, so that format 4 can carry it.
+    pub fn steps(ahead: Duration, back: Duration) -> PeerMessage {
+        PeerMessage::ThisLease { question: 0, left: ahead, length: back }
     }
 
     /// Whether it keeps a replica's log or state up to date.

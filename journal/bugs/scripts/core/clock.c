@@ -1,1 +1,1 @@
-../447-448/clock.c
+../store-clock/clock.c

@@ -8,7 +8,10 @@ use wire::{Answer, DataOp, Format, Op, Unavailable};
 use crate::{
     context::{Context, LongRead, PendingRequest},
     group::Group,
-    holds::expiry::{awaits_expiry, has_holds},
+    holds::{
+        confirmations::is_ahead,
+        expiry::{awaits_expiry, has_holds},
+    },
     leader::Leader,
     payments::{
         bundle::{Bundle, Read, Write},
@@ -27,11 +30,13 @@ impl Leader {
         if !cx.env.is_in_turn && op.payment().is_some_and(|(it, _)| has_holds(it.from, &self.proposals, shard)) {
             return cx.returned.push(request);
         }
+        if let Some((transfer, terms)) = op.payment()
+            && (terms.opens_hold().is_some() || is_ahead(transfer.id, &cx.clock))
+        {
+            return self.confirmations.push(transfer.id, request, &cx.clock, &mut cx.env);
+        }
         let command = match *op {
             DataOp::Pay(transfer) => self.pay(transfer, Terms::NONE, &request, group, cx),
-            DataOp::PayWith(ref it) if it.terms.opens_hold().is_some() => {
-                return self.openings.push(request, &cx.clock, &mut cx.env);
-            }
             DataOp::PayWith(ref it) => self.pay(it.transfer, &it.terms, &request, group, cx),
             DataOp::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             DataOp::AwaitCredit { payee, receipt } => {
@@ -85,12 +90,12 @@ impl Leader {
         self.proposals.unapplied(account).new_holds > 0
     }
 
-    /// Queues the new holds that have waited for a check of the clocks.
-    pub(in crate::leader) fn open_holds(&mut self, group: &Group, cx: &mut Context) {
-        while let Some((request, is_confirmed)) = self.openings.pop(&mut cx.clock, &mut cx.env) {
+    /// Queues the transfers and new holds that have waited for a check of the clocks.
+    pub(in crate::leader) fn queue_confirmed(&mut self, group: &Group, cx: &mut Context) {
+        while let Some((request, is_confirmed)) = self.confirmations.pop(&mut cx.clock, &mut cx.env) {
             let (transfer, terms) = request.op.payment().expect("an opening is not a payment");
             let command = self.pay(transfer, terms, &request, group, cx).map(|command| match command {
-                Command::PayWith { instruction, absence, .. } if !is_confirmed => {
+                Command::PayWith { instruction, absence, .. } if !is_confirmed && terms.opens_hold().is_some() => {
                     Command::OpenTimedHold { instruction, absence }
                 }
                 command => command,
@@ -127,6 +132,7 @@ impl Leader {
             Write::Pay { transfer, .. } => {
                 !has_holds(transfer.from, &self.proposals, &group.shard)
                     && transfer.id.validate().is_ok()
+                    && !is_ahead(transfer.id, &cx.clock)
                     && !transfer.is_first_funding()
                     && self.reason_to_defer(transfer, Terms::NONE, Absence::default(), group, cx).is_none()
             }

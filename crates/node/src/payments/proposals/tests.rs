@@ -148,7 +148,7 @@ fn a_hold_whose_opening_is_not_applied_by_its_date_decides_no_payment() {
     push_payment(hold.into(), &mut proposals);
     for tenth in 1..=11 {
         cx.env.now = tenth * Duration::from_millis(100);
-        cx.clock.read(Now { elapsed: cx.env.now, uptime: cx.env.now, wall: LOGGED.plus(cx.env.now) });
+        cx.clock.read(Now { elapsed: cx.env.now, uptime: cx.env.now, wall: LOGGED.plus(cx.env.now), ..Now::default() });
         proposals.propose(group, 0, &cx.clock, &mut cx.batch_timer, &mut cx.env);
         assert_eq!(awaits_expiry(payment(hold, 2), Terms::NONE, &mut proposals, &group.shard, &cx.clock), tenth == 11);
     }

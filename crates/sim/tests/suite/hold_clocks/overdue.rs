@@ -96,6 +96,19 @@ fn a_hold_from_just_before_a_restart_with_clocks_ahead_keeps_no_payment_waiting(
 
 #[test]
 #[should_panic(expected = "the payment waited for an overdue hold")]
+fn known_bug_55_a_hold_keeps_no_payment_waiting_after_a_power_cut_that_most_nodes_do_not_outlast() {
+    let mut world = cluster(0, 7);
+    let hold = hold_all(&mut world, 30);
+    destroy_most_nodes(&mut world);
+    let unplug = |node| Fault::Crash { node, loses_power: true, damage: None };
+    let outages = Vec::from_iter(holders(&world).into_iter().map(|node| world.inject(unplug(node)).unwrap()));
+    world.run_for(60 * SECOND).unwrap();
+    outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+    assert_paid_within(&mut world, hold, 5 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the payment waited for an overdue hold")]
 fn known_bug_445_a_hold_that_was_opened_without_most_nodes_keeps_no_payment_waiting_after_an_outage() {
     let mut world = cluster(0, 7);
     destroy_most_nodes(&mut world);

@@ -114,6 +114,18 @@ fn slow_answers_move_no_date_off_a_right_clock() {
     let node = distance_the_followers(&mut world, 45 * MS);
     let pause = world.inject(Fault::Pause { node, suspended: true }).unwrap();
     world.run_for(90 * MS).and_then(|()| world.heal(pause)).and_then(|()| world.run_for(150 * MS)).unwrap();
+    for _ in 0..20 {
+        let date = world.date();
+        send(&mut world, date, None);
+        await_answers(&mut world);
+        let after_ms = world.date_of_last_entry(node).0 as i64 - date.0 as i64;
+        assert!((0..=10).contains(&after_ms), "a payment is dated {after_ms} ms after its call");
+    }
+    world
+        .inject(Fault::Pause { node, suspended: true })
+        .and_then(|it| world.run_for(90 * MS).and(world.heal(it)))
+        .unwrap();
+    world.run_for(150 * MS).unwrap();
     // Each opening waits for one round trip.
     assert_dated(&mut world, 90..=100);
 }

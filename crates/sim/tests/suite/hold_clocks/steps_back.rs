@@ -4,7 +4,7 @@ use super::*;
 
 /// Opens a hold while every node takes clocks that are an hour ahead for right, and then sets them right.
 fn open_in_a_wrong_time(world: &mut World, key_lead: Duration, seconds: u64) -> TransferId {
-    restart_all(world, |world| set_clocks(world, &[0, 1, 2], HOUR_MS));
+    restart_all(world, |world| set_clocks_and_uptimes(world, &[0, 1, 2], HOUR_MS));
     world.run_for(15 * SECOND).unwrap();
     let (id, amount) = (TransferId::new(world.date().plus(key_lead), 1), 900.try_into().unwrap());
     outcome(world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: seconds.try_into().unwrap() }));

@@ -51,8 +51,7 @@ fn a_store_whose_clock_was_seen_to_be_behind_dates_nothing_after_any_pause() {
 }
 
 #[test]
-#[should_panic(expected = "a right key is called early")]
-fn known_bug_468_nor_does_one_that_has_just_lost_as_much_as_the_pause_lasts() {
+fn nor_does_one_that_has_just_lost_as_much_as_the_pause_lasts() {
     pause_beside_a_late_store(0, 0, 15);
 }
 
@@ -79,17 +78,15 @@ fn nodes_that_start_with_wrong_clocks_wait_for_a_slow_store() {
 }
 
 #[test]
-#[should_panic(expected = "the early key was paid")]
-fn known_bug_530_they_wait_for_it_however_slow_it_is() {
+fn they_wait_for_it_however_slow_it_is() {
     start_beside_a_slow_store(19 * SECOND);
 }
 
 #[test]
-#[should_panic(expected = "the hold is short")]
-fn known_bug_467_a_hold_that_slow_clocks_have_dated_outlasts_a_restart_with_right_ones() {
+fn a_hold_that_slow_clocks_have_dated_outlasts_a_restart_with_right_ones() {
     let mut world = cluster(0, 3);
     world.freeze_all(&[0, 1, 2], 25 * SECOND).unwrap();
-    let lasted = time_a_hold(&mut world, 20 * SECOND, |world| {
+    let lasted = time_a_hold(&mut world, 25 * SECOND, |world| {
         let outages = [0, 1, 2].map(|node| world.inject(kill(node)).unwrap());
         set_clocks_of_nodes(world, &[0, 1, 2], 0);
         outages.into_iter().for_each(|outage| world.heal(outage).unwrap());

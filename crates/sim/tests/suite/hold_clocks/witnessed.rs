@@ -115,10 +115,17 @@ fn a_wrong_clock_at_the_store_dates_nothing_and_costs_at_most_a_wait() {
 }
 
 #[test]
-fn a_store_whose_clock_drifts_stops_no_cluster_that_keeps_time() {
-    let mut world = cluster(1, 3);
+fn a_store_whose_clock_drifts_stops_no_cluster_that_keeps_time_until_it_is_over_three_seconds_off() {
+    for (seed, steps) in [(0, 6), (1, 6), (0, 7), (1, 9)] {
+        assert_eq!(waits_after_a_drift(seed, steps), steps > 6);
+    }
+}
+
+/// To the nodes, that is just like a drift of all their own clocks.
+fn waits_after_a_drift(seed: u64, steps: i64) -> bool {
+    let mut world = cluster(seed, 3);
     tap_in(&mut world);
-    for step in 1..10 {
+    for step in 1..=steps {
         set_stores_clock(&mut world, step * 500);
         world.run_for(30 * SECOND).unwrap();
     }
@@ -126,7 +133,7 @@ fn a_store_whose_clock_drifts_stops_no_cluster_that_keeps_time() {
         restart(&mut world, node, SECOND);
         world.run_for(2 * SECOND).unwrap();
     });
-    assert!(!assert_right_answers(&mut world));
+    assert_right_answers(&mut world)
 }
 
 #[test]
@@ -142,8 +149,7 @@ fn a_hold_is_on_time_after_a_pause_of_every_node() {
 }
 
 #[test]
-#[should_panic(expected = "a hold is short")]
-fn known_bug_464_a_leap_of_every_clock_shortens_no_hold_though_the_store_shares_it() {
+fn a_leap_of_every_clock_shortens_no_hold_though_the_store_shares_it() {
     let mut world = cluster(0, 3);
     tap_in(&mut world);
     world.run_for(10 * SECOND).unwrap();
@@ -196,6 +202,24 @@ fn a_shard_that_was_frozen_and_cut_off_dates_nothing_after_its_next_check() {
     let mut world = thaw_unawares(7);
     world.run_for(4 * SECOND).unwrap();
     assert_no_old_key_is_paid(&mut world);
+}
+
+#[test]
+fn a_key_that_is_ahead_of_frozen_clocks_is_neither_dated_nor_refused_by_them() {
+    for (nodes, frozen_s) in [(3, 5), (3, 60), (7, 5), (7, 60)] {
+        let mut world = cluster(0, nodes);
+        let holders = holders(&world);
+        out_of_reach::cut_off(&mut world, &holders);
+        world.freeze_all(&holders, frozen_s * SECOND).unwrap();
+        let date = world.date();
+        let call = send(&mut world, date, None);
+        world.run_for(SECOND).unwrap();
+        let is_tied = world.status(leader(&world)).unwrap().facts.are_clocks_tied;
+        assert!(world.calls()[call].is_open() && is_tied, "frozen clocks have judged the key");
+        set_clocks_of_nodes(&mut world, &holders, i64::from(frozen_s) * 1000);
+        world.run_for(3 * SECOND).unwrap();
+        assert!(is_paid(&world, call));
+    }
 }
 
 #[test]

@@ -1,0 +1,30 @@
+//! What one run of a node tells the next about the time.
+
+use std::time::Duration;
+
+use ledger::Timestamp;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LoggedTime {
+    /// It has passed, whatever the clocks say after a restart.
+    pub time: Timestamp,
+    /// How far the store's clock was ahead of the node's. So much of what it shows later is no outage.
+    pub store_lead: Duration,
+    pub uptime: Option<LoggedUptime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoggedUptime {
+    pub boot: u64,
+    pub uptime: Duration,
+    pub gaps: Gaps,
+}
+
+/// The most that the kept time has left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Gaps {
+    pub all: Duration,
+    /// The part of that which it may still be carried over.
+    pub stops: Duration,
+}

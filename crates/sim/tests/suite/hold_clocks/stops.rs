@@ -1,0 +1,113 @@
+//! Time that no node has seen pass, and that the wall clocks and the store's all show wrongly.
+
+use super::{witnessed::assert_right_answers, *};
+
+/// Stops these nodes for a second, with or without their machines, and does something to the world meanwhile.
+fn restart_these(world: &mut World, nodes: &[usize], loses_power: bool, meanwhile: impl FnOnce(&mut World)) {
+    let crash = |&node: &usize| world.inject(Fault::Crash { node, loses_power, damage: None }).unwrap();
+    let outages = Vec::from_iter(nodes.iter().map(crash));
+    world.run_for(SECOND).unwrap();
+    meanwhile(world);
+    outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+}
+
+#[test]
+fn a_hold_is_whole_though_the_uptimes_and_the_store_share_a_leap() {
+    for (seed, span) in [(0, 600 * MS), (0, 30 * SECOND), (1, 30 * SECOND)] {
+        let story = |world: &mut World| {
+            let leap = world.inject(Fault::Leap { first: Parties::NODES, span, store: true });
+            leap.and_then(|leap| world.heal(leap)).unwrap();
+        };
+        assert_lasted(time_a_hold(&mut cluster(seed, 3), Duration::ZERO, story), 60..=62);
+    }
+}
+
+#[test]
+fn a_hold_is_whole_though_the_store_shares_an_error_with_which_nodes_restart() {
+    for (nodes, loses_power) in [(3, false), (7, false), (7, true)] {
+        assert_whole_after_a_shared_error(nodes, loses_power);
+    }
+}
+
+/// To the nodes, that is just like a power cut of three hours.
+#[test]
+#[should_panic(expected = "the hold is short")]
+fn known_bug_446_a_hold_is_whole_though_the_store_shares_an_error_with_which_most_machines_boot() {
+    assert_whole_after_a_shared_error(3, true);
+}
+
+fn assert_whole_after_a_shared_error(nodes: usize, loses_power: bool) {
+    let mut world = cluster(0, nodes);
+    tap_in(&mut world);
+    world.run_for(10 * SECOND).unwrap();
+    destroy_most_nodes(&mut world);
+    let (holders, all) = (holders(&world), Vec::from_iter(world.nodes()));
+    restart_these(&mut world, &holders, loses_power, |world| set_clocks(world, &all, 3 * HOUR_MS));
+    world.run_for(20 * SECOND).unwrap();
+    assert_eq!(held(&mut world), 900, "the hold is short");
+}
+
+/// Moves the clocks of all three nodes this far, by steps that are too small to be seen.
+fn drift(world: &mut World, skew_ms: i64) {
+    for step in 1..=skew_ms.abs() / 20 {
+        set_clocks_of_nodes(world, &[0, 1, 2], step * 20 * skew_ms.signum());
+        world.run_for(SECOND).unwrap();
+    }
+    world.run_for(35 * SECOND).unwrap();
+}
+
+#[test]
+fn clocks_that_have_all_drifted_by_over_three_seconds_date_nothing() {
+    for (seed, skew_ms) in [(0, -3200), (0, 3200), (1, -4200), (1, 4200)] {
+        let mut world = cluster(seed, 3);
+        tap_in(&mut world);
+        drift(&mut world, skew_ms);
+        let date = world.date();
+        let call = send(&mut world, date, None);
+        world.run_for(2 * SECOND).unwrap();
+        assert!(!is_paid(&world, call), "clocks that are off by {skew_ms} ms have dated a payment");
+        set_clocks_of_nodes(&mut world, &[0, 1, 2], 0);
+        world.run_for(3 * SECOND).unwrap();
+        assert!(is_paid(&world, call), "right clocks have not ended the wait");
+    }
+}
+
+#[test]
+fn a_hold_that_slow_clocks_have_dated_outlasts_a_power_cut_that_sets_them_right() {
+    for skew_ms in [-600, -2500] {
+        let mut world = cluster(0, 3);
+        drift(&mut world, skew_ms);
+        let story =
+            |world: &mut World| restart_these(world, &[0, 1, 2], true, |it| set_clocks_of_nodes(it, &[0, 1, 2], 0));
+        assert_lasted(time_a_hold(&mut world, Duration::ZERO, story), 60..=63);
+    }
+}
+
+#[test]
+fn clocks_that_contradict_their_uptimes_date_nothing_while_the_store_is_away() {
+    for (restarts, skew_ms) in [(false, HOUR_MS), (true, 300_000), (true, -30_000)] {
+        let mut world = cluster(0, 3);
+        world.set_lease(2 * 3600 * SECOND);
+        tap_in(&mut world);
+        world.run_for(35 * SECOND).unwrap();
+        cut_off_the_store(&mut world);
+        match restarts {
+            true => restart_all(&mut world, |world| set_clocks_of_nodes(world, &[0, 1, 2], skew_ms)),
+            false => set_clocks_of_nodes(&mut world, &[0, 1, 2], skew_ms),
+        }
+        assert_right_answers(&mut world);
+    }
+}
+
+#[test]
+fn right_clocks_do_not_wait_for_a_store_that_hangs_when_all_nodes_restart() {
+    let mut world = cluster(0, 3);
+    world.run_for(10 * SECOND).unwrap();
+    world.keep_fence_in_the_archive();
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 600 * SECOND, failing: 1.0 }).unwrap();
+    restart_all(&mut world, |_| ());
+    let date = world.date();
+    let call = send(&mut world, date, None);
+    world.run_for(3 * SECOND).unwrap();
+    assert!(is_paid(&world, call));
+}
