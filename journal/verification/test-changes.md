@@ -2054,3 +2054,4 @@ Other changes:
 - `open_in_a_wrong_time` and `but_not_before_their_dates_*` need nodes that take wrong clocks for right. The uptime now shows those up, so it leaps too. Their assertions are the same.
 - Bug 467's test has a key that matches the frozen clocks. Its old one was 5 s ahead, which now gives the freeze away.
 - In the simulator a leap moves the uptime, a freeze's loss of uptime outlasts a restart, and a node reads a wrong clock from its first moment.
+`every_call_reaches_the_ledger` demands `unknown_currency` again, and bug 367's expected failure must fail again.

@@ -11,8 +11,6 @@ mod freezing;
 mod history;
 mod holds;
 mod input;
-#[path = "../common/known_bugs.rs"]
-mod known_bugs;
 mod library;
 mod midnight;
 mod openapi;

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::{Driver, LONG, Language, driver, gathering::at_once};
-use crate::{known_bugs::may_fail_with, up::Up};
+use crate::up::Up;
 
 in_each_language![a_burst_of_reads_is_answered];
 
@@ -22,9 +22,8 @@ fn a_python_client_works_off_a_backlog() {
 
 #[test]
 #[ignore = "needs Python and Node.js"]
+#[should_panic(expected = "it was held up")]
 fn known_bug_367_an_async_clients_reads_of_the_archive_hold_up_no_fresh_look_up() {
-    may_fail_with("it was held up", || {
-        let status = driver::python("clients/python/tests/backlog.py").arg("--few-files").status().unwrap();
-        assert!(status.success(), "it was held up");
-    });
+    let status = driver::python("clients/python/tests/backlog.py").arg("--few-files").status().unwrap();
+    assert!(status.success(), "it was held up");
 }

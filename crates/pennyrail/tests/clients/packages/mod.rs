@@ -215,8 +215,12 @@ fn every_call_reaches_the_ledger(language: Language) {
         assert_eq!(package.call(json!(["account", id])), Value::Null);
         assert_eq!(package.call(json!(["open_account", id, "PNY"]))["balance"], 0);
     }
-    let (first, may_be_retry) = first_call(|| package.call(json!(["open_account", "3", "EUR"])));
-    assert!(first["error"] == "unknown_currency" || may_be_retry && first["error"] == "no_answer", "{first}");
+    // A refusal that follows a retry is rightly no answer, so the call is repeated until it needs none.
+    let refusal = eventually("a call needs no retry", || {
+        let (answer, may_be_retry) = first_call(|| package.call(json!(["open_account", "3", "EUR"])));
+        (!may_be_retry || answer["error"] != "no_answer").then_some(answer)
+    });
+    assert_eq!(refusal, json!({ "error": "unknown_currency" }));
     assert_eq!(package.call(json!(["account", "1/entries"])), json!({ "error": "invalid_request" }));
 
     let too_early = new_key();
