@@ -2055,3 +2055,4 @@ Other changes:
 - Bug 467's test has a key that matches the frozen clocks. Its old one was 5 s ahead, which now gives the freeze away.
 - In the simulator a leap moves the uptime, a freeze's loss of uptime outlasts a restart, and a node reads a wrong clock from its first moment.
 `every_call_reaches_the_ledger` demands `unknown_currency` again, and bug 367's expected failure must fail again.
+- The new test of 572 read only the last line of a log, and failed now and then, when a warning came after it. It now looks for the reason in the whole log.

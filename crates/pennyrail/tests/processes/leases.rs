@@ -443,7 +443,10 @@ fn an_old_folder_that_is_started_with_its_replacements_archive_stops_for_good() 
     old.cluster.nodes[0].kill();
     said(replace_from(&archive(&old), &old, &name, &id, &new, &[]).0);
     give_archive(&mut old, &new.path().join("archive"));
-    assert!(eventually(|| old.cluster.nodes[0].died()).contains("a restore has replaced this cluster"));
+    eventually(|| old.cluster.nodes[0].died());
+    // Another thread's warning about the archive may come after these words.
+    let log = fs::read_to_string(&old.cluster.nodes[0].log).unwrap();
+    assert!(log.contains("stopping for good, because a restore has replaced this cluster"), "{log}");
 }
 
 #[test]

@@ -766,3 +766,12 @@ fn a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_not
     assert_eq!(answers[0], Answer::TokenPut(Vec::new()));
     assert_eq!(answers[1..], [const { Answer::Denied(Denial::Revoked) }; 5]);
 }
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "was told the routes")]
+fn known_bug_18_a_node_that_is_cut_off_tells_a_revoked_token_no_routes() {
+    let (bench, node, stolen) = revoke_behind_a_removed_node();
+    let answer = eventually(|| ask(&bench.cluster.nodes[node].addr, &stolen, Op::Data(DataOp::Routes)).ok());
+    assert!(!matches!(answer, Answer::Routes(_)), "a revoked token was told the routes");
+}
