@@ -65,14 +65,11 @@ impl Archive {
         links: impl IntoIterator<Item = (Key, Link)>,
         own: &HashSet<FileId>,
     ) -> Result<HashSet<FileId>, Error> {
-        let visit = |file, _, buckets| async move {
+        let visit = |file, _, buckets: Vec<Key>| async move {
             if !own.contains(&file) {
                 return Ok(Vec::new());
             }
-            match self.visit(file, None, buckets).await {
-                Err(Error::Missing(_) | Error::Damaged(..)) => Ok(Vec::new()),
-                links => links,
-            }
+            Ok(self.unless_lost(|| self.visit(file, None, buckets.clone())).await?.unwrap_or_default())
         };
         walk(links, visit, drop).await
     }

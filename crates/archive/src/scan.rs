@@ -41,22 +41,38 @@ impl Archive {
         Ok(missing)
     }
 
+    /// None if the file that `read` needs is missing or damaged, or fails twice at a store that answers, as one on a bad sector does.
+    pub async fn unless_lost<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<Option<T>, Error> {
+        for _ in 0..2 {
+            match read().await {
+                Ok(contents) => return Ok(Some(contents)),
+                Err(Error::Missing(_) | Error::Damaged(..)) => break,
+                Err(error @ Error::Unreachable(_)) => _ = self.owner().await.or(Err(error))?,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
     /// Every record of a file.
     pub async fn records(&self, file: FileId) -> Result<Vec<Record>, Error> {
-        Ok(self.whole_file(file).await?.records)
+        Ok(self.whole_file(file).await?.rows.into_iter().map(|row| row.record).collect())
     }
 
     /// The same, with what orders it among other files.
     pub async fn whole_file(&self, file: FileId) -> Result<WholeFile, Error> {
         let bytes = self.store.get(&path(file)).await?.ok_or(Error::Missing(file))?;
         let decode = move || {
-            let (Index { groups, era, mark, .. }, mut records) = (Index::parse(file, &bytes)?, Vec::new());
+            let (Index { groups, era, mark, .. }, mut all) = (Index::parse(file, &bytes)?, Vec::new());
             for Group { rows, layout, .. } in groups {
                 let part = bytes.get(rows.span.start as usize..rows.span.end as usize).unwrap_or_default();
                 rows.check(part)?;
-                records.extend(columns::read_all(&RowGroup::open(part, &layout)?)?.into_iter().map(|row| row.record));
+                all.extend(columns::read_all(&RowGroup::open(part, &layout)?)?);
             }
-            Ok(WholeFile { era, mark, records })
+            Ok(WholeFile { era, mark, rows: all })
         };
         compute(decode).await.map_err(|error: parquet::errors::ParquetError| Error::Damaged(file, error.to_string()))
     }

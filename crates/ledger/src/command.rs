@@ -286,4 +286,6 @@ pub enum Refusal {
     OpenerForgotten,
     #[error("a salvage has paused the payer")]
     Paused,
+    #[error("a salvage has lacked the history that could tell whether the key has paid")]
+    Undecided,
 }

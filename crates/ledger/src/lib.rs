@@ -27,6 +27,7 @@ mod spending;
 mod state;
 mod store;
 mod supply;
+mod undecided;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};

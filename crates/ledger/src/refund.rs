@@ -56,6 +56,9 @@ impl Original {
 }
 
 impl Mark {
+    /// The number of refunds in the mark of a rebuilt one, if the salvage could not read what was left. Since format 5.
+    pub(crate) const UNCOUNTED: u16 = u16::MAX;
+
     /// What one mark shows, if it is the newest that `absence` covers.
     pub(crate) fn of(mark: &Record, absence: Absence) -> Mark {
         let Rules { partial, ruling: Ruling { refunds, refundable, .. }, .. } = *mark.terms().rules();
@@ -110,6 +113,7 @@ impl Books<'_> {
         };
         let (refunds, refundable) = match newest {
             Mark::Absent(_) => (0, paid.get()),
+            Mark::Partial { refunds: Mark::UNCOUNTED, .. } if terms.rules().partial => return Err(Refusal::Undecided),
             Mark::Partial { refunds, refundable, .. } if terms.rules().partial => (refunds, refundable),
             Mark::Partial { .. } | Mark::Found => return Ok(Err(Rejection::AlreadyRefunded)),
         };

@@ -73,7 +73,7 @@ async fn check(archive: &Archive, name: BackupName) -> Result<()> {
 pub async fn check_before_restore(archive: &Archive, backup: &AuditedBackup) -> Result<()> {
     match check_history(archive, backup, Scrutiny::Index).await {
         Ok(_) if archive.was_salvaged_without_files(backup.manifest.name).await? => anyhow::bail!(
-            "the salvage that made this backup lacked files of history, so a key in those may pay twice. If they are back, run \
+            "the salvage that made this backup lacked files of history, so it may have lost payments that they hold. If they are back, run \
              the salvage again, and restore its new backup. To restore this one all the same, give --skip-history-check"
         ),
         Ok(_) => Ok(()),

@@ -30,6 +30,7 @@ pub struct Plan {
     pub location: Location,
     /// None if the cluster is of a format that needs none, and has none.
     fence: Option<Fence>,
+    without_backup: bool,
 }
 
 /// A salvage whose backup is complete.
@@ -43,8 +44,13 @@ pub struct Outcome {
 }
 
 impl Plan {
-    /// With no `location`, the archive is where the nodes have it.
-    pub async fn new(client: &Client, lost: &[String], location: Option<Location>) -> Result<Plan> {
+    /// With no `location`, the archive is where the nodes have it. For `without_backup`, see [`Evidence::gives_up_backup`].
+    pub async fn new(
+        client: &Client,
+        lost: &[String],
+        location: Option<Location>,
+        without_backup: bool,
+    ) -> Result<Plan> {
         let survivors = client.plan_salvage(lost).await?;
         let check = async {
             let named = survivors.0.iter().find_map(|node| node.archive.as_ref()?.parse().ok());
@@ -60,12 +66,13 @@ impl Plan {
             if let Some(config) = survivors.0.iter().find_map(|node| node.status.cluster_config) {
                 let backup =
                     latest_backup(&archive, config.origin).await.context("the latest backup cannot be read")?;
-                ensure!(backup.is_some() || config.origin == Origin::Empty || survivors.hold_every_key(), NO_STATE);
+                let has_every_key = backup.is_some() || config.origin == Origin::Empty || survivors.hold_every_key();
+                ensure!(has_every_key || without_backup, NO_STATE);
             }
             Ok((archive, location, fence))
         };
         let (archive, location, fence) = check.await.context("this has changed nothing")?;
-        Ok(Plan { survivors, archive, location, fence })
+        Ok(Plan { survivors, archive, location, fence, without_backup })
     }
 
     /// Ends the cluster, and writes the backup. `describe` makes the report that is kept beside it.
@@ -99,6 +106,7 @@ impl Plan {
             archive,
             copies: provenances.zip(copies.clone()).collect(),
             backup,
+            without_backup: self.without_backup,
             own_files,
             cluster_config,
             progress,
@@ -173,19 +181,12 @@ fn usable<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     }
 }
 
-/// Tells a file that is lost from a store that cannot be reached, which is worth another run.
-fn readable<T>(file: FileId, result: Result<T, Error>) -> Result<Result<T, FileId>, Error> {
-    match result {
-        Err(Error::Missing(_) | Error::Damaged(..)) => Ok(Err(file)),
-        result => result.map(Ok),
-    }
-}
-
 /// The evidence, as the archive holds it.
 struct Stored<'a> {
     archive: &'a Archive,
     copies: Vec<(Provenance, StoredCopy)>,
     backup: Option<(Archive, Manifest)>,
+    without_backup: bool,
     own_files: HashSet<FileId>,
     cluster_config: wire::ClusterConfig,
     progress: Progress<'a>,
@@ -207,6 +208,10 @@ impl Evidence for Stored<'_> {
         self.cluster_config.origin == Origin::Empty
     }
 
+    fn gives_up_backup(&self) -> bool {
+        self.without_backup
+    }
+
     fn backed_up(&mut self, key: Key) -> Result<Option<Shard>> {
         let Some((place, manifest)) = &self.backup else { return Ok(None) };
         let shard = manifest.shards.iter().find(|it| it.marker.prefix.contains(key));
@@ -218,7 +223,9 @@ impl Evidence for Stored<'_> {
     fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>> {
         Handle::current().block_on(async {
             let files = self.archive.files_beyond(known.iter().copied()).await?;
-            let reads = stream::iter(&files).map(async |&file| readable(file, self.archive.whole_file(file).await));
+            let reads = stream::iter(&files).map(async |&file| {
+                self.archive.unless_lost(|| self.archive.whole_file(file)).await.map(|it| it.ok_or(file))
+            });
             let mut unreadable = Vec::new();
             let (mut reads, mut done) = (reads.buffered(FILES_PER_CORE * crate::cores()), 0);
             while let Some(file) = reads.try_next().await? {
@@ -235,10 +242,10 @@ impl Evidence for Stored<'_> {
     }
 
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>> {
-        let read = async |part @ (file, _)| match self.archive.read_all(vec![part]).await {
+        let read = async |part @ (file, _)| match self.archive.unless_lost(|| self.archive.read_all(vec![part])).await {
             // No ancestor was tried before the halt, so none may keep the salvage from finishing.
             Err(_) if !self.own_files.contains(&file) => Ok(Err(file)),
-            result => readable(file, result.map(|mut it| it.remove(0))),
+            result => result.map(|read| read.map(|mut it| it.remove(0)).ok_or(file)),
         };
         Ok(Handle::current().block_on(try_join_all(parts.into_iter().map(read)))?)
     }

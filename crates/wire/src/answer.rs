@@ -191,7 +191,7 @@ pub enum Unavailable {
     FutureId,
     #[error("the shard holds as much unarchived history as it may; check that the archive can be written")]
     ArchiveBehind,
-    #[error("only the archive can tell, and it cannot be read")]
+    #[error("only the archive can tell, and it cannot be read, or a salvage has lacked that part of it")]
     ArchiveUnreadable,
     #[error("the archive is still being searched")]
     Searching,

@@ -12,27 +12,17 @@ use crate::{
 };
 
 /// For each currency whose money will not add up once the orphans are debited: how much is missing.
-pub(super) fn unexplained<'a>(
-    pieces: &Pieces,
-    orphans: impl IntoIterator<Item = &'a Orphan>,
-) -> BTreeMap<Currency, i128> {
+pub(super) fn unexplained(pieces: &Pieces, orphans: &[Orphan]) -> BTreeMap<Currency, i128> {
     let mut missing = BTreeMap::<Currency, i128>::new();
     let mut add = |currency, amount| *missing.entry(currency).or_default() += amount;
     for cut in pieces.all.iter().filter_map(|piece| piece.shard.count()) {
         cut.sums.supplies.iter().for_each(|&(currency, supply)| add(currency, supply.get().into()));
         cut.sums.balances.iter().for_each(|(&currency, &sum)| add(currency, -(sum as i128)));
     }
-    orphans.into_iter().for_each(|it| add(it.currency, total(&it.instruction).into()));
+    orphans.iter().for_each(|it| add(it.currency, total(&it.instruction).into()));
     pieces.postponed.iter().for_each(|it| add(it.currency, -i128::from(it.transfer.amount.get())));
     missing.retain(|_, amount| *amount != 0);
     missing
-}
-
-/// Where the money adds up without the doubtful debits, their payers have them. The others are rebuilt, so that their keys cannot
-/// pay again, and the loss account pays for them, so that no wallet is debited twice.
-pub(super) fn settle_doubts(pieces: &Pieces, orphans: &mut Vec<Orphan>) {
-    let missing = unexplained(pieces, orphans.iter().filter(|it| !it.is_doubtful));
-    orphans.retain(|it| !it.is_doubtful || missing.contains_key(&it.currency));
 }
 
 pub(super) fn book<E: Evidence>(
@@ -58,11 +48,8 @@ pub(super) fn book<E: Evidence>(
         let ReceiptId { stream, number } = ReceiptId::LAST_REBUILT;
         piece.shard.cursors.raise(stream, piece.prefix, number);
     }
-    for &Orphan { ref instruction, currency, is_doubtful, .. } in orphans {
+    for &Orphan { ref instruction, currency, .. } in orphans {
         let mark = refunds::rules_of_mark(losses.pieces, instruction, orphans, evidence)?;
-        if is_doubtful {
-            losses.advance(instruction.transfer.from, currency, total(instruction))?;
-        }
         losses.fund(instruction.transfer.from, currency, total(instruction))?;
         losses.pieces.debit(instruction, Some(&mark), currency, now)?;
         losses.report.rebuilt.push(instruction.clone());
@@ -98,15 +85,10 @@ struct Losses<'a> {
 }
 
 impl Losses<'_> {
-    /// Sees that the account has this much beside its holds.
+    /// Sees that the account has this much beside its holds, at the loss account's cost.
     fn fund(&mut self, account: AccountId, currency: Currency, needed: u64) -> Result<(), Invalid> {
         let (balance, held) = self.pieces.account(account).map_or((0, 0), |it| (it.balance, it.held));
-        self.advance(account, currency, (needed + held).saturating_sub(balance))
-    }
-
-    /// Adds this much to the account, at the loss account's cost.
-    fn advance(&mut self, account: AccountId, currency: Currency, amount: u64) -> Result<(), Invalid> {
-        let loss = AccountId::loss(currency);
+        let (amount, loss) = ((needed + held).saturating_sub(balance), AccountId::loss(currency));
         if account == loss {
             self.draw(currency, amount, loss)
         } else if amount > 0 {

@@ -2,7 +2,7 @@
 //!
 //! [`pieces`] picks the latest state of each key. A key whose state may be out of date is *exposed*. [`replay`] brings those
 //! keys up to the archive, [`pairing`] gives every debit its credits and every credit its debit, and [`losses`] books what
-//! cannot be rebuilt.
+//! cannot be rebuilt. Nothing is guessed about [`gaps`] in history.
 //!
 //! **Invariant:** a key that is not exposed keeps every record that it had. No key of a payment is paid twice, no balance is
 //! negative or below its holds, and each supply adds up, with nothing in flight.
@@ -10,6 +10,7 @@
 //! No clock decides what is read or kept. The [`baseline`] bounds that, and [`window`] says from when answers may be lost.
 
 mod baseline;
+mod gaps;
 mod legs;
 mod losses;
 mod order;
@@ -25,13 +26,14 @@ pub use self::window::Exposure;
 use self::{baseline::Baseline, pieces::Pieces};
 use crate::{
     AccountId, BACKUP_CUT_STRIDE, Command, Contents, Currency, Excerpt, FileId, GroupId, HashSecret, Instruction,
-    Invalid, Key, Link, Record, Restore, Restored, Shard, Timestamp, Wanted,
+    Invalid, Key, Link, Restore, Restored, Row, Shard, Timestamp, Wanted,
 };
 
 /// Why a restored cluster cannot be salvaged. Its ancestors' files do not show which of their records the backup had.
 pub const NO_STATE: Invalid = Invalid(
     "some accounts have no replica left, the cluster has no intact backup, and the one that it was restored from is missing or \
-     damaged. Put a backup back, or start a lost node. If you cannot, restore another backup",
+     damaged. Put a backup back, or start a lost node. If you cannot, restore another backup, or give \
+     --without-backup, which moves those accounts' money to the loss account",
 );
 
 /// A copy of a shard that has survived.
@@ -54,16 +56,16 @@ pub enum Provenance {
     Majority,
 }
 
-/// All the records of one file of history, with its [era](crate::Contents::era) and its [mark](crate::Contents::mark).
+/// All the rows of one file of history, with its [era](crate::Contents::era) and its [mark](crate::Contents::mark).
 pub struct WholeFile {
     pub era: u16,
     pub mark: u64,
-    pub records: Vec<Record>,
+    pub rows: Vec<Row>,
 }
 
 impl From<&Contents> for WholeFile {
     fn from(file: &Contents) -> WholeFile {
-        WholeFile { era: file.era, mark: file.mark, records: file.rows().map(|row| row.record.clone()).collect() }
+        WholeFile { era: file.era, mark: file.mark, rows: file.rows().cloned().collect() }
     }
 }
 
@@ -76,6 +78,9 @@ pub trait Evidence {
 
     /// False if the cluster was restored from a backup.
     fn began_empty(&self) -> bool;
+
+    /// Whether the operator accepts that keys start from nothing, if they have no replica and that backup is gone.
+    fn gives_up_backup(&self) -> bool;
 
     /// The shard that serves this key in the latest backup, if there is a backup.
     fn backed_up(&mut self, key: Key) -> Result<Option<Shard>, Self::Error>;
@@ -175,20 +180,24 @@ fn attempt<E: Evidence>(
     ending @ Ending { now, .. }: Ending,
     baseline: &mut Baseline,
 ) -> Result<(Pieces, SalvageReport), Setback<E::Error>> {
-    let mut pieces = Pieces::choose(remnants, evidence, ending, baseline.cut)?;
+    let mut pieces = Pieces::choose(remnants, evidence, ending, baseline)?;
     let archived = replay::gather(&pieces, evidence, baseline)?;
     pieces.allow_for_steps(archived.era, now);
     pairing::check_tails(&pieces, evidence)?;
     let replayed = replay::replay(&mut pieces, &archived.late, evidence)?;
     let mut report = SalvageReport { replayed: replayed.len() as u64, ..SalvageReport::default() };
     report.unreadable.extend(archived.unreadable);
+    gaps::allow_for(&report.unreadable, &mut pieces, baseline, now, evidence).map_err(Setback::Failed)?;
     let unpaired = (archived.late, archived.payments);
-    let mut orphans = pairing::settle(&mut pieces, unpaired, &replayed, baseline, now, evidence, &mut report)?;
+    let orphans = pairing::settle(&mut pieces, unpaired, &replayed, baseline, now, evidence, &mut report)?;
     report.exposed = pieces.all.iter().filter_map(|piece| piece.exposure).collect();
-    losses::settle_doubts(&pieces, &mut orphans);
     report.unexplained = losses::unexplained(&pieces, &orphans);
     losses::book(&mut pieces, &orphans, now, evidence, &mut report)?;
-    report.exposed.iter().for_each(|exposure| pieces.books(exposure.keys.first(), now).pause());
+    for exposure in &report.exposed {
+        let mut books = pieces.books(exposure.keys.first(), now);
+        books.pause();
+        exposure.undecided_before.into_iter().for_each(|date| books.leave_undecided(date));
+    }
     report.unreadable.extend(pieces.unreadable.take());
     Ok((pieces, report))
 }

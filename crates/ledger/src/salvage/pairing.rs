@@ -21,8 +21,6 @@ pub(super) struct Orphan {
     at: Timestamp,
     pub instruction: Instruction,
     pub currency: Currency,
-    /// Whether the payer may have the debit after all, in a file that cannot be read.
-    pub is_doubtful: bool,
 }
 
 /// What is known of one payer's key.
@@ -84,10 +82,15 @@ pub(super) fn settle<E: Evidence>(
     let shards = || pieces.all.iter().map(|piece| &piece.shard);
     // An archived entry that lies beyond a gap is no part of this ledger.
     let late = late.into_iter().map(|(_, it)| it).filter(|it| it.sequence() <= Some(pieces.sequence(it.account())));
-    shards().flat_map(remembered).chain(late).for_each(|record| _ = payments.add(pieces, record));
+    let is_delivered = |(it, source): &&(Record, usize)| {
+        pieces.of(it.account().key()).source == *source && pieces.delivered.contains(&(name(it), *source))
+    };
+    let delivered = pieces.forgotten.iter().filter(is_delivered).map(|(credit, _)| credit.clone());
+    shards().flat_map(remembered).chain(delivered).chain(late).for_each(|record| _ = payments.add(pieces, record));
     shards().flat_map(Leg::unacknowledged).chain(baseline.unacknowledged.clone()).for_each(|it| payments.add_leg(it));
 
     let (mut orphans, mut numbers) = (Vec::new(), BTreeMap::<Stream, u64>::new());
+    let has_read_all = !baseline.is_lost && report.unreadable.is_empty();
     for (key, Payment { debit, receipts, credits }) in payments.open {
         let mut unpaired = Vec::from_iter(credits.iter().map(|credit| (credit.transfer, name(credit))));
         let first_credited = credits.iter().map(|credit| credit.at).min().unwrap_or(now);
@@ -106,16 +109,18 @@ pub(super) fn settle<E: Evidence>(
             leg.receipt.into_iter().for_each(|it| raise(&mut numbers, it.stream, it.number));
             let has_passed = match (is_counted, &debit) {
                 _ if has_record => continue,
+                // Only a credit in a gap might show that another leader has paid this key.
+                _ if tail.is_some() && pieces.is_undecided(key) => true,
                 (Some(is_counted), _) => is_counted,
                 // The credit was made in the same step, so any state of the payee from that step on has it.
-                (None, Some(debit)) if tail.is_none() => {
-                    payee.exposure.is_none()
-                        || !replayed.contains(&name(debit))
-                            && (payee.source == payers_source
-                                || baseline.has(debit, evidence).map_err(Setback::Failed)?
-                                || baseline.is_lost && pieces.may_have_credit(leg.transfer, debit.at, evidence)?)
+                (None, Some(_)) if tail.is_none() && payee.exposure.is_none() => true,
+                (None, Some(debit)) => {
+                    let is_committed = tail.is_none() && !replayed.contains(&name(debit));
+                    is_committed
+                        && (payee.source == payers_source || baseline.has(debit, evidence).map_err(Setback::Failed)?)
+                        || !has_read_all && pieces.may_have_credit(leg.transfer, debit.at, evidence)?
                 }
-                (None, _) => false,
+                (None, None) => false,
             };
             if !has_passed {
                 paid.push(leg.clone());
@@ -139,9 +144,8 @@ pub(super) fn settle<E: Evidence>(
                     pieces.widen_window(key.0.key(), orphan.at);
                     orphans.push(orphan);
                 }
-                Recorded::Unknown
-                    if pieces.of(key.0.key()).exposure.is_some_and(|it| it.has_outlived(orphan.at, now)) => {}
-                Recorded::Unknown => orphans.push(Orphan { is_doubtful: true, ..orphan }),
+                // The payer may have the debit. If not, the money does not add up, and is written off.
+                Recorded::Unknown => pieces.leave_undecided(key),
             }
         }
     }
@@ -213,7 +217,7 @@ fn orphan(mut legs: Vec<Leg>, at: Timestamp, refunded: Option<&Refunded>) -> Opt
     let Leg { transfer, terms, currency, .. } = legs.remove(own.unwrap_or(guess));
     let fees = legs.iter().map(|it| Fee { to: it.transfer.to, amount: it.transfer.amount }).collect();
     let instruction = Instruction { transfer, terms: Terms { fees, ..terms } };
-    Some(Orphan { at, instruction, currency, is_doubtful: false })
+    Some(Orphan { at, instruction, currency })
 }
 
 fn raise(numbers: &mut BTreeMap<Stream, u64>, stream: Stream, number: u64) {

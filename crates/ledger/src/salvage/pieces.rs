@@ -9,7 +9,9 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, Setback, legs::Leg, window::Dates};
+use super::{
+    Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, Setback, baseline::Baseline, legs::Leg, window::Dates,
+};
 use crate::{
     Absence, AccountId, Applied, Command, Currency, Cursors, Epoch, FileId, GroupId, HashSecret, Invalid, Key, Marker,
     Outcome, Period, Prefix, Progress, Query, QueryResult, Record, Shard, Timestamp, Transfer, TransferId,
@@ -46,6 +48,8 @@ pub(super) struct Pieces {
     pub unproven: BTreeMap<(PaymentKey, usize), Outcome>,
     /// The credits that their deliveries have made, which no cursor counts. Each is with its remnant's place.
     pub delivered: BTreeSet<(EntryName, usize)>,
+    /// The records that they have forgotten, likewise. Nothing else shows such a credit if its file is lost.
+    pub forgotten: Vec<(Record, usize)>,
     /// The accounts that the replay has left with more in holds than they have.
     pub overheld: BTreeSet<AccountId>,
     /// The currencies whose reserves it has opened again.
@@ -87,12 +91,12 @@ impl Pieces {
     pub fn choose<E: Evidence>(
         mut remnants: Vec<Remnant>,
         evidence: &mut E,
-        Ending { cluster, max_depth, .. }: Ending,
-        baseline_cut: u64,
+        Ending { cluster, max_depth, now }: Ending,
+        baseline: &Baseline,
     ) -> Result<Pieces, Setback<E::Error>> {
         let mut dates = Vec::from_iter(remnants.iter().map(|it| Dates::of(&it.shard)));
-        let mut pieces = Pieces::default();
-        let committed = remnants.iter_mut().enumerate().map(|(source, it)| pieces.apply_tail(source, it, baseline_cut));
+        let (mut pieces, replicas) = (Pieces::default(), remnants.len());
+        let committed = remnants.iter_mut().enumerate().map(|(source, it)| pieces.apply_tail(source, it, baseline.cut));
         let mut committed = committed.collect::<Result<Vec<_>, _>>()?;
         for shard in past_states(&remnants, evidence, max_depth).map_err(Setback::Failed)? {
             dates.push(Dates::of(&shard));
@@ -119,7 +123,12 @@ impl Pieces {
                 shard.is_outdated = false;
                 shard.adopt_present();
                 shard.end_feed_at(cluster, &committed[source]);
-                let exposure = (!is_current).then(|| dates[source].expose(prefix, shard.shared_with(cluster, prefix)));
+                let mut exposure =
+                    (!is_current).then(|| dates[source].expose(prefix, shard.shared_with(cluster, prefix)));
+                // These keys start from nothing, so all that they had inherited is a gap.
+                if baseline.is_lost && source >= replicas {
+                    exposure.iter_mut().for_each(|it| it.allow_for_credits_until(now, now));
+                }
                 pieces.all.push(Piece { prefix, shard, source, exposure });
             }
         }
@@ -153,6 +162,12 @@ impl Pieces {
                 let receipts = if let Command::Deliver(delivery) = &command { &delivery.receipts[..] } else { &[] };
                 let payees = BTreeMap::from_iter(receipts.iter().map(|it| (it.to, sequence(shard, it.to))));
                 let (transfer, awaited) = (command.transfer(), shard.taking().map(|it| it.handoff().moving()));
+                for span in if let Command::Forget(spans) = &command { &spans[..] } else { &[] } {
+                    let Some(history) = shard.store.bucket(span.key).map(|it| &it.history) else { continue };
+                    let records =
+                        history.range(span.start..span.end).map(|(at, stored, _)| history.record(at, &stored));
+                    self.forgotten.extend(records.map(|record| (record, source)));
+                }
                 let result = shard.apply(at, command);
                 for (payee, before) in payees {
                     self.delivered.extend((before + 1..=sequence(shard, payee)).map(|it| ((payee, it), source)));
@@ -187,6 +202,15 @@ impl Pieces {
     pub fn widen_window(&mut self, key: Key, date: Timestamp) {
         let place = self.place(key);
         self.all[place].exposure.iter_mut().for_each(|it| it.since = it.since.min(date));
+    }
+
+    pub fn is_undecided(&self, (payer, id): PaymentKey) -> bool {
+        self.of(payer.key()).exposure.is_some_and(|it| Some(id.date()) < it.undecided_before)
+    }
+
+    pub fn leave_undecided(&mut self, (payer, id): PaymentKey) {
+        let place = self.place(payer.key());
+        self.all[place].exposure.iter_mut().for_each(|it| it.leave_undecided(id.date()));
     }
 
     fn place(&self, key: Key) -> usize {
@@ -282,7 +306,8 @@ impl Pieces {
     }
 }
 
-/// The backup's shards for the keys that no remnant is current for. With no backup, it is the empty ledger, if the cluster began so.
+/// The backup's shards for the keys that no remnant is current for. With no backup, it is the empty ledger, if the cluster began so
+/// or the operator accepts that.
 fn past_states<E: Evidence>(remnants: &[Remnant], evidence: &mut E, max_depth: u8) -> Result<Vec<Shard>, E::Error> {
     let mut covered = Vec::from_iter(offers(remnants).iter().filter(|it| it.is_current).map(|it| it.prefix));
     let mut shards = Vec::new();
@@ -292,7 +317,7 @@ fn past_states<E: Evidence>(remnants: &[Remnant], evidence: &mut E, max_depth: u
         covered.push(shard.served().filter(|it| it.contains(key)).ok_or(Invalid("the backup lacks a shard"))?);
         shards.push(shard);
     }
-    if shards.is_empty() && evidence.began_empty() {
+    if shards.is_empty() && (evidence.began_empty() || evidence.gives_up_backup()) {
         let secret = remnants.first().map_or(HashSecret::new(0), |it| it.shard.store.secret());
         shards.push(Shard::root(GroupId(0), max_depth, secret));
     }

@@ -13,7 +13,7 @@ use super::{
     pieces::{EntryName, Pieces},
 };
 use crate::{
-    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Record, Timestamp, TransferId,
+    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Record, Row, Timestamp, TransferId,
     books::Books,
     store::{Found, StoredRecord},
 };
@@ -35,11 +35,13 @@ pub(super) fn gather<E: Evidence>(
     baseline: &Baseline,
 ) -> Result<Archived, Setback<E::Error>> {
     let (mut late, mut payments, mut latest_era, mut demoted) = (Vec::new(), Payments::default(), 0, None);
-    let mut take = |WholeFile { era, mark, records }| {
+    let mut chained = BTreeSet::new();
+    let mut take = |WholeFile { era, mark, rows }| {
         latest_era = era.max(latest_era);
-        for record in records {
+        for Row { record, previous } in rows {
             let (piece, time) = (pieces.of(record.account().key()), FeedTime::new(era, record.at));
             let is_lacking = record.sequence() > Some(pieces.sequence(record.account()));
+            chained.extend(previous.filter(|_| is_lacking));
             match piece.exposure {
                 None if is_lacking || era > 0 && time > piece.shard.present() => {
                     demoted = Some(Setback::Demoted(piece.source, Provenance::Minority))
@@ -50,7 +52,9 @@ pub(super) fn gather<E: Evidence>(
         }
     };
     let mut unreadable = evidence.scan(&baseline.links, &mut take).map_err(Setback::Failed)?;
-    let linked = Vec::from_iter(pieces.all.iter().flat_map(|piece| piece.shard.links()));
+    // No piece leads to a file from after its state, but the account's next entry does.
+    let chained = chained.into_iter().map(|file| (Key(0), Link { file, level: 0, start: 0, dates: None, times: None }));
+    let linked = Vec::from_iter(pieces.all.iter().flat_map(|piece| piece.shard.links()).chain(chained));
     unreadable.extend(evidence.missing(&baseline.links, &linked).map_err(Setback::Failed)?);
     let late = order::join(late);
     match demoted.or_else(|| Some(Setback::Demoted(contradicted_tail(pieces, &late)?, Provenance::Past))) {

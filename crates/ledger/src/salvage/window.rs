@@ -18,6 +18,8 @@ pub struct Exposure {
     pub since: Timestamp,
     /// The feed time of its latest record that is known to be committed.
     pub latest: FeedTime,
+    /// A key that is dated before this may have paid without leaving a trace, so it is never judged afresh.
+    pub undecided_before: Option<Timestamp>,
     /// The committed present of its keys.
     present: FeedTime,
 }
@@ -25,6 +27,9 @@ pub struct Exposure {
 impl Exposure {
     /// The window that is printed is wider by this at both ends, which is more than clocks that are kept right can differ.
     pub const MAX_DATE_ERROR: Duration = Duration::from_secs(5);
+
+    /// No leader takes a new key that is dated further ahead of its time.
+    pub const MAX_KEY_LEAD: Duration = Duration::from_secs(10);
 
     /// The start of the window that is printed.
     pub fn start(&self) -> Timestamp {
@@ -39,11 +44,15 @@ impl Exposure {
         }
     }
 
-    /// Whether the range's committed state is later than this date of another shard. The window's start is early on purpose, so
-    /// it decides only if the range's own clock is in doubt.
-    pub(super) fn has_outlived(&self, date: Timestamp, now: Timestamp) -> bool {
-        let is_reliable = self.since != Timestamp(0) && self.present.date() <= now;
-        date < if is_reliable { self.present.date().minus(Exposure::MAX_DATE_ERROR) } else { self.start() }
+    /// Leaves this key's date undecided, and every earlier one.
+    pub(super) fn leave_undecided(&mut self, date: Timestamp) {
+        self.undecided_before = self.undecided_before.max(Some(Timestamp(date.0 + 1)));
+    }
+
+    /// Leaves every key undecided that may have been credited by this date of another shard, or by `now` if no date can be relied on.
+    pub(super) fn allow_for_credits_until(&mut self, date: Timestamp, now: Timestamp) {
+        let date = if self.since == Timestamp(0) { date.max(now) } else { date };
+        self.leave_undecided(date.plus(Exposure::MAX_DATE_ERROR + Exposure::MAX_KEY_LEAD));
     }
 
     /// Whether the range's committed state surely has its records of this time. The dates of era 0 are in no order.
@@ -81,6 +90,12 @@ impl Dates {
         let mut dates = Vec::from_iter(records.iter().filter_map(|(_, date)| *date).take(SAMPLED_KEYS));
         dates.sort_by_key(|&date| Reverse(date));
         let (by_callers, present) = (dates.get(dates.len() / 2).copied().unwrap_or_default(), present.max(latest));
-        Exposure { keys, since: by_callers.min(latest.date()).min(present.date()), latest, present }
+        Exposure {
+            keys,
+            since: by_callers.min(latest.date()).min(present.date()),
+            latest,
+            undecided_before: None,
+            present,
+        }
     }
 }

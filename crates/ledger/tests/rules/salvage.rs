@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use crate::support::*;
 
 const ACCOUNTS: u128 = 8;
+const CONFLICT: Outcome = Outcome::Rejected(Rejection::IdempotencyConflict);
 
 /// A group, with its whole log.
 struct Group {
@@ -24,6 +25,7 @@ struct Cluster {
     files: BTreeMap<FileId, Contents>,
     /// The files that lie in an ancestor's archive.
     inherited: Vec<FileId>,
+    gives_up_backup: bool,
     /// Every payment that was sent, with its answer and the time of that.
     sent: Vec<(Instruction, Option<(Outcome, Timestamp)>)>,
     /// For each remnant: its group, how much of the log it has applied, and its tail.
@@ -52,6 +54,7 @@ impl Cluster {
             groups,
             files: BTreeMap::new(),
             inherited: vec![],
+            gives_up_backup: false,
             sent: vec![],
             remnants: vec![],
         };
@@ -210,13 +213,18 @@ impl Cluster {
         }
     }
 
-    fn look_up(&mut self, ledger: &Restored, Transfer { from: payer, id, .. }: Transfer) -> Option<Record> {
-        let search = |shard: &Shard| shard.search(Query::Outcome { payer, id }, Absence::default()).ok();
-        let mut progress = ledger.shards().iter().find_map(search).unwrap().unwrap();
+    fn search(&mut self, shard: &Shard, query: Query) -> Progress {
+        let mut progress = shard.search(query, Absence::default()).unwrap().unwrap();
         while let Progress::Unfinished(search) = progress {
             let excerpts = self.read(search.wants()).unwrap().into_iter().map(Result::unwrap).collect();
             progress = search.absorb(excerpts).unwrap();
         }
+        progress
+    }
+
+    fn look_up(&mut self, ledger: &Restored, Transfer { from: payer, id, .. }: Transfer) -> Option<Record> {
+        let owner = ledger.shards().iter().find(|shard| shard.serves(payer.key())).unwrap();
+        let progress = self.search(owner, Query::Outcome { payer, id });
         if let Progress::Found(QueryResult::Outcome(record)) = progress { record.map(|it| *it) } else { None }
     }
 }
@@ -258,6 +266,10 @@ impl Evidence for Cluster {
         false
     }
 
+    fn gives_up_backup(&self) -> bool {
+        self.gives_up_backup
+    }
+
     fn backed_up(&mut self, _: Key) -> Result<Option<Shard>, Invalid> {
         Ok(self.copies().rfind(|it| it.provenance == Provenance::Past).map(|backup| backup.shard))
     }
@@ -268,7 +280,15 @@ impl Evidence for Cluster {
     }
 
     fn missing(&mut self, _: &[(Key, Link)], linked: &[(Key, Link)]) -> Result<Vec<FileId>, Invalid> {
-        Ok(linked.iter().map(|(_, link)| link.file).filter(|file| !self.files.contains_key(file)).collect())
+        let (mut links, mut missing) = (linked.to_vec(), Vec::new());
+        while let Some((bucket, Link { file, level, .. })) = links.pop() {
+            match self.files.get(&file) {
+                None => missing.push(file),
+                Some(found) if level > 0 => links.extend(found.forks[&bucket].iter().map(|&link| (bucket, link))),
+                Some(_) => {}
+            }
+        }
+        Ok(missing)
     }
 
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>, Invalid> {
@@ -563,7 +583,7 @@ fn an_account_that_a_tail_or_the_archive_shows_as_closed_stays_closed() {
 
 /// The files are put back afterwards, so that each key's outcome can be read.
 #[test]
-fn a_salvage_finishes_without_some_files_and_takes_no_payment_from_a_wallet_twice() {
+fn a_salvage_finishes_without_some_files_and_no_key_pays_twice() {
     let mut named = 0;
     for seed in 0..1000 {
         let mut cluster = Cluster::new(seed, SUPPLY);
@@ -575,23 +595,31 @@ fn a_salvage_finishes_without_some_files_and_takes_no_payment_from_a_wallet_twic
         assert!(report.unreadable.iter().all(|file| missing.contains_key(file)), "seed {seed}");
         named += report.unreadable.len();
 
-        let linked = Vec::from_iter(ledger.shards().iter().flat_map(Shard::links).map(|(_, link)| link.file));
         cluster.files.extend(missing);
-        let rows = linked.iter().flat_map(|file| cluster.files[file].rows());
-        let debits = Vec::from_iter(rows.map(|row| &row.record).filter(|it| matches!(it.fact, Fact::Debited(..))));
-        for Instruction { transfer, terms } in &report.rebuilt {
-            let owner = ledger.shards().iter().find(|shard| shard.serves(transfer.from.key())).unwrap();
-            let own_files =
-                owner.links().filter(|(bucket, _)| Prefix::of(*bucket, DEPTH).contains(transfer.from.key()));
-            let is_own = |it: &Record| (it.transfer.from, it.transfer.id) == (transfer.from, transfer.id);
-            let has_both = debits.iter().any(|it| is_own(it))
-                && own_files
-                    .filter(|(_, link)| link.level == 0)
-                    .any(|(_, link)| cluster.files[&link.file].rows().any(|it| is_own(&it.record)));
-            let is_advanced = |it: &Instruction| {
-                (it.transfer.to, it.transfer.amount.get()) == (transfer.from, terms.total(transfer.amount))
-            };
-            assert!(!has_both || report.losses.iter().any(is_advanced), "seed {seed}: {transfer:?} was taken twice");
+        let (mut shards, mut entries) = (ledger.into_shards(), Vec::new());
+        for account in (1..=ACCOUNTS).map(AccountId::from) {
+            let (owner, mut from) = (shards.iter().find(|it| it.serves(account.key())).unwrap(), None);
+            loop {
+                let found = cluster.search(owner, Query::Statement { account, period: Period::ALL, limit: 100, from });
+                let Progress::Found(QueryResult::Statement(Some(page))) = found else { panic!("{found:?}") };
+                entries.extend(page.entries);
+                let Some(next) = page.next else { break };
+                from = Some(next);
+            }
+        }
+        for (sent, _) in cluster.sent.split_off(ACCOUNTS as usize) {
+            let own = entries.iter().filter(|it| it.transfer.id == sent.transfer.id);
+            let (debits, credits): (Vec<_>, Vec<_>) = own.partition(|it| it.outcome().is_some());
+            assert!(debits.len() <= 1, "seed {seed}: {sent:?} was taken twice");
+            let mut legs = Vec::from_iter(sent.terms.legs(sent.transfer));
+            for credit in &credits {
+                let place = legs.iter().position(|leg| *leg == credit.transfer);
+                legs.remove(place.unwrap_or_else(|| panic!("seed {seed}: {sent:?} was credited twice")));
+            }
+            let owner = shards.iter_mut().find(|it| it.serves(sent.transfer.from.key())).unwrap();
+            let is_judged_afresh =
+                matches!(retry(&mut cluster, owner, &sent), Ok(Some((outcome, false))) if outcome != CONFLICT);
+            assert!(credits.is_empty() || !is_judged_afresh, "seed {seed}: {sent:?} can pay again");
         }
     }
     assert!(named > 100, "only {named} look-ups met a missing file");
@@ -742,23 +770,37 @@ fn known_bug_419_the_payee_of_a_rebuilt_payment_can_refund_it_though_a_fee_was_l
     assert!(originals_of_a_rebuilt_sale(false)[0] != Original::Missing, "the shop cannot refund");
 }
 
-fn salvaged_with_no_backup_and_half_of_the_replicas() -> Result<Salvaged, Invalid> {
-    let (mut cluster, _) = card_shop_and_bank(SUPPLY);
+/// What a request gets from the salvaged ledger once that is resumed, after the look-up that a node would make.
+fn retry(cluster: &mut Cluster, shard: &mut Shard, request: &Instruction) -> Result<Option<(Outcome, bool)>, Refusal> {
+    let Instruction { transfer: transfer @ Transfer { from: payer, id, .. }, ref terms } = *request;
+    shard.run(Command::Resume(payer.key())).unwrap();
+    match cluster.search(shard, Query::Outcome { payer, id }) {
+        Progress::Found(QueryResult::Outcome(Some(first))) => Ok(Some(first.answer(&transfer, terms))),
+        Progress::Absent(absence) => {
+            let Command::PayWith { instruction, payee, findings, .. } = payment(request) else { unreachable!() };
+            shard.run(Command::PayWith { instruction, payee, absence, findings }).map(|it| it.outcome())
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_restored_cluster_whose_backup_is_gone_is_salvaged_only_on_the_operators_word_and_pays_no_key_again() {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    let fare = Instruction::from(transfer(100, card, shop, 7));
+    cluster.pay(0, fare.clone());
     cluster.split();
+    cluster.archive_all(1);
+    cluster.inherited = cluster.files.keys().copied().collect();
     cluster.remnants.clear();
     cluster.keep(1, Provenance::Majority);
-    cluster.salvage()
-}
+    assert_eq!(cluster.salvage().err(), Some(NO_STATE));
 
-#[test]
-fn a_restored_cluster_whose_backup_is_gone_is_not_taken_for_an_empty_one() {
-    assert_eq!(salvaged_with_no_backup_and_half_of_the_replicas().err(), Some(NO_STATE));
-}
-
-#[test]
-#[should_panic(expected = "the healthy shard is not saved")]
-fn known_bug_420_a_restored_cluster_is_salvaged_though_its_backup_is_gone() {
-    assert!(salvaged_with_no_backup_and_half_of_the_replicas().is_ok(), "the healthy shard is not saved");
+    cluster.gives_up_backup = true;
+    let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+    let mut shards = ledger.into_shards();
+    assert_eq!((shards[1].balance(shop), report.exposed[0].since), (17, Timestamp(0)));
+    assert_eq!(retry(&mut cluster, &mut shards[0], &fare), Err(Refusal::Undecided));
 }
 
 #[test]
@@ -822,85 +864,80 @@ fn a_salvage_of_the_largest_supply_finishes() {
 }
 
 #[test]
-fn a_payment_from_before_the_window_is_not_rebuilt_though_its_debits_file_is_missing() {
-    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
-    cluster.split();
-    let (old, dated) =
-        (cluster.now, |at, random| Transfer { id: TransferId::new(at, random), ..transfer(0, card, shop, 1) });
-    cluster.pay(0, dated(old, 1).into());
-    cluster.deliver(0, 1);
-    cluster.archive_all(0);
-    cluster.files.clear();
-    cluster.now.0 += 60_000;
-    (0..15).for_each(|_| cluster.pay(0, Transfer { amount: Amount::MAX, ..dated(cluster.now, 0) }.into()));
-    cluster.keep(0, Provenance::Minority);
-    let lost = dated(old, 2);
-    // The payer's shard could not have looked the key up without the file, so its receipt is made here.
-    let receipts =
-        vec![Receipt { number: 2, transfer: lost.id, from: card, to: shop, amount: lost.amount, currency: pny() }];
-    let (stream, prefix) = (Stream(Key(0)), Prefix::ROOT);
-    let delivery = Delivery { stream, prefix, after: 1, through: 2, receipts, terms: Default::default() };
-    cluster.commit(1, Command::Deliver(delivery.into())).unwrap();
-    cluster.keep(1, Provenance::Majority);
-    assert_eq!(cluster.salvage().unwrap().report.rebuilt, [lost.into()]);
-}
-
-#[test]
-#[should_panic(expected = "the key can pay again")]
-fn known_bug_421_a_key_stays_used_though_its_debit_and_the_file_with_its_credit_are_lost() {
+fn a_key_does_not_pay_again_though_its_debit_and_the_file_with_its_credit_are_lost() {
     let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
     cluster.split();
     cluster.keep(0, Provenance::Minority);
-    let fare = transfer(100, card, shop, 7);
-    cluster.pay(0, fare.into());
+    let fare = |at| Instruction::from(Transfer { id: TransferId::new(at, 1), ..transfer(0, card, shop, 7) });
+    let lost = fare(cluster.now.plus(Exposure::MAX_KEY_LEAD));
+    cluster.pay(0, lost.clone());
     cluster.deliver(0, 1);
     cluster.archive_all(1);
     cluster.files.clear();
     cluster.keep(1, Provenance::Majority);
     let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
     assert!(!report.unreadable.is_empty());
-    assert!(cluster.look_up(&ledger, fare).is_some(), "the key can pay again");
+    let (shard, later) = (&mut ledger.into_shards().remove(0), fare(Timestamp(cluster.now.0 + 16_000)));
+    assert_eq!(retry(&mut cluster, shard, &lost), Err(Refusal::Undecided));
+    assert!(matches!(retry(&mut cluster, shard, &later), Ok(Some((Outcome::Committed { .. }, false)))));
 }
 
-/// The survivor has a fare whose file is missing, and has lived on for `quiet_ms`. Returns whether the fare is rebuilt.
-fn rebuilds_a_surviving_fare(quiet_ms: u64) -> bool {
+/// Their keys have one date, so nothing but the missing file could tell the two fares apart.
+#[test]
+fn a_missing_file_gives_a_surviving_payment_no_second_outcome_and_a_lost_one_no_second_credit() {
+    for quiet_ms in [0, 11_000, 60_000] {
+        let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+        cluster.split();
+        let fare = |it| Transfer { id: TransferId::new(cluster.now, it), ..transfer(0, card, shop, 1) };
+        let [kept, lost] = [1, 2].map(fare).map(Instruction::from);
+        cluster.pay(0, kept.clone());
+        let first = cluster.sent.last().unwrap().1.unwrap().0;
+        cluster.archive_all(0);
+        cluster.deliver(0, 1);
+        cluster.now.0 += quiet_ms;
+        cluster.commit(0, Command::Open { account: under("0", 30), currency: pny() }).unwrap();
+        cluster.keep(0, Provenance::Minority);
+        let (survivor, transfer) = (cluster.copies().next().unwrap().shard, lost.transfer);
+        let found = cluster.search(&survivor, Query::Outcome { payer: card, id: transfer.id });
+        let Progress::Absent(absence) = found else { panic!("{found:?}") };
+        cluster.commit(0, Command::Pay { transfer, payee: Payee::Holds(pny()), absence }).unwrap();
+        cluster.deliver(0, 1);
+        cluster.keep(1, Provenance::Majority);
+
+        let files = std::mem::take(&mut cluster.files);
+        let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+        cluster.files = files;
+        let mut shards = ledger.into_shards();
+        assert_eq!(retry(&mut cluster, &mut shards[0], &kept), Ok(Some((first, true))));
+        assert_eq!(retry(&mut cluster, &mut shards[0], &lost), Err(Refusal::Undecided));
+        assert_eq!((shards[0].balance(card), shards[1].balance(shop), report.unexplained[&pny()]), (9, 12, -1));
+    }
+}
+
+#[test]
+fn a_rebuilt_refund_whose_payment_cannot_be_read_gets_no_later_refund_rejected() {
     let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    let sale = transfer(100, shop, card, 10);
+    cluster.pay(0, sale.into());
     cluster.split();
-    let fare = Transfer { id: TransferId::new(cluster.now, 1), ..transfer(0, card, shop, 1) };
-    cluster.pay(0, fare.into());
-    cluster.archive_all(0);
-    cluster.deliver(0, 1);
-    cluster.now.0 += quiet_ms;
-    cluster.commit(0, Command::Open { account: under("0", 30), currency: pny() }).unwrap();
-    cluster.keep(0, Provenance::Minority);
+    cluster.archive_all(1);
     cluster.files.clear();
-    // A credit that no debit explains keeps the money from adding up.
-    let id = TransferId::new(fare.id.date(), 2);
-    let receipts =
-        vec![Receipt { number: 2, transfer: id, from: card, to: shop, amount: fare.amount, currency: pny() }];
-    let (stream, terms) = (Stream(Key(0)), Default::default());
-    let delivery = Delivery { stream, prefix: Prefix::ROOT, after: 1, through: 2, receipts, terms };
-    cluster.commit(1, Command::Deliver(delivery.into())).unwrap();
+    cluster.keep(0, Provenance::Minority);
+    let terms =
+        Terms { refund_of: Some(sale.id), ..Terms::default() }.with(Rules { partial: true, ..Rules::default() });
+    cluster.commit(0, after_sale(sale, 101, 3, terms.clone())).unwrap();
+    cluster.deliver(0, 1);
     cluster.keep(1, Provenance::Majority);
-    let rebuilt = cluster.salvage().unwrap().report.rebuilt;
-    assert!(rebuilt.iter().any(|it| it.transfer.id == id));
-    rebuilt.contains(&fare.into())
+    let (mut shard, mut later) =
+        (cluster.salvage().unwrap().ledger.into_shards().remove(0), after_sale(sale, 0, 3, terms));
+    let Command::PayWith { instruction, .. } = &mut later else { unreachable!() };
+    instruction.transfer.id = TransferId::new(Timestamp(cluster.now.0 + 60_000), 1);
+    shard.run(Command::Resume(card.key())).unwrap();
+    assert_eq!(shard.run(later), Err(Refusal::Undecided));
 }
 
 #[test]
-fn a_quiet_shards_old_payment_is_not_rebuilt_though_its_debits_file_is_missing() {
-    assert!(!rebuilds_a_surviving_fare(11_000));
-}
-
-#[test]
-#[should_panic(expected = "it has two outcomes")]
-fn known_bug_424_a_survivors_last_payment_is_not_rebuilt_though_its_debits_file_is_missing() {
-    assert!(!rebuilds_a_surviving_fare(0), "it has two outcomes");
-}
-
-#[test]
-#[should_panic(expected = "the file is not named")]
-fn known_bug_425_a_missing_file_of_a_shard_with_no_replica_is_named() {
+fn a_missing_file_of_a_shard_with_no_replica_is_named() {
     let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
     cluster.archive_all(0);
     cluster.remnants.clear();

@@ -26,6 +26,11 @@ pub struct Salvage {
     /// The cluster's archive, which this command reads and writes [default: where the nodes have it]
     #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE", value_parser = crate::typed::archive)]
     archive: Option<Location>,
+    // This saves the healthy shards when others have neither a replica nor a backup. It is off because those lose every balance.
+    // Give it once no backup can be put back. See journal/bugs/420-a-restored-cluster-cannot-be-salvaged.md.
+    /// Go on even if some accounts are in no replica and no intact backup. Their money goes to the loss account
+    #[arg(long)]
+    without_backup: bool,
 }
 
 impl Action for Salvage {
@@ -40,7 +45,7 @@ impl Action for Salvage {
 impl Salvage {
     async fn run(self, client: &Client) -> anyhow::Result<Report> {
         let lost = Vec::from_iter(self.lost.iter().map(|name| name.trim().to_owned()));
-        let (mut plan, bar) = (Plan::new(client, &lost, self.archive).await?, progress_bar());
+        let (mut plan, bar) = (Plan::new(client, &lost, self.archive, self.without_backup).await?, progress_bar());
         let outcome = plan.carry_out(client, &show(&bar), |outcome| format!("{:#}\n", as_json(outcome))).await;
         bar.finish_and_clear();
         let outcome = outcome.context(UNFINISHED)?;
@@ -75,7 +80,8 @@ fn as_json(outcome @ Outcome { manifest, report, .. }: &Outcome) -> Value {
         json!({ "key": key, "from": from, "to": to, "amount": transfer.amount, "fees": Value::from_iter(fees) })
     };
     let exposed =
-        windows(outcome).map(|[prefix, since, until]| json!({ "prefix": prefix, "since": since, "until": until }));
+        windows(outcome).zip(&report.exposed).map(|([prefix, since, until], it)| {
+json!({ "prefix": prefix, "since": since, "until": until, "undecided_before": it.undecided_before.map(date) }) });
     let currencies = outcome.totals.iter().map(|total| {
         json!({
             "code": total.currency.to_string(),
@@ -134,6 +140,10 @@ fn as_text(outcome @ Outcome { manifest, report, accounts, totals, .. }: &Outcom
     lines.extend(
         windows(outcome).map(|[keys, since, until]| format!("May be lost: {keys}* from {since} until {until}")),
     );
+    lines.extend(report.exposed.iter().filter_map(|it| {
+        let (keys, before) = (it.keys, date(it.undecided_before?));
+        Some(format!("Undecided, for lack of history: the unknown keys of {keys}* from before {before}"))
+    }));
     lines.push(match report.exposed.is_empty() {
         true => "Nothing that was confirmed is lost.".into(),
         false => "Those accounts are paused: they pay nothing new. After the restore, send their requests of that time again \

@@ -120,6 +120,10 @@ impl Evidence for Stored<'_> {
         true
     }
 
+    fn gives_up_backup(&self) -> bool {
+        false
+    }
+
     fn backed_up(&mut self, key: Key) -> Result<Option<Shard>, Invalid> {
         Ok(self.read_copies(true)?.into_iter().map(|it| it.shard).find(|shard| shard.serves(key)))
     }
