@@ -1,6 +1,7 @@
 //! Rows as Parquet columns. Analysts read these names, so they can be added to but never changed.
 //!
 //! A record that has rules takes two rows of one row group: its own, and next a `rules` row with the same accounts, key and time.
+//! A credit's breakdown is such an *annex* too.
 
 use std::{
     borrow::Cow,
@@ -64,6 +65,7 @@ const COLUMNS: usize = 17;
 const IDS: [usize; 3] = [ACCOUNT, TRANSFER, COUNTERPARTY];
 
 const RULES_KIND: &str = "rules";
+const BREAKDOWN_KIND: &str = "breakdown";
 
 /// Another thread made the rows, so each is asked for this many rows ahead.
 const PREFETCHED_ROWS: usize = 16;
@@ -137,9 +139,10 @@ fn state(record: &Record) -> Option<(u64, u64)> {
 }
 
 pub fn write(mut group: SerializedRowGroupWriter<Vec<u8>>, zstd: &mut Compressor, rows: &[&Row]) -> Result<Layout> {
-    // Most groups have no rules, and counting them first would fetch every row twice.
-    let with_rules = || encode(rows, rows.len() + rows.iter().filter(|row| row.record.terms().rules.is_some()).count());
-    let columns = encode(rows, rows.len()).or_else(with_rules).expect("the rows with rules were miscounted");
+    // Most groups have no annex, and counting them first would fetch every row twice.
+    let has_annex = |terms: &Terms| terms.rules.is_some() || terms.breakdown.is_some();
+    let with_annexes = || encode(rows, rows.len() + rows.iter().filter(|row| has_annex(row.record.terms())).count());
+    let columns = encode(rows, rows.len()).or_else(with_annexes).expect("the annexes were miscounted");
     for (at, column) in columns.into_iter().enumerate() {
         column.append_to(&mut group, SCHEMA.column(at), IDS.contains(&at).then_some(zstd))?;
     }
@@ -190,15 +193,16 @@ fn encode(records: &[&Row], rows: usize) -> Option<[Encoded; COLUMNS]> {
             refunds.set(at, terms.refund_of.map(id_cell));
             holds.set(at, terms.captures_hold().map(id_cell));
             lifetimes.set(at, terms.opens_hold().map(|lifetime| lifetime.seconds().cast_signed()));
-            if let Some(rules) = &terms.rules {
+            let breakdown = terms.breakdown.as_ref().map(|it| (BREAKDOWN_KIND, fees::encode_breakdown(it)));
+            if let Some((kind, text)) = terms.rules.as_ref().map(|it| (RULES_KIND, rules::encode(it))).or(breakdown) {
                 added = Some(added + 1).filter(|added| records.len() + added <= rows)?;
                 accounts.set(at + 1, id_cell(record.account()));
                 transfers.set(at + 1, id_cell(record.transfer.id));
                 counterparties.set(at + 1, id_cell(record.counterparty()));
-                kinds.set(at + 1, RULES_KIND);
+                kinds.set(at + 1, kind);
                 amounts.set(at + 1, 0);
                 times.set(at + 1, record.at.0.cast_signed());
-                references.set(at + 1, Cow::from(rules::encode(rules)));
+                references.set(at + 1, Cow::from(text));
             }
         }
     }
@@ -319,7 +323,7 @@ pub fn read_all(group: &RowGroup) -> Result<Vec<Row>> {
 }
 
 fn decode(mut reader: Reader) -> Result<Vec<Row>> {
-    // The row after the last may have its rules.
+    // The row after the last may be its annex.
     let wanted = reader.rows.len();
     reader.rows.end = reader.group.rows.min(reader.rows.end + 1);
     let accounts = reader.ids()?;
@@ -334,7 +338,10 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
     let refunds = reader.column::<FixedLenByteArrayType>()?;
     let (holds, lifetimes) = (reader.column::<FixedLenByteArrayType>()?, reader.numbers()?);
 
-    let has_rules = |at: usize| matches!(kinds.get(at), Some(Some(kind)) if kind.data() == RULES_KIND.as_bytes());
+    let annex = |at: usize, kind: &str| match kinds.get(at) {
+        Some(Some(found)) if found.data() == kind.as_bytes() => &references[at],
+        _ => &None,
+    };
     let row = |at: usize| {
         let (sequence, balance) = (sequences[at], balances[at]);
         let currency = || currencies[at].as_ref()?.as_utf8().ok()?.parse().ok();
@@ -388,7 +395,8 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
                 Some(seconds) => Some(HoldTerm::Open(seconds.try_into().ok()?)),
                 None => holds[at].as_ref().map(id_in).map(HoldTerm::Capture),
             },
-            rules: if has_rules(at + 1) { Some(Box::new(parsed(&references[at + 1], rules::decode)??)) } else { None },
+            rules: parsed(annex(at + 1, RULES_KIND), rules::decode)?.map(Box::new),
+            breakdown: parsed(annex(at + 1, BREAKDOWN_KIND), fees::decode_breakdown)?.map(Box::new),
         };
         // The column has all that the payer paid, so that an account's entries add up to its balance.
         let amount =
@@ -403,7 +411,7 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
         Some(Row { record: Record { at: Timestamp(times[at]?), transfer, fact, terms: terms.boxed() }, previous })
     };
     (0..wanted)
-        .filter(|&at| !has_rules(at))
+        .filter(|&at| annex(at, RULES_KIND).is_none() && annex(at, BREAKDOWN_KIND).is_none())
         .map(row)
         .collect::<Option<_>>()
         .ok_or_else(|| malformed("a row makes no sense"))

@@ -2,7 +2,7 @@
 //!
 //! Few rows have fees, and every query engine can unnest JSON, so this is simpler than a nested column.
 
-use ledger::{Amount, Fee};
+use ledger::{Amount, Breakdown, Fee, UsedKey};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -13,14 +13,41 @@ struct Element {
     amount: Amount,
 }
 
+/// The text of a `breakdown` row. The first leg is the payment's own.
+#[derive(Serialize, Deserialize)]
+struct Whole {
+    legs: Vec<Element>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refund_of: Option<String>,
+}
+
+fn element(fee: &Fee) -> Element {
+    Element { to: Uuid::from_u128(fee.to.into()).to_string(), amount: fee.amount }
+}
+
+fn fees(elements: Vec<Element>) -> Option<Vec<Fee>> {
+    elements.into_iter().map(|Element { to, amount }| Some(Fee { to: to.parse().ok()?, amount })).collect()
+}
+
 /// None if there are no fees.
 pub fn encode(fees: &[Fee]) -> Option<Vec<u8>> {
-    let element = |fee: &Fee| Element { to: Uuid::from_u128(fee.to.into()).to_string(), amount: fee.amount };
     let json = || serde_json::to_vec(&Vec::from_iter(fees.iter().map(element))).expect("fees could not be encoded");
     (!fees.is_empty()).then(json)
 }
 
 pub fn decode(json: &str) -> Option<Vec<Fee>> {
-    let elements: Vec<Element> = serde_json::from_str(json).ok()?;
-    elements.into_iter().map(|Element { to, amount }| Some(Fee { to: to.parse().ok()?, amount })).collect()
+    fees(serde_json::from_str(json).ok()?)
+}
+
+pub fn encode_breakdown(Breakdown { own, fees, refund_of }: &Breakdown) -> Vec<u8> {
+    let legs = [own].into_iter().chain(fees).map(element).collect();
+    let whole = Whole { legs, refund_of: refund_of.map(|id| id.to_string()) };
+    serde_json::to_vec(&whole).expect("a breakdown could not be encoded")
+}
+
+pub fn decode_breakdown(json: &str) -> Option<Breakdown> {
+    let Whole { legs, refund_of } = serde_json::from_str(json).ok()?;
+    let (mut legs, refund_of) =
+        (fees(legs)?.into_iter(), refund_of.map(|id| id.parse().map(|UsedKey(id)| id)).transpose().ok()?);
+    Some(Breakdown { own: legs.next()?, fees: legs.collect(), refund_of })
 }

@@ -54,7 +54,7 @@ mod tests {
     use crate::{columns, file, index::Index};
 
     #[test]
-    fn a_record_keeps_its_rules_however_its_row_is_found() {
+    fn a_record_keeps_its_rules_or_its_breakdown_however_its_row_is_found() {
         let row = |sequence: u64| {
             let entry = Entry { currency: "PNY".parse().unwrap(), sequence, balance: 0 };
             let transfer =
@@ -66,9 +66,15 @@ mod tests {
                 ..Rules::default()
             });
             let record = Record { at: Timestamp(1), transfer, fact: Fact::Debited(entry, None), terms: terms.boxed() };
-            Row { record, previous: None }
+            let own = Fee { to: 1.into(), amount: Amount::MIN };
+            let breakdown =
+                Some(Breakdown { own, fees: vec![own; 2], refund_of: (unpaid > 0).then_some(transfer.id) }.into());
+            let (transfer, terms) =
+                (Transfer { from: 2.into(), to: own.to, ..transfer }, Terms { breakdown, ..Terms::default() });
+            let credit = Record { transfer, fact: Fact::Credited(entry), terms: terms.boxed(), ..record };
+            Row { record: if sequence >= 20_000 { credit } else { record }, previous: None }
         };
-        let (name, rows) = (FileId(NonZeroU64::MIN), Vec::from_iter((0..20_000).map(row)));
+        let (name, rows) = (FileId(NonZeroU64::MIN), Vec::from_iter((0..30_000).map(row)));
         let file = file::encode(name, Contents { pieces: vec![rows.clone()], ..Contents::default() });
         let mut read = Vec::new();
         for group in Index::parse(name, &file).unwrap().groups {
@@ -77,7 +83,10 @@ mod tests {
             let all = columns::read_all(&group).unwrap();
             for row in all.iter().take(9).chain(all.iter().rev().take(9)) {
                 let sequence = row.record.sequence().unwrap();
-                for which in [Rows::Outcome(row.record.transfer.id), Rows::Entries(sequence, sequence)] {
+                for which in [Rows::Outcome(row.record.transfer.id), Rows::Entries(sequence, sequence)]
+                    .into_iter()
+                    .filter(|it| it.include(&row.record))
+                {
                     assert_eq!(columns::read(&group, 1.into(), which).unwrap(), std::slice::from_ref(row));
                 }
             }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tokio::time::sleep;
-use types::{GroupId, Key, Prefix};
+use types::{AccountId, GroupId, Key, Prefix, TransferId};
 use wire::{
     Addr, BackupName, ClusterId, LogEnd, NodeRecord, ReplicaId, ReplicaStatus, Roster, Route, SalvageAnswer,
     SalvageStep, Stage, StoredCopy, Survivor, Token,
@@ -24,6 +24,9 @@ use crate::{
 
 /// A replica's copy is given up once it has failed this often.
 const MAX_COPY_FAILURES: u32 = 3;
+
+/// So many keys are admitted at once. They may all be for one node, which takes few requests of operators at a time.
+const MAX_ADMISSIONS: usize = 32;
 
 /// The nodes that have answered one round of a salvage.
 #[derive(Clone, Debug)]
@@ -244,6 +247,23 @@ impl Client {
             };
         }
         result
+    }
+
+    /// Lets these payers' requests with these keys through a salvage's pause. A shard forgets them if its leader changes.
+    pub async fn admit(&self, requests: &[(AccountId, TransferId)]) -> Result<(), Error> {
+        for requests in requests.chunks(MAX_ADMISSIONS) {
+            let asks = requests.iter().map(|&(payer, id)| Ask::Admit(payer, id));
+            ask_all!(self, asks, Reply::Salvage).try_for_each(|answer| answer.map(drop))?;
+        }
+        Ok(())
+    }
+
+    /// The shards that this node leads, and in which a salvage has paused accounts. The cluster must write format 5.
+    pub async fn paused_shards(&self, node: Addr) -> Result<Vec<Prefix>, Error> {
+        match ask!(self, Ask::Paused(node), Reply::Salvage)? {
+            SalvageAnswer::Paused(shards) => Ok(shards),
+            _ => Err(Unknown::Misunderstood.into()),
+        }
     }
 
     /// Returns those that have answered, and the others.

@@ -120,6 +120,10 @@ pub enum Ask {
     Backup(Addr, u64),
     /// Ends in [`Reply::Salvage`], once this key's shard is not paused.
     Resume(types::Key),
+    /// `Salvage`: lets this payer's key through the pause.
+    Admit(AccountId, types::TransferId),
+    /// `Salvage`: the paused shards that this node leads.
+    Paused(Addr),
     /// Ends in [`Reply::Salvage`], from that node, or from any.
     Salvage(Option<Addr>, Box<wire::SalvageStep>),
     /// Ends in [`Reply::Tokens`]: a page of them, from any node.
@@ -184,7 +188,7 @@ impl Ask {
             Ask::Reach(..) => Kind::Reached,
             Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
-            Ask::Salvage(..) | Ask::Resume(_) => Kind::Salvage,
+            Ask::Salvage(..) | Ask::Resume(_) | Ask::Admit(..) | Ask::Paused(_) => Kind::Salvage,
             Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
             Ask::PutTokenAt(..) => Kind::TokenPut,
         }
@@ -244,6 +248,8 @@ impl Ask {
             Ask::Audit => (Op::Admin(AdminOp::Audit), None),
             Ask::AuditAt(node) => (Op::Admin(AdminOp::Audit), Some(node)),
             Ask::Resume(key) => (Op::Admin(AdminOp::Resume(key)), None),
+            Ask::Admit(payer, id) => (Op::Admin(AdminOp::Admit((payer, id).into())), None),
+            Ask::Paused(node) => (Op::Admin(AdminOp::Paused), Some(node)),
             Ask::Salvage(node, step) => (Op::Admin(AdminOp::Salvage(step)), node),
             Ask::Backup(node, request) => (Op::Admin(AdminOp::Backup(request)), Some(node)),
             Ask::TokensAfter(after) => (Op::Admin(AdminOp::TokensAfter(after)), None),

@@ -98,7 +98,7 @@ macro_rules! with_transfer_fields {
                     fees: self.fees.as_deref().map_or(Ok(Vec::new()), fees)?,
                     refund_of: optional_string("refund_of", &self.refund_of)?.map(|UsedKey(id)| id),
                     hold: optional_string("hold", &self.hold)?.map(|UsedKey(id)| HoldTerm::Capture(id)),
-                    rules: None,
+                    ..Terms::default()
                 };
                 let has_rules = self.if_sequence.is_some() || self.up_to.is_some() || self.cap.is_some() || self.partial.is_some();
                 Ok(Instruction { transfer, terms: if has_rules { terms.with(self.rules()?) } else { terms } })

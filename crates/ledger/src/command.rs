@@ -68,11 +68,24 @@ pub enum Command {
     ClearCap(Box<crate::ClearCap>),
     /// Ends a salvage's pause of all the keys that this key's shard serves. Since format 5.
     Resume(Key),
-    /// `PayWith`, for the retry of this debit, which a salvage has rebuilt. It counts the debit against the retry's cap, once.
-    /// Since format 5.
-    CountRebuilt { instruction: Box<Instruction>, debit: Box<Record> },
+    /// `PayWith`, for the retry of this debit, which a salvage has rebuilt. It does what the debit had done to its cap, its hold
+    /// or its closure. Since format 5.
+    CompleteRebuilt { instruction: Box<Instruction>, debit: Box<Record> },
     /// `Pay`, for a load. It is rejected if the payee is served here, and its balance has ever changed. Since format 5.
     Fund { transfer: Box<Transfer>, payee: Payee, absence: Absence },
+    /// `PayWith`, in another manner than the default. Since format 5.
+    PayAs { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Box<Findings>, manner: Manner },
+}
+
+/// What a transfer's proposer has decided about it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manner {
+    /// Each of its credits gets its [`Breakdown`](crate::Breakdown).
+    pub keeps_breakdown: bool,
+    /// An operator has let its key through a salvage's pause.
+    pub passes_pause: bool,
+    /// It is applied as [`Command::OpenTimedHold`] is.
+    pub is_timed_hold: bool,
 }
 
 /// What a leader has found out about the time of one hold.
@@ -103,9 +116,9 @@ impl Command {
         match self {
             Command::Pay { transfer, .. } => Some(*transfer),
             Command::Fund { transfer, .. } => Some(**transfer),
-            Command::PayWith { instruction, .. } | Command::OpenTimedHold { instruction, .. } => {
-                Some(instruction.transfer)
-            }
+            Command::PayWith { instruction, .. }
+            | Command::PayAs { instruction, .. }
+            | Command::OpenTimedHold { instruction, .. } => Some(instruction.transfer),
             _ => None,
         }
     }
@@ -123,7 +136,8 @@ impl Command {
     pub fn confirmed_payees(&self) -> impl Iterator<Item = (AccountId, Currency)> {
         let (payee, fees, fee_payees) = match self {
             Command::Pay { transfer, payee, .. } => (Some((transfer.to, *payee)), &[][..], &[][..]),
-            Command::PayWith { instruction, payee, findings, .. } => {
+            Command::PayWith { instruction, payee, findings, .. }
+            | Command::PayAs { instruction, payee, findings, .. } => {
                 (Some((instruction.transfer.to, *payee)), &instruction.terms.fees[..], &findings.fee_payees[..])
             }
             _ => (None, &[][..], &[][..]),

@@ -30,7 +30,7 @@ mod supply;
 mod undecided;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};
-pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};
+pub use command::{Applied, Command, Findings, Manner, Payee, Refusal, Step, Timing};
 pub use cut::{Cut, InFlight};
 pub use feed::{FeedProgress, Replay};
 pub use handoff::{Giving, Taking};

@@ -5,8 +5,8 @@
 //! credit, so no receipt is ever refused.
 
 use crate::{
-    Amount, Applied, ClearCap, Fact, Findings, Instruction, Outcome, Record, Refusal, Rejection, Rules, Ruling, Terms,
-    Transfer, TransferId,
+    Amount, Applied, ClearCap, Fact, Findings, HoldEnd, Instruction, Outcome, Record, Refusal, Rejection, Rules,
+    Ruling, Terms, Transfer, TransferId,
     books::Books,
     spending::{judge_spending, spendable},
     store::{Caps, Found, Restrictions, StoredRecord},
@@ -112,18 +112,27 @@ impl Books<'_> {
         self.store.edit(payer.key).restrict(payer, restrictions);
     }
 
-    /// No credit shows a cap, so only its retry can say which one a rebuilt debit was paid under.
-    pub(crate) fn count_rebuilt(&mut self, retry: &Instruction, debit: &Record) -> Result<Applied, Refusal> {
+    /// No credit shows a cap, a hold or a closing, so only the retry of a rebuilt debit can say what else that had done.
+    /// A second retry changes nothing.
+    pub(crate) fn complete_rebuilt(&mut self, retry: &Instruction, debit: &Record) -> Result<Applied, Refusal> {
         let Instruction { transfer, terms } = retry;
         self.check_owner(transfer.from.key())?;
-        let (outcome, replayed) = debit.answer(transfer, terms);
-        if let (true, Some(cap), Some(sequence)) = (replayed, &terms.rules().cap, debit.sequence())
-            && let Some(payer) = self.store.find(transfer.from).filter(|it| !self.store.restrictions(it).closed)
-        {
+        let (Some(ruling), Some(outcome @ Outcome::Committed { sequence, .. }), Some(payer)) =
+            (debit.rebuilt_ruling(*transfer, terms), debit.outcome(), self.store.find(transfer.from))
+        else {
+            return Ok(Applied::Paid { outcome: Outcome::Rejected(Rejection::IdempotencyConflict), replayed: false });
+        };
+        let Rules { cap, closes, .. } = terms.rules();
+        // A closing succeeds only once every hold has ended.
+        self.close_holds(transfer.from, HoldEnd::Released, |hold| *closes || Some(hold.id) == terms.captures_hold());
+        if *closes {
+            self.close_account(&payer);
+        }
+        if let Some(cap) = cap.as_ref().filter(|_| !self.store.restrictions(&payer).closed) {
             let paid = debit.terms().total(debit.transfer.amount);
             self.change_caps(&payer, |caps| caps.add_once(cap, paid, sequence));
         }
-        Ok(Applied::paid(outcome, replayed, debit.ruling_for(transfer, terms)))
+        Ok(Applied::paid(outcome, true, ruling))
     }
 
     /// It does nothing to an account that is closed already. One that never pays again needs no caps.

@@ -70,6 +70,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         stranded(status).map(with_moves),
         lease(survey),
         tied_clocks(survey),
+        paused(survey),
         awaits_archive(status),
         leaderless(status),
         other_versions(status, survey),
@@ -519,6 +520,14 @@ fn disks_filling(survey: &Survey) -> Option<Finding> {
     let summary = format!("The disk is nearly full on {}.", list(low.collect())?);
     let advice = "Free some space there, or enlarge the disk, or drain the node. A node stops when a write fails.";
     finding(Severity::Warning, "disk_nearly_full", summary, advice)
+}
+
+fn paused(survey: &Survey) -> Option<Finding> {
+    let shards = list(survey.paused.iter().map(|prefix| format!("{prefix}*")).collect())?;
+    let summary = format!("A salvage has paused accounts in {shards}, so they pay nothing new.");
+    let advice = "Send the requests that it may have lost again, and then run `pennyrail resume`. A backup from before that \
+                  restores as paused.";
+    finding(Severity::Critical, "paused", summary, advice)
 }
 
 fn tied_clocks(survey: &Survey) -> Option<Finding> {

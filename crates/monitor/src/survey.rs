@@ -50,9 +50,23 @@ pub struct Survey {
     pub parted: Vec<[Vec<Addr>; 2]>,
     /// The links between working shards that it has not tried, or of which it was told nothing.
     pub untried_links: usize,
+    /// The shards in which a salvage has paused accounts.
+    pub paused: BTreeSet<types::Prefix>,
     pub(crate) refusals: Refusals,
     /// Refusals a second. It takes two readings, as [`Survey::measure_refusals`] makes.
     pub(crate) refusal_rates: BTreeMap<Unavailable, f64>,
+}
+
+/// Only a restore brings a pause, and it founds its cluster in the newest format.
+async fn find_paused(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>) -> BTreeSet<types::Prefix> {
+    let may_have_any = |node: &&NodeStatus| {
+        node.format >= wire::Format::V5
+            && node.cluster_config.is_some_and(|it| it.origin != wire::Origin::Empty)
+            && node.replicas.iter().any(|it| it.role == Role::Leader)
+    };
+    let nodes = statuses.values().filter(may_have_any).map(|node| node.addr.clone()).collect();
+    let answers = ask_each(client, nodes, |client, node| async move { client.paused_shards(node).await }).await;
+    answers.into_iter().flat_map(|(_, shards)| shards.unwrap_or_default()).collect()
 }
 
 impl Survey {
@@ -88,6 +102,7 @@ impl Survey {
         let survey = Survey {
             refusals: Refusals::of(statuses.values(), asked_at),
             refusal_rates: BTreeMap::new(),
+            paused: find_paused(client, &statuses).await,
             node_records,
             statuses,
             other_versions,

@@ -129,7 +129,14 @@ impl Records {
                     owed.extend(record.terms().credits(record.transfer));
                     marks.extend(record.terms().refund_of.map(|id| Transfer { id, ..record.transfer }));
                 }
-                Fact::Credited(_) => credited.push((record.transfer, record.terms().clone())),
+                Fact::Credited(_) => {
+                    let debit = records.outcomes.get(&(record.transfer.from, record.transfer.id));
+                    let kept = &record.terms().breakdown;
+                    if kept.is_some() && *kept != debit.and_then(|it| it.terms().breakdown_of(it.transfer)) {
+                        return Err(format!("{record:?} has another breakdown than {debit:?}"));
+                    }
+                    credited.push((record.transfer, record.clone().without_breakdown().terms().clone()))
+                }
                 _ => {}
             }
         }

@@ -40,6 +40,12 @@ impl Cursors {
         self.0.len()
     }
 
+    /// Each number that the cursor has under `prefix`.
+    pub fn under(&self, stream: Stream, prefix: Prefix) -> impl Iterator<Item = u64> {
+        let inside = self.0.get(&stream).into_iter().flat_map(|it| &it.0).filter(move |it| prefix.contains(it.from));
+        inside.map(|step| step.number).chain([self.get(stream, prefix.first())])
+    }
+
     /// The lowest of the cursors under `prefix`.
     pub fn lowest(&self, stream: Stream, prefix: Prefix) -> u64 {
         let Some(steps) = self.0.get(&stream) else { return 0 };

@@ -34,7 +34,7 @@ pub use query::{Bookmark, FileId, Page, Place, Query, QueryResult, Stamp};
 pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
 pub use record::{Entry, Fact, HoldEnd, Record};
 pub use rules::{Cap, CapName, ClearCap, Closing, Ruled, Rules, Ruling};
-pub use terms::{Fee, Instruction, Reference, Terms};
+pub use terms::{Breakdown, Fee, Instruction, Reference, Terms};
 pub use terms_codec::LastTerm;
 pub use totals::{Sums, Tally, Total, Unacknowledged};
 pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId, UsedKey};

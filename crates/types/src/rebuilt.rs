@@ -1,5 +1,5 @@
-//! A debit that a salvage has rebuilt from its credits. It has only the terms that those show, and any of them may stand as its
-//! own payee's. So a retry is compared with the credits alone.
+//! A debit that a salvage has rebuilt from its credits. It has only the terms that those show, so a retry is compared with the
+//! credits alone, and supplies the rest.
 
 use crate::{Amount, Fact, Key, ReceiptId, Record, Ruling, Stream, Terms, Transfer};
 
@@ -23,17 +23,24 @@ impl Record {
         matches!(self.fact, Fact::Debited(_, Some(ReceiptId { stream: REBUILT, .. })))
     }
 
-    /// If it is a rebuilt debit that has done what this transfer asks for: the ruling that the transfer would have had.
-    /// It has not done what a closing asks for, since the account may be open.
+    /// If it is a rebuilt debit that has paid what this transfer asks for: the ruling that the transfer would have had.
     #[cold]
-    pub(crate) fn rebuilt_ruling(&self, retry: Transfer, terms: &Terms) -> Option<Ruling> {
+    pub fn rebuilt_ruling(&self, retry: Transfer, terms: &Terms) -> Option<Ruling> {
         let Fact::Debited(_, Some(ReceiptId { stream: REBUILT, number })) = self.fact else { return None };
         let (rules, fees) = (terms.rules(), terms.total(retry.amount) - retry.amount.get());
         let paid = Amount::try_from(self.terms().total(self.transfer.amount).checked_sub(fees)?).ok()?;
-        let unpaid = retry.amount.get().checked_sub(paid.get()).filter(|&unpaid| unpaid == 0 || rules.up_to)?;
+        let unpaid =
+            retry.amount.get().checked_sub(paid.get()).filter(|&unpaid| unpaid == 0 || terms.may_pay_less())?;
         let is_same = credits(self.transfer, self.terms()) == credits(Transfer { amount: paid, ..retry }, terms);
         let (refundable, refunds) = if rules.partial { (number - 1, 1) } else { (0, 0) };
-        (is_same && !rules.closes).then_some(Ruling { unpaid, refundable, refunds })
+        is_same.then_some(Ruling { unpaid, refundable, refunds })
+    }
+}
+
+impl Terms {
+    /// Whether a debit with these terms changes its payer in a way that no credit shows.
+    pub fn has_hidden_effects(&self) -> bool {
+        self.captures_hold().is_some() || self.rules().cap.is_some() || self.rules().closes
     }
 }
 

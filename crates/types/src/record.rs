@@ -138,6 +138,12 @@ impl Record {
         }
     }
 
+    /// The record as its account may see it. No payee learns of the others.
+    pub fn without_breakdown(mut self) -> Record {
+        self.terms.take_if(|terms| terms.breakdown.take().is_some() && terms.is_empty());
+        self
+    }
+
     /// Leaves out the balance, unless the record is an entry.
     pub fn conceal_balance(&mut self) {
         if let Fact::Rejected(reason) = &mut self.fact {
@@ -176,7 +182,8 @@ impl Record {
     pub fn answer(&self, retry: &Transfer, terms: &Terms) -> (Outcome, bool) {
         match self.outcome() {
             Some(outcome) if self.has_contents(retry, terms) => (outcome, true),
-            Some(outcome) if self.rebuilt_ruling(*retry, terms).is_some() => (outcome, true),
+            // A closing is a replay only once its shard has closed the account again.
+            Some(outcome) if !terms.rules().closes && self.rebuilt_ruling(*retry, terms).is_some() => (outcome, true),
             _ => (Outcome::Rejected(Rejection::IdempotencyConflict), false),
         }
     }

@@ -19,6 +19,18 @@ pub struct Terms {
     pub hold: Option<HoldTerm>,
     /// [`Terms::with`] sets them, and [`Terms::rules()`] reads them. No payee is shown them.
     pub rules: Option<Box<Rules>>,
+    /// Only the ledger sets it, and no caller is shown it.
+    #[doc(hidden)]
+    pub breakdown: Option<Box<Breakdown>>,
+}
+
+/// What each credit of a payment with fees keeps of the whole, so that a salvage can rebuild that from any one. Since format 5.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Breakdown {
+    /// The payment's own payee, and what that was paid.
+    pub own: Fee,
+    pub fees: Vec<Fee>,
+    pub refund_of: Option<TransferId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,7 +53,8 @@ pub struct Reference(Box<str>);
 
 impl Terms {
     /// The terms of a plain transfer.
-    pub const NONE: &Terms = &Terms { reference: None, fees: Vec::new(), refund_of: None, hold: None, rules: None };
+    pub const NONE: &Terms =
+        &Terms { reference: None, fees: Vec::new(), refund_of: None, hold: None, rules: None, breakdown: None };
 
     /// The most fees of one transfer. With its own payee, that makes eight payees.
     pub const MAX_FEES: usize = 7;
@@ -79,6 +92,12 @@ impl Terms {
         })
     }
 
+    /// None if there are no fees, since the one credit then shows all.
+    pub fn breakdown_of(&self, Transfer { to, amount, .. }: Transfer) -> Option<Box<Breakdown>> {
+        let whole = || Breakdown { own: Fee { to, amount }, fees: self.fees.clone(), refund_of: self.refund_of };
+        (!self.fees.is_empty()).then(|| whole().into())
+    }
+
     /// Each payee with the receipt that carries its credit. If the first leg has one then all do, numbered in turn.
     pub fn receipts(&self, transfer: Transfer, first: ReceiptId) -> impl Iterator<Item = (AccountId, ReceiptId)> {
         self.legs(transfer).zip(first.number..).map(move |(leg, number)| (leg.to, ReceiptId { number, ..first }))
@@ -89,7 +108,9 @@ impl Terms {
         if let Some(rules) = &self.rules {
             rules.validate(transfer, self)?;
         }
-        if self.opens_hold().is_some() {
+        if self.breakdown.is_some() {
+            Err(Invalid("only the ledger fills in a breakdown"))
+        } else if self.opens_hold().is_some() {
             self.validate_opening(transfer)
         } else if self.fees.len() > Terms::MAX_FEES {
             Err(Invalid("a transfer has at most 7 fees, which makes 8 payees"))

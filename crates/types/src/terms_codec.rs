@@ -6,7 +6,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{HoldTerm, Lifetime, Rules, Terms, TransferId};
+use crate::{Breakdown, HoldTerm, Lifetime, Rules, Terms, TransferId};
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Terms")]
@@ -26,14 +26,16 @@ pub enum LastTerm<'a> {
     Capture(TransferId),
     /// Since format 4.
     WithRules(Option<HoldTerm>, Cow<'a, Rules>),
+    /// A credit has no hold and no rules. Since format 5.
+    Breakdown(Cow<'a, Breakdown>),
 }
 
 impl Serialize for Terms {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Terms { ref reference, ref fees, refund_of, hold, ref rules } = *self;
+        let Terms { ref reference, ref fees, refund_of, hold, ref rules, ref breakdown } = *self;
         let hold = match (hold, rules) {
-            (None, None) => None,
+            (None, None) => breakdown.as_deref().map(Cow::Borrowed).map(LastTerm::Breakdown),
             (Some(HoldTerm::Open(lifetime)), None) => Some(LastTerm::Open(lifetime)),
             (Some(HoldTerm::Capture(id)), None) => Some(LastTerm::Capture(id)),
             (hold, Some(rules)) => Some(LastTerm::WithRules(hold, Cow::Borrowed(rules))),
@@ -46,12 +48,13 @@ impl<'de> Deserialize<'de> for Terms {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Fields { reference, fees, refund_of, hold } = Fields::deserialize(deserializer)?;
-        let terms = |hold| Terms { reference, fees, refund_of, hold, rules: None };
+        let terms = |hold| Terms { reference, fees, refund_of, hold, rules: None, breakdown: None };
         Ok(match hold {
             None => terms(None),
             Some(LastTerm::Open(lifetime)) => terms(Some(HoldTerm::Open(lifetime))),
             Some(LastTerm::Capture(id)) => terms(Some(HoldTerm::Capture(id))),
             Some(LastTerm::WithRules(hold, rules)) => terms(hold).with(rules.into_owned()),
+            Some(LastTerm::Breakdown(it)) => Terms { breakdown: Some(it.into_owned().into()), ..terms(None) },
         })
     }
 }

@@ -149,6 +149,8 @@ table! {
         43 Feed(query: Box<FeedQuery>) in DataOp,
         44 ClearCap(order: Box<ClearCap>) in DataOp,
         45 Resume(key: Key) in AdminOp,
+        46 Admit(request: Box<(AccountId, TransferId)>) in AdminOp,
+        47 Paused in AdminOp,
     }
     write {
         Op::Peer(op) => Flat::Peer(op),

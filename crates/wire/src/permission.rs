@@ -18,7 +18,7 @@ impl Grant {
     fn may_make(&self, transfer: Transfer, terms: &Terms) -> bool {
         // Every term is named here, so nobody can add one without saying how a token's limits bear on it.
         // A refund is limited like any other payment, and so is a capture. A hold is opened by a transfer to its own payer.
-        let Terms { reference: _, fees: _, refund_of: _, hold: _, rules: _ } = terms;
+        let Terms { reference: _, fees: _, refund_of: _, hold: _, rules: _, breakdown: _ } = terms;
         // A closing stops an account as a freeze does, and moves money that a freeze has stopped.
         let may_close = || self.may_freeze(transfer.from);
         let is_listed = |to| to == transfer.from || self.payees.as_ref().is_none_or(|payees| payees.contains(&to));
@@ -84,13 +84,11 @@ impl AdminOp {
     fn scope(&self) -> Scope {
         use AdminOp::*;
         match self {
-            Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit => {
-                Scope::Read
-            }
+            Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit
+            | Paused => Scope::Read,
             Backup(_) | Split(_) | Merge(_) | AssignIf(..) | EditPolicyIf(..) | Upgrade(_) => Scope::Admin,
-            ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) | SetReplicasIf(..) | Salvage(_) | Resume(_) => {
-                Scope::Admin
-            }
+            ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) | SetReplicasIf(..) | Salvage(_) | Resume(_)
+            | Admit(_) => Scope::Admin,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => Scope::Admin,
             TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => Scope::Admin,
             Assign(..) | SetPolicy(_) | EditPolicy(_) | Tokens | PutToken(..) => Scope::Admin,

@@ -111,7 +111,7 @@ fn oddities() -> Contents {
                 at: Timestamp(0),
                 transfer,
                 fact,
-                terms: Terms { reference, fees, refund_of, hold, rules: None }.boxed(),
+                terms: Terms { reference, fees, refund_of, hold, ..Terms::default() }.boxed(),
             },
             previous,
         }

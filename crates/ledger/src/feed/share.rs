@@ -123,7 +123,7 @@ impl Share {
         let passed = first_at(self.start.time.next()).min(self.start.passed as usize);
         let end = events.len().min(passed + limit - page.len());
         let rest = events.get(end).map(|&(time, _)| Head { time, passed: (end - first_at(time)) as u32 });
-        page.extend(events.drain(passed..end).map(|(_, record)| record));
+        page.extend(events.drain(passed..end).map(|(_, record)| record.without_breakdown()));
         rest
     }
 }

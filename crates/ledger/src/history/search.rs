@@ -335,7 +335,7 @@ impl Draft {
             return Err(BROKEN);
         }
         self.outside = (!self.period.contains(record.at)).then_some(record.at);
-        self.found.extend(self.outside.is_none().then_some(record));
+        self.found.extend(self.outside.is_none().then(|| record.without_breakdown()));
         self.sequence -= 1;
         Ok(())
     }

@@ -122,7 +122,7 @@ pub struct SalvageReport {
     pub replayed: u64,
     /// How many credits were made that were in flight or lost.
     pub credited: u64,
-    /// The lost debits that were made again from their credits. One lacks each leg that was lost too, and has no hold and no rules.
+    /// The lost debits that were made again from their credits. They have no holds and no rules.
     pub rebuilt: Vec<Instruction>,
     /// The payments to and from the loss accounts, in order.
     pub losses: Vec<Instruction>,

@@ -13,7 +13,9 @@ use super::{
     order::Timed,
     pieces::{EntryName, PaymentKey, Pieces, Recorded},
 };
-use crate::{AccountId, Currency, Fact, Fee, Instruction, Prefix, Record, Shard, Stream, Terms, Timestamp, Transfer};
+use crate::{
+    AccountId, Breakdown, Currency, Fact, Fee, Instruction, Prefix, Record, Shard, Stream, Terms, Timestamp, Transfer,
+};
 
 /// A debit that was lost, as its credits show it.
 pub(super) struct Orphan {
@@ -21,6 +23,15 @@ pub(super) struct Orphan {
     at: Timestamp,
     pub instruction: Instruction,
     pub currency: Currency,
+}
+
+impl Orphan {
+    fn legs_besides(&self, mut paid: Vec<Leg>) -> Vec<Leg> {
+        let mut is_paid =
+            |leg: &Transfer| paid.iter().position(|it| it.transfer == *leg).map(|at| paid.remove(at)).is_some();
+        let unpaid = self.instruction.terms.credits(self.instruction.transfer).filter(|(leg, _)| !is_paid(leg));
+        unpaid.map(|(transfer, terms)| Leg { transfer, terms, currency: self.currency, receipt: None }).collect()
+    }
 }
 
 /// What is known of one payer's key.
@@ -136,11 +147,18 @@ pub(super) fn settle<E: Evidence>(
         }
         if debit.is_none()
             && pieces.is_exposed(key.0.key())
-            && let Some(orphan) = orphan(paid, first_credited, payments.refunded.get(&key))
+            && let Some(orphan) = orphan(paid.clone(), first_credited, payments.refunded.get(&key))
         {
             match pieces.look_up(key, evidence)? {
                 Recorded::Yes(_) => {}
                 Recorded::No => {
+                    let unpaid = orphan.legs_besides(paid);
+                    // A gap may hide their credits.
+                    if !unpaid.is_empty() && pieces.is_undecided(key) {
+                        continue;
+                    }
+                    report.credited += unpaid.len() as u64;
+                    unpaid.into_iter().try_for_each(|leg| pieces.credit_leg(leg, now))?;
                     pieces.widen_window(key.0.key(), orphan.at);
                     orphans.push(orphan);
                 }
@@ -205,9 +223,15 @@ impl Payments {
     }
 }
 
-/// No credit says which leg it is, but for a refund's. Only the payment's own payee can have refunded it, so it is the least of that
-/// one's credits which covers the refunds. With no refund, the largest is taken for the payment. The others are its fees.
+/// A credit of format 4 has no breakdown, and says which leg it is only if it is a refund's. Only the payment's own payee can have refunded it,
+/// so it is the least of that one's credits which covers the refunds. With no refund, the largest is taken for the payment. The others are its fees.
 fn orphan(mut legs: Vec<Leg>, at: Timestamp, refunded: Option<&Refunded>) -> Option<Orphan> {
+    if let Some((leg, whole)) = legs.iter().find_map(|leg| Some((leg, leg.terms.breakdown.clone()?))) {
+        let Breakdown { own: Fee { to, amount }, fees, refund_of } = *whole;
+        let terms = Terms { reference: leg.terms.reference.clone(), fees, refund_of, ..Terms::default() };
+        let instruction = Instruction { transfer: Transfer { to, amount, ..leg.transfer }, terms };
+        return Some(Orphan { at, instruction, currency: leg.currency });
+    }
     legs.sort_by_key(|leg| (leg.terms.refund_of.is_some(), leg.transfer.amount));
     let is_refunded = |Leg { transfer, .. }: &Leg| {
         refunded.is_some_and(|it| transfer.to == it.payee && transfer.amount.get() >= it.least_amount)

@@ -8,12 +8,13 @@ use smallvec::SmallVec;
 
 use crate::{Amount, Cap, CapName, Rejection};
 
-/// The counts of this name are bit sets of the rebuilt debits that have been counted, by their sequence numbers.
-const COUNTED: &str = "\0rebuilt";
+/// No caller can give a period this high. A count from here on is a bit set of the rebuilt debits that have been counted, by their
+/// sequence numbers. Its name is no cap's.
+const FIRST_BIT_SET: u64 = 1 << 63;
 /// The bits of a count, which are all set in [`Amount::MAX`].
 const MARKS: u64 = 53;
 
-/// One word, since every account that has a hold or a freeze carries it.
+/// One word, since every account that has a hold or a freeze carries it. The bit sets come last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Caps(Option<Box<SmallVec<[Counts; 1]>>>);
 
@@ -30,6 +31,12 @@ struct Count {
     paid: u64,
 }
 
+impl Counts {
+    fn is_of_cap(&self) -> bool {
+        self.periods[1].period < FIRST_BIT_SET
+    }
+}
+
 impl Caps {
     pub const NONE: Caps = Caps(None);
 
@@ -41,15 +48,19 @@ impl Caps {
         self.all().len()
     }
 
+    fn of_caps(&self) -> impl Iterator<Item = &Counts> {
+        self.all().iter().take_while(|counts| counts.is_of_cap())
+    }
+
     pub fn has(&self, name: &CapName) -> bool {
-        self.all().iter().any(|counts| counts.name == *name)
+        self.of_caps().any(|counts| counts.name == *name)
     }
 
     /// How much more the cap allows.
     pub fn room(&self, cap: &Cap) -> Result<u64, Rejection> {
-        let periods = match self.all().iter().find(|counts| counts.name == cap.name) {
+        let periods = match self.of_caps().find(|counts| counts.name == cap.name) {
             Some(counts) => counts.periods,
-            None if self.names() >= Cap::MAX_NAMES => return Err(Rejection::TooManyCaps),
+            None if self.of_caps().count() >= Cap::MAX_NAMES => return Err(Rejection::TooManyCaps),
             None => Default::default(),
         };
         if cap.period < periods[0].period {
@@ -64,11 +75,12 @@ impl Caps {
         if self.room(cap).is_err() {
             return;
         }
+        let (known, end) = (self.of_caps().position(|counts| counts.name == cap.name), self.of_caps().count());
         let all = self.0.get_or_insert_default();
-        let place = all.iter().position(|counts| counts.name == cap.name).unwrap_or_else(|| {
+        let place = known.unwrap_or_else(|| {
             all.reserve_exact(1);
-            all.push(Counts { name: cap.name.clone(), periods: Default::default() });
-            all.len() - 1
+            all.insert(end, Counts { name: cap.name.clone(), periods: Default::default() });
+            end
         });
         let periods = &mut all[place].periods;
         match periods.iter_mut().rfind(|count| count.period == cap.period) {
@@ -79,25 +91,28 @@ impl Caps {
     }
 
     pub fn remove(&mut self, name: &CapName) {
-        self.0.iter_mut().for_each(|all| all.retain(|counts| counts.name != *name));
+        self.0.iter_mut().for_each(|all| all.retain(|counts| counts.name != *name || !counts.is_of_cap()));
         self.0.take_if(|all| all.is_empty());
     }
 
     /// Counts the rebuilt debit with this sequence number, unless it has been counted.
     pub fn add_once(&mut self, cap: &Cap, paid: u64, sequence: u64) {
-        let name = COUNTED.parse().expect("the name is not one of a cap");
-        let (marks, bit) = (Cap { name, period: sequence / MARKS, max: Amount::MAX }, 1 << (sequence % MARKS));
-        if self.room(&marks).is_ok_and(|unmarked| unmarked & bit != 0)
-            && let Ok(storable) = self.room(&Cap { max: Amount::MAX, ..cap.clone() })
-        {
-            self.add(&marks, bit);
-            self.add(cap, paid.min(storable));
+        let Ok(storable) = self.room(&Cap { max: Amount::MAX, ..cap.clone() }) else { return };
+        let (period, bit) = (FIRST_BIT_SET + sequence / MARKS, 1 << (sequence % MARKS));
+        let all = self.0.get_or_insert_default();
+        match all.iter_mut().map(|counts| &mut counts.periods[1]).find(|set| set.period == period) {
+            Some(set) if set.paid & bit != 0 => return,
+            Some(set) => set.paid |= bit,
+            None => {
+                all.push(Counts { name: cap.name.clone(), periods: [Count::default(), Count { period, paid: bit }] })
+            }
         }
+        self.add(cap, paid.min(storable));
     }
 
     /// Whether a ledger could have made it.
     pub(super) fn is_possible(&self) -> bool {
         let mut counts = self.all().iter().flat_map(|counts| counts.periods);
-        self.names() <= Cap::MAX_NAMES && counts.all(|count| count.paid <= Amount::MAX.get())
+        self.of_caps().count() <= Cap::MAX_NAMES && counts.all(|count| count.paid <= Amount::MAX.get())
     }
 }

@@ -5,14 +5,15 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
-use crate::{CapName, Fee, Rules, Terms};
+use crate::{Breakdown, CapName, Fee, Rules, Terms};
 
 /// The memory that a record takes, with its share of the index.
 const RECORD_BYTES: usize = 64;
 
-/// That of any terms: their box, and their place in a tree whose nodes are half full.
+/// That of any terms: their box, and their place in a tree whose nodes are half full. It leaves out one word, so that all versions
+/// give the same terms the same weight.
 const TERMS_BYTES: usize = 128;
-const _: () = assert!(size_of::<Terms>() + 2 * size_of::<(u64, Box<Terms>)>() <= TERMS_BYTES);
+const _: () = assert!(size_of::<Terms>() + 2 * size_of::<(u64, Box<Terms>)>() <= TERMS_BYTES + size_of::<usize>());
 
 #[derive(Default)]
 pub(super) struct TermsTable {
@@ -31,14 +32,20 @@ pub fn max_records_of(terms: &Terms) -> u64 {
     } else {
         let rules = terms.rules();
         let mark = u64::from(terms.refund_of.is_some()) + if rules.partial { weight(terms) } else { 0 };
-        (2 + terms.fees.len() as u64) * (1 + weight(terms)) + mark + u64::from(rules.closes)
+        let breakdowns = (1 + terms.fees.len()) * breakdown_bytes(&terms.fees).div_ceil(RECORD_BYTES);
+        (2 + terms.fees.len() as u64) * (1 + weight(terms)) + mark + u64::from(rules.closes) + breakdowns as u64
     }
+}
+
+fn breakdown_bytes(fees: &[Fee]) -> usize {
+    if fees.is_empty() { 0 } else { size_of::<Breakdown>() + size_of_val(fees) }
 }
 
 fn weight(terms: &Terms) -> u64 {
     let reference = terms.reference.as_ref().map_or(0, |reference| reference.as_str().len());
     let rules = terms.rules.as_ref().map_or(0, |_| size_of::<Rules>() + CapName::MAX_BYTES);
-    (TERMS_BYTES + reference + rules + terms.fees.len() * size_of::<Fee>()).div_ceil(RECORD_BYTES) as u64
+    let fees = terms.fees.len() * size_of::<Fee>() + terms.breakdown.as_ref().map_or(0, |it| breakdown_bytes(&it.fees));
+    (TERMS_BYTES + reference + rules + fees).div_ceil(RECORD_BYTES) as u64
 }
 
 impl TermsTable {

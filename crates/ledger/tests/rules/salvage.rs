@@ -26,6 +26,7 @@ struct Cluster {
     /// The files that lie in an ancestor's archive.
     inherited: Vec<FileId>,
     gives_up_backup: bool,
+    manner: Manner,
     /// Every payment that was sent, with its answer and the time of that.
     sent: Vec<(Instruction, Option<(Outcome, Timestamp)>)>,
     /// For each remnant: its group, how much of the log it has applied, and its tail.
@@ -44,6 +45,20 @@ fn payment(instruction: &Instruction) -> Command {
     Command::PayWith { instruction, payee, absence: Absence::default(), findings }
 }
 
+fn payment_as(instruction: &Instruction, manner: Manner) -> Command {
+    match payment(instruction) {
+        Command::PayWith { instruction, payee, absence, findings } if manner != Manner::default() => {
+            Command::PayAs { instruction, payee, absence, findings, manner }
+        }
+        plain => plain,
+    }
+}
+
+/// How payments are made in formats 4 and 5.
+fn manners() -> [Manner; 2] {
+    [false, true].map(|keeps_breakdown| Manner { keeps_breakdown, ..Manner::default() })
+}
+
 impl Cluster {
     fn new(seed: u64, supply: u64) -> Cluster {
         let (rng, groups) =
@@ -55,6 +70,7 @@ impl Cluster {
             files: BTreeMap::new(),
             inherited: vec![],
             gives_up_backup: false,
+            manner: Manner::default(),
             sent: vec![],
             remnants: vec![],
         };
@@ -77,7 +93,7 @@ impl Cluster {
     }
 
     fn pay(&mut self, group: usize, instruction: Instruction) {
-        let answer = match self.commit(group, payment(&instruction)) {
+        let answer = match self.commit(group, payment_as(&instruction, self.manner)) {
             Ok(Applied::Paid { outcome, .. }) => Some((outcome, self.now)),
             _ => None,
         };
@@ -200,11 +216,13 @@ impl Cluster {
                 let later = tail.split_off(self.rng.random_range(0..=tail.len()));
                 let share = *[0.0, 0.2, 0.5].choose(&mut self.rng).unwrap();
                 for (at, command) in later {
-                    if self.rng.random_bool(share) && matches!(command, Command::PayWith { .. } | Command::Deliver(_)) {
+                    if self.rng.random_bool(share)
+                        && matches!(command, Command::PayWith { .. } | Command::PayAs { .. } | Command::Deliver(_))
+                    {
                         tail.push((Timestamp(at.0 - 1), command));
                     } else if self.rng.random_bool(share / 2.0) {
                         let unanswered = self.any_instruction();
-                        tail.push((at, payment(&unanswered)));
+                        tail.push((at, payment_as(&unanswered, self.manner)));
                         self.sent.push((unanswered, None));
                     }
                 }
@@ -297,8 +315,8 @@ impl Evidence for Cluster {
 }
 
 /// Every balance must be the sum of the payments that the salvaged ledger shows by their keys, each paid once.
-fn salvage_and_check(seed: u64, supply: u64) -> SalvageReport {
-    let mut cluster = Cluster::new(seed, supply);
+fn salvage_and_check(seed: u64, supply: u64, manner: Manner) -> SalvageReport {
+    let mut cluster = Cluster { manner, ..Cluster::new(seed, supply) };
     (0..cluster.rng.random_range(30..300)).for_each(|_| cluster.step());
     cluster.lose_some_disks();
     let ending = Ending { cluster: 1, max_depth: DEPTH, now: cluster.now };
@@ -325,6 +343,7 @@ fn salvage_and_check(seed: u64, supply: u64) -> SalvageReport {
             *balances.entry(leg.from).or_default() -= leg.amount.get() as i64;
             *balances.entry(leg.to).or_default() += leg.amount.get() as i64;
         }
+        assert!(!manner.keeps_breakdown || debit.request() == sent, "seed {seed}: {debit:?}");
         let capture = Terms { hold: Some(HoldTerm::Capture(sent.transfer.id)), ..sent.terms.clone() };
         let are_replays = [&sent.terms, &capture].map(|terms| debit.answer(&sent.transfer, terms).1);
         assert_eq!(are_replays, [unpaid.is_empty(), unpaid.is_empty() && debit.is_rebuilt()], "seed {seed}: {debit:?}");
@@ -343,15 +362,21 @@ fn salvage_and_check(seed: u64, supply: u64) -> SalvageReport {
 
 #[test]
 fn a_salvaged_ledger_has_paid_each_of_its_keys_once_and_lost_only_what_it_names() {
-    let reports = Vec::from_iter((0..1500).map(|seed| salvage_and_check(seed, SUPPLY)));
+    let reports = Vec::from_iter((0..1500).map(|seed| salvage_and_check(seed, SUPPLY, Manner::default())));
     let with_losses = reports.iter().filter(|it| !it.losses.is_empty()).count();
     assert!(with_losses > 10, "only {with_losses} ledgers needed the loss account");
     assert!(reports.iter().all(|it| it.issued.is_empty()));
 }
 
 #[test]
+fn a_payment_with_fees_is_rebuilt_whole_from_any_one_credit() {
+    let rebuilt = (0..1500).flat_map(|seed| salvage_and_check(seed, SUPPLY, manners()[1]).rebuilt);
+    assert!(rebuilt.filter(|it| !it.terms.fees.is_empty()).count() > 50);
+}
+
+#[test]
 fn a_salvage_raises_the_supply_only_by_what_an_empty_reserve_must_advance() {
-    let reports = Vec::from_iter((0..300).map(|seed| salvage_and_check(seed, 10 * ACCOUNTS as u64)));
+    let reports = Vec::from_iter((0..300).map(|seed| salvage_and_check(seed, 10 * ACCOUNTS as u64, Manner::default())));
     assert!(reports.iter().any(|it| !it.issued.is_empty()));
     for SalvageReport { issued, losses, .. } in reports {
         let advances = losses.iter().map(|it| it.transfer).filter(|it| it.from == AccountId::loss(pny()));
@@ -561,12 +586,42 @@ fn closing(id: u64) -> Command {
     from_the_card(id, Amount::MAX.get(), false, Rules { closes: true, ..Rules::default() })
 }
 
+/// Sends a rebuilt payment again, as a leader does.
+fn complete(shard: &mut Shard, retry: Command) -> Result<(bool, u64, u64), Rejection> {
+    let Command::PayWith { instruction, .. } = retry else { unreachable!() };
+    let debit = shard.remembered_outcome(instruction.transfer.from, instruction.transfer.id).unwrap().into();
+    send(shard, Command::CompleteRebuilt { instruction, debit })
+}
+
 #[test]
-fn the_retry_of_a_closing_of_which_only_the_sweep_was_rebuilt_is_not_told_that_the_account_is_closed() {
-    let shard = &mut with_rebuilt(vec![], vec![closing(2)]);
+fn the_retry_of_a_rebuilt_closing_is_a_replay_only_if_it_closes_the_account() {
+    let shard = &mut paused_with_rebuilt(vec![], vec![closing(2)]);
     assert_eq!(send(shard, closing(2)), Err(Rejection::IdempotencyConflict));
-    assert_eq!(send(shard, closing(3)), Ok((false, 0, 0)));
+    assert_eq!(complete(shard, closing(2)), Ok((true, Amount::MAX.get() - 20, 0)));
     assert!(shard.account(under("0", 0)).unwrap().is_some_and(|it| it.closed && it.balance == 0));
+}
+
+#[test]
+fn the_retry_of_a_rebuilt_capture_ends_its_hold_though_that_was_lost_and_has_been_sent_again() {
+    let (sale, manner) =
+        (transfer(2, under("1", 0), under("0", 0), 5), Manner { passes_pause: true, ..Manner::default() });
+    let hold = Instruction::from(Hold {
+        id: sale.id,
+        account: sale.to,
+        amount: sale.amount,
+        expires_in: 3600.try_into().unwrap(),
+    });
+    let capture =
+        |amount| after_sale(sale, 3, amount, Terms { hold: Some(HoldTerm::Capture(sale.id)), ..Terms::default() });
+    let shard = &mut paused_with_rebuilt(vec![], vec![payment(&hold), capture(4)]);
+    assert_eq!(shard.run(payment(&hold)), Err(Refusal::Paused));
+    send(shard, payment_as(&hold, manner)).unwrap();
+    for (amount, answer) in [(5, Err(Rejection::IdempotencyConflict)), (4, Ok((true, 0, 0)))] {
+        assert_eq!(
+            (complete(shard, capture(amount)), shard.has_open_hold(sale.to, sale.id)),
+            (answer, answer.is_err())
+        );
+    }
 }
 
 #[test]
@@ -585,8 +640,8 @@ fn an_account_that_a_tail_or_the_archive_shows_as_closed_stays_closed() {
 #[test]
 fn a_salvage_finishes_without_some_files_and_no_key_pays_twice() {
     let mut named = 0;
-    for seed in 0..1000 {
-        let mut cluster = Cluster::new(seed, SUPPLY);
+    for (seed, manner) in (0..1000).flat_map(|seed| manners().map(|it| (seed, it))) {
+        let mut cluster = Cluster { manner, ..Cluster::new(seed, SUPPLY) };
         (0..300).for_each(|_| cluster.step());
         cluster.lose_some_disks();
         let ending = Ending { cluster: 1, max_depth: DEPTH, now: cluster.now };
@@ -704,9 +759,7 @@ fn a_cap_counts_a_rebuilt_payment_once_however_often_that_is_sent_again() {
     let fare = |id, amount| from_the_card(id, amount, false, Rules { cap: Some(cap.clone()), ..Rules::default() });
     let shard = &mut with_rebuilt(vec![], vec![fare(2, 3), fare(3, 3)]);
     for id in [2, 3, 2, 3] {
-        let Command::PayWith { instruction, .. } = fare(id, 3) else { unreachable!() };
-        let debit = shard.remembered_outcome(instruction.transfer.from, instruction.transfer.id).unwrap().into();
-        assert_eq!(send(shard, Command::CountRebuilt { instruction, debit }), Ok((true, 0, 0)));
+        assert_eq!(complete(shard, fare(id, 3)), Ok((true, 0, 0)));
     }
     assert_eq!(send(shard, fare(4, 4)), Err(Rejection::CapExceeded));
     assert_eq!(send(shard, fare(5, 3)), Ok((false, 0, 0)));
@@ -741,8 +794,9 @@ fn card_shop_and_bank(supply: u64) -> (Cluster, [AccountId; 3]) {
 
 /// The card pays the shop 2, with fees of 3 for the shop and 4 for the bank, and that debit is lost. Returns what a refund
 /// by the shop, and by the bank, finds after the salvage.
-fn originals_of_a_rebuilt_sale(is_refunded: bool) -> [Original; 2] {
+fn originals_of_a_rebuilt_sale(is_refunded: bool, manner: Manner) -> [Original; 2] {
     let (mut cluster, [card, shop, bank]) = card_shop_and_bank(SUPPLY);
+    cluster.manner = manner;
     cluster.split();
     cluster.keep(0, Provenance::Minority);
     let sale = transfer(100, card, shop, 2);
@@ -761,13 +815,24 @@ fn originals_of_a_rebuilt_sale(is_refunded: bool) -> [Original; 2] {
 
 #[test]
 fn the_payee_of_a_fee_cannot_refund_a_rebuilt_payment_a_second_time() {
-    assert_eq!(originals_of_a_rebuilt_sale(true), [Original::Paid(2.try_into().unwrap()), Original::Missing]);
+    assert_eq!(
+        originals_of_a_rebuilt_sale(true, manners()[0]),
+        [Original::Paid(2.try_into().unwrap()), Original::Missing]
+    );
+}
+
+#[test]
+fn the_payee_of_a_rebuilt_payment_can_refund_it_though_a_fee_was_larger() {
+    assert_eq!(
+        originals_of_a_rebuilt_sale(false, manners()[1]),
+        [Original::Paid(2.try_into().unwrap()), Original::Missing]
+    );
 }
 
 #[test]
 #[should_panic(expected = "the shop cannot refund")]
-fn known_bug_419_the_payee_of_a_rebuilt_payment_can_refund_it_though_a_fee_was_larger() {
-    assert!(originals_of_a_rebuilt_sale(false)[0] != Original::Missing, "the shop cannot refund");
+fn known_bug_419_the_payee_of_a_rebuilt_payment_of_format_4_can_refund_it_though_a_fee_was_larger() {
+    assert!(originals_of_a_rebuilt_sale(false, manners()[0])[0] != Original::Missing, "the shop cannot refund");
 }
 
 /// What a request gets from the salvaged ledger once that is resumed, after the look-up that a node would make.
@@ -953,16 +1018,28 @@ fn a_missing_file_of_a_shard_with_no_replica_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "the cap has not counted it")]
-fn known_bug_427_the_last_name_of_a_cap_counts_a_rebuilt_payment() {
+fn the_last_name_of_a_cap_counts_a_rebuilt_payment() {
     let fare = |id, name: &str| {
         let cap = Some(Cap { name: name.parse().unwrap(), period: 1, max: 1.try_into().unwrap() });
         from_the_card(id, 1, false, Rules { cap, ..Rules::default() })
     };
     let shard = &mut with_rebuilt(vec![], vec![fare(2, "day")]);
     (10..25).for_each(|id| _ = send(shard, fare(id, &format!("other{id}"))).unwrap());
-    let Command::PayWith { instruction, .. } = fare(2, "day") else { unreachable!() };
-    let debit = shard.remembered_outcome(instruction.transfer.from, instruction.transfer.id).unwrap().into();
-    send(shard, Command::CountRebuilt { instruction, debit }).unwrap();
+    complete(shard, fare(2, "day")).unwrap();
     assert_eq!(send(shard, fare(3, "day")), Err(Rejection::CapExceeded), "the cap has not counted it");
+}
+
+#[test]
+fn a_cap_counts_each_of_many_rebuilt_payments_once_in_any_order() {
+    let cap = Some(Cap { name: "day".parse().unwrap(), period: 1, max: 401.try_into().unwrap() });
+    let fare = |id| from_the_card(id, 1, false, Rules { cap: cap.clone(), ..Rules::default() });
+    let shard = &mut with_rebuilt(vec![], vec![fare(2)]);
+    let Command::PayWith { instruction, .. } = fare(2) else { unreachable!() };
+    let mut debit = Box::new(shard.remembered_outcome(instruction.transfer.from, instruction.transfer.id).unwrap());
+    for step in 0..800 {
+        let Fact::Debited(entry, _) = &mut debit.fact else { unreachable!() };
+        entry.sequence = step * 173 % 400;
+        shard.run(Command::CompleteRebuilt { instruction: instruction.clone(), debit: debit.clone() }).unwrap();
+    }
+    assert_eq!([3, 4].map(|id| send(shard, fare(id))), [Ok((false, 0, 0)), Err(Rejection::CapExceeded)]);
 }

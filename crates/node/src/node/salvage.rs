@@ -20,6 +20,12 @@ const HALTED: &str = "a salvage has ended this cluster. If it has not printed a 
                       docs/guides/salvage.md says";
 
 impl Node {
+    pub(super) fn paused_shards(&self) -> Answer {
+        let led = self.replicas.values().map(|replica| &replica.group).filter(|group| group.consensus.leads());
+        let paused = led.filter(|group| group.shard.has_paused_keys()).filter_map(|group| group.shard.served());
+        Answer::Salvage(SalvageAnswer::Paused(paused.collect()))
+    }
+
     /// Tells the node where its driver reaches the archive, which it passes on to a salvage.
     pub fn name_archive(&mut self, address: &str) {
         self.salvage.archive = Some(address.into());

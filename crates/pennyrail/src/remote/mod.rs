@@ -12,6 +12,7 @@ mod load;
 mod money;
 pub mod nodes;
 mod policy;
+mod resume;
 mod rules;
 mod salvage;
 mod shards;
@@ -110,7 +111,7 @@ pub enum Command {
     /// Let the accounts that a salvage has exposed pay again
     ///
     /// First send their lost requests again, as in step 4 of docs/guides/salvage.md. It is safe to repeat.
-    Resume(Remote<salvage::Resume>),
+    Resume(Remote<resume::Resume>),
 }
 
 impl Command {

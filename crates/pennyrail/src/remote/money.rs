@@ -98,7 +98,7 @@ impl Action for Pay {
         };
         let transfer = Transfer { id: given_or_new(key), from, to, amount };
         let wait = if no_settle { Wait::Committed } else { Wait::Settled };
-        let terms = Terms { reference, fees, refund_of, hold: hold.map(HoldTerm::Capture), rules: None };
+        let terms = Terms { reference, fees, refund_of, hold: hold.map(HoldTerm::Capture), ..Terms::default() };
         let instruction = Instruction { transfer, terms: terms.with(rules.into()) };
         let commit = client
             .transfer(instruction.clone(), wait)

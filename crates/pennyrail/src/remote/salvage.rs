@@ -53,16 +53,6 @@ impl Salvage {
     }
 }
 
-#[derive(Args)]
-pub struct Resume {}
-
-impl Action for Resume {
-    async fn act(self, client: &Client) -> Result<Report, Problem> {
-        client.resume().await?;
-        Ok(Report::new("no account is paused".to_owned(), json!({ "paused": false })))
-    }
-}
-
 fn date(time: Timestamp) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0)).to_string()
 }

@@ -222,6 +222,21 @@ fn a_shard_with_no_replica_left_is_salvaged_from_its_backup_and_the_archive() {
 #[test]
 #[ignore = "long"]
 fn a_salvage_names_the_files_of_history_that_are_damaged_and_finishes() {
+    assert_names_the_file_and_finishes(|file| fs::write(file, "damaged"));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_finishes_though_every_read_of_one_file_fails() {
+    assert_names_the_file_and_finishes(|file| {
+        // A socket is listed like a file, and cannot be opened. It can be made only at a short path.
+        let short = tempfile::tempdir_in(file.ancestors().nth(4).unwrap())?;
+        std::os::unix::net::UnixListener::bind(short.path().join("s"))?;
+        fs::rename(short.path().join("s"), file)
+    });
+}
+
+fn assert_names_the_file_and_finishes(replace: fn(&std::path::Path) -> std::io::Result<()>) {
     let mut bench = forgetful(3);
     bench.pay(3);
     wait_until_archived(&bench);
@@ -229,7 +244,7 @@ fn a_salvage_names_the_files_of_history_that_are_damaged_and_finishes() {
     let days = fs::read_dir(archive(&bench).join("history")).unwrap();
     let files = days.flat_map(|day| fs::read_dir(day.unwrap().path()).unwrap()).map(|file| file.unwrap().path());
     let file = { files }.find(|file| file.extension().is_some_and(|it| it == "parquet")).unwrap();
-    fs::remove_file(&file).and_then(|()| fs::write(&file, "damaged")).unwrap();
+    fs::remove_file(&file).and_then(|()| replace(&file)).unwrap();
 
     let report = report(&bench, salvage(&bench, "n2,n3"));
     assert_eq!(report["unreadable_files"], Value::from_iter(file.file_stem().unwrap().to_str()));
@@ -289,9 +304,22 @@ fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
     let (payment, hasty) = ([top_up()], new.client.with_timeout(Duration::from_secs(2)));
     assert!(new.runtime.block_on(hasty.transfer_batch(&payment, Wait::Settled))[0].is_err());
     assert_eq!(new.balance(), 1);
+    let shows_pause = || String::from_utf8(new.run(["status"]).stdout).unwrap().contains("A salvage has paused");
+    eventually(|| shows_pause().then_some(()));
+
+    let (lost, list) = ([top_up()], new.dir.path().join("lost.txt"));
+    fs::write(&list, format!("{} {}\n", lost[0].from, lost[0].id)).unwrap();
+    // A new leader must be told again.
+    eventually(|| {
+        said(new.run(["resume", "--only", list.to_str().unwrap()]));
+        new.runtime.block_on(hasty.transfer_batch(&lost, Wait::Settled)).remove(0).ok().filter(|it| it.settled)
+    });
+    assert!(new.runtime.block_on(hasty.transfer_batch(&payment, Wait::Settled))[0].is_err());
+    assert_eq!(new.balance(), 2);
+
     said(new.run(["resume"]));
     new.runtime.block_on(new.client.transfer_batch(&payment, Wait::Settled)).remove(0).unwrap();
-    assert_eq!(new.balance(), 2);
+    assert_eq!((new.balance(), shows_pause()), (3, false));
 }
 
 /// It sends the payment of a load that has read the account just before its first top-up.

@@ -37,7 +37,9 @@ fn since(message: &PeerMessage) -> Format {
             Format::V4
         }
         Command::PayWith { instruction, .. } if instruction.terms.rules.is_some() => Format::V4,
-        Command::Resume(_) | Command::CountRebuilt { .. } | Command::Fund { .. } => Format::V5,
+        Command::Resume(_) | Command::CompleteRebuilt { .. } | Command::PayAs { .. } | Command::Fund { .. } => {
+            Format::V5
+        }
         Command::BeginEra(_) | Command::Load(_) => Format::V4,
         _ => Format::V3,
     };

@@ -32,6 +32,10 @@ pub enum AdminOp {
     Salvage(Box<crate::SalvageStep>),
     /// `Salvage`, with `Resumed`. It ends a salvage's pause of this key's shard. Since [`Format::V5`].
     Resume(Key),
+    /// `Salvage`, with `Admitted`. The payer's leader lets this key through a pause, for as long as it leads. Since [`Format::V5`].
+    Admit(Box<(types::AccountId, types::TransferId)>),
+    /// `Salvage`, with `Paused`. Since [`Format::V5`].
+    Paused,
 
     /// `Begun` or `Conflict`. The prefix must be exactly a shard's.
     Split(Prefix),
@@ -97,12 +101,15 @@ impl AdminOp {
         use AdminOp::*;
         match self {
             Resume(key) => Some(*key),
+            Admit(request) => Some(request.0.key()),
             Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
             AssignIf(..) | NodeVersion(_) | EditPolicyIf(..) | SetReplicasIf(..) | ProbeEdit(..) | EditPolicy(_)
             | Upgrade(_) => Some(Key(0)),
-            Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census => None,
+            Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Paused => {
+                None
+            }
             Audit | Backup(_) | Salvage(_) | ProbeAssign(..) => None,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,
             TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => None,

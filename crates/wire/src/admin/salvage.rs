@@ -32,6 +32,9 @@ pub enum SalvageAnswer {
     Tokens(Vec<Arc<Token>>),
     /// No key under this prefix is paused.
     Resumed(Prefix),
+    Admitted,
+    /// The shards that the node leads, and that have paused keys.
+    Paused(Vec<Prefix>),
 }
 
 /// A node, as a salvage sees it.

@@ -12,10 +12,15 @@ use crate::{
 impl Leader {
     pub(super) fn take_admin(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
         if let Op::Admin(AdminOp::Resume(key)) = request.op {
+            self.admitted.clear();
             // A restore founds its cluster in the newest format, so an older one has no pause.
             let command = (cx.env.format >= Format::V5).then_some(Command::Resume(key));
             let needless = Answer::Salvage(SalvageAnswer::Resumed(Prefix::ROOT));
             return self.propose_or_answer(command.ok_or(needless), request, &mut cx.env);
+        }
+        if let Op::Admin(AdminOp::Admit(key)) = request.op {
+            self.admitted.extend(group.shard.has_paused_keys().then_some(*key));
+            return cx.env.output.answer(request.caller, Answer::Salvage(SalvageAnswer::Admitted));
         }
         let Op::Admin(AdminOp::Split(_) | AdminOp::Merge(_)) = request.op else {
             unreachable!("a leader was given a request that the node itself should have answered")

@@ -2,7 +2,9 @@
 
 use std::cell::LazyCell;
 
-use ledger::{Absence, AccountId, Command, Payee, Record, Shard, Terms, Transfer, Want, max_records_of};
+use ledger::{
+    Absence, AccountId, Command, Instruction, Manner, Payee, Record, Shard, Terms, Transfer, Want, max_records_of,
+};
 use wire::{Answer, DataOp, Format, Op, Unavailable};
 
 use crate::{
@@ -98,6 +100,10 @@ impl Leader {
                 Command::PayWith { instruction, absence, .. } if !is_confirmed && terms.opens_hold().is_some() => {
                     Command::OpenTimedHold { instruction, absence }
                 }
+                Command::PayAs { instruction, payee, absence, findings, manner } => {
+                    let manner = Manner { is_timed_hold: !is_confirmed, ..manner };
+                    Command::PayAs { instruction, payee, absence, findings, manner }
+                }
                 command => command,
             });
             self.propose_or_answer(command, request, &mut cx.env);
@@ -134,6 +140,7 @@ impl Leader {
                     && transfer.id.validate().is_ok()
                     && !is_ahead(transfer.id, &cx.clock)
                     && !transfer.is_first_funding()
+                    && self.admitted.is_empty()
                     && self.reason_to_defer(transfer, Terms::NONE, Absence::default(), group, cx).is_none()
             }
             Write::Open { .. } => *has_memory && self.archiving.admits(1, group, &cx.quotas, &cx.env),
@@ -171,20 +178,29 @@ impl Leader {
         if let Some(reason) = self.reason_to_defer(transfer, terms, absence, group, cx) {
             return Err(Answer::Retry(reason));
         }
-        let Op::Data(DataOp::PayWith(instruction)) = &request.op else {
+        let manner = Manner {
+            keeps_breakdown: !terms.fees.is_empty() && cx.env.format >= Format::V5,
+            passes_pause: self.admitted.contains(&(transfer.from, transfer.id)),
+            ..Manner::default()
+        };
+        if matches!(request.op, Op::Data(DataOp::Pay(_))) && manner == Manner::default() {
             return Ok(match transfer.is_first_funding() && cx.env.format >= Format::V5 {
                 true => Command::Fund { transfer: transfer.into(), payee, absence },
                 false => Command::Pay { transfer, payee, absence },
             });
-        };
-        let instruction = instruction.clone();
-        if terms.rules().cap.is_some() && cx.env.format >= Format::V5 {
+        }
+        let instruction = Box::new(Instruction { transfer, terms: terms.clone() });
+        if terms.has_hidden_effects() && cx.env.format >= Format::V5 {
             let remembered = group.shard.remembered_outcome(transfer.from, transfer.id).filter(Record::is_rebuilt);
             if let Some(debit) = remembered.map(Box::new).or_else(|| request.rebuilt.clone()) {
-                return Ok(Command::CountRebuilt { instruction, debit });
+                return Ok(Command::CompleteRebuilt { instruction, debit });
             }
         }
-        Ok(Command::PayWith { instruction, payee, absence, findings: request.findings.clone().unwrap_or_default() })
+        let findings = request.findings.clone().unwrap_or_default();
+        Ok(match manner == Manner::default() {
+            true => Command::PayWith { instruction, payee, absence, findings },
+            false => Command::PayAs { instruction, payee, absence, findings, manner },
+        })
     }
 
     /// Why a transfer must be tried again later. A repeat never must: it adds no receipt and no history.

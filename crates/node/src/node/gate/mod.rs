@@ -59,14 +59,14 @@ fn need_of_data(op: &DataOp) -> Need {
 fn need_of_admin(op: &AdminOp) -> Need {
     use AdminOp::*;
     match op {
-        Status | StatusAndFacts | NodeRecords | ReceiverRoster(_) | Salvage(_) => Need::Nothing,
+        Status | StatusAndFacts | NodeRecords | ReceiverRoster(_) | Salvage(_) | Paused => Need::Nothing,
         TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => Need::Nothing,
         // These are invalid in any state.
         Assign(..) | SetPolicy(_) | EditPolicy(_) | Tokens | PutToken(..) => Need::Nothing,
         StatusOf(_) | Reach(_) | Census | Backup(_) | TokensAfter(_) | TokenAt(..) => Need::Membership,
         // A revocation should be in force by the time that a lease returns. Only its confirmation is withheld.
         PutTokenAt(..) => Need::Membership,
-        Audit | Split(_) | Merge(_) | Resume(_) | Upgrade(_) => Need::Lease,
+        Audit | Split(_) | Merge(_) | Resume(_) | Admit(_) | Upgrade(_) => Need::Lease,
         AssignIf(..) | ProbeAssign(..) | NodeVersion(_) => Need::Lease,
         EditPolicyIf(..) | SetReplicasIf(..) | ProbeEdit(..) => Need::Lease,
     }

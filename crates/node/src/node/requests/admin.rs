@@ -31,6 +31,7 @@ impl Node {
             _ if self.tokens.is_revoked(token) && !self.only_confirms(token, &op) => Answer::Denied(Denial::Revoked),
             AdminOp::Status => return self.show_in_turn(sender, View::Status),
             AdminOp::StatusAndFacts => return self.show_in_turn(sender, View::StatusAndFacts),
+            AdminOp::Paused => self.paused_shards(),
             AdminOp::NodeRecords => return self.show_in_turn(sender, View::NodeRecords),
             AdminOp::ReceiverRoster(split) => Answer::ReceiverRoster(self.receiver_roster(*split).map(Box::new)),
             // Trust is given when the folders may be old, and may then lack any revocation.
@@ -129,8 +130,8 @@ impl Node {
                 census::ask(Prefix::ROOT, relayed(request), network!(self.cx));
             }
             // A sealed shard refuses an operator's split or merge. Every other request waits for the new owner.
-            AdminOp::Split(_) | AdminOp::Merge(_) | AdminOp::Resume(_) => {
-                let refuses = !matches!(request.op, Op::Admin(AdminOp::Resume(_)));
+            AdminOp::Split(_) | AdminOp::Merge(_) | AdminOp::Resume(_) | AdminOp::Admit(_) => {
+                let refuses = matches!(op, AdminOp::Split(_) | AdminOp::Merge(_));
                 let can_answer = |shard: &Shard, key| shard.serves(key) || refuses && shard.marker().is_some();
                 match local_owner(&request, can_answer, &self.replicas, &self.cx) {
                     Ok(group) => self.hand_to_leader(group.id, request),

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use check::{History, Open, Outage, Payment, Promise, Run, Settlement, Time, Violation};
+use check::{History, Open, Outage, Payment, Promise, Release, Run, Settlement, Time, Violation};
 use client::{Ask, Reply, Wait};
 use ledger::{
     Account, AccountId, Exposure, Fact, Instruction, Outcome, Period, Prefix, Query, ReceiptId, Record, Rejection,
@@ -163,6 +163,14 @@ fn as_rebuilt(mut history: History, rebuilt: &[Instruction]) -> History {
             if sorted(payment.terms().credits(payment.transfer).collect()) == sorted(terms.credits(*transfer).collect())
                 && !(differs && payment.answer.is_some_and(|it| it.outcome != CONFLICT))
             {
+                // Its retry releases the hold that it had captured.
+                let (account, start) = (transfer.from, payment.start);
+                history.releases.extend(payment.terms().captures_hold().map(|id| Release {
+                    account,
+                    id,
+                    start,
+                    answer: None,
+                }));
                 (payment.transfer, payment.terms) = (*transfer, terms.boxed());
             }
         }
