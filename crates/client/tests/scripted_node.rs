@@ -844,9 +844,3 @@ async fn load_beside_a_rider(is_moment: fn(Transfer) -> bool) {
 async fn a_load_passes_over_an_account_that_has_been_used_since_it_was_opened() {
     load_beside_a_rider(|transfer| transfer.from.is_reserve()).await;
 }
-
-#[tokio::test]
-#[should_panic(expected = "it paid a used account")]
-async fn known_bug_317_a_load_passes_over_an_account_that_is_used_while_its_payment_is_on_the_way() {
-    load_beside_a_rider(|transfer| transfer.to == 1.into()).await;
-}

@@ -71,7 +71,7 @@ pub enum Command {
     /// `PayWith`, for the retry of this debit, which a salvage has rebuilt. It does what the debit had done to its cap, its hold
     /// or its closure. Since format 5.
     CompleteRebuilt { instruction: Box<Instruction>, debit: Box<Record> },
-    /// `Pay`, for a load. It is rejected if the payee is served here, and its balance has ever changed. Since format 5.
+    /// `Pay`, for a load. The payee must be served here, and it is rejected if that one's balance has ever changed. Since format 5.
     Fund { transfer: Box<Transfer>, payee: Payee, absence: Absence },
     /// `PayWith`, in another manner than the default. Since format 5.
     PayAs { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Box<Findings>, manner: Manner },
@@ -302,4 +302,6 @@ pub enum Refusal {
     Paused,
     #[error("a salvage has lacked the history that could tell whether the key has paid")]
     Undecided,
+    #[error("{}", Transfer::NEEDS_COURIER)]
+    PayeeElsewhere,
 }

@@ -24,12 +24,17 @@ const DISTRIBUTORS: u64 = 0x4341_5348;
 /// The low word of a distributor's id is this, but for its last bits. It can never change, or a repeated load would pay
 /// from other accounts, and so pay twice.
 const DISTRIBUTOR_SALT: u64 = mix(mix(0) ^ 1);
+/// The high word of every courier's id: "COURIER".
+const COURIERS: u64 = 0x434f_5552_4945_0052;
 /// The length of the prefix that one cashier pays. It can never change, or a retried top-up would reach another payer.
 const CASHIER_DEPTH: u8 = 10;
 
 impl AccountId {
     /// How many cashiers a currency has.
     pub const CASHIERS: u32 = 1 << CASHIER_DEPTH;
+
+    /// The length of the prefix that one courier pays. No shard has a longer one.
+    pub const COURIER_DEPTH: u8 = 14;
 
     /// The account in which a currency's supply starts.
     pub fn reserve(currency: Currency) -> AccountId {
@@ -51,24 +56,26 @@ impl AccountId {
     /// It depends on nothing but its arguments, so every retry of a top-up reaches the same payer. Its key starts like the
     /// payee's, so with up to 1,024 even shards the two share one.
     pub fn cashier(currency: Currency, payee: AccountId) -> AccountId {
-        AccountId::cashier_of(currency, payee.key())
+        AccountId::under(CASHIERS, Prefix::of(payee.key(), CASHIER_DEPTH).first(), currency)
     }
 
     /// All of a currency's cashiers, in order of key.
     pub fn cashiers(currency: Currency) -> impl Iterator<Item = AccountId> {
-        let first_key = |number| Key(u64::from(number) << (64 - CASHIER_DEPTH));
-        (0..AccountId::CASHIERS).map(move |number| AccountId::cashier_of(currency, first_key(number)))
-    }
-
-    /// The id whose key is the payee's prefix, followed by the currency.
-    fn cashier_of(currency: Currency, payee: Key) -> AccountId {
-        let key = Prefix::of(payee, CASHIER_DEPTH).first().0 | u64::from(u32::from(currency));
-        AccountId::with_key(Key(key))
+        AccountId::under_each(CASHIERS, CASHIER_DEPTH, currency)
     }
 
     /// Some id that has this key. It is among those that are kept for cashiers.
     pub fn with_key(key: Key) -> AccountId {
         AccountId(CASHIERS, unmix(key.0) ^ mix(CASHIERS))
+    }
+
+    fn under_each(high: u64, depth: u8, currency: Currency) -> impl Iterator<Item = AccountId> {
+        (0..1 << depth).map(move |number| AccountId::under(high, Key(number << (64 - depth)), currency))
+    }
+
+    /// The id with this high word whose key is a prefix, given by its `first` key, followed by the currency.
+    fn under(high: u64, first: Key, currency: Currency) -> AccountId {
+        AccountId(high, unmix(first.0 | u64::from(u32::from(currency))) ^ mix(high))
     }
 
     /// A cashier holds the reserve's money, so paying from it takes the same authority.
@@ -100,9 +107,14 @@ impl AccountId {
         (0..=u16::MAX).map(move |number| AccountId(high, DISTRIBUTOR_SALT ^ u64::from(number)))
     }
 
+    /// The distributors of a load among many shards, in order of key.
+    pub fn couriers(currency: Currency) -> impl Iterator<Item = AccountId> {
+        AccountId::under_each(COURIERS, AccountId::COURIER_DEPTH, currency)
+    }
+
     /// It tests 80 bits, since some wallet's random id may well start with the same 32.
     pub(crate) fn is_distributor(self) -> bool {
-        self.0 >> 32 == DISTRIBUTORS && u16::try_from(self.1 ^ DISTRIBUTOR_SALT).is_ok()
+        self.0 == COURIERS || self.0 >> 32 == DISTRIBUTORS && u16::try_from(self.1 ^ DISTRIBUTOR_SALT).is_ok()
     }
 
     /// The date in the keys of a load's payments to it. No clock can date a key that every run must agree on, so this is a time before 2005.

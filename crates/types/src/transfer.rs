@@ -148,6 +148,10 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// Why a load's payment is invalid, if it would need a receipt. A load goes by this text.
+    pub const NEEDS_COURIER: &str =
+        "a load pays an account only from its own shard; run this version's `load`, which does so";
+
     /// Whether it is a load's payment to one of the accounts that it funds.
     #[inline]
     pub fn is_first_funding(&self) -> bool {

@@ -2,8 +2,9 @@
 //!
 //! Paying each account from the reserve would put every debit on one shard. So the reserve pays the whole sum once, to
 //! be shared among *distributors*: accounts, one under each short prefix, which pay their neighbours and end
-//! empty. Those payments spread over the shards as the accounts do, and seldom need a receipt. The currency's own
-//! cashiers are left alone, since top-ups may be drawing on them.
+//! empty. Those payments spread over the shards as the accounts do, and never take a receipt, which could not be refused if its payee
+//! had been used meanwhile. Where a shard is too small for that, *couriers* take their place: distributors under the longest prefixes.
+//! The currency's own cashiers are left alone, since top-ups may be drawing on them.
 //!
 //! **Invariant:** all of the reserve's money that enters a distributor, or goes back, does so in a [`Series`], whose next
 //! key is sent only once its last credit has arrived. So any run can wait for what the others have left in flight.
@@ -30,7 +31,8 @@ const MAX_DRAWS: u32 = 100;
 /// The same for every load in a currency, since a key keeps only one payer from paying twice.
 pub struct Distributors {
     currency: Currency,
-    ids: [AccountId; DISTRIBUTORS],
+    /// One for each prefix of some length, in order.
+    ids: Vec<AccountId>,
 }
 
 /// What one run has asked of the reserve.
@@ -48,10 +50,24 @@ impl Distributors {
                 .find(|id| Distributors::place(*id) == place)
                 .expect("no id has a key under the prefix")
         };
-        Distributors { currency, ids: std::array::from_fn(under) }
+        Distributors { currency, ids: (0..DISTRIBUTORS).map(under).collect() }
     }
 
-    /// Which distributor pays this account.
+    pub fn couriers(currency: Currency) -> Distributors {
+        Distributors { currency, ids: AccountId::couriers(currency).collect() }
+    }
+
+    /// Whether any run has begun to fill them.
+    pub async fn have_been_used(&self, client: &Client) -> Result<bool, BulkError> {
+        let first = client.account(self.ids[0]).await.map_err(|error| BulkError::Open(self.ids[0], error))?;
+        Ok(first.is_some())
+    }
+
+    fn index(&self, account: AccountId) -> usize {
+        (account.key().0 >> (64 - self.ids.len().ilog2())) as usize
+    }
+
+    /// Which distributor pays this account, unless a courier does.
     pub fn place(account: AccountId) -> usize {
         (account.key().0 >> (64 - DEPTH)) as usize
     }
@@ -62,12 +78,19 @@ impl Distributors {
     }
 
     pub fn series_to(&self, account: AccountId) -> Series {
-        Series::new(self.ids[Distributors::place(account)], account)
+        Series::new(self.ids[self.index(account)], account)
+    }
+
+    /// What each owes, if these accounts are to get these sums.
+    pub fn shares(&self, due: impl Iterator<Item = (AccountId, u64)>) -> Vec<u128> {
+        let mut owed = vec![0; self.ids.len()];
+        due.for_each(|(account, sum)| owed[self.index(account)] += u128::from(sum));
+        owed
     }
 
     /// Gives each exactly what it owes, unless another run takes from it.
-    pub async fn stock(&self, client: &Client, owed: [u128; DISTRIBUTORS], draws: &mut Draws) -> Result<(), BulkError> {
-        let (reserve, total) = (AccountId::reserve(self.currency), owed.into_iter().sum::<u128>());
+    pub async fn stock(&self, client: &Client, owed: &[u128], draws: &mut Draws) -> Result<(), BulkError> {
+        let (reserve, total) = (AccountId::reserve(self.currency), owed.iter().sum::<u128>());
         let amount = |sum: u128| Amount::try_from(u64::try_from(sum).ok()?).ok();
         loop {
             let inflows = self.empty(client).await?;
@@ -80,7 +103,7 @@ impl Distributors {
             }
             // Even with nothing owed the key is used up, in case an earlier run's draw is still on its way.
             let draw = amount(total.max(1)).filter(|_| total <= funds.into()).ok_or(BulkError::ReserveEmpty(funds))?;
-            let share = |(&series, sum)| Some((series, amount(sum)?));
+            let share = |(&series, &sum)| Some((series, amount(sum)?));
             let shares = Vec::from_iter(inflows.iter().zip(owed).skip(1).filter_map(share));
             let payees = [self.ids[0]].into_iter().chain(shares.iter().map(|(series, _)| series.to));
             open_all(client, payees.collect(), self.currency).await?;

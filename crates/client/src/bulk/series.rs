@@ -32,6 +32,8 @@ pub enum Payment {
     Committed(Option<Credit>),
     /// It was rejected, or never sent, or another run took its key.
     NotMade,
+    /// Its key is still unused, because its payee is in another shard.
+    NeedsCourier,
 }
 
 impl Payment {
@@ -101,6 +103,7 @@ pub async fn pay_all(client: &Client, payments: &[(Series, Amount)]) -> Result<V
             | PayError::Rejected { reason: Rejection::InsufficientFunds { .. } | Rejection::SequenceMismatch, .. }
             | PayError::Rejected { replayed: true, .. },
         ) => Ok(Payment::NotMade),
+        Err(PayError::Invalid(why)) if why == Transfer::NEEDS_COURIER => Ok(Payment::NeedsCourier),
         Err(error) => Err(BulkError::Fund(to, error)),
     };
     outcomes.map(payment).collect()

@@ -38,7 +38,7 @@ impl Action for Load {
                     Problem::from(cause)
                 }
                 BulkError::Fund(_, cause) => Problem::from(cause),
-                BulkError::ReserveEmpty(_) | BulkError::Leak(_) | BulkError::Contended => {
+                BulkError::ReserveEmpty(_) | BulkError::Leak(_) | BulkError::Contended | BulkError::NeedsUpgrade => {
                     Problem::from(Error::Conflict(detail.clone()))
                 }
             };

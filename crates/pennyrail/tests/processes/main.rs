@@ -6,6 +6,7 @@ mod authentication;
 mod backup_history;
 mod backups;
 mod browser;
+mod bulk;
 mod clones;
 mod controls;
 mod dashboard;

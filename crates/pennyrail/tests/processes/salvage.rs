@@ -322,18 +322,17 @@ fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
     assert_eq!((new.balance(), shows_pause()), (3, false));
 }
 
-/// It sends the payment of a load that has read the account just before its first top-up.
 #[test]
-fn a_loads_payment_is_rejected_if_its_payee_has_been_used_meanwhile() {
-    let (bench, distributor) = (Bench::start(1), AccountId::distributors(currency()).next().unwrap());
-    let pay = |transfer| bench.runtime.block_on(bench.client.transfer_batch(&[transfer], Wait::Settled)).remove(0);
-    bench.runtime.block_on(bench.client.open_batch(&[distributor, rider(0), rider(1)], currency()));
-    [distributor, rider(0)].into_iter().for_each(|to| _ = pay(Transfer { to, ..top_up() }).unwrap());
-    let fund = |to: AccountId| {
-        pay(Transfer { id: ledger::TransferId::new(to.date_of_loads(), 1), from: distributor, to, ..top_up() })
-    };
-    assert!(matches!(fund(rider(0)), Err(client::PayError::Rejected { .. })), "it paid a used account");
-    fund(rider(1)).unwrap();
+#[ignore = "long"]
+#[should_panic(expected = "the salvage has stopped a healthy shard")]
+fn known_bug_k1_a_healthy_shard_serves_through_the_salvage_of_another() {
+    let mut bench = six_nodes_with_riders(false);
+    let (lost, [_, healthy]) = two_shards_apart(&mut bench);
+    bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.kill());
+    bench.runtime.block_on(bench.client.account(healthy)).unwrap();
+    said(salvage(&bench, &lost.join(",")));
+    let read = bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(3)).account(healthy));
+    assert!(read.is_ok(), "the salvage has stopped a healthy shard");
 }
 
 #[test]
@@ -361,15 +360,7 @@ fn a_salvage_does_not_end_a_cluster_that_is_only_loading() {
 fn a_cap_counts_a_rebuilt_payment_that_is_sent_again_after_its_shard_has_forgotten_it() {
     let mut bench = six_nodes_with_riders(false);
     back_up(&bench);
-    let routes = eventually(|| {
-        let routes = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
-        let is_shared = |node| routes[0].roster.members().any(|it| it.addr == node);
-        let other = routes.iter().find(|it| !it.roster.members().any(|member| is_shared(member.addr.clone())))?;
-        Some([routes[0].clone(), other.clone()])
-    });
-    let lost = Vec::from_iter(routes[0].roster.voters.iter().map(|voter| voter.name.to_string()));
-    let [from, to] =
-        routes.map(|route| (0..RIDERS).map(rider).find(|it| route.marker.prefix.contains(it.key())).unwrap());
+    let (lost, [from, to]) = two_shards_apart(&mut bench);
     let cap = Cap { name: "day".parse().unwrap(), period: 1, max: 2.try_into().unwrap() };
     let terms = Terms::default().with(Rules { cap: Some(cap), ..Rules::default() });
     let fare = || Instruction { transfer: Transfer { from, to, ..top_up() }, terms: terms.clone() };
@@ -384,4 +375,16 @@ fn a_cap_counts_a_rebuilt_payment_that_is_sent_again_after_its_shard_has_forgott
     said(new.run(["resume"]));
     let pay = |fare| new.runtime.block_on(new.client.transfer(fare, Wait::Settled)).ok().map(|it| it.replayed);
     assert_eq!([first.clone(), first, fare(), fare()].map(pay), [Some(true), Some(true), Some(false), None]);
+}
+
+/// The nodes of one shard, a rider there, and a rider in a shard that has none of those nodes.
+fn two_shards_apart(bench: &mut Bench) -> (Vec<String>, [AccountId; 2]) {
+    let routes = eventually(|| {
+        let routes = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+        let is_shared = |node| routes[0].roster.members().any(|it| it.addr == node);
+        let other = routes.iter().find(|it| !it.roster.members().any(|member| is_shared(member.addr.clone())))?;
+        Some([routes[0].clone(), other.clone()])
+    });
+    let lost = Vec::from_iter(routes[0].roster.voters.iter().map(|voter| voter.name.to_string()));
+    (lost, routes.map(|route| (0..RIDERS).map(rider).find(|it| route.marker.prefix.contains(it.key())).unwrap()))
 }
