@@ -106,6 +106,8 @@ Older entries also use these words:
 - [change-feed.md](decisions/change-feed.md): the change feed's cursor.
 - [feed-after-a-restore.md](decisions/feed-after-a-restore.md): what a consumer must undo after a restore.
 - [heavy-handoffs.md](decisions/heavy-handoffs.md): heavy handoffs.
+- [gaps-in-history.md](decisions/gaps-in-history.md): why a salvage leaves keys undecided.
+- [what-a-credit-keeps.md](decisions/what-a-credit-keeps.md): how a lost debit is rebuilt whole.
 - [salvage.md](decisions/salvage.md): salvage.
 - [background-writes.md](decisions/background-writes.md): the disk's background work, and the memory of the rush.
 - [bulk-and-pages.md](decisions/bulk-and-pages.md): opening in bulk, the archive's encoder, and what is left of a payment's cost.

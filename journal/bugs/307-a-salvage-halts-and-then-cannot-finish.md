@@ -20,3 +20,5 @@ The latest backup is read before the halt, and the parent's only if the cluster 
 
 **The tests** are `a_salvage_finishes_without_some_files_and_takes_no_payment_from_a_wallet_twice`, on 1,000 random ledgers that each lack a quarter of their files,
 and the two about damaged files and the ancestor's archive in `crates/pennyrail/tests/processes/salvage.rs`.
+
+Doubtful debits are [no longer rebuilt](../decisions/gaps-in-history.md), and the tests of that have been [replaced](../verification/test-changes.md#gaps-and-breakdowns-in-a-salvage).

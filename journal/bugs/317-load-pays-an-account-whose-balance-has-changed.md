@@ -9,7 +9,17 @@
 **Second fix.** From format 5, a leader proposes a load's payment as `Fund`, which rejects it in the step that would pay if the payee has an entry. The leader knows such a payment by its payer and its key's date, so released callers get the check too.
 These payments no longer travel in bundles, which was not timed.
 
-**Still open.** Before the upgrade, and where a shard is narrower than 1/64 of the keys, so that the distributor is on another shard than the account. A receipt cannot be refused.
-A distributor for each bucket would end that, but a load's keys are remembered by their payer, so a rerun of an older load would no longer see its payments in flight.
+**Third fix.** A receipt cannot be refused, so `Fund` refuses a payee in another shard. The load then goes on with *couriers*, one for each bucket. In format 4 it funds nobody, and asks for the upgrade.
 
-**The tests** are `a_load_passes_over_an_account_that_has_been_used_since_it_was_opened`, `a_loads_payment_is_rejected_if_its_payee_has_been_used_meanwhile`, and `known_bug_317_*`, in which every payment has a receipt.
+I had thought that other payers would hide an older load's payments in flight. They do not: a load still looks those up first, no new one can be made, and a courier pays only an account with no entry.
+
+| option | verdict |
+| --- | --- |
+| Return a credit that finds its account used | The debit has been confirmed, and promises that credit. |
+| Couriers for every load | Each load would look up 32,768 series of keys several times. |
+| A leader of format 4 checks the payee as it proposes | An earlier entry that is not yet applied may credit it. |
+
+**Cost.** Once a currency has had couriers, each of its loads makes those look-ups. The `load` of 158f405f stops at a small shard, with a message that names the remedy. It also stops at a used account, with the text of `sequence_mismatch`, and passes over that when it is run again.
+The only rejection that it takes calmly is `insufficient_funds`, after which it would draw on the reserve 100 times. On a cluster of format 4 it keeps the bug.
+
+**The tests** are `a_load_passes_over_an_account_that_has_been_used_since_it_was_opened`, and the two in `crates/pennyrail/tests/processes/bulk.rs`.

@@ -1,9 +1,14 @@
 # 420. A restored cluster cannot be salvaged once a whole shard and its only backup are gone
 
-**Found by** fixing bug 410, of which it is the rest. **It is open.**
+**Found by** fixing bug 410, of which it is the rest.
 
 **How it shows.** The salvage refuses, and changes nothing. Only another backup is left to restore, which loses the healthy shards' payments too.
 
 **Cause.** The ancestor's files hold records from both sides of the backup's cut, and the cut was known only to the backup and the lost shard. `prune` in an ancestor does not know which backup a descendant needs.
 
-**The test** is `known_bug_420_*`, which is expected to fail.
+**Fix.** `--without-backup` saves the healthy shards. The lost range starts from nothing with a window from 1970, its money goes to the loss account, and its keys are [undecided](../decisions/gaps-in-history.md), so none pays twice as in bug 410. It is not the default, because a backup that can be put back loses nothing.
+
+**What cannot be fixed** is that range's balances. Let a rider there pay a neighbour just before the backup's cut, and the old cluster end before it has archived that. Once the backup and all replicas are destroyed, nothing tells this history from one without the payment.
+Noting the cut elsewhere would bring back the archived part, but that note would be one more partial backup. A restored cluster takes a whole one as soon as it serves.
+
+**The test** is `a_restored_cluster_whose_backup_is_gone_is_salvaged_only_on_the_operators_word_and_pays_no_key_again`.

@@ -6,10 +6,8 @@
 
 **Cause.** The fix of 422 compared the credit's date with the window's start, which is early on purpose: it lies before the median of the last 15 keys.
 
-**Partial fix.** The credit is compared with the survivor's committed present, less the 5 seconds by which clocks may differ. With no margin, a payee's slow clock would hide a debit that is really lost. It costs nothing.
+**What failed.** 6d3adcf0 compared it with the survivor's committed present, less 5 seconds. An idle shard commits nothing, so the script still failed.
 
-**Still open** for a credit from those 5 seconds or later, and if the survivor's clock was ahead or the clocks have stepped back. The script still fails, with another `sequence` in the retry. Probably its idle shard has committed nothing over 5 seconds after the purchase.
+**Fix.** A debit that an unreadable file may hold is never rebuilt, and its key is left undecided. No date is compared. [The decision](../decisions/gaps-in-history.md) has the cost.
 
-**The tests** are `a_quiet_shards_old_payment_is_not_rebuilt_though_its_debits_file_is_missing`, and `known_bug_424_*` for the rest.
-
-**To see it,** run `quiet_shard.py` in [scripts/salvage](scripts/salvage).
+**The test** is `a_missing_file_gives_a_surviving_payment_no_second_outcome_and_a_lost_one_no_second_credit`. The first script is `quiet_shard.py` in [scripts/salvage](scripts/salvage).

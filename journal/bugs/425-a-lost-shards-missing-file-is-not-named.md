@@ -6,6 +6,8 @@
 
 **Cause.** `replay::gather` follows only the pieces' links, and here the piece is the backup. Entries beyond a gap are dropped in silence.
 
-**Still open.** The gap shows that a file is absent, and the report should say so. The test is `known_bug_425_*`.
+**Fix.** Each entry's row names the file with its account's entry before. The salvage follows those too, which costs nothing.
 
-**To see it,** run `unlinked_file.py` in [scripts/salvage](scripts/salvage).
+A file to which nothing leads, such as a lost shard's last, looks like one that was never written. Its records lie within the window.
+
+**The test** is `a_missing_file_of_a_shard_with_no_replica_is_named`. The first script is `unlinked_file.py` in [scripts/salvage](scripts/salvage).

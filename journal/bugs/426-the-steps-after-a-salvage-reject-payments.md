@@ -6,8 +6,8 @@
 
 **Cause.** No lost payment or hold passes the pause, and the guide put every freeze, closing and release before `resume`.
 
-**Partial fix.** The guide keeps each account's first order: what follows a deferred request waits until after `resume`. Any other freeze is still sent during the pause. Resuming before all requests would have brought bug 321 back for every frozen card.
+**What failed.** The guide set aside whatever followed a deferred request until after `resume`. A card could then pay before its freeze was back.
 
-**Still open.** A card with a lost payment before its lost freeze can pay between `resume` and that freeze, unless its callers are kept away. Letting an admin's requests pass the pause would close that. The new steps have not been run as a whole.
+**Fix.** `resume --only FILE` lets the listed keys through the pause, so every request is sent in its first order while nobody else can pay. [The decision](../decisions/pause-after-a-salvage.md) has the options. It costs the operator one more step.
 
-**To see it,** run `order_of_steps.py`, which follows the former steps, in [scripts/salvage](scripts/salvage).
+**The test** is `an_exposed_account_pays_nothing_new_until_it_is_resumed`. `order_of_steps.py` in [scripts/salvage](scripts/salvage) follows the whole guide, while a thief taps the card after each step.

@@ -12,6 +12,10 @@ Only the chosen ones were built. The others lost by argument.
 | --- | --- | --- |
 | What waits | keys dated after the salvage | The old steps would go on working. But a stolen card's tap during the outage has an older key, and its gate retries it before any operator can send the freeze. |
 | | every new outcome but a closing's | **Chosen.** No clock takes part. Replays, credits, openings, freezes and releases go on. |
+| What lets lost requests through | an admin's token | A cluster without tokens has only admins. |
+| | a date that the operator moves on | It trusts the gates' clocks to order a tap and a freeze. |
+| | a flag on the request | Every client would need it, and callers send their own requests again. |
+| | a list of keys, in the leader's memory | **Chosen.** No caller changes. A new leader only defers them, until it is told again. |
 | Where the pause is kept | in the policy | It would need a new struct, and gossip is no fence. |
 | | in a cursor | **Chosen.** It moves with its keys, and backups have it. |
 | The answer | a new reason to retry | A released library cannot decode it, and the whole frame would be lost. |
@@ -25,5 +29,4 @@ Only the chosen ones were built. The others lost by argument.
 
 - Exposed accounts pay nothing until an operator acts, so a script for a salvage needs one more step.
 - Each new payment looks one cursor up, and each with a cap one key more. Neither was timed.
-- The bit set takes one of the payer's 16 names of caps. It covers two blocks of 53 sequence numbers, so a retry that comes after those of two later blocks is not counted.
-- `pennyrail status` does not show a pause.
+- The first bit set took a name of a cap, and was too short ([bug 427](../bugs/427-rebuilt-payments-escape-their-cap.md)).

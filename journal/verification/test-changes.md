@@ -2056,3 +2056,12 @@ Other changes:
 - In the simulator a leap moves the uptime, a freeze's loss of uptime outlasts a restart, and a node reads a wrong clock from its first moment.
 `every_call_reaches_the_ledger` demands `unknown_currency` again, and bug 367's expected failure must fail again.
 - The new test of 572 read only the last line of a log, and failed now and then, when a warning came after it. It now looks for the reason in the whole log.
+## Gaps and breakdowns in a salvage
+
+- `known_bug_421_*` wanted a record of a key of which nothing survives. Its successor wants the retry refused, and a later key paid.
+- The three tests of bugs 422 and 424 wanted a doubtful lost debit rebuilt, and a surviving one not. One test now wants the surviving one's first outcome, and no second credit for the lost one, after 0, 11 and 60 s.
+- The test of random ledgers with missing files allowed a second debit if the loss account paid. It allows none, and no second credit or fresh judgement either. Its archive now finds missing files under forks, as the real one does.
+- The two tests of bug 420 are one, which gives `--without-backup`. The test of a rebuilt closing wants a replay that closes, in place of a second closing.
+- `known_bug_317_*` ran on a scripted node that paid by receipts, which no node does now. `among_small_shards_*` takes its place on a real one.
+- The simulator's judge of a salvage takes the retry of a rebuilt capture for a possible release of its hold. Without that, seeds 172, 689 and 1120 of `salvage` failed, because they wanted the captured hold still open. Its judge of records checks a credit's breakdown against the debit.
+- Without the archive, 9 payments with a fee fit where 20 did, since their credits keep a breakdown.

@@ -140,6 +140,8 @@ impl Records {
                 _ => {}
             }
         }
+        // A statement that shows a breakdown then disagrees with them.
+        records.entries.values_mut().for_each(|entry| *entry = entry.clone().without_breakdown());
         for credits in [&mut owed, &mut credited] {
             credits.sort_by_key(|(leg, terms)| (leg.id, leg.from, leg.to, leg.amount, terms.refund_of));
         }

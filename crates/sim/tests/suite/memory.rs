@@ -85,7 +85,7 @@ fn without_the_archive_a_shard_takes_fewer_transfers_the_more_terms_they_have() 
     let reference = Terms { reference: Some("x".repeat(64).parse().unwrap()), ..Terms::default() };
     let fees = Terms { fees: vec![Fee { to: 2.into(), amount: 1.try_into().unwrap() }], ..Terms::default() };
     // The openings, the top-ups and the issue have left room for 120 records.
-    assert_eq!([Terms::default(), reference, fees].map(taken), [60, 15, 20]);
+    assert_eq!([Terms::default(), reference, fees].map(taken), [60, 15, 9]);
 }
 
 /// Eight shards on three nodes, and a payer with money on each. The payers are in the order of their shards.

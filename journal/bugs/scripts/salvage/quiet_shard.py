@@ -50,7 +50,7 @@ c.destroy(*lost)
 c.start(survivor)
 time.sleep(3)
 if not CONTROL:
-    os.remove(debits[0])
+    os.rename(debits[0], c.dir + "/away")
 code, report = c.salvage(lost)
 need(code == 0, report)
 say(report)
@@ -58,7 +58,11 @@ since = calendar.timegm(time.strptime(report["exposed"][0]["since"][:19], "%Y-%m
 c.kill()
 d = Cluster(3).restore(report["name"], c, "--replace", c.id, "--stopped", c.id, "--nodes", "3", "--skip-history-check")
 d.must("resume")
-again = purchase(d)
+again = d.pay_once(payer, seller, 100, early, fees=transfers[0]["fees"])
+if again[0] == 503 and not CONTROL:
+    say("Only the file can tell, so it is put back:", again)
+    os.rename(c.dir + "/away", debits[0])
+    again = purchase(d)
 say("Its retry:", again)
 say("Its look-up:", d.api("GET", f"/v1/accounts/{payer}/transfers/{early}"))
 if again[1].get("code") == "idempotency_conflict":

@@ -59,13 +59,13 @@ since = calendar.timegm(time.strptime(report["exposed"][0]["since"][:19], "%Y-%m
 need((uuid.UUID(early).int >> 80) / 1000 + 2 < since, "the purchase is in the window")
 c.kill()
 d = Cluster(3).restore(report["name"], c, "--replace", c.id, "--stopped", c.id, "--nodes", "3", "--skip-history-check")
-again = purchase(d)
+again = d.pay_once(payer, seller, 100, early, fees=[{"to": str(bank), "amount": 2}])
 say("Its retry:", again)
 say("Its look-up:", d.api("GET", f"/v1/accounts/{payer}/transfers/{early}"))
 if again[1].get("code") == "idempotency_conflict":
     say("The guide says to pay the payees that the look-up lacks, with a new key:", d.pay(payer, seller, 100)[0])
 say("The payer:", d.account(payer), "The seller:", d.account(seller))
 verdict(
-    (again[0], again[1].get("sequence")) != (201, first[1]["sequence"]),
+    again[0] != 503 and (again[0], again[1].get("sequence")) != (201, first[1]["sequence"]),
     "a payment from before the window has another outcome",
 )

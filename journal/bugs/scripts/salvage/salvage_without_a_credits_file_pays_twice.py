@@ -38,7 +38,7 @@ if "--put-back" in sys.argv and not CONTROL:
 elif not CONTROL:
     flags.append("--skip-history-check")
 d.restore(report["name"], c, *flags)
-say("The request is sent again with its first key:", d.pay(payer, shop, 100, id))
+say("The request is sent again with its first key:", d.pay_once(payer, shop, 100, id))
 time.sleep(1)
 balances = d.account(payer)["balance"], d.account(shop)["balance"]
 say("payer, shop:", balances)

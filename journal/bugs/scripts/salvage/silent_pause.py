@@ -8,7 +8,7 @@ from harness import CONTROL, Cluster, accounts_under, key, need, salvaged, say, 
 a = two_shards()
 payer, shop = a.open(next(accounts_under("1")), 5000), a.open(next(accounts_under("0")))
 a.backup()
-b, report = salvaged(a, a.nodes_of("1"))
+b, report = salvaged(a, a.nodes_of("1"), resumes=False)
 name = os.path.basename(os.path.dirname(until(lambda: glob.glob(b.archive + "/backups/*/manifest*"), 100, "no scheduled backup")[0]))
 b.must("resume")
 need(b.pay(payer, shop, 1)[0] == 201, "no payment")
@@ -19,6 +19,6 @@ say(c.init("--restore", name, "--from", b.archive, "--replace", b.id, "--stopped
 c.start()
 until(lambda: c.cli("audit")[0] == 0, 90, "no audit")
 c.backup()
-say(c.well().cli("status"), c.api("GET", "/readyz")[0])
-got = c.api("POST", "/v1/transfers", {"from": str(payer), "to": str(shop), "amount": 1}, {"Idempotency-Key": key()})
-verdict(got[0] != 201, f"status finds nothing wrong, and a payment gets {got}")
+status = c.cli("status")[1]
+got = c.pay_once(payer, shop, 1, key())
+verdict((got[0] != 201) != ("paused" in status), f"a payment gets {got}, and status says: {status}")

@@ -1,7 +1,10 @@
-"""A shard is lost whole. One of its files since the backup is missing, and the later ones show the gap. --control damages it instead."""
+"""A shard is lost whole. One of its files since the backup is missing, and the later ones show the gap. --control damages it instead.
+With --unreadable a socket takes its place, so that every read fails."""
 
 import glob
 import os
+import stat
+import sys
 import time
 
 from harness import CONTROL, Cluster, accounts_under, need, say, two_shards, until, verdict
@@ -28,7 +31,11 @@ c.destroy(*lost)
 saved = open(written[0], "rb").read()
 os.remove(written[0])
 CONTROL and open(written[0], "wb").write(saved[:-9])
+if is_unreadable := "--unreadable" in sys.argv and not CONTROL:
+    os.mknod(written[0], stat.S_IFSOCK | 0o600)
 code, report = c.salvage(lost)
+if is_unreadable:
+    verdict(code != 0, f"the salvage cannot finish: {report}")
 need(code == 0, report)
 say("unreadable_files:", report["unreadable_files"], report["currencies"])
 open(written[0], "wb").write(saved)
