@@ -19,7 +19,6 @@ I had thought that other payers would hide an older load's payments in flight. T
 | Couriers for every load | Each load would look up 32,768 series of keys several times. |
 | A leader of format 4 checks the payee as it proposes | An earlier entry that is not yet applied may credit it. |
 
-**Cost.** Once a currency has had couriers, each of its loads makes those look-ups. The `load` of 158f405f stops at a small shard, with a message that names the remedy. It also stops at a used account, with the text of `sequence_mismatch`, and passes over that when it is run again.
-The only rejection that it takes calmly is `insufficient_funds`, after which it would draw on the reserve 100 times. On a cluster of format 4 it keeps the bug.
+**Cost.** Once a currency has had couriers, each of its loads makes those look-ups. The `load` of 158f405f stops at a small shard, with a message that names the remedy. On a cluster of format 4 it keeps the bug.
 
 **The tests** are `a_load_passes_over_an_account_that_has_been_used_since_it_was_opened`, and the two in `crates/pennyrail/tests/processes/bulk.rs`.

@@ -127,6 +127,7 @@ impl Record {
             Fact::Debited(Entry { sequence, balance, .. }, receipt) => {
                 Some(Outcome::Committed { sequence, balance, receipt: receipt.filter(|_| !self.is_rebuilt()) })
             }
+            Fact::Rejected(Rejection::SequenceMismatch) if self.terms.is_none() => Some(Outcome::NOT_DUE),
             Fact::Rejected(rejection) => Some(Outcome::Rejected(rejection)),
             Fact::Held => {
                 let expires = self.terms().opens_hold().map_or(self.at, |lifetime| lifetime.end(self.at));

@@ -147,6 +147,11 @@ pub struct Transfer {
     pub amount: Amount,
 }
 
+impl Outcome {
+    /// What a load's payment is told if its payee has been used: it is done, and has paid nothing. Loads of every version go on after that.
+    pub const NOT_DUE: Outcome = Outcome::NothingSwept { sequence: 0 };
+}
+
 impl Transfer {
     /// Why a load's payment is invalid, if it would need a receipt. A load goes by this text.
     pub const NEEDS_COURIER: &str =

@@ -11,7 +11,7 @@ fn rider(number: u64) -> AccountId {
 
 /// It sends the payment of a load that has read the account just before its first top-up.
 #[test]
-fn a_loads_payment_is_rejected_if_its_payee_has_been_used_meanwhile() {
+fn a_loads_payment_moves_nothing_if_its_payee_has_been_used_meanwhile() {
     let (bench, distributor) = (Bench::start(1), AccountId::distributors(currency()).next().unwrap());
     let pay = |transfer| bench.runtime.block_on(bench.client.transfer_batch(&[transfer], Wait::Settled)).remove(0);
     bench.runtime.block_on(bench.client.open_batch(&[distributor, rider(0), rider(1)], currency()));
@@ -19,8 +19,9 @@ fn a_loads_payment_is_rejected_if_its_payee_has_been_used_meanwhile() {
     let fund = |to: AccountId| {
         pay(Transfer { id: ledger::TransferId::new(to.date_of_loads(), 1), from: distributor, to, ..top_up() })
     };
-    assert!(matches!(fund(rider(0)), Err(client::PayError::Rejected { .. })), "it paid a used account");
-    fund(rider(1)).unwrap();
+    // A rejection would end the load of 158f405f.
+    assert_eq!([0, 0, 1].map(|number| fund(rider(number)).unwrap().paid(top_up().amount)), [0, 0, 1]);
+    assert_eq!(bench.runtime.block_on(bench.client.account(rider(0))).unwrap().unwrap().balance, 1);
 }
 
 #[test]
