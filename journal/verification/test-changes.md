@@ -2056,6 +2056,7 @@ Other changes:
 - In the simulator a leap moves the uptime, a freeze's loss of uptime outlasts a restart, and a node reads a wrong clock from its first moment.
 `every_call_reaches_the_ledger` demands `unknown_currency` again, and bug 367's expected failure must fail again.
 - The new test of 572 read only the last line of a log, and failed now and then, when a warning came after it. It now looks for the reason in the whole log.
+
 ## Gaps and breakdowns in a salvage
 
 - `known_bug_421_*` wanted a record of a key of which nothing survives. Its successor wants the retry refused, and a later key paid.
