@@ -2023,7 +2023,7 @@ Where a refusal is unexplained, it now gives such a payment the cap that its cal
 ## Each write is judged (bug 397), and bugs 367 and 371
 
 - The checker's tests of ranges, in `stalls.rs`, excuse single waits, so they still test the judge of ranges alone.
-- Bug 371's test sends a request that the previous release cannot read, where it sent a `Read`, and 100 of them where it sent 1,000.
+- Bug 371's test sends a request that the previous release cannot read, where it sent a `Read`. A second reader found it as strict, once its 1,000 calls had been restored.
 - Bug 367's expected failure runs with a limit of 1,024 open files. With 2,048 the same case must pass.
 ## Expected failures of the fence that now pass
 

@@ -6,7 +6,9 @@ import sys
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 
-from pennyrail import AsyncClient
+from pennyrail import AsyncClient, NoAnswer
+
+RELEASED = b"HTTP/1.1 204 No Content\r\nIdempotency-Key: key\r\n\r\n"
 
 
 @asynccontextmanager
@@ -16,7 +18,7 @@ async def slow_node(seconds: float, requests: list[bytes]) -> AsyncIterator[str]
             while True:
                 requests.append(await reader.readuntil(b"\r\n\r\n"))
                 await asyncio.sleep(seconds)
-                writer.write(b"HTTP/1.1 204 No Content\r\nIdempotency-Key: key\r\n\r\n")
+                writer.write(RELEASED)
 
     with closing(await asyncio.start_server(serve, "127.0.0.1", 0)) as server:
         yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
@@ -56,6 +58,25 @@ async def stuck_calls_leave_the_process_most_of_its_files() -> None:
         assert 256 < len(requests) <= 512, len(requests)
 
 
+async def a_stuck_read_takes_no_other_kinds_connection() -> None:
+    used = set[asyncio.StreamWriter]()
+
+    async def answer_releases(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError, EOFError, asyncio.CancelledError):
+            while True:
+                if (await reader.readuntil(b"\r\n\r\n")).startswith(b"DELETE"):
+                    used.add(writer)
+                    writer.write(RELEASED)
+
+    with closing(await asyncio.start_server(answer_releases, "127.0.0.1", 0)) as server:
+        async with AsyncClient([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token", timeout=3) as client:
+            await client.release_hold("1", "key")
+            with suppress(NoAnswer):
+                await client.look_up("1", "old")
+            await client.release_hold("1", "key")
+    assert len(used) == 1
+
+
 if __name__ == "__main__" and "--few-files" in sys.argv:
     resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
     asyncio.run(a_read_is_sent_while_others_are_stuck(lambda client, key: client.look_up("1", key)))
@@ -66,3 +87,4 @@ elif __name__ == "__main__":
     asyncio.run(a_read_is_sent_while_others_are_stuck(lambda client, key: client.look_up("1", key)))
     asyncio.run(a_read_is_sent_while_others_are_stuck(AsyncClient.account))
     asyncio.run(stuck_calls_leave_the_process_most_of_its_files())
+    asyncio.run(a_stuck_read_takes_no_other_kinds_connection())

@@ -79,7 +79,7 @@ export class Batch {
     const onLine = (line: string): void => this.#takeOutcomes(line);
     this.#excuse = undefined;
     try {
-      const response = await exchange(`${node}/v1/transfers/batch`, { method: "POST", headers, body, onLine }, limits);
+      const response = await exchange(`${node}/v1/transfers/batch`, { lane: "transfers", method: "POST", headers, body, onLine }, limits);
       if (response.status >= 300) return judge(response, TRANSFER);
       if (response.headers["content-type"] !== LINES) onLine(response.text);
     } catch (error) {

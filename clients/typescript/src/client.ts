@@ -1,5 +1,6 @@
 /** The calls that a wallet makes. */
 
+import type { Lane } from "./connections.js";
 import { TOKEN_FIELDS, withOwnFields } from "./encoding.js";
 import { NoAnswer, Refused } from "./errors.js";
 import { Gatherer } from "./gathering.js";
@@ -7,7 +8,7 @@ import type { Answer, Form } from "./judging.js";
 import { newKey } from "./keys.js";
 import * as models from "./models.js";
 import type { Outcome } from "./outcomes.js";
-import { type Lane, type Options, RefusedRetry, Transport } from "./transport.js";
+import { type Options, RefusedRetry, Transport } from "./transport.js";
 
 /** A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is. */
 const TOKEN_WAIT_MS = 4_000;

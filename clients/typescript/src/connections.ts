@@ -23,7 +23,11 @@ export const LINES = "application/x-ndjson";
  */
 const REUSE_FACTOR = 2;
 
+/** A call waits for admission or a connection only behind those of its own lane. A read of history may wait long, for the archive or an event. */
+export type Lane = "transfers" | "history" | "others";
+
 export interface HttpRequest {
+  lane: Lane;
   method: string;
   headers: Record<string, string>;
   body?: string;
@@ -92,11 +96,11 @@ function dial({ protocol, hostname, port }: URL, limits: Limits): Promise<Connec
 const pools = new Map<string, Pool>();
 
 /** Gives the whole answer, or throws. It follows no redirect. */
-export function exchange(address: string, { method, headers, body, onLine }: HttpRequest, limits: Limits): Promise<HttpResponse> {
+export function exchange(address: string, { lane, method, headers, body, onLine }: HttpRequest, limits: Limits): Promise<HttpResponse> {
   return new Promise((resolve, reject) => {
     const [url, began] = [new URL(address), performance.now()];
-    const pool = pools.get(url.origin) ?? new Pool();
-    pools.set(url.origin, pool);
+    const pool = pools.get(`${lane} ${url.origin}`) ?? new Pool();
+    pools.set(`${lane} ${url.origin}`, pool);
     let request: http.ClientRequest | undefined;
     const lose = (error: unknown): void => {
       if (request) pool.closeIdleSince(began);

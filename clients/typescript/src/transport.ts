@@ -9,7 +9,7 @@ import { validateHeaderValue } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Admission } from "./admission.js";
-import { exchange, type Limits } from "./connections.js";
+import { exchange, type Lane, type Limits } from "./connections.js";
 import { encode } from "./encoding.js";
 import { NoAnswer, Refused } from "./errors.js";
 import { type Answer, failureOf, type Form, judge, type Result } from "./judging.js";
@@ -31,9 +31,6 @@ export interface Options {
   /** How long a node is given at first, before the next is asked. The default is 2,000. */
   attemptTimeoutMs?: number;
 }
-
-/** A call waits for admission only behind those of its own lane. A read of history may wait long, for the archive or an event. */
-export type Lane = "transfers" | "history" | "others";
 
 interface Expectations {
   lane?: Lane;
@@ -95,7 +92,7 @@ export class Transport {
   /** Makes one call, as `retry` does. */
   async send<T>(method: string, path: string, form: Form, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
     const headers = key === undefined ? this.headers : { ...this.headers, "Idempotency-Key": key.trim() };
-    const request = { method, headers, body: body && encode(body) };
+    const request = { lane: expected.lane ?? "others", method, headers, body: body && encode(body) };
     for (const [name, value] of Object.entries(headers)) validateHeaderValue(name, value);
     const attempt = (node: string, limits: Limits): Promise<Result<T>> =>
       exchange(node + path, request, limits)

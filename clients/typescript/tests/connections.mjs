@@ -166,3 +166,12 @@ test("reads of a dead shard hold up no other", async (context) => {
   assert.equal(await Promise.race([client.account("healthy"), sleep(3_000, "held up")]), null);
   await Promise.all(dead);
 });
+
+test("a read that waits for the archive takes no other kind's connection", async (context) => {
+  const ports = new Set();
+  const url = await serve(context, (request, response) => request.method === "DELETE" && released(ports.add(request.socket.remotePort), response));
+  await releaseAt(url);
+  await assert.rejects(new Client([url], "token", { timeoutMs: 200 }).lookUp("1", "old"), NoAnswer);
+  await releaseAt(url);
+  assert.equal(ports.size, 1);
+});

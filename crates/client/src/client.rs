@@ -1,9 +1,14 @@
 //! The client that applications use, on tokio.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use access::{Credentials, TokenState};
-use tokio::time::Instant;
+use tokio::{sync::Mutex, time::Instant};
 use types::{Account, AccountId, Amount, ClearCap, Closing, Currency, Instruction, SetFrozen};
 use wire::{Addr, Denial, Scope, TokenId};
 
@@ -69,6 +74,8 @@ fn advice_for(failure: &io::Error) -> &'static str {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) driver: driver::Handle,
+    /// It lives while any call uses it.
+    second_driver: Arc<Mutex<Weak<driver::Handle>>>,
     seeds: Arc<[Addr]>,
     pub(crate) credentials: Credentials,
     pub(crate) timeout: Duration,
@@ -115,6 +122,7 @@ impl Client {
     fn spawn(seeds: Vec<Addr>, credentials: Credentials, fails_fast: bool) -> Client {
         Client {
             driver: driver::spawn(seeds.clone(), credentials.clone(), Arc::default(), fails_fast),
+            second_driver: Arc::default(),
             seeds: seeds.into(),
             credentials,
             timeout: DEFAULT_TIMEOUT,
@@ -265,11 +273,18 @@ impl Client {
     }
 
     /// One with connections of its own, so that a node which hangs up on it delays no other call.
-    async fn another_driver(&self) -> driver::Handle {
+    async fn second_driver(&self) -> Arc<driver::Handle> {
+        let mut shared = self.second_driver.lock().await;
+        if let Some(driver) = shared.upgrade() {
+            return driver;
+        }
         let routes = self.driver.map(self.timeout).await.unwrap_or_default();
         let members = routes.spans().flat_map(|(_, route)| route.roster.members()).map(|member| &member.addr);
         let nodes = BTreeSet::from_iter(members.chain(&*self.seeds).cloned());
-        driver::spawn(Vec::from_iter(nodes), self.credentials.clone(), self.driver.pin.clone(), false)
+        let driver =
+            Arc::new(driver::spawn(Vec::from_iter(nodes), self.credentials.clone(), self.driver.pin.clone(), false));
+        *shared = Arc::downgrade(&driver);
+        driver
     }
 
     pub(crate) async fn call(&self, asks: Vec<Ask>) -> Vec<Reply> {
@@ -279,8 +294,8 @@ impl Client {
         let kinds: Vec<_> = asks.iter().map(Ask::kind).collect();
         // The clamp lets a caller say "for ever" with `Duration::MAX`.
         let deadline = Instant::now() + self.timeout.min(Duration::from_secs(u32::MAX.into()));
-        let own_driver = if asks.iter().any(Ask::is_new) { Some(self.another_driver().await) } else { None };
-        let replies = own_driver.as_ref().unwrap_or(&self.driver).call(self.on_behalf_of, asks, deadline).await;
+        let own_driver = if asks.iter().any(Ask::is_new) { Some(self.second_driver().await) } else { None };
+        let replies = own_driver.as_deref().unwrap_or(&self.driver).call(self.on_behalf_of, asks, deadline).await;
         let mut replies = replies.unwrap_or_else(|why| kinds.into_iter().map(|kind| kind.failed(why.into())).collect());
         if !self.may_read {
             replies.iter_mut().for_each(Reply::conceal_balance);

@@ -138,13 +138,13 @@ async fn a_change_is_not_called_denied_after_an_attempt_that_may_have_made_it() 
     }
 }
 
-/// A node drops the connection at a request that it cannot read, as this one does at a read.
+/// A node drops the connection at a request that it cannot read, as the previous release does at `Resume`.
 #[tokio::test]
 async fn a_request_that_a_node_cannot_read_holds_up_no_other() {
     let node = node(|op| committed(0, None).filter(|_| !matches!(op, Op::Admin(wire::AdminOp::Resume(_)))));
     let client = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::from_secs(1));
     let patient = client.with_timeout(Duration::from_secs(2));
-    let orders = futures_util::future::join_all((0..100).map(|_| patient.resume()));
+    let orders = futures_util::future::join_all((0..1000).map(|_| patient.resume()));
     let transfers = Vec::from_iter((1..=1000).map(transfer));
     let (_, paid) = tokio::join!(orders, client.transfer_batch(&transfers, Wait::Committed));
     assert!(paid.iter().all(Result::is_ok), "the payment was held up");
@@ -843,4 +843,17 @@ async fn load_beside_a_rider(is_moment: fn(Transfer) -> bool) {
 #[tokio::test]
 async fn a_load_passes_over_an_account_that_has_been_used_since_it_was_opened() {
     load_beside_a_rider(|transfer| transfer.from.is_reserve()).await;
+}
+
+#[tokio::test]
+async fn requests_that_an_older_node_cannot_read_share_their_connections() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node = listener.local_addr().unwrap().to_string().as_str().into();
+    let client = Client::new(vec![node], Credentials::default()).with_timeout(Duration::from_secs(1));
+    let mut connections = Vec::new();
+    tokio::select! {
+        _ = futures_util::future::join_all((0..100).map(|_| client.resume())) => {}
+        _ = async { loop { connections.push(listener.accept().await) } } => {}
+    }
+    assert!((1..10).contains(&connections.len()), "{}", connections.len());
 }

@@ -64,7 +64,7 @@ class Batch:
         transfers = ",".join([text for text, _ in self.open.values()])
         content = f'{{"wait":"{self.wait}","transfers":[{transfers}]}}'.encode()
         headers = transport.headers | {"Accept": f"{LINES}, application/json, application/problem+json"}
-        request = Request("POST", "/v1/transfers/batch", headers, content, self._take_outcomes)
+        request = Request("transfers", "POST", "/v1/transfers/batch", headers, content, self._take_outcomes)
         self._excuse = None
         try:
             response = await transport.connections.request(node, request, timeout)

@@ -9,10 +9,11 @@ from typing import Any, cast
 from urllib.parse import quote, urlencode
 
 from . import models
+from ._connections import Lane
 from ._gathering import Gatherer, Payment
 from ._process import PerProcess
 from ._runtime import Runtime
-from ._transport import Answer, Form, Lane, RefusedRetry, Transport, encode
+from ._transport import Answer, Form, RefusedRetry, Transport, encode
 from .errors import NoAnswer, Refused
 from .keys import new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown

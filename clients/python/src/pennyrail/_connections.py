@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from typing import Literal, TypeAlias, get_args
 from urllib.parse import urlsplit
 
 import h11
@@ -19,6 +20,9 @@ from ._runtime import Runtime, Stream
 
 # What a request can end in, besides an answer. An `OSError` includes a `TimeoutError` and an `SSLError`.
 ERRORS = (h11.ProtocolError, OSError)
+
+# A call waits for admission or a connection only behind those of its own lane. A read of history may wait long, for the archive or an event.
+Lane: TypeAlias = Literal["transfers", "history", "others"]
 
 # The type of an answer that comes a line at a time.
 LINES = "application/x-ndjson"
@@ -30,6 +34,7 @@ class ConnectError(OSError):
 
 @dataclass(frozen=True)
 class Request:
+    lane: Lane
     method: str
     path: str
     headers: Mapping[str, str]
@@ -90,11 +95,11 @@ class Connections:
     def __init__(self, runtime: Runtime, nodes: Iterable[str], tls: ssl.SSLContext) -> None:
         self._runtime = runtime
         self._tls = tls
-        self._pools = {node: Pool(runtime, partial(self._connect, node)) for node in nodes}
+        self._pools = {(node, lane): Pool(runtime, partial(self._connect, node)) for node in nodes for lane in get_args(Lane)}
 
     async def request(self, node: str, request: Request, timeout: float) -> Response:
         """Returns the whole answer, or raises one of `ERRORS`."""
-        began, url, pool = time.monotonic(), urlsplit(node), self._pools[node]
+        began, url, pool = time.monotonic(), urlsplit(node), self._pools[node, request.lane]
         deadline, connection = began + timeout, None
         try:
             connection = await pool.take(deadline)

@@ -13,10 +13,10 @@ import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from typing import Any, Literal, TypeAlias, TypeGuard, get_args
+from typing import Any, TypeAlias, TypeGuard, get_args
 
 from ._admission import Admission
-from ._connections import ERRORS, ConnectError, Connections, Request, Response
+from ._connections import ERRORS, ConnectError, Connections, Lane, Request, Response
 from ._runtime import Runtime
 from .errors import NoAnswer, Refused
 from .models import STATUSES, Problem
@@ -33,9 +33,6 @@ _MAX_ATTEMPT = 86_400.0
 
 # The fields that a call's success has, or None if it has no body, and names its key in a header.
 Form: TypeAlias = set[str] | None
-
-# A call waits for admission only behind those of its own lane. A read of history may wait long, for the archive or an event.
-Lane: TypeAlias = Literal["transfers", "history", "others"]
 
 # It writes a NaN or an infinity as such, which a node refuses.
 encode = json.JSONEncoder(separators=(",", ":")).encode
@@ -110,7 +107,7 @@ class Transport:
     ) -> Answer:
         """Makes one call, as `retry` does. A success must name the key that the call is `about`, if any."""
         headers = self.headers if key is None else self.headers | {"Idempotency-Key": key}
-        request = Request(method, path, headers, None if text is None else text.encode())
+        request = Request(lane, method, path, headers, None if text is None else text.encode())
 
         async def attempt(node: str, timeout: float) -> Result:
             try:
