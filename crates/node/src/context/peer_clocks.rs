@@ -1,7 +1,7 @@
 //! How much of this node's lease has passed by other nodes' clocks.
 //!
 //! A virtual machine may be frozen with all of its clocks. So each peer's wall clock and uptime serve as
-//! [stopwatches](super::stopwatches), and a lease ends before such a node can commit with another, or lend to it.
+//! [stopwatches], and a lease ends before such a node can commit with another, or lend to it.
 //!
 //! **Invariant:** whatever a peer's uptime gains during a lease counts as time that has passed, and only a later lease excuses it.
 //! What its wall clock gains beyond that counts until a shard's quorum has since shown clocks that all lack it: the lease assumes
