@@ -100,13 +100,18 @@ impl Backpressure {
     pub fn admits(&mut self, amount: u64, backlog: u64, bounds: Bounds, now: Duration) -> bool {
         let has_room = self.room(backlog, bounds, now) != Some(0);
         if has_room {
-            self.spend(amount);
-            self.expected += amount;
+            self.count(amount);
         }
         has_room
     }
 
-    /// The most that it has admitted beyond the backlog, given that only so many commands are yet to be applied.
+    /// Counts an amount that has been admitted.
+    pub fn count(&mut self, amount: u64) {
+        self.spend(amount);
+        self.expected += amount;
+    }
+
+    /// The most that it has admitted beyond the backlog, given that only so much is yet to be applied.
     pub fn in_flight(&mut self, backlog: u64, unapplied: u64) -> u64 {
         self.expected = self.expected.clamp(backlog, backlog + unapplied);
         self.expected - backlog

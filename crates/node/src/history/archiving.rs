@@ -181,15 +181,14 @@ impl Archiving {
     }
 
     /// Whether a new transfer or account may add so many records. If so, they are counted.
-    pub fn admits(&mut self, records: u64, group: &Group, quotas: &MemoryQuotas, env: &Env) -> bool {
-        let shard = &group.shard;
-        shard.served_unarchived() < quotas.restraint(group.consensus.roster()).transfers_until
-            && self.backpressure.admits(
-                records,
-                shard.served_unarchived(),
-                Bounds::unarchived(&env.config.limits),
-                env.now,
-            )
+    pub fn admits(&mut self, records: u64, group: &Group, archive: &Archive, quotas: &MemoryQuotas, env: &Env) -> bool {
+        let (shard, bounds) = (&group.shard, Bounds::unarchived(&env.config.limits));
+        // A merge's staged records will be this shard's. While the archive works they do not count, or a stuck merge would stop it.
+        let would_overfill_merge =
+            archive.is_failing() && shard.taking().is_some() && shard.unarchived() >= bounds.hard();
+        !would_overfill_merge
+            && shard.served_unarchived() < quotas.restraint(group.consensus.roster()).transfers_until
+            && self.backpressure.admits(records, shard.served_unarchived(), bounds, env.now)
     }
 
     /// Writes the files whose mark has just been applied. If a seal came first, their records are collected again.

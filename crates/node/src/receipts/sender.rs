@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Command, Delivery, Key, Marker, Outbox, Prefix, ReceiptId, Shard, Stream};
+use ledger::{Command, Delivery, Key, Marker, Outbox, Prefix, ReceiptId, Shard, Stream, Terms};
 use routing::Target;
 use wire::{Answer, DeliveryId, Letter, PeerOp, Unavailable};
 
@@ -50,6 +50,9 @@ pub(crate) struct ReceiptSender {
     next_acknowledgement: Duration,
     /// For each of `prefixes`.
     backpressure: BTreeMap<Prefix, Backpressure>,
+    /// The most receipts that have been admitted and are in no queue yet, and the most of those that `backpressure` has not counted.
+    unqueued: u64,
+    uncounted: u64,
 }
 
 #[derive(Default)]
@@ -68,7 +71,7 @@ impl ReceiptSender {
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, payees: &mut SeenPayees, net: &mut Network) {
         // A shard that is being loaded shows none of its streams yet, and has the same marker once it does.
         if group.shard.receipts() == 0 || group.shard.loading().is_some() {
-            return;
+            return self.note_all_sorted(proposals);
         }
         if self.streams.values().any(|it| !it.credited.is_empty()) && net.env.is_due_on_beat(self.next_acknowledgement)
         {
@@ -81,9 +84,11 @@ impl ReceiptSender {
         let own = Stream(group.shard.anchor().0);
         let may_post =
             net.overlay.is_large() && group.shard.receipts() <= net.env.config.limits.outbox_receipts / POSTED_SHARE;
+        let mut is_all_sorted = true;
         self.streams.retain(|&stream, queues| {
             let Some(outbox) = group.shard.outbox(stream) else { return stream == own };
             if queues.sort(outbox, &self.prefixes, payees) {
+                is_all_sorted = false;
                 net.env.wake_by(net.env.now);
             }
             while let Some((prefix, queue)) = queues.agenda.next_due(&mut queues.by_prefix, net.env) {
@@ -118,6 +123,15 @@ impl ReceiptSender {
             // A shard keeps the empty outbox of every stream that a merge has retired.
             stream == own || outbox.after(0).next().is_some()
         });
+        if is_all_sorted {
+            self.note_all_sorted(proposals);
+        }
+    }
+
+    /// Only the commands that are yet to be applied can add to a queue.
+    fn note_all_sorted(&mut self, proposals: &Proposals) {
+        self.unqueued = self.unqueued.min((proposals.len() * (1 + Terms::MAX_FEES)) as u64);
+        self.uncounted = self.uncounted.min(self.unqueued);
     }
 
     fn acknowledge(&mut self, proposals: &mut Proposals, env: &Env) {
@@ -144,22 +158,41 @@ impl ReceiptSender {
         }
     }
 
-    /// Counts a new transfer's receipt for this key, unless it may not be added to an outbox that holds `in_outbox`.
-    pub fn admit(&mut self, payee: Key, in_outbox: u64, unapplied: u64, env: &Env) -> Result<(), Unavailable> {
-        let bounds = Bounds::receipts(in_outbox, &env.config.limits);
-        // No queue can be near a limit. The margin leaves each a turn below its own, in which its credit is reset.
-        if in_outbox < bounds.soft() / 2 {
-            return Ok(());
+    /// Counts a new transfer's receipts for these keys, unless one may not be added to an outbox that holds `in_outbox`. They do not
+    /// count against each other, or a transfer with more of them than a limit allows would wait for ever.
+    pub fn admit(
+        &mut self,
+        mut payees: impl Iterator<Item = Key> + Clone,
+        in_outbox: u64,
+        env: &Env,
+    ) -> Result<(), Unavailable> {
+        // Otherwise no queue can be near a limit. The margin leaves each a turn below its own, in which its credit is reset.
+        let is_near = in_outbox + self.unqueued >= Bounds::receipts(in_outbox, &env.config.limits).soft() / 2;
+        let all = payees.clone();
+        if is_near {
+            payees.try_for_each(|payee| self.check_room(payee, in_outbox, env))?;
         }
+        for payee in all {
+            self.unqueued += 1;
+            match is_near.then(|| prefix_of(payee, &self.prefixes)).flatten() {
+                Some(prefix) => self.backpressure.entry(prefix).or_default().count(1),
+                None => self.uncounted += 1,
+            }
+        }
+        Ok(())
+    }
+
+    fn check_room(&mut self, payee: Key, in_outbox: u64, env: &Env) -> Result<(), Unavailable> {
+        let bounds = Bounds::receipts(in_outbox, &env.config.limits);
         let Some(prefix) = prefix_of(payee, &self.prefixes) else {
-            return if in_outbox < bounds.hard() { Ok(()) } else { Err(Unavailable::Unreachable) };
+            return if in_outbox + self.unqueued < bounds.hard() { Ok(()) } else { Err(Unavailable::Unreachable) };
         };
         let queues = self.streams.values().filter_map(|queues| queues.by_prefix.get(&prefix));
         let backlog = queues.map(|queue| queue.len() as u64).sum();
         let backpressure = self.backpressure.entry(prefix).or_default();
-        let in_flight = backpressure.in_flight(backlog, unapplied);
+        let in_flight = backpressure.in_flight(backlog, self.unqueued) + self.uncounted;
         let fits = backlog + in_flight < Bounds::receipts(in_outbox + in_flight, &env.config.limits).hard();
-        match fits && backpressure.admits(1, backlog, bounds, env.now) {
+        match fits && backpressure.room(backlog, bounds, env.now) != Some(0) {
             true => Ok(()),
             false if backpressure.is_silent(bounds, env.now) => Err(Unavailable::Unreachable),
             false => Err(Unavailable::Crowded),

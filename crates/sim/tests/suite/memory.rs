@@ -245,14 +245,13 @@ fn the_frozen_records_of_a_split_take_nothing_from_the_budget_of_the_half_that_s
 }
 
 #[test]
-fn the_staged_records_of_a_merge_take_nothing_from_the_budget_of_its_receiver() {
+fn the_staged_records_of_a_merge_take_nothing_from_the_budget_of_its_receiver_while_the_archive_works() {
     let limits = Limits { unarchived_records: 80, ..Limits::default() };
-    pay_beside_a_stuck_handoff(limits, true, [40, 40, 100]);
+    pay_beside_a_stuck_handoff(limits, true, [40, 0, 100]);
 }
 
 #[test]
-#[should_panic(expected = "a merge exceeded the budget")]
-fn known_bug_493_a_merge_that_waits_after_its_seal_keeps_to_one_budget() {
+fn a_merge_that_waits_after_its_seal_keeps_to_one_budget() {
     let mut world =
         cluster_with_clients(2, Limits { unarchived_records: 80, ..Limits::default() }, Capacity::default());
     world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.run_for(20_000 * MS)).unwrap();
@@ -260,9 +259,10 @@ fn known_bug_493_a_merge_that_waits_after_its_seal_keeps_to_one_budget() {
     assert!((0..30).all(|_| pays_in(&mut world, Half::Upper, 1)));
     let hold = world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed })).unwrap();
     world.ask(0, Ask::Merge("1".parse().unwrap())).and_then(|_| world.run_for(2000 * MS)).unwrap();
-    (0..30).for_each(|_| _ = pays_in(&mut world, Half::Lower, 0));
+    let taken = (0..30).filter(|_| pays_in(&mut world, Half::Lower, 0)).count();
     world.heal(hold).and_then(|()| world.run_for(3000 * MS)).unwrap();
     assert!(world.replicas(0).iter().all(|replica| replica.unarchived <= 80), "a merge exceeded the budget");
+    assert_eq!(taken, 10, "the receiver stopped short of the budget");
 }
 
 /// The node has the receiver's replica too, so an even part is 40 records.

@@ -119,8 +119,8 @@ impl Leader {
         cx: &Context,
     ) -> Result<(), Answer> {
         may_open(account, request, group, cx)?;
-        let has_room =
-            self.archiving.admits(1, group, &cx.quotas, &cx.env) || group.shard.currency_of(account).is_some();
+        let has_room = self.archiving.admits(1, group, &cx.archive, &cx.quotas, &cx.env)
+            || group.shard.currency_of(account).is_some();
         has_room.then_some(()).ok_or(Answer::Retry(Unavailable::ArchiveBehind))
     }
 
@@ -143,7 +143,7 @@ impl Leader {
                     && self.admitted.is_empty()
                     && self.reason_to_defer(transfer, Terms::NONE, Absence::default(), group, cx).is_none()
             }
-            Write::Open { .. } => *has_memory && self.archiving.admits(1, group, &cx.quotas, &cx.env),
+            Write::Open { .. } => *has_memory && self.archiving.admits(1, group, &cx.archive, &cx.quotas, &cx.env),
         });
         self.proposals.push_writes(writes);
     }
@@ -213,7 +213,7 @@ impl Leader {
         cx: &Context,
     ) -> Option<Unavailable> {
         let (shard, env) = (&group.shard, &cx.env);
-        let mut others = terms.legs(transfer).map(|leg| leg.to.key()).filter(|&payee| !shard.serves(payee));
+        let others = terms.legs(transfer).map(|leg| leg.to.key()).filter(|&payee| !shard.serves(payee));
         let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
         let reason = if latest.is_some_and(|latest| date > latest) {
             Unavailable::FutureId
@@ -226,11 +226,9 @@ impl Leader {
             Unavailable::Crowded
         } else if takes_memory(transfer.from, terms, shard) && !has_memory(group, cx) {
             Unavailable::OutOfMemory
-        } else if let Some(reason) = others
-            .find_map(|payee| self.receipts.admit(payee, shard.receipts(), self.proposals.len() as u64, env).err())
-        {
+        } else if let Err(reason) = self.receipts.admit(others, shard.receipts(), env) {
             reason
-        } else if !self.archiving.admits(max_records_of(terms), group, &cx.quotas, env) {
+        } else if !self.archiving.admits(max_records_of(terms), group, &cx.archive, &cx.quotas, env) {
             Unavailable::ArchiveBehind
         } else {
             return None;
