@@ -2067,3 +2067,7 @@ Other changes:
 - The simulator's judge of a salvage takes the retry of a rebuilt capture for a possible release of its hold. Without that, seeds 172, 689 and 1120 of `salvage` failed, because they wanted the captured hold still open. Its judge of records checks a credit's breakdown against the debit.
 - Without the archive, 9 payments with a fee fit where 20 did, since their credits keep a breakdown.
 - The test of a load's payment to a used account wants nothing paid, in place of a rejection (bug 554).
+## Repairs, and a merge's budget
+
+- `a_drain_aborts_a_split` is as it was before format 5, with 400 seeds for 20. Seed 379 failed it, so a leader now confirms a drain only once its own splits onto that node are aborted.
+- `the_staged_records_of_a_merge_take_nothing_from_the_budget_of_its_receiver` demanded that a receiver take a second budget during an outage, which is bug 493. It now demands none then, and still all 100 payments once the archive is back. The former `known_bug_493_*` also demands that the receiver fill the one budget.

@@ -61,7 +61,7 @@ impl Hints {
                 // A release that was never confirmed must not undo it.
                 Intent::Drain => Intent::Drain,
                 Intent::Removed if self.refuses_replicas() => Intent::Removed,
-                Intent::Removed if self.keeps_drain => Intent::Drain,
+                Intent::Removed if known.is_some_and(NodeRecord::keeps_drain) => Intent::Drain,
                 _ if self.is_released => Intent::Released,
                 Intent::Released if self.is_offered => Intent::Released,
                 Intent::Serve | Intent::Released | Intent::Removed => Intent::Serve,
@@ -123,7 +123,16 @@ impl Hints {
 
     /// Carries out an operator's order to drain, remove or restore a node, in a record whose version is at least `least_version`.
     /// Even an order that changes nothing takes a new version, so that it outbids any earlier one that has yet to be heard of.
-    pub fn assign(&mut self, node: &Addr, intent: Intent, least_version: u64, env: &mut Env) -> Answer {
+    ///
+    /// A removal that `is_automatic` must not undo an operator's drain.
+    pub fn assign(
+        &mut self,
+        node: &Addr,
+        intent: Intent,
+        is_automatic: bool,
+        least_version: u64,
+        env: &mut Env,
+    ) -> Answer {
         let node_record = self.node_records()[node].clone();
         let objection = match intent {
             Intent::Released if node_record.intent == intent => {
@@ -132,7 +141,11 @@ impl Hints {
                 return Answer::Done;
             }
             // The node itself outbids these when it starts.
-            Intent::Released | Intent::Removed if node_record.intent == intent => return Answer::Done,
+            Intent::Released | Intent::Removed
+                if node_record.intent == intent && (is_automatic || !node_record.keeps_drain()) =>
+            {
+                return Answer::Done;
+            }
             _ if node_record.intent == intent => None,
             _ if node_record.intent == Intent::Removed => {
                 Some(format!("{} has been removed; start it to bring it back", node_record.name))
@@ -152,7 +165,9 @@ impl Hints {
             return Answer::Conflict(why);
         }
         let version = ordered_version(&node_record).max(least_version);
-        self.adopt_node_record(NodeRecord { version, intent, ..node_record }, env);
+        let keeps_drain = is_automatic && intent == Intent::Removed && node_record.has_notice_after_drain();
+        let ordered = NodeRecord { version, intent, ..node_record };
+        self.adopt_node_record(if keeps_drain { ordered.keeping_drain() } else { ordered }, env);
         if intent == Intent::Drain {
             self.retain_spares(least_version, env);
         }

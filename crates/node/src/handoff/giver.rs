@@ -443,6 +443,10 @@ impl Giver {
         self.first_members.iter().filter(is_made).map(|member| &member.addr)
     }
 
+    pub fn can_abort_for(&self, node: &Addr) -> bool {
+        self.stage < Stage::Sealed && self.chosen_nodes().any(|chosen| chosen == node)
+    }
+
     /// Returns the new group's nodes once, if one of them has failed the split.
     pub fn take_suspects(&mut self) -> Option<Vec<Addr>> {
         (std::mem::take(&mut self.has_stalled) && self.handoff.is_split())

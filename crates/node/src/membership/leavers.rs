@@ -41,7 +41,8 @@ impl Leavers {
                 net.call(PeerOp::Capacity, Target::Node(node.clone()), RpcTag::Nobody);
             } else {
                 let order = Op::Admin(AdminOp::AssignIf(node.clone(), Intent::Removed, Some(record.version)));
-                net.calls.start(now, hints.routes(), order, Target::Owner, now + RPC_TIMEOUT, RpcTag::Nobody);
+                let itself = Target::Node(net.env.config.addr.clone());
+                net.calls.start(now, hints.routes(), order, itself, now + RPC_TIMEOUT, RpcTag::Nobody);
             }
         }
     }

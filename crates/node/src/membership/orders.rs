@@ -183,7 +183,9 @@ impl Orders {
         let Some(least) = least_version(groups) else {
             return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
         };
-        let answer = hints.assign(node, intent, least, env);
+        // Only `leavers` has a leader give an order to itself.
+        let is_automatic = matches!(&caller, Caller::Node(from, _) if *from == env.config.addr);
+        let answer = hints.assign(node, intent, is_automatic, least, env);
         if answer != Answer::Done {
             return env.output.answer(caller, answer);
         }
@@ -286,8 +288,14 @@ impl Orders {
         }
     }
 
-    pub fn confirm_synced(&mut self, hints: &Hints, env: &mut Env) {
-        for (_, caller, order, news, answer) in self.syncing.extract_if(.., |(write, ..)| env.wal.is_synced(*write)) {
+    /// The drain of a node that `is_chosen` by a split which this node leads waits for that split's abort.
+    pub fn confirm_synced(&mut self, is_chosen: impl Fn(&Addr) -> bool, hints: &Hints, env: &mut Env) {
+        let is_due = |(write, _, order, news, _): &mut (u64, Caller, Order, News, Answer)| {
+            let is_confirmation = matches!(news, News::Successor);
+            let awaits_abort = matches!(order, Order::Node(it) if it.intent == Intent::Drain && is_chosen(&it.addr));
+            env.wal.is_synced(*write) && !(is_confirmation && awaits_abort)
+        };
+        for (_, caller, order, news, answer) in self.syncing.extract_if(.., is_due) {
             let news = match order {
                 Order::Node(_) if let News::AllRecords = news => {
                     let node_records = hints.node_records().values().cloned().collect();

@@ -167,14 +167,16 @@ fn a_node_that_has_left_is_forgotten_once_it_has_gone() {
 
 #[test]
 fn a_drain_outlasts_the_removal_of_a_node_that_had_left_and_returns() {
-    for (is_drained, undoes_while_off) in [(true, false), (true, true), (false, true)] {
+    let wipe = Some(Damage::Wipe);
+    let cases = [(true, false, None), (true, true, None), (false, true, None), (true, true, wipe), (false, true, wipe)];
+    for (is_drained, undoes_while_off, damage) in cases {
         let mut cluster = in_three_zones(6, 2, 1);
         if is_drained {
             cluster.world.ask(0, Ask::Assign(sim::Party::Node(1).addr(), Intent::Drain)).unwrap();
             cluster.run(SECOND);
         }
         assert!(cluster.leave(&[1]));
-        let fault = cluster.world.inject(kill(1)).unwrap();
+        let fault = cluster.world.inject(Fault::Crash { node: 1, loses_power: damage.is_some(), damage }).unwrap();
         cluster.run(70 * SECOND);
         assert_eq!(cluster.world.status(0).unwrap().known_nodes, 5);
         cluster.world.set_notice(1, !undoes_while_off);
@@ -183,5 +185,23 @@ fn a_drain_outlasts_the_removal_of_a_node_that_had_left_and_returns() {
         cluster.world.set_notice(1, false);
         cluster.run(5 * SECOND);
         assert_eq!((cluster.world.status(0).unwrap().known_nodes, cluster.says_it_leaves(1)), (6, is_drained));
+    }
+}
+
+#[test]
+fn an_operators_removal_ends_the_drain_of_a_node_that_has_left() {
+    for wait in [SECOND, 70 * SECOND] {
+        let (mut cluster, addr) = (in_three_zones(6, 2, 1), sim::Party::Node(1).addr());
+        cluster.world.ask(0, Ask::Assign(addr.clone(), Intent::Drain)).unwrap();
+        cluster.run(SECOND);
+        assert!(cluster.leave(&[1]));
+        let fault =
+            cluster.world.inject(Fault::Crash { node: 1, loses_power: true, damage: Some(Damage::Wipe) }).unwrap();
+        cluster.run(wait);
+        cluster.world.ask(0, Ask::Assign(addr, Intent::Removed)).unwrap();
+        cluster.run(SECOND);
+        cluster.world.heal(fault).unwrap();
+        cluster.run(5 * SECOND);
+        assert_eq!((cluster.world.status(0).unwrap().known_nodes, cluster.says_it_leaves(1)), (6, false));
     }
 }

@@ -36,6 +36,16 @@ impl NodeRecord {
         self.has_notice() && self.version & NOTICE_WHILE_SERVING == 0
     }
 
+    /// Marks a removal that no operator has ordered, of a node that [one had drained](NodeRecord::has_notice_after_drain).
+    pub fn keeping_drain(self) -> NodeRecord {
+        NodeRecord { version: self.version | NOTICE_WHILE_DRAINED, ..self }
+    }
+
+    /// Whether it has been removed, and a node that starts at its address is drained.
+    pub fn keeps_drain(&self) -> bool {
+        self.intent == Intent::Removed && self.version & NOTICE_WHILE_DRAINED != 0
+    }
+
     /// The record that follows this one when its node has a notice. Its version rises by far less than an order's does.
     pub fn with_notice(self) -> NodeRecord {
         let bit = if self.intent == Intent::Drain { NOTICE_WHILE_DRAINED } else { NOTICE_WHILE_SERVING };
@@ -61,7 +71,7 @@ pub enum Intent {
     Drain,
     /// It holds nothing, takes no replica, and may be switched off. Nobody writes to it until it has started again.
     Released,
-    /// It is gone for good, and nobody writes to it. A node that starts at its address joins afresh.
+    /// It is gone for good, and nobody writes to it. A node that starts at its address joins afresh, unless it [keeps a drain](NodeRecord::keeps_drain).
     Removed,
 }
 

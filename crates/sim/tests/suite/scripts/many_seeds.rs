@@ -289,12 +289,20 @@ fn play_either_way(seeds: u64, script: &str, written: &str, other: &str) {
 #[test]
 fn a_drain_aborts_a_split() {
     let script = include_str!("../../../scripts/many-seeds/drain-aborts-a-split");
-    // The drain is confirmed beside the log, so its answer may come at any point of the abort.
-    let others = |text: &str| text.split_once("drained: done\n").map(|(before, after)| format!("{before}{after}"));
-    (0..20).into_par_iter().for_each(|seed| {
-        let output = goldenscript::generate(&mut Runner::new(seed), script).unwrap();
-        assert_eq!(others(&output), others(script), "with seed {seed}");
-    });
+    let refusal = "split root: refused: the shard became busy, or the receiver did not answer\n";
+    play_either_way(400, script, &format!("{refusal}drained: done\n"), &format!("drained: done\n{refusal}"));
+}
+
+#[test]
+#[ignore = "long"]
+fn the_receipts_for_a_dead_shard_never_pass_their_limit() {
+    let script = include_str!("../../../scripts/overload/dead-shard-refuses-only-its-own");
+    // In a burst, a leader admits many payments before it has queued any.
+    for script in [script, &script.replace("rate=500 for=1s", "rate=50000 for=10ms")] {
+        (0..200).into_par_iter().for_each(|seed| {
+            assert_eq!(goldenscript::generate(&mut Runner::new(seed), script).unwrap(), script, "with seed {seed}");
+        });
+    }
 }
 
 /// Whether the giver's leader also leads the new group is chance.
