@@ -22,6 +22,7 @@
 
 mod consolidate;
 mod copysets;
+mod disk_moves;
 pub mod fleet;
 pub mod health;
 pub mod leaders;

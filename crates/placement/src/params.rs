@@ -180,6 +180,10 @@ pub const MOVE_PAUSE_MS: Range<u64> = 100..900;
 /// A roster that has been changing for this long no longer keeps moves away from its nodes. If its copy is still going on,
 /// the node that takes it says so itself.
 pub const STALE_CHANGE: Duration = Duration::from_secs(20);
+/// The pause before a shard moves off a full disk to a node that it has tried so many times before. The first try may have only
+/// given way to a repair. After that the node probably lacks the room.
+pub const DISK_MOVE_PAUSES: [Duration; 4] =
+    [Duration::ZERO, Duration::from_secs(5), Duration::from_secs(60), Duration::from_secs(900)];
 /// Among more shards than this, only so many look after each pause, at random, unless a node must be vacated. At a peak or after
 /// one every shard has a reason to look, and each look may open a dozen connections.
 pub const MAX_LOOKING_SHARDS: u32 = 32;

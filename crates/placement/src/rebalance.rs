@@ -1,8 +1,8 @@
 //! Decides when one of a group's healthy replicas moves to another node, and where to.
 //!
-//! A replica leaves a node that is drained, degraded, strained or short of headroom, or that a low load can do without
+//! A replica leaves a node that is drained, degraded, strained or short of disk or headroom, or that a low load can do without
 //! (`consolidate`). A move copies a whole shard, so it waits until the two nodes that do the work are in no other
-//! copy. A move off a drained or degraded node, or away from other voters, is made even with autoscaling off, as is one that
+//! copy. A move off a node that is drained, degraded or short of disk, or away from other voters, is made even with autoscaling off, as is one that
 //! evens out a zone. That one, like any other, gives way to a handoff.
 //!
 //! A move is decided in two steps. [`Rebalancer::look`] proposes a replica, the node surveys the candidates, and
@@ -16,6 +16,7 @@ use wire::{Addr, Condition, Intent, Member, NodeCapacity, Roster};
 use crate::{
     Need, ShardLoad, ShardView, View,
     consolidate::{self, Consolidation},
+    disk_moves::DiskMoves,
     node_load::combined_heat,
     params::{MAX_LOOKING_SHARDS, MOVE_PAUSE_MS, STALE_CHANGE},
     zones,
@@ -25,6 +26,7 @@ use crate::{
 enum MoveReason {
     Drain,
     Degraded,
+    ShortOfDisk,
     SharedMachine,
     SharedZone,
     Overfilled,
@@ -41,6 +43,7 @@ pub struct MoveProposal {
     need: Need,
     /// The nodes to survey, besides the group's own.
     pub candidates: Vec<Addr>,
+    disk_moves: DiskMoves,
 }
 
 impl MoveProposal {
@@ -52,6 +55,7 @@ impl MoveProposal {
             MoveReason::Drain | MoveReason::SharedMachine | MoveReason::SharedZone => need.choose(&others).cloned(),
             MoveReason::Overfilled => zones::emptier_node(source.first()?, need, others),
             MoveReason::Degraded => need.choose(&others).cloned().filter(|it| it.condition == Condition::Fit),
+            MoveReason::ShortOfDisk => self.disk_moves.target(need, others, view),
             MoveReason::Strain => relief_target(source.first()?, need, others),
             MoveReason::Headroom => consolidate::headroom_target(source.first()?, need, others, view),
             MoveReason::Consolidate(consolidation) => consolidation.target(source.first()?, need, &others),
@@ -64,6 +68,7 @@ impl MoveProposal {
         match self.reason {
             MoveReason::Drain => format!("{name} is being drained"),
             MoveReason::Degraded => format!("{name} has stayed slow"),
+            MoveReason::ShortOfDisk => format!("{name} is short of disk"),
             MoveReason::SharedMachine => format!("{name} is on the same machine as another voter"),
             MoveReason::SharedZone => format!("the zone of {name} has too many of the voters"),
             MoveReason::Overfilled => format!("{name} has more than its share of its zone's replicas"),
@@ -82,6 +87,9 @@ pub struct Rebalancer {
     begun: Option<MoveReason>,
     /// The rosters that were changing at the last proposal, and since when each has been seen.
     changes: Vec<(Roster, Duration)>,
+    disk_moves: DiskMoves,
+    /// How many proposals have begun no move since the last that did.
+    fruitless_looks: usize,
 }
 
 impl Rebalancer {
@@ -99,8 +107,10 @@ impl Rebalancer {
         self.next_look = view.now + Duration::from_millis(rng.random_range(MOVE_PAUSE_MS));
 
         let voters = &shard.roster.voters;
-        let unfit = voters.iter().find_map(|voter| Some((reason_to_vacate(voter, view)?, voter)));
-        let unfit = unfit.or_else(|| too_close(voters, view));
+        // They take turns, since one may have no place to go to.
+        let unfit = voters.iter().filter_map(|voter| Some((reason_to_vacate(voter, view)?, voter)));
+        let unfit = Vec::from_iter(unfit.chain(too_close(voters, view)));
+        let unfit = self.fruitless_looks.checked_rem(unfit.len()).map(|turn| unfit[turn]);
         if view.load.copies > 0 || unfit.is_none() && !view.policy.autoscale && view.zone_of(view.addr).is_none() {
             return None;
         }
@@ -108,6 +118,7 @@ impl Rebalancer {
         if unfit.is_none() && shards > MAX_LOOKING_SHARDS && !rng.random_ratio(MAX_LOOKING_SHARDS, shards) {
             return None;
         }
+        self.fruitless_looks += usize::from(unfit.is_some());
         let seen = |roster: &Roster| (roster.clone(), self.first_saw(roster).unwrap_or(view.now));
         self.changes = view.rosters().filter(|roster| roster.is_changing()).map(seen).collect();
         // One replica leaves a node at a time, since that may be enough.
@@ -118,6 +129,7 @@ impl Rebalancer {
             let staying: Vec<&Member> = voters.iter().filter(|voter| *voter != from).collect();
             Need::replacement(&staying, shard.accounts, view)
         };
+        let disk_moves = self.disk_moves.clone();
         let (reason, from) = if let Some(unfit) = unfit {
             unfit
         } else if let Some(full) = zones::overfilled(load, shard, view).filter(|it| !is_in_a_move(&it.addr)) {
@@ -131,10 +143,10 @@ impl Rebalancer {
         } else {
             let (consolidation, from, candidates) = Consolidation::find(load, shard, view, rng)?;
             let reason = MoveReason::Consolidate(consolidation);
-            return Some(MoveProposal { reason, from: from.clone(), need: need(from), candidates });
+            return Some(MoveProposal { reason, from: from.clone(), need: need(from), candidates, disk_moves });
         };
         let need = need(from);
-        Some(MoveProposal { reason, from: from.clone(), candidates: need.candidates(view, rng), need })
+        Some(MoveProposal { reason, from: from.clone(), candidates: need.candidates(view, rng), need, disk_moves })
     }
 
     /// Whether the move may begin now. It may not while this node or the target is in another copy.
@@ -143,7 +155,10 @@ impl Rebalancer {
         let awaits_learner = self.changing_rosters(view).flat_map(|it| &it.learners).any(|it| it.addr == target.addr);
         let may_begin = target.copies == 0 && view.load.copies == 0 && !awaits_learner;
         if may_begin {
-            self.begun = Some(proposal.reason);
+            (self.begun, self.fruitless_looks) = (Some(proposal.reason), 0);
+        }
+        if may_begin && matches!(proposal.reason, MoveReason::ShortOfDisk) {
+            self.disk_moves.note([&proposal.from.addr, &target.addr], view.now);
         }
         may_begin
     }
@@ -162,9 +177,8 @@ impl Rebalancer {
     pub fn should_abort(&self, is_giving: bool, load: &ShardLoad, view: &View) -> bool {
         match self.begun {
             None
-            | Some(MoveReason::Drain | MoveReason::Degraded | MoveReason::SharedMachine | MoveReason::SharedZone) => {
-                false
-            }
+            | Some(MoveReason::Drain | MoveReason::Degraded | MoveReason::ShortOfDisk)
+            | Some(MoveReason::SharedMachine | MoveReason::SharedZone) => false,
             Some(MoveReason::Overfilled) => is_giving,
             Some(_) if is_giving || !view.policy.autoscale => true,
             Some(MoveReason::Strain | MoveReason::Headroom) => false,
@@ -177,7 +191,15 @@ fn reason_to_vacate(voter: &Member, view: &View) -> Option<MoveReason> {
     if view.intent(&voter.addr) == Intent::Drain {
         return Some(MoveReason::Drain);
     }
-    (view.condition_of(&voter.addr) == Some(Condition::Degraded)).then_some(MoveReason::Degraded)
+    // A degraded leader hands over its lead first, but one that is short of disk leads as well as any.
+    if voter.addr == *view.addr && view.condition == Condition::ShortOfDisk {
+        return Some(MoveReason::ShortOfDisk);
+    }
+    match view.condition_of(&voter.addr)? {
+        Condition::Degraded => Some(MoveReason::Degraded),
+        Condition::ShortOfDisk => Some(MoveReason::ShortOfDisk),
+        _ => None,
+    }
 }
 
 /// A follower that is too close to other voters, which it can be once nodes have started with other labels.
@@ -242,6 +264,17 @@ mod tests {
         assert!(!rebalancer.try_begin(&proposal, &NodeCapacity { copies: 1, ..capacity("d") }, &it.view()));
         assert!(rebalancer.try_begin(&proposal, &capacity("d"), &it.view()));
         assert!(!rebalancer.should_abort(true, &it.load, &it.view()));
+    }
+
+    #[test]
+    fn a_drained_voter_that_has_no_place_holds_up_no_other() {
+        let (mut it, mut rebalancer) = (Fixture::new(), Rebalancer::default());
+        ["b", "c"].into_iter().for_each(|node| it.world.drain(node));
+        let proposed = [(); 2].map(|()| {
+            it.now += STALE_CHANGE;
+            rebalancer.look(&it.load, &it.world.shard(), &it.view(), &mut rng()).unwrap().explain()
+        });
+        assert_eq!(proposed, ["b is being drained", "c is being drained"]);
     }
 
     #[test]

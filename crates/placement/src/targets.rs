@@ -199,7 +199,7 @@ impl NewGroup {
             let works = chosen.iter().enumerate().map(|(index, node)| u64::from(work(node, index == 0)));
             let unfit = chosen.iter().any(|node| !need.fits(node) || node.condition.is_slow());
             let work = works.sum::<u64>() + *outsiders as u64 * u64::from(REPLICAS_PER_OUTSIDER);
-            (unfit, *outsiders == wanted || !is_acceptable(chosen), work)
+            (chosen.iter().any(is_short_of_disk), unfit, *outsiders == wanted || !is_acceptable(chosen), work)
         };
         let answered = anywhere.0.len();
         let whole = offers.chain([anywhere]).filter(|(chosen, _)| chosen.len() == wanted);
@@ -287,13 +287,14 @@ impl Need {
         candidates
     }
 
-    /// The best of the nodes that have answered: with enough memory, not slow, preferred, and with the least work.
+    /// The best of the nodes that have answered: with enough disk and memory, not slow, preferred, and with the least work.
     pub fn choose<'a>(&self, answers: &'a [NodeCapacity]) -> Option<&'a NodeCapacity> {
         let will_lead = self.avoid.is_empty();
         answers.iter().filter(|node| self.allows(node)).min_by_key(|node| {
             let tier = self.preferred.iter().position(|tier| tier.contains(&node.addr)).unwrap_or(usize::MAX);
             let spare = node.accounts_that_fit.saturating_sub(node.accounts);
-            (!self.fits(node), node.condition.is_slow(), tier, work(node, will_lead), node.replicas, Reverse(spare))
+            let unfitness = (is_short_of_disk(node), !self.fits(node), node.condition.is_slow());
+            (unfitness, tier, work(node, will_lead), node.replicas, Reverse(spare))
         })
     }
 
@@ -302,8 +303,7 @@ impl Need {
     }
 
     pub fn fits(&self, node: &NodeCapacity) -> bool {
-        node.accounts.saturating_add(self.accounts) <= node.accounts_that_fit
-            && node.condition != Condition::ShortOfDisk
+        node.accounts.saturating_add(self.accounts) <= node.accounts_that_fit && !is_short_of_disk(node)
     }
 
     /// Adds to `chosen` until it has `count` nodes, or no other is allowed.
@@ -315,6 +315,11 @@ impl Need {
         }
         chosen
     }
+}
+
+/// Such a node fails a split, so it comes after one that is only slow or has too little memory to spare.
+fn is_short_of_disk(node: &NodeCapacity) -> bool {
+    node.condition == Condition::ShortOfDisk
 }
 
 /// The answers from these nodes, in their order.

@@ -25,6 +25,8 @@ const OUTRUN_TICKS_TO_SILENCE: u32 = 70;
 const TICKS_TO_SILENCE: u32 = 500;
 /// The timeout for a write to a snapshot, whose last one waits for a sync of the whole file.
 const TICKS_TO_END_COPIES: u32 = 1000;
+/// A disk that has had nothing to write for this long may have hung unseen.
+const IDLE_TICKS_TO_TRY: u32 = TICKS_TO_SILENCE;
 
 #[derive(Default)]
 pub(crate) struct DiskStall {
@@ -37,12 +39,15 @@ pub(crate) struct DiskStall {
     outrun_history: u64,
     /// The ticks for which a snapshot that is being received has waited, with no write to any snapshot finishing.
     snapshot_ticks: u32,
+    /// The ticks since the log last had anything to write.
+    idle_ticks: u32,
 }
 
 impl DiskStall {
     /// `is_outrun` says whether any replica on this node is outrun.
     pub fn tick(&mut self, wal: &Wal, is_outrun: bool) {
         self.outrun_history <<= 1;
+        self.idle_ticks = if wal.latest() == self.synced { self.idle_ticks.saturating_add(1) } else { 0 };
         if wal.is_synced(wal.latest()) || wal.last_synced() != self.synced {
             (self.synced, self.ticks, self.outrun_ticks) = (wal.last_synced(), 0, 0);
         } else {
@@ -68,6 +73,10 @@ impl DiskStall {
     /// Whether no write has lately waited for long, so that none of the timeouts is near.
     pub fn is_calm(&self) -> bool {
         self.ticks < TICKS_TO_SUSPECT / 3 && self.outrun_history == 0 && self.snapshot_ticks == 0
+    }
+
+    pub fn is_untried(&self) -> bool {
+        self.idle_ticks >= IDLE_TICKS_TO_TRY
     }
 
     pub fn is_suspected(&self) -> bool {

@@ -23,8 +23,25 @@ impl Node {
         }
     }
 
+    fn offered_condition(&self) -> Condition {
+        let (disk, condition) = (&self.cx.env.disk_stall, self.cx.condition());
+        if !self.cx.archive.is_own(&self.cx.env) || disk.must_go_silent() {
+            // No leader then chooses it. It stays ready, and keeps the replicas that it has.
+            Condition::Leaving
+        } else if self.replicas.is_empty() && disk.is_suspected() && condition == Condition::Fit {
+            Condition::Slow
+        } else {
+            condition
+        }
+    }
+
     /// The answer to another node's survey.
-    pub(super) fn capacity(&self) -> NodeCapacity {
+    pub(super) fn capacity(&mut self) -> NodeCapacity {
+        let condition = self.offered_condition();
+        // A node that holds nothing writes nothing, and would not notice that its disk hangs.
+        if self.replicas.is_empty() && condition != Condition::Leaving && self.cx.env.disk_stall.is_untried() {
+            self.cx.hints.log_own_record(&mut self.cx.env);
+        }
         let Context { env: Env { config, identity, .. }, load, .. } = &self.cx;
         NodeCapacity {
             name: config.name.clone(),
@@ -32,8 +49,7 @@ impl Node {
             domain: config.domain.clone(),
             disk: identity.disk,
             boot: identity.boot,
-            // No leader then chooses it. It stays ready, and keeps the replicas that it has.
-            condition: if self.cx.archive.is_own(&self.cx.env) { self.cx.condition() } else { Condition::Leaving },
+            condition,
             heat: load.offered_heat(self.cx.hints.routes().spans().len()),
             steady_heat: load.steady_heat(),
             replicas: self.replicas.len() as u32,

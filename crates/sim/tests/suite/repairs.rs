@@ -121,3 +121,32 @@ fn a_shard_splits_while_the_last_live_node_of_a_zone_drains() {
     cluster.split_all();
     cluster.world.finish(Vec::new()).unwrap();
 }
+
+/// It can neither split nor merge while it has a voter there.
+#[test]
+fn a_shard_leaves_a_full_disk_for_one_that_has_room() {
+    let mut cluster = Cluster::of(shape(5), 1, 1).with_accounts();
+    cluster.run_with_full_disks(&[1, 3], 5);
+    assert_eq!(cluster.nodes_in_use(), [0, 2, 4]);
+}
+
+#[test]
+fn two_full_disks_do_not_keep_passing_a_shard_between_them() {
+    let mut cluster = Cluster::of(shape(4), 1, 1).with_accounts();
+    cluster.world.take_notes();
+    cluster.run_with_full_disks(&[1, 3], 40);
+    let copies = cluster.world.take_notes().iter().filter(|(_, it)| matches!(it, wire::Note::Created { .. })).count();
+    assert!(copies <= 3, "{copies}");
+}
+
+#[test]
+fn no_split_chooses_an_idle_node_whose_disk_hangs() {
+    let mut cluster = Cluster::of(shape(9), 1, 1).with_accounts();
+    cluster.world.inject(Fault::HungDisk(7)).unwrap();
+    cluster.run(5 * SECOND);
+    // It finds that out when this split surveys it.
+    cluster.split_all();
+    cluster.run(6 * SECOND);
+    cluster.split_all();
+    assert!(cluster.world.handoffs().iter().all(|it| !it.aborted));
+}

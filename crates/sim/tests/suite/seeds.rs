@@ -28,8 +28,8 @@ fn a_slice_of_seeds_passes_and_reaches_every_rare_path() {
 #[test]
 #[ignore = "long"]
 fn nothing_waits_for_a_fault_that_lasts() {
-    // The last four once failed.
-    (0..60).into_par_iter().chain([10451, 14428, 1228, 1418]).for_each(|seed| {
+    // The last five once failed.
+    (0..60).into_par_iter().chain([10451, 14428, 1228, 1418, 5345]).for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults lasting";
         seeded::run(Faults::Lasting, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
     });

@@ -1,0 +1,37 @@
+//! Chooses where a replica goes from a node that is short of disk. Until it has left, its shard can neither split nor merge.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use wire::{Addr, Condition, NodeCapacity};
+
+use crate::{Need, View, params::DISK_MOVE_PAUSES};
+
+/// A group's moves off nodes that were short of disk. A node says that it is fit once it holds less, so only these show that it has
+/// no room for this shard.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct DiskMoves {
+    /// How many of them each node has been the source or the target of.
+    counts: BTreeMap<Addr, usize>,
+    last: Duration,
+}
+
+impl DiskMoves {
+    pub fn note(&mut self, nodes: [&Addr; 2], now: Duration) {
+        nodes.into_iter().for_each(|node| *self.counts.entry(node.clone()).or_default() += 1);
+        self.last = now;
+    }
+
+    fn count(&self, node: &Addr) -> usize {
+        self.counts.get(node).copied().unwrap_or(0)
+    }
+
+    /// A sound node that has been tried least. It may be strained, since only a split may relieve that.
+    /// Each further try waits longer, so that full disks do not pass a shard around.
+    pub fn target(&self, need: &Need, mut others: Vec<NodeCapacity>, view: &View) -> Option<NodeCapacity> {
+        others.retain(|node| matches!(node.condition, Condition::Fit | Condition::Strained) && need.allows(node));
+        let least = others.iter().map(|node| self.count(&node.addr)).min()?;
+        others.retain(|node| self.count(&node.addr) == least);
+        let pause = DISK_MOVE_PAUSES[least.min(DISK_MOVE_PAUSES.len() - 1)];
+        need.choose(&others).cloned().filter(|_| view.now >= self.last + pause)
+    }
+}
