@@ -101,6 +101,7 @@ Older entries also use these words:
 - [quiet-nodes.md](decisions/quiet-nodes.md): letting a quiet node sleep.
 - [replica-count.md](decisions/replica-count.md): changing the number of replicas.
 - [joint-resizing.md](decisions/joint-resizing.md): from three replicas to five with no roster that one zone can stop.
+- [aftermath.md](decisions/aftermath.md): the simulator's invariants for repairs, splits and circuit breakers.
 - [thousand-nodes.md](decisions/thousand-nodes.md): what grew with the cluster, at a thousand nodes.
 - [zones.md](decisions/zones.md): zones.
 - [change-feed.md](decisions/change-feed.md): the change feed's cursor.

@@ -17,6 +17,6 @@
 
 **What lost.** Neither was built. The leader could say `Invalid` itself, but a new one may not have applied the entry that made the cursor. A keyed checksum would end cursors at a rotation or a restore, and would not cover the binary port.
 
-**What is left.** The simulator does not yet fail when a breaker opens for a shard that serves.
+**The simulator** [fails if a caller's breaker opens for a shard that serves](../decisions/aftermath.md#circuit-breakers).
 
 **Tests.** `a_cursor_that_the_ledger_cannot_have_made_gets_a_400`. The case that first showed it was run again.

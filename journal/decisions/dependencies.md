@@ -38,6 +38,19 @@ Reading its source showed three more:
   panics. Snapshots therefore bypass the crate: a replica that takes one starts a fresh Raft state from it, just as
   after a restart.
 
+### Its fixes since 0.7.0
+
+We read the titles of the 28 commits to its source up to December 2026, and the changes of the first three below. None is about joint consensus, and none needs a copy of ours.
+
+| upstream | for us |
+| --- | --- |
+| #557: a stale rejection can set a probed follower's next index below its matched one | It resends entries that the follower has, for a heartbeat. If they are trimmed, the next heartbeat's answer moves the index on (`notice_snapshot`). |
+| #530: a campaign reads all unapplied entries at once | They are in memory already, and bounded by the log's budget. |
+| #589: the buffer of unstable entries never shrinks | It keeps the capacity of the largest burst, and one entry holds many transfers. |
+| #604, #499, and #537 with #543 and #561 | They concern ReadIndex, `request_snapshot` and applying unsynced entries, which we do not use. |
+
+The known stall of a change that is applied only on commit (etcd's issue 12359) was mended before 0.7.0, by a commit index in votes. Our encoding of messages carries it.
+
 ## Why not `foca`
 
 SWIM gives two things, a member list and failure detection. We need no failure detector: a leader sees its own

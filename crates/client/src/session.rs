@@ -336,6 +336,12 @@ impl<T: Clone> Session<T> {
         self.calls.fail_fast();
     }
 
+    /// For the simulator: the keys that it takes for down, each with the time from the first failure to the last.
+    #[doc(hidden)]
+    pub fn open_breakers(&self) -> impl Iterator<Item = (Prefix, std::ops::Range<Duration>)> {
+        self.calls.open_breakers()
+    }
+
     /// Chooses when it connects to a leader. With TLS, choose [`Dialling::Aside`].
     pub fn set_dialling(&mut self, dialling: Dialling) {
         self.calls.set_dialling(dialling);

@@ -44,6 +44,8 @@ pub enum Failure {
     TwoLedgers(String),
     #[error("a confirmed order was undone: {0}")]
     LostOrder(String),
+    #[error("c{client} takes {span:?} for down, though it serves")]
+    FalseOutage { client: usize, span: ledger::Prefix },
     #[error("a senseless answer: {0}")]
     Senseless(String),
     #[error("stuck: {0}")]

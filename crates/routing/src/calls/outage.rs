@@ -7,7 +7,7 @@
 //! One call, the *trial*, then goes on as usual, with all of its inquiries. The others are held unsent until the outage
 //! ends. A caller that [fails fast](Calls::fail_fast) refuses new ones at once.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use types::{Key, Prefix};
 use wire::{Addr, DataOp, Op, PeerOp, RouteVersion, Share, Unavailable};
@@ -99,6 +99,12 @@ impl<T> Calls<T> {
         } else {
             self.stalled_for_shards() + self.archival.held()
         }
+    }
+
+    /// The keys whose leaders it takes for down, each with the time from the first failure to the last.
+    pub fn open_breakers(&self) -> impl Iterator<Item = (Prefix, Range<Duration>)> {
+        let down = self.outages.iter().filter(|((_, need), outage)| *need == Need::Leader && outage.is_down());
+        down.map(|(&(span, _), outage)| (span, outage.began..outage.last_failure))
     }
 
     fn stalled_for_shards(&self) -> usize {

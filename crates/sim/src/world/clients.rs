@@ -152,7 +152,7 @@ impl World {
             }
             self.open_calls -= usize::from(!call.is_open());
         }
-        Ok(())
+        self.check_breakers(client)
     }
 
     /// Only one call may be told that it created an account. Another may be told that it did not only if some call may have.
@@ -244,7 +244,7 @@ impl World {
             Reply::Salvage(Ok(_) | Err(Error::Conflict(_))) => return Ok(()),
             Reply::Backup(Ok(_) | Err(Error::Unknown(_))) => return Ok(()),
             Reply::Routes(Ok(_)) if matches!(self.calls[call].ask, Ask::Routes(_)) => return Ok(()),
-            Reply::NodeRecords(Ok(_)) | Reply::Status(Ok(_)) | Reply::Whole(_) => return Ok(()),
+            Reply::NodeRecords(Ok(_)) | Reply::Status(Ok(_)) | Reply::Whole(_) | Reply::Feed(Ok(_)) => return Ok(()),
             &Reply::Opened(Ok(Opened { created })) => return self.judge_opening(call, created),
             Reply::Opened(Err(Error::Unknown(client::Unknown::Opener))) if self.may_forget_opener(call) => {
                 return Ok(());

@@ -1,6 +1,7 @@
 //! A cluster and its clients. Time passes only from one thing that happens to the next.
 
 mod archive;
+mod breakers;
 mod capacity;
 mod clients;
 mod clock;
@@ -144,6 +145,8 @@ pub struct World {
     look_ups: archive::LookUps,
     faults: Vec<(FaultId, Fault)>,
     faults_injected: u64,
+    /// When a leader or an owner last changed, or a fault was healed that could hide a shard.
+    last_upheaval: Duration,
     /// The nodes whose clocks have ever been wrong.
     wrong_clocks: BTreeSet<usize>,
     /// Whether the clock of the fence's store has been wrong.
@@ -220,6 +223,7 @@ impl World {
             rng,
             faults: Vec::new(),
             faults_injected: 0,
+            last_upheaval: Duration::ZERO,
             wrong_clocks: BTreeSet::new(),
             has_wrong_store: false,
             first_skip: Duration::MAX,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, Reply, Wait};
 use disk::Sizes;
-use ledger::{AccountId, Currency, Prefix, Transfer, TransferId};
+use ledger::{AccountId, Currency, FeedQuery, FeedTime, Prefix, Stretch, Transfer, TransferId, Want};
 use node::Limits;
 use sim::{Capacity, Fault, Shape, World};
 use wire::{Failpoint, Policy, Stage};
@@ -185,4 +185,30 @@ fn transfers_to_the_half_that_stays_settle_while_those_to_the_frozen_half_wait()
         let (id, from) = (TransferId::new(world.date(), world.calls().len() as u128), AccountId::reserve(currency()));
         Ask::Pay(Transfer { id, from, to, amount: 1.try_into().unwrap() }, Wait::Settled)
     });
+}
+
+/// The simulator fails if a caller's circuit breaker opens meanwhile.
+#[test]
+fn no_call_that_must_wait_makes_a_serving_shard_seem_down() {
+    let mut world = World::new(Shape { clients: 4, ..Shape::plain(3) }, 1, 0).unwrap();
+    let (from, to, amount) = (AccountId::reserve(currency()), 1.into(), 1.try_into().unwrap());
+    ask_all(&mut world, [Ask::Issue(currency(), 100.try_into().unwrap())]);
+    ask_all(&mut world, [Ask::Open(to, currency())]);
+    let pay =
+        |date, number| Ask::Pay(Transfer { id: TransferId::new(date, number), from, to, amount }, Wait::Committed);
+    let long_ago = world.date();
+    ask_all(&mut world, [pay(long_ago, 2)]);
+    world.run_for(90 * SECOND).unwrap();
+    world.inject(Fault::Archive { nodes: sim::Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+
+    let stretch = Stretch { keys: Prefix::ROOT.into(), since: FeedTime::START, until: FeedTime(1 << 60), head: None };
+    let cluster = world.status(0).unwrap().cluster_config.unwrap().cluster.0;
+    let beyond_the_present = Ask::Feed(FeedQuery { cluster, stretch, want: Want::Events { limit: 1 } }.into());
+    let odd = [pay(long_ago, 1), pay(world.date().plus(600 * SECOND), 3), beyond_the_present];
+    for _ in 0..50 {
+        for (client, ask) in odd.iter().cloned().chain([Ask::Read(to)]).enumerate() {
+            world.ask(client, ask).unwrap();
+        }
+        world.run_for(100 * MS).unwrap();
+    }
 }
