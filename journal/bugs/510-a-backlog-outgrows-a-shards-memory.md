@@ -10,4 +10,7 @@ By the limits, a node of 16 GB remembers 11 million records, which is about 16 s
 **What is left to try.** A leader could keep a Bloom filter of the keys that it forgets, at a fiftieth of their memory. It would have to give an `Absence`, where a mistake pays twice.
 Or the clients could send each payer's keys in order, which needs no look-up at any age.
 
+**A lead on memory.** With month-old keys, independent testing saw nodes reach 320 MiB under `--memory 256MiB`, where `158f405f` reached 260. It was not reproduced. By reading, such keys make a shard remember up to its limit,
+whose least value of a million records is a third of so small a node. A lower limit would bring this bug on sooner.
+
 **Test.** `known_bug_510_nor_do_they_at_a_shard_that_has_no_room_to_remember`.

@@ -95,7 +95,8 @@ pub(crate) fn unsafe_count(survey: &Survey) -> Option<Finding> {
 pub(crate) fn too_few(status: &Status) -> Option<Finding> {
     let zones = list(status.zones.iter().map(|zone| zone.name.clone()).collect())?;
     if let Some(unnamed) = nodes(status, |node| node.zone.is_none() && node.is_up()) {
-        let advice = "Such a node counts as a zone of its own. Restart it with --zone.";
+        let advice =
+            "Such a node does not count towards the three zones that outlast the loss of one. Restart it with --zone.";
         return finding(Severity::Ok, "zone_unnamed", format!("No --zone is given for {unnamed}."), advice);
     }
     let summary = format!("Every node is in {}.", zones.replace(" and ", " or "));
