@@ -1,6 +1,6 @@
 # 560. A restart forgets a clock's setback, and hides a freeze
 
-**Found by** independent testing of the fix of [bug 466](466-a-step-back-hides-a-freeze.md), on real processes (`scripts/store-clock/restart_hides_a_freeze.py mended`).
+**Found by** independent testing of the fix of [bug 466](466-a-step-back-hides-a-freeze.md), on real processes (`scripts/core/560.py mended`).
 
 **How it showed.** One clock was a minute ahead for a moment. Much later the other two machines were frozen, the cluster was replaced, and that node's process restarted. The old cluster then paid what its replacement had spent.
 

@@ -1,9 +1,11 @@
-"""PENNYRAIL=... python3 restart_hides_a_freeze.py MODE. Exits 1 if one balance is spent in both clusters, 0 if not, 2 if the set-up failed.
+"""PENNYRAIL=... python3 560.py MODE. Exits 1 if one balance is spent in both clusters, 0 if not, 2 if the set-up failed.
 The old cluster loses its fence and is replaced; the replacement waits out the lease of 20 s. Two machines are frozen meanwhile
 (with ALONE=1 only the leader's, and one follower is off). The other follower's machine runs throughout: it is neither frozen nor rebooted.
   mended     that follower's clock was a minute ahead, and was set right long before. Its PROCESS restarts during the freeze
   norestart  control: as mended, with no restart
   right      control: as mended, with a clock that was always right"""
+
+import re
 
 from harness import (
     Cluster,
@@ -11,7 +13,6 @@ from harness import (
     key,
     need,
     os,
-    re,
     say,
     subprocess,
     sys,
