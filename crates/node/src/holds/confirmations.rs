@@ -29,9 +29,8 @@ struct Waiting {
 }
 
 #[inline]
-pub(crate) fn is_ahead(_: TransferId, _: &Clock) -> bool {
-    // Any key may have been made before a freeze.
-    true
+pub(crate) fn is_ahead(id: TransferId, clock: &Clock) -> bool {
+    clock.latest().is_some_and(|latest| lead(id.date(), latest) > MAX_SKEW)
 }
 
 impl Confirmations {

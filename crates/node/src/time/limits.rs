@@ -30,7 +30,7 @@ pub(super) const MAX_ROUND_TRIP: Duration = MAX_GAP.saturating_sub(MAX_JITTER);
 pub(super) const PATIENT_ROUND_TRIPS: u32 = 4;
 pub(super) const MIN_PATIENCE: Duration = Duration::from_millis(5);
 /// The least time between two checks, or two looks at the fence, that requests ask for. So their number does not grow with the load.
-pub(crate) const MIN_INTERVAL: Duration = Duration::ZERO;
+pub(crate) const MIN_INTERVAL: Duration = Duration::from_millis(10);
 /// The least time between two checks for which no request waits, and between two questions of one check to one node.
 pub(super) const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The time between the checks of a node whose leaders are opening or closing holds, or that finds no majority.
