@@ -5,6 +5,7 @@ The old cluster loses its fence and is replaced; the replacement waits out the l
   norestart  control: as mended, with no restart
   right      control: as mended, with a clock that was always right"""
 
+import atexit
 import re
 
 from harness import (
@@ -22,6 +23,10 @@ from harness import (
 
 MODE = sys.argv[1]
 old, new = Machines(3), Cluster(3)
+holder = subprocess.Popen(["unshare", "--mount", "sleep", "900"])
+atexit.register(holder.kill)
+time.sleep(1)
+old.enter = ["nsenter", "--mount", "--target", str(holder.pid)]  # These machines have mounts of their own.
 old.up("--lease", "20s")
 rider, shop, kiosk = old.open(1001, 100), old.open(1002), old.open(1003)
 time.sleep(2)
