@@ -98,7 +98,7 @@ impl Timers {
             let key = (hold.account, hold.id);
             let watch = self.met.remove(&key).or_else(|| self.met_before.remove(&key));
             if let Some(kept) = kept_before_a_step(clock).filter(|_| hold.lifetime.is_none()) {
-                timings.push((hold.account, hold.id, time_left(hold.id, hold.expires, kept, clock)));
+                timings.push((hold.account, hold.id, time_left(key, hold.expires, kept, shard, clock)));
                 continue;
             }
             let watch = self.met.entry(key).or_insert(watch.unwrap_or_else(|| Watch::new(hold.age, clock, env)));
@@ -164,7 +164,9 @@ fn new_timers(shard: &Shard, clock: &Clock, env: &Env) -> impl Iterator<Item = (
         (
             account,
             hold.id,
-            stepped.map_or(Timing::Aged(Duration::ZERO), |kept| time_left(hold.id, hold.expires, kept, clock)),
+            stepped.map_or(Timing::Aged(Duration::ZERO), |kept| {
+                time_left((account, hold.id), hold.expires, kept, shard, clock)
+            }),
         )
     })
 }
@@ -175,9 +177,17 @@ pub(super) fn jumps_since(id: TransferId, clock: &Clock) -> Option<Duration> {
 }
 
 /// The kept time may also have followed a step back since the hold was opened, but no hold is much older than its key.
-pub(super) fn time_left(id: TransferId, expires: Timestamp, kept: Timestamp, clock: &Clock) -> Timing {
+/// Nor has any more left than its lifetime, which only the record of its opening tells.
+pub(super) fn time_left(
+    (account, id): (AccountId, TransferId),
+    expires: Timestamp,
+    kept: Timestamp,
+    shard: &Shard,
+    clock: &Clock,
+) -> Timing {
     let counted = kept.minus(jumps_since(id, clock).unwrap_or_default());
-    Timing::Left(lead(expires, counted.max(id.date().minus(FUTURE_TOLERANCE))))
+    let opened = shard.remembered_outcome(account, id).map_or(id.date().minus(FUTURE_TOLERANCE), |it| it.at);
+    Timing::Left(lead(expires, counted.max(opened)))
 }
 
 /// Whether the hold is over, or can do without its timer. `earliest` has passed by the wall clocks.

@@ -284,3 +284,24 @@ fn a_hold_whose_key_is_older_than_a_jump_of_every_clock_is_not_late_by_that() {
     outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 1.try_into().unwrap() }));
     assert_eq!(held(&mut world), 0, "the hold is long");
 }
+
+#[test]
+fn a_hold_with_an_old_key_is_timed_for_no_more_than_its_lifetime_after_a_jump() {
+    let story = |world: &mut World| {
+        let outages = Vec::from_iter(holders(world).into_iter().map(|node| world.inject(kill(node)).unwrap()));
+        // The others log the jump, and restart as it is undone.
+        step_all(world, HOUR_MS);
+        world.run_for(2 * SECOND).unwrap();
+        step_all(world, 0);
+        outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+        bounce(world);
+    };
+    let mut world = cluster(0, 7);
+    let (id, amount) = (TransferId::new(world.date().minus(86_400 * SECOND), 1), 900.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 10.try_into().unwrap() }));
+    story(&mut world);
+    world.run_for(5900 * MS).unwrap();
+    assert_eq!(held(&mut world), 900, "the hold is short");
+    world.run_for(12 * SECOND).unwrap();
+    assert_eq!(held(&mut world), 0, "the hold is long");
+}
