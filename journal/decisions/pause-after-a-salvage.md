@@ -19,7 +19,8 @@ Only the chosen ones were built. The others lost by argument.
 | Where the pause is kept | in the policy | It would need a new struct, and gossip is no fence. |
 | | in a cursor | **Chosen.** It moves with its keys, and backups have it. |
 | The answer | a new reason to retry | A released library cannot decode it, and the whole frame would be lost. |
-| | `crowded`, whose text now names both causes | **Chosen.** It defers one key, and slows no other call. |
+| | `crowded`, whose text now names both causes | Chosen at first, in the belief that it slowed no other call. [It did](../bugs/592-a-pause-stops-healthy-shards-callers.md). |
+| | a new reason, which a client's frame carries as `crowded` behind a mark | **Chosen.** A released library passes over the mark. |
 | A rebuilt payment's cap | charge it to all of the payer's caps | Fares that are due would be refused, which a gate takes for a free ride. |
 | | count it at a replay while the shard remembers the key | A restore comes minutes later, when the key is forgotten within seconds. |
 | | a cursor for each counted debit | Every audit copies all cursors, and a salvage can rebuild many thousands of debits. |

@@ -18,9 +18,7 @@ use tokio::{
     time::timeout,
 };
 use tokio_rustls::TlsConnector;
-use wire::{
-    Addr, Answer, ClusterId, DataOp, Denial, FrameError, Hello, MAX_FRAME_BYTES, Op, Request, Response, Secret,
-};
+use wire::{Addr, Answer, ClusterId, DataOp, Denial, FrameError, Hello, Op, Request, Response, Secret};
 
 /// A request takes under 100 bytes, or 450 with the longest terms, so this keeps a frame below the 1 MiB that nodes accept.
 const REQUESTS_PER_FRAME: usize = 2048;
@@ -194,7 +192,7 @@ async fn read(
         owed.set(None);
 
         let (mut rest, mut responses) = (&bytes[..], Vec::new());
-        while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).map_err(io::Error::other)? {
+        while let Some(frame) = wire::decode_responses(&mut rest).map_err(io::Error::other)? {
             responses.extend(frame);
         }
         bytes.advance(bytes.len() - rest.len());

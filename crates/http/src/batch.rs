@@ -9,7 +9,7 @@ use client::{PayError, Reply, Unknown};
 use serde::Serialize;
 use types::TransferId;
 use utoipa::ToSchema;
-use wire::{Claim, Op, Unavailable};
+use wire::{Claim, Op};
 
 use crate::{
     Answer, Load, Problem,
@@ -69,9 +69,7 @@ impl Outcome {
 /// and brings a `Retry-After`, without which a caller might send it again as fast as it is refused.
 fn outage_of_all(payments: &[Payment]) -> Option<Unknown> {
     let reason = |payment: &Payment| match payment.outcome {
-        Err(PayError::Unknown(why @ Unknown::Unavailable(Unavailable::NoOwner | Unavailable::Unreachable))) => {
-            Some(why)
-        }
+        Err(PayError::Unknown(why @ Unknown::Unavailable(reason))) if reason.is_outage() => Some(why),
         Err(PayError::Unknown(Unknown::Silence)) => Some(Unknown::Silence),
         _ => None,
     };

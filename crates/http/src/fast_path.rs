@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use access::TokenState;
 use client::{Error, PayError, Release, Reply, Unknown};
 use types::{AccountId, TransferId, UsedKey};
-use wire::{Scope, TokenId, Unavailable};
+use wire::{Scope, TokenId};
 
 use crate::{
     BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, OPENINGS, Problem, TRANSFERS,
@@ -178,7 +178,7 @@ impl Job {
         if let Reply::Paid(Err(PayError::Unknown(why)))
         | Reply::Held(Err(PayError::Unknown(why)))
         | Reply::Read(Err(Error::Unknown(why))) = reply
-            && matches!(why, Unknown::Unavailable(Unavailable::NoOwner | Unavailable::Unreachable))
+            && matches!(why, Unknown::Unavailable(reason) if reason.is_outage())
         {
             self.caller.refund();
         }

@@ -26,7 +26,8 @@ const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Whether a refusal for this reason means that more calls would be refused too.
 pub(crate) fn is_full(reason: Unavailable) -> bool {
-    matches!(reason, Unavailable::Overloaded | Unavailable::SearchesFull | Unavailable::Unreachable)
+    use Unavailable::*;
+    matches!(reason, Overloaded | SearchesFull | Unreachable | Paused)
 }
 
 /// Which of a node's calls a throttle holds. A node paces and refuses each token by itself, so each has its own queues.
@@ -37,6 +38,8 @@ pub(crate) enum Queue {
     Searches(TokenId),
     /// Only those that it refused because another shard cannot be reached, by their payee's shard if they have a payee.
     Unreachable(TokenId, Option<Prefix>),
+    /// Only those whose payers a salvage has paused, by their shard.
+    Paused(TokenId, Option<Prefix>),
 }
 
 /// One frame at a time: each waits for the answer to the last, and then for the pause that came with that answer.

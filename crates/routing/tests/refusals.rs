@@ -71,6 +71,12 @@ fn calls_that_are_refused_for_a_dead_shard_are_sent_again_a_few_at_a_time_and_ho
     assert_sent_again_a_few_at_a_time(Unavailable::Unreachable);
 }
 
+#[test]
+fn calls_of_paused_payers_are_sent_again_a_few_at_a_time_and_hold_up_no_other() {
+    assert!(next_call_goes_at_once_after(Unavailable::Paused));
+    assert_sent_again_a_few_at_a_time(Unavailable::Paused);
+}
+
 /// Dials fail all through an outage, while the calls that wait for it pile up. Only the quickest dial is judged, and
 /// against the work of this same machine, so a busy one passes too.
 #[test]

@@ -196,10 +196,7 @@ pub enum Unavailable {
     #[error("the archive is still being searched")]
     Searching,
     /// Unlike `Overloaded`, it says nothing about the caller's other requests, which must not wait behind this one.
-    /// Callers of every version act on that, so it also answers for a paused payer.
-    #[error(
-        "the node has as many requests of this kind as it can take, or a salvage has paused the payer until `pennyrail resume`"
-    )]
+    #[error("the node has as many requests of this kind as it can take")]
     Crowded,
     #[error("{}", Denial::TooFast)]
     TooFast,
@@ -211,4 +208,19 @@ pub enum Unavailable {
     OutOfMemory,
     #[error("the shard was started on old copies of its folders, and lacks payments; see `pennyrail status`")]
     Outdated,
+    /// Since format 5.
+    #[error("a salvage has paused the payer until `pennyrail resume`")]
+    Paused,
+}
+
+impl Unavailable {
+    /// The nearest reason that clients of every version can decode. Their frames and a node's counters have only such reasons.
+    pub fn for_any_client(self) -> Unavailable {
+        if self == Unavailable::Paused { Unavailable::Crowded } else { self }
+    }
+
+    /// Whether a shard is out, for this call at least, and may stay so for long.
+    pub fn is_outage(self) -> bool {
+        matches!(self, Unavailable::NoOwner | Unavailable::Unreachable | Unavailable::Paused)
+    }
 }

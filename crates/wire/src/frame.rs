@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Addr, ClusterId, Packet, Relay, Request, Secret, TokenId, codec::PEER_OP};
+use crate::{Addr, Answer, ClusterId, Packet, Relay, Request, Response, Secret, TokenId, Unavailable, codec::PEER_OP};
 
 /// The version of the clients' protocol, which is also that of the frames themselves. A new operation leaves it alone,
 /// and so does any change between nodes: their packets name a [`Format`](crate::Format) of their own.
@@ -23,6 +23,10 @@ const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
 /// The most that one request of a client may take, which bounds every list and string in it. The longest valid one is
 /// a token that names 100 accounts, at about 2,100 bytes.
 pub const MAX_REQUEST_BYTES: usize = 4 << 10;
+
+/// A response with this id says that all after it in its frame are [`Unavailable::Paused`]. No request has the id, so an
+/// earlier client passes over it.
+const PAUSED_FOLLOW: u64 = u64::MAX - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hello {
@@ -58,6 +62,28 @@ pub fn encode<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
     *out = postcard::to_extend(message, std::mem::take(out)).expect("a message could not be encoded");
     let length = u32::try_from(out.len() - start - 4).expect("a message is over 4 GiB");
     out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Appends one frame that clients of every version can decode.
+pub fn encode_responses(responses: &[Response], out: &mut Vec<u8>) {
+    if !responses.iter().any(Response::is_paused) {
+        return encode(responses, out);
+    }
+    let (paused, mut frame): (Vec<_>, Vec<_>) = responses.iter().cloned().partition(Response::is_paused);
+    let answer = Answer::Retry(Unavailable::Paused.for_any_client());
+    frame.push(Response::new(PAUSED_FOLLOW, Answer::Done));
+    frame.extend(paused.into_iter().map(|response| Response { answer: answer.clone(), ..response }));
+    encode(&frame, out);
+}
+
+/// Takes a frame of [`encode_responses`] off the front of `input`, if all of it has arrived.
+pub fn decode_responses(input: &mut &[u8]) -> Result<Option<Vec<Response>>, FrameError> {
+    let Some(mut frame) = decode::<Vec<Response>>(input, MAX_FRAME_BYTES)? else { return Ok(None) };
+    if let Some(place) = frame.iter().position(|response| response.id == PAUSED_FOLLOW) {
+        frame.remove(place);
+        frame[place..].iter_mut().for_each(|response| response.answer = Answer::Retry(Unavailable::Paused));
+    }
+    Ok(Some(frame))
 }
 
 /// Appends a packet, in several frames if its messages are too long for one. A message that is too long by itself is left out,
@@ -151,6 +177,17 @@ mod tests {
         let mut bytes = Vec::new();
         encode(&Vec::from_iter(ops.into_iter().zip(1..).map(|(op, id)| Request::new(id, false, op))), &mut bytes);
         bytes
+    }
+
+    #[test]
+    fn an_earlier_client_takes_a_pause_for_a_crowd() {
+        let refusal = |id, reason| Response::new(id, Answer::Retry(reason));
+        let (paused, crowded, mut bytes) =
+            (refusal(1, Unavailable::Paused), refusal(2, Unavailable::Crowded), Vec::new());
+        encode_responses(&[paused.clone(), crowded.clone()], &mut bytes);
+        assert_eq!(decode_responses(&mut &bytes[..]), Ok(Some(vec![crowded.clone(), paused])));
+        let plainly = vec![crowded, Response::new(PAUSED_FOLLOW, Answer::Done), refusal(1, Unavailable::Crowded)];
+        assert_eq!(decode(&mut &bytes[..], MAX_FRAME_BYTES), Ok(Some(plainly)));
     }
 
     fn ops(mut input: &[u8]) -> Result<Vec<Op>, FrameError> {

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use serde::{Deserialize, Serialize};
 use types::{FeedQuery, Instruction, Key, Opener, Terms, Transfer};
 
-use crate::{AdminOp, Answer, DataOp, PeerOp, TokenId};
+use crate::{AdminOp, Answer, DataOp, PeerOp, TokenId, Unavailable};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Request {
@@ -48,6 +48,12 @@ impl Response {
 
     pub fn new(id: u64, answer: Answer) -> Response {
         Response { id, answer, pause_ms: 0 }
+    }
+
+    /// Whether a salvage has paused the payer.
+    #[inline]
+    pub fn is_paused(&self) -> bool {
+        matches!(self.answer, Answer::Retry(Unavailable::Paused))
     }
 }
 

@@ -113,7 +113,7 @@ impl BinaryClients {
         owed_since.take_if(|_| !rest.is_empty());
         let session = &mut self.sessions[*client];
         self.fed.push(*client);
-        while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).transpose() {
+        while let Some(frame) = wire::decode_responses(&mut rest).transpose() {
             let Ok(responses) = frame.map(|responses| self.routes.share(responses)) else {
                 is_broken = true;
                 break;

@@ -6,7 +6,7 @@ use std::{
     process::Output,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use client::{Bulk, Commit, Wait};
@@ -290,15 +290,35 @@ fn a_salvage_names_a_missing_file_and_must_be_run_again_once_that_is_back() {
     assert_fails(&output, "run the salvage again");
 }
 
-#[test]
-#[ignore = "long"]
-fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
+/// A salvaged cluster, and its successor of so many nodes, all of whose accounts are paused.
+fn paused(nodes: usize) -> (Bench, Bench) {
     let mut bench = Bench::start(3);
     bench.pay(1);
     back_up(&bench);
     bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
     let report = report(&bench, salvage(&bench, "n2,n3"));
-    let mut new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
+    let new = rehearse(&bench, report["name"].as_str().unwrap(), nodes);
+    (bench, new)
+}
+
+#[test]
+#[ignore = "long"]
+fn http_names_a_pause_at_once() {
+    let (_old, new) = paused(2);
+    for node in 0..2 {
+        let Transfer { id, from, to, .. } = top_up();
+        let batch = format!(r#"{{"transfers": [{{"id": "{id}", "from": "{from}", "to": "{to}", "amount": 1}}]}}"#);
+        let began = Instant::now();
+        let (status, problem) = new.http(node, &new.cluster.admin, "POST /v1/transfers/batch", &batch);
+        assert!(status == 503 && problem.to_string().contains("paused"), "{problem}");
+        assert!(began.elapsed() < Duration::from_secs(4), "it was held until its deadline");
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
+    let (_old, mut new) = paused(1);
     new.cluster.split_to(4, TEST_TIMEOUT).unwrap();
 
     let (payment, hasty) = ([top_up()], new.client.with_timeout(Duration::from_secs(2)));

@@ -137,6 +137,7 @@ impl<T> Call<T> {
     pub fn queue_for(&self, reason: Unavailable, routes: &Routes) -> Option<Queue> {
         match reason {
             Unavailable::SearchesFull => Some(Queue::Searches(self.token)),
+            Unavailable::Paused => Some(Queue::Paused(self.token, self.key.map(|key| routes.span_of(key)))),
             Unavailable::Unreachable => {
                 Some(Queue::Unreachable(self.token, self.op.payment().map(|(it, _)| routes.span_of(it.to.key()))))
             }

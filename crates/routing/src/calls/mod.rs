@@ -278,8 +278,8 @@ impl<T> Calls<T> {
         self.pace(now, from, call.token, pause_ms);
         let queue = call.queue_at(from);
         let has_room = match response.answer {
-            // The node took the call in before it found that another shard was needed.
-            Answer::Retry(Unavailable::Unreachable) => matches!(queue, Queue::All(_)),
+            // The node took the call in before it found that another shard was needed, or the payer paused.
+            Answer::Retry(Unavailable::Unreachable | Unavailable::Paused) => matches!(queue, Queue::All(_)),
             Answer::Retry(reason) => !is_full(reason),
             _ => true,
         };

@@ -139,13 +139,14 @@ impl<T> Calls<T> {
         }
     }
 
-    /// The call's own shard has refused it for another's sake. Returns whether it is to be tried again.
+    /// The call's own shard has refused it for another's sake, or for a pause. Returns whether it is to be tried again.
     pub(super) fn defer(&mut self, now: Duration, reason: Unavailable, call: &mut Call<T>) -> bool {
         let is_prompt = call.attempt.as_ref().is_some_and(|attempt| now < attempt.sent + TRIAL_TIMEOUT);
         call.stall = None;
-        let has_room = self.has_room_beside(&self.deferred) || !self.fails_fast && reason == Unavailable::Unreachable;
+        let has_room = self.has_room_beside(&self.deferred) || !self.fails_fast && reason != Unavailable::Crowded;
         call.stall = has_room.then(|| self.deferred.claim(1));
-        !self.fails_fast || has_room && !(reason == Unavailable::Unreachable && is_prompt)
+        let is_lasting = reason == Unavailable::Paused || reason == Unavailable::Unreachable && is_prompt;
+        !self.fails_fast || has_room && !is_lasting
     }
 
     /// The call waits for the archive. A caller that fails fast bounds its memory by its open calls, so there it counts as one.

@@ -34,10 +34,10 @@ impl<T> Calls<T> {
         }
     }
 
-    /// Another node has refused this call for a dead shard's sake, and `node` would too. So it is queued there at once, or
+    /// Another node has refused this call for a dead or paused shard, and `node` would too. So it is queued there at once, or
     /// a new leader would be sent all that had gathered during the outage.
     pub(super) fn follow_with_queue(&mut self, now: Duration, node: &Addr, call: &mut Call<T>) {
-        let Some((refuser, queue @ Queue::Unreachable(..))) = call.apart.as_mut() else { return };
+        let Some((refuser, queue @ (Queue::Unreachable(..) | Queue::Paused(..)))) = call.apart.as_mut() else { return };
         if refuser != node {
             *refuser = node.clone();
             self.throttles.entry((node.clone(), *queue)).or_insert_with(|| {

@@ -178,6 +178,10 @@ impl Frames {
 
     /// Keeps responses until [`Frames::respond`]. Returns whether they are the first.
     pub fn hold(&mut self, mut responses: Vec<Response>) -> bool {
+        if let Some(token) = self.token() {
+            // As over HTTP, or calls for paused payers would use up the rate that the others need.
+            responses.iter().filter(|response| response.is_paused()).for_each(|_| token.refund());
+        }
         let is_first = self.responses.is_empty();
         if is_first {
             self.responses = responses
@@ -205,7 +209,9 @@ impl Frames {
         {
             self.responses.iter_mut().for_each(|response| response.answer.conceal_from(&token.grant));
         }
-        std::mem::take(&mut self.responses).chunks(RESPONSES_PER_FRAME).for_each(|frame| wire::encode(frame, buffer));
+        std::mem::take(&mut self.responses)
+            .chunks(RESPONSES_PER_FRAME)
+            .for_each(|frame| wire::encode_responses(frame, buffer));
         stream.send(buffer)
     }
 

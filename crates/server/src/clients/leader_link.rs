@@ -8,7 +8,7 @@ use std::{
 
 use access::{Credentials, Tls};
 use mio::{Registry, net::TcpStream};
-use wire::{Addr, ClusterId, Hello, MAX_FRAME_BYTES, Request, Response};
+use wire::{Addr, ClusterId, Hello, Request, Response};
 
 use crate::net::{
     source::Source,
@@ -111,7 +111,7 @@ impl LeaderLink {
         }
         self.partial.extend_from_slice(bytes);
         let mut rest = &self.partial[..];
-        while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).map_err(io::Error::other)? {
+        while let Some(frame) = wire::decode_responses(&mut rest).map_err(io::Error::other)? {
             if responses.is_empty() { *responses = frame } else { responses.extend(frame) }
         }
         self.partial.drain(..self.partial.len() - rest.len());

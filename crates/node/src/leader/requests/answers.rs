@@ -179,7 +179,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             return cx.search(Query::RefundMark { refunder: refund.from, payer: refund.to, id }, request, &group.shard);
         }
         (Err(Refusal::OpenerForgotten), _) => Answer::OpenerForgotten,
-        (Err(Refusal::Paused), _) => Answer::Retry(Unavailable::Crowded),
+        (Err(Refusal::Paused), _) => Answer::Retry(Unavailable::Paused),
         (Err(Refusal::Undecided), _) => Answer::Retry(Unavailable::ArchiveUnreadable),
         (Err(refusal @ Refusal::PayeeElsewhere), _) => Answer::Invalid(refusal.to_string()),
         (Err(Refusal::Outdated), _) => Answer::Retry(Unavailable::Outdated),
