@@ -2,7 +2,10 @@
 
 use std::{
     io::{self, Write},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -35,16 +38,24 @@ const USUAL_EVENT_BYTES: usize = 360;
 const MAX_PLACES: usize = 40_000;
 const EVENTS_PER_PLACE: u32 = 40;
 
-/// The places that are taken.
+/// A node's room for requests for the feed.
 #[derive(Clone, Default)]
-pub(crate) struct Places(Arc<Share>);
+pub struct Places {
+    taken: Arc<Share>,
+    refusals: Arc<AtomicU64>,
+}
 
 impl Places {
+    pub(crate) fn refusals(&self) -> u64 {
+        self.refusals.load(Relaxed)
+    }
+
     /// Fails if the token is beyond its share.
     fn claim(&self, token: &TokenState, calls: usize, events: u32) -> Result<[Claim; 2], client::Error> {
         let places = calls + (events / EVENTS_PER_PLACE) as usize;
-        let claims = [&token.feed_places, &self.0].map(|share| share.claim(places));
-        let is_within_share = token.feed_places.is_within(MAX_PLACES.saturating_sub(self.0.held()));
+        let claims = [&token.feed_places, &self.taken].map(|share| share.claim(places));
+        let is_within_share = token.feed_places.is_within(MAX_PLACES.saturating_sub(self.taken.held()));
+        self.refusals.fetch_add(u64::from(!is_within_share), Relaxed);
         is_within_share.then_some(claims).ok_or(OVERLOADED.into())
     }
 }

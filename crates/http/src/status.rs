@@ -14,7 +14,7 @@ use client::Client;
 use monitor::{Fleet, METRICS_MEDIA_TYPE, Monitor, Probe, Status};
 use wire::Unavailable;
 
-use crate::{ConnectionAuth, Problem, guard::CallersClient, problem::MEDIA_TYPE, view};
+use crate::{ConnectionAuth, Problem, changes::Places, guard::CallersClient, problem::MEDIA_TYPE, view};
 
 /// A node that takes longer than this to speak of itself is not healthy.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -143,11 +143,15 @@ async fn pass(probe: &Probe, client: &Client, connection: &ConnectionAuth) -> Re
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn metrics(State(own): State<Client>, CallersClient(client): CallersClient) -> Result<Response, Problem> {
+pub async fn metrics(
+    State(own): State<Client>,
+    CallersClient(client): CallersClient,
+    feed: Extension<Places>,
+) -> Result<Response, Problem> {
     let node = client.status(client.seeds().first().cloned()).await?;
     let nodes = match own.seeds().first().filter(|_| monitor::lists_nodes(&node)) {
         Some(itself) => own.node_records_at(itself.clone()).await?,
         None => Vec::new(),
     };
-    Ok(([(CONTENT_TYPE, METRICS_MEDIA_TYPE)], monitor::metrics(node, nodes)).into_response())
+    Ok(([(CONTENT_TYPE, METRICS_MEDIA_TYPE)], monitor::metrics(node, nodes, feed.refusals())).into_response())
 }

@@ -21,8 +21,10 @@ pub fn lists_nodes(node: &NodeStatus) -> bool {
 }
 
 /// `nodes` must be empty unless it [`lists_nodes`].
-pub fn metrics(node: NodeStatus, nodes: Vec<NodeRecord>) -> String {
+pub fn metrics(node: NodeStatus, nodes: Vec<NodeRecord>, feed_refusals: u64) -> String {
     let (mut registry, mut page) = (Registry::with_prefix("pennyrail"), String::new());
+    let help = "Requests for the change feed that were beyond their token's share of the node";
+    registry.register("feed_refusals", help, ConstCounter::new(feed_refusals));
     registry.register_collector(Box::new(Metrics(node, nodes)));
     text::encode(&mut page, &registry).expect("metrics could not be encoded");
     page

@@ -1,7 +1,7 @@
 //! What an HTTP request causes is charged to whoever sent it, and to nobody else.
 
 use std::{
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
 };
 
@@ -96,6 +96,9 @@ fn crowd_the_feed(consumers: usize, alter: fn(&str) -> String) {
     sockets.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
     assert_eq!(eventually(|| sockets.iter().find_map(status)), 503);
     assert_eq!(bench.http(0, &other, &request, "").0, 200);
+    let page = BufReader::new(send(&bench, &head("GET /metrics", &bench.cluster.admin, 0)));
+    let mut lines = page.lines().map(Result::unwrap).take_while(|line| line != "# EOF");
+    assert!(lines.any(|line| line.strip_prefix("pennyrail_feed_refusals_total ").is_some_and(|count| count != "0")));
 }
 
 #[test]

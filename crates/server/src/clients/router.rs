@@ -24,7 +24,7 @@ use axum::{
     response::IntoResponse,
 };
 use client::Client;
-use http::{Arrival, ConnectionAuth, Problem, framing::Head};
+use http::{Arrival, ConnectionAuth, Problem, changes::Places, framing::Head};
 use tokio::{
     runtime::{Builder, Handle},
     sync::watch,
@@ -67,7 +67,8 @@ pub struct Piece {
 impl Router {
     /// `controls` is served beside the API. The threads run for as long as the process does.
     pub fn spawn(node: &Addr, credentials: &Credentials, controls: axum::Router) -> io::Result<Router> {
-        let lane = |name, controls| Lane::spawn(name, node, credentials, controls);
+        let places = Places::default();
+        let lane = |name, controls| Lane::spawn(name, node, credentials, controls, places.clone());
         Ok(Router {
             general: lane("http", controls)?,
             feed: lane("feed", axum::Router::new())?,
@@ -83,11 +84,17 @@ impl Router {
 }
 
 impl Lane {
-    fn spawn(name: &str, node: &Addr, credentials: &Credentials, controls: axum::Router) -> io::Result<Lane> {
+    fn spawn(
+        name: &str,
+        node: &Addr,
+        credentials: &Credentials,
+        controls: axum::Router,
+        places: Places,
+    ) -> io::Result<Lane> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let api = runtime.block_on(async {
             let client = Client::failing_fast(vec![node.clone()], credentials.clone());
-            http::with_checked_tokens(controls, client.clone()).merge(http::router(client))
+            http::with_checked_tokens(controls, client.clone()).merge(http::router(client, places))
         });
         let lane = Lane { runtime: runtime.handle().clone(), routes: http::guarded(api) };
         thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
