@@ -13,6 +13,7 @@
 **Cost.** A 410 asks each shard at least twice more, one after another. `changes` reads its whole file once after a restore, and must be able to write in its folder.
 
 **What was tried.** Two prefixes in one file, a pipe, a file that begins too late, another ledger, a cursor in the middle of a window, and clocks that were a year ahead before the upgrade, before the cut and after it.
+The first version wanted the file's first event to be before `since`. But a window is in the order of its keys, so it refused a file that had the whole ledger.
 
 **What is left.** A consumer of one's own must act on `rewind`. The decision shows that no answer can make one right that only skips ids.
-`changes` takes a file whose first event is before `since` to have all later ones. If the output went to a new file in the middle of the window that has `since`, the file before may have some too.
+`changes` takes a file with an event from before `since` to have all later ones. If the output went to a new file in the middle of the window that has `since`, the file before may have some too.

@@ -129,6 +129,19 @@ fn after_a_restore_a_file_has_the_restored_ledgers_events_and_no_others() {
     assert!(before.iter().all(|line| truth.contains(line) || withdrawn.contains(line)));
 }
 
+/// A window is read in the order of its keys, so a file may begin with one of its latest events.
+#[test]
+fn a_file_whose_first_line_is_from_beyond_the_cut_is_rewound_too() {
+    let old = with_history();
+    let name = back_up(&old);
+    said(old.run(["load", "2000", "PNY", "--first", "5000", "--balance", "5"]));
+    said(shell(&old, APPEND));
+    let new = rehearse(&old, &name, 1);
+    said(shell(&new, &format!("cd {}; {APPEND}", old.dir.path().display())));
+    let events = fs::read_to_string(old.dir.path().join("events.jsonl")).unwrap();
+    assert_eq!(sorted_lines(&events), sorted_lines(&said(new.run(["changes"]))));
+}
+
 #[test]
 fn a_run_puts_back_the_lines_that_an_interrupted_one_had_set_aside() {
     let bench = with_history();

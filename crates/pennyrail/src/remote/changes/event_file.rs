@@ -60,19 +60,19 @@ impl EventFile {
         Ok(())
     }
 
-    /// Moves the prefix's events from this time on to [`withdrawn_path`](Self::withdrawn_path), and counts them. If the prefix's first
-    /// event is not earlier, an older file may have such events too. It then changes nothing, and gives None.
+    /// Moves the prefix's events from this time on to [`withdrawn_path`](Self::withdrawn_path), and counts them. If the prefix has no
+    /// earlier event here, an older file may have such events too. It then changes nothing, and gives None.
     pub fn withdraw(&self, prefix: Prefix, since: Timestamp) -> io::Result<Option<u64>> {
-        let (mut start, mut reaches_back, mut count) = (0, false, 0);
+        let (mut place, mut first, mut reaches_back, mut count) = (0, None, false, 0);
         for line in self.lines(0)? {
             let line = line?;
             match time_under(prefix, &line) {
-                Some(time) if time >= since => break,
+                Some(time) if time >= since => first = first.or(Some(place)),
                 time => reaches_back |= time.is_some(),
             }
-            start += line.len() as u64 + 1;
+            place += line.len() as u64 + 1;
         }
-        if reaches_back && start < self.reader.metadata()?.len() {
+        if let Some(start) = first.filter(|_| reaches_back) {
             // They may be the only trace of a lost payment.
             self.rewrite(start, |kept| {
                 let mut withdrawn =
