@@ -31,3 +31,4 @@ Only the chosen ones were built. The others lost by argument.
 - Exposed accounts pay nothing until an operator acts, so a script for a salvage needs one more step.
 - Each new payment looks one cursor up, and each with a cap one key more. Neither was timed.
 - The first bit set took a name of a cap, and was too short ([bug 427](../bugs/427-rebuilt-payments-escape-their-cap.md)).
+- A salvage's backup has format 5 even before `pennyrail upgrade`, so it ends the chance to go back to 158f405f. That version would ignore the pause and the undecided keys, and pay them.

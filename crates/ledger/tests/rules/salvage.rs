@@ -1043,3 +1043,31 @@ fn a_cap_counts_each_of_many_rebuilt_payments_once_in_any_order() {
     }
     assert_eq!([3, 4].map(|id| send(shard, fare(id))), [Ok((false, 0, 0)), Err(Rejection::CapExceeded)]);
 }
+
+#[test]
+#[should_panic(expected = "the shop is not credited")]
+fn known_bug_421_a_payee_is_credited_though_its_shard_and_the_file_with_the_debit_are_lost() {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    cluster.split();
+    cluster.keep(1, Provenance::Minority);
+    cluster.pay(0, transfer(100, card, shop, 7).into());
+    while cluster.groups[0].shard.receipts() > 0 {
+        cluster.deliver(0, 1);
+    }
+    cluster.archive_all(0);
+    cluster.files.clear();
+    cluster.keep(0, Provenance::Majority);
+    assert_eq!(cluster.salvage().unwrap().ledger.shards()[1].balance(shop), 17, "the shop is not credited");
+}
+
+#[test]
+#[should_panic(expected = "the card is lost")]
+fn known_bug_420_a_restored_cluster_keeps_a_shard_whose_replicas_and_backups_are_all_gone() {
+    let (mut cluster, [card, ..]) = card_shop_and_bank(SUPPLY);
+    cluster.archive_all(0);
+    cluster.split();
+    (cluster.inherited, cluster.remnants, cluster.gives_up_backup) =
+        (cluster.files.keys().copied().collect(), vec![], true);
+    cluster.keep(1, Provenance::Majority);
+    assert!(cluster.salvage().unwrap().ledger.shards()[0].account(card).unwrap().is_some(), "the card is lost");
+}

@@ -1,9 +1,10 @@
 """A restored cluster has no backup of its own yet, and the one that it came from has been pruned. A shard is lost whole. Every file of
 history is there, yet the salvage starts that range from nothing: payments from a safe range lose their credits, and a key pays twice.
 --damaged flips one bit of that backup in place of the prune. --rerun has the cluster take its own backup, salvages, prunes, and salvages again.
-The control leaves the prune out."""
+--without-backup is passed to the salvage, which may then lose the balance. The control leaves the prune out."""
 
 import glob
+import shutil
 import sys
 import time
 
@@ -45,7 +46,10 @@ say(
 lost = b.nodes_of(gone)
 need(len(set(lost) & set(b.nodes_of(safe))) < 2, "the shards share nodes")
 b.destroy(*lost)
-code, report = b.salvage(lost)
+gives_up = [it for it in sys.argv if it == "--without-backup"]
+if "--rerun" not in sys.argv:
+    shutil.rmtree(b.archive + "/backups", ignore_errors=True)  # It has taken one by its schedule.
+code, report = b.salvage(lost, *gives_up)
 if code == 0 and "--rerun" in sys.argv:
     say(b.must("backups", "prune", "--keep", 1))
     code, report = b.salvage(lost)
@@ -62,11 +66,11 @@ balance = c.account(rider)["balance"]
 say("After: rider", balance, "of 435")
 c.pay(reserve, rider, 100)
 time.sleep(0.5)
-say("The fare's retry, after a new top-up:", c.pay(rider, shop, 70, fare))
+say("The fare's retry, after a new top-up:", c.pay_once(rider, shop, 70, fare))
 time.sleep(1)
 entries = c.statement(shop)
 say("The shop's statement:", entries)
 verdict(
-    balance != 435 or len(entries) != 1,
+    (balance != 435 and not gives_up) or len(entries) != 1,
     f"the rider has {balance} of 435, and one key has credited the shop {len(entries)} times",
 )
