@@ -17,7 +17,8 @@ An order that `158f405f` has accepted is still carried out one voter at a time i
 **The same mistake elsewhere.** An order was confirmed by a count of voters, and three of a joint roster's five need be no quorum of it. Orders and status now ask the roster.
 
 **Cost.** A leader sends two copies at once. A shard that has a place for only one of them stays at three voters, which bear as much as four. A power cut in the one commit of the joint roster waits for five nodes.
+If a voter is lost meanwhile, the first learner that fits replaces it, though the other may be further on.
 
-**Tests.** `a_shard_outlasts_any_zone_*` kill each zone at each roster on the way, for seven pairs of numbers. They, `shards_keep_three_replicas_and_split_while_a_machine_for_the_fifth_is_dead` and
+**Tests.** `a_shard_outlasts_any_zone_*` kill each zone at each roster on the way, for eight pairs of numbers. They, `shards_keep_three_replicas_and_split_while_a_machine_for_the_fifth_is_dead` and
 `a_learner_is_given_up_if_the_other_dies_and_has_no_successor` failed without the fix. The simulator had allowed a zone half of an even roster, so no seed could show the bug. It now fails on any such roster.
 `the_leader_and_two_joining_voters_are_too_few` is the test of orders.

@@ -131,7 +131,13 @@ fn crash(node: usize) -> Fault {
 fn outlasts_any_zone(from: u8, to: u8) {
     let cases = Vec::from_iter((0..3).flat_map(|zone| (1..=3).map(move |steps| (zone, steps))));
     cases.into_par_iter().for_each(|(zone, steps)| {
-        let mut cluster = Cluster::of(Shape { replicas: from, zones: 3, ..shape(9) }, 1, 1).with_accounts();
+        // A cluster keeps a majority of the number that it was founded with.
+        let founded = if 2 * to > from { from } else { to };
+        let mut cluster = Cluster::of(Shape { replicas: founded, zones: 3, ..shape(9) }, 1, 1).with_accounts();
+        if founded != from {
+            assert_eq!(cluster.set_replicas(from), Reply::Done(Ok(())));
+            cluster.settle_at(from);
+        }
         let first = cluster.latest_roster().version;
         cluster.order_replicas(to);
         cluster.flood_until(10_000, SECOND, |it| it.latest_roster().version >= first + steps);
@@ -157,7 +163,7 @@ fn a_shard_outlasts_any_zone_while_it_shrinks_to_three_replicas() {
 #[test]
 #[ignore = "long"]
 fn a_shard_outlasts_any_zone_between_any_two_numbers_of_replicas() {
-    for (from, to) in [(3, 7), (5, 7), (7, 5), (3, 6), (9, 5)] {
+    for (from, to) in [(3, 7), (7, 3), (5, 7), (7, 5), (3, 6), (9, 5)] {
         outlasts_any_zone(from, to);
     }
 }
