@@ -17,3 +17,5 @@ Otherwise the restore goes on, and waits for the leases. `--destroyed`, which `f
 The tests are `a_node_that_is_cut_off_from_its_fence_and_declared_stopped_is_waited_for` and `a_machine_that_does_not_answer_is_waited_for_*`. Both fail without it.
 
 **What no check can find** is in the decision. `known_bug_400_*` shows one such case: the nodes are stopped as declared, and are then started without their fence.
+
+**What was tried against it.** Independent testing found that `--without-fence` tried no address. It now takes the archive's list. The test is `a_node_that_outlives_its_fence_*`.

@@ -12,3 +12,5 @@ Until then a restored cluster lets no token see or change tokens, since a thief 
 **Tests.** `a_token_that_is_revoked_just_after_a_restore_from_a_copy_stays_revoked` and `a_replacement_that_waits_out_the_lease_*`, which fail without the fix, and `late_revocation.py` in [scripts/fence](scripts/fence).
 
 **Cost.** A replacement whose old fence's place is lost during the wait needs `fence --destroyed`. During the wait such a token still sees status, since it may not have been revoked yet.
+
+**What was tried against it.** Independent testing found two gaps. A second restore that declared the first cluster stopped ended its wait without reading its place. And a revocation that reached the old archive, but not its fence, was read only at a node's start. Every end of a wait now reads both. The tests are `a_late_revocation_holds_*`. An old archive that cannot be read at that moment is passed over until a node starts.

@@ -11,3 +11,5 @@
 **Test.** `a_copy_of_a_local_cluster_keeps_to_the_fence_that_a_restore_would_close`, which fails without the fix, and `up_fence.py` in [scripts/fence](scripts/fence).
 
 **Cost.** A copy whose original is deleted while it runs needs a restart within its lease. One that starts without its original still takes that to be gone, since a folder that was moved must start.
+
+**What was tried against it.** Independent testing found that a third place named `archive` was still given up if it was away at a start. `up` now leaves a fence alone that was moved from this very folder. The test is `a_local_cluster_keeps_to_a_third_place_*`.

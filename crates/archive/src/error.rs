@@ -119,7 +119,9 @@ impl Error {
             | Error::UnfitPlace(..)
             | Error::FenceIsFolder(_) => "the fence cannot be used",
             Error::RevocationsUnread(_) => "the revocations of an earlier cluster cannot be read",
-            Error::Moved => "the archive has been moved or copied, and this node has the wrong place",
+            Error::Moved => {
+                "the archive has been moved or copied, and this node has the wrong place. If it has the right one, run `pennyrail fence --move-to`"
+            }
             Error::MayHaveMoved => "the fence has not been read, which says where the archive is",
             Error::Folder(_) => "the archive's folder cannot be made",
         }

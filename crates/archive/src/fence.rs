@@ -272,7 +272,7 @@ impl Fence {
     /// can reach the place any more, and that the cluster was not replaced there.
     pub async fn recreate(archive: &Archive, change: &FenceChange) -> Result<Fence, Error> {
         archive.verify().await?;
-        let was_copy = archive.store.is_copy().await?;
+        let was_copy = archive.store.is_lookalike().await?;
         let place = archive.prepare_move(change.place.as_ref().unwrap_or(&archive.location), None).await?;
         let described = place.describe().await?;
         if !was_copy
@@ -331,6 +331,15 @@ impl Archive {
             Some(&number) => self.link(number).await,
             None => Ok(None),
         }
+    }
+
+    /// Whether the fence was once in this very place, and has been moved to another.
+    pub async fn has_given_up_fence(&self) -> Result<bool, Error> {
+        let (own, mut places) = (self.describe().await?, Vec::new());
+        for number in self.link_numbers().await? {
+            places.extend(self.link(number).await?.map(|link| link.place));
+        }
+        Ok(places.pop().is_some_and(|last| last.identity != own.identity) && places.contains(&own))
     }
 
     /// What must be assumed of a fence that cannot be read: the latest sound link here, under the highest number that is taken.
@@ -416,7 +425,7 @@ impl Archive {
         match self.location.clone() {
             Location::Folder(folder) => {
                 // A copy on a new volume often gets the same inode.
-                let kind = if self.store.is_copy().await? { "a copy with inode" } else { "inode" };
+                let kind = if self.store.is_lookalike().await? { "a copy with inode" } else { "inode" };
                 let describe = move || {
                     let address = folder.canonicalize()?.display().to_string();
                     Ok(Place { address, identity: format!("{kind} {}", fs::metadata(folder.join(OWNER))?.ino()) })

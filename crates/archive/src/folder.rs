@@ -37,7 +37,7 @@ const PIECE_BYTES: usize = 128 << 10;
 /// A listing is read in pieces of this size, each of about a thousand names.
 const LISTING_BYTES: usize = 64 << 10;
 /// A file that holds the number of its own inode and the time of its birth, which a copy of it does not have. On a file system that does
-/// not keep those an operator empties it, and it then fits any.
+/// not keep those an operator empties it, and it then fits any. Its second line is the inode of [`OWNER`].
 pub(crate) const ORIGINAL: &str = "original";
 /// New volumes number their first files alike, and NFS may tell no birth. So [`ORIGINAL`] passes over a random number of inodes.
 const SKIPPED_INODES: Range<usize> = 32..160;
@@ -98,8 +98,8 @@ impl Folder {
         compute(move || {
             let claim = || {
                 let root = OpenFolder(File::open(&folder.path)?);
-                root.mark_as_original()?;
-                root.create(OWNER, &owner, Pace::AtOnce)
+                let is_ours = root.create(OWNER, &owner, Pace::AtOnce)?;
+                if is_ours { root.mark_as_original().map(|()| true) } else { Ok(false) }
             };
             claim().map_err(|error| folder.failure(OWNER, error))
         })
@@ -233,7 +233,17 @@ impl OpenFolder {
         file.read_to_end(&mut named)?;
         // Only some of the machines that share a folder may be told a file's birth.
         let (named, own) = (String::from_utf8_lossy(&named), traits(&file)?);
-        Ok(Some(named.split_whitespace().zip(&own).all(|(named, own)| named == own)))
+        Ok(Some(named.lines().take(1).flat_map(str::split_whitespace).zip(&own).all(|(named, own)| named == own)))
+    }
+
+    /// Whether it is a copy whose [`OWNER`] has the same inode as the original's, so that a link of the fence would fit both.
+    pub fn is_lookalike(&self) -> io::Result<bool> {
+        let ending = format!("\n{}\n", self.owners_inode()?);
+        Ok(self.is_original()? == Some(false) && self.read(ORIGINAL)?.is_some_and(|it| it.ends_with(ending.as_bytes())))
+    }
+
+    fn owners_inode(&self) -> io::Result<u64> {
+        Ok(self.open(OWNER, OFlags::RDONLY)?.metadata()?.ino())
     }
 
     fn mark_as_original(&self) -> io::Result<()> {
@@ -246,7 +256,7 @@ impl OpenFolder {
         skipped.iter().for_each(|name| _ = self.delete(name));
         let staged = staged?;
         let mut file = self.open(&staged, OFlags::WRONLY)?;
-        file.write_all(traits(&file)?.join(" ").as_bytes())?;
+        file.write_all(format!("{}\n{}\n", traits(&file)?.join(" "), self.owners_inode()?).as_bytes())?;
         file.sync_all()?;
         renameat(&self.0, staged, &self.0, ORIGINAL)?;
         self.0.sync_all()

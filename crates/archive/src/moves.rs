@@ -4,7 +4,7 @@
 //!
 //! **Invariant:** once a move has succeeded, every earlier place of the archive has a lower generation than the fence's note.
 
-use crate::{Archive, Error, Fence, HISTORY, Location};
+use crate::{Archive, Error, Fence, HISTORY, Location, vacancy::is_same};
 
 /// Both are beside the links, which every node may read.
 const OWN: &str = "leases/generation";
@@ -16,7 +16,7 @@ impl Archive {
     /// Whether the archive has been moved away from here. It fails while the fence's place cannot be reached.
     pub async fn is_left(&self) -> Result<bool, Error> {
         let fence = match Fence::find(self).await {
-            Err(Error::CopiedFence(copy @ Location::Folder(_), _)) if copy == self.location.absolute()? => {
+            Err(Error::CopiedFence(copy @ Location::Folder(_), _)) if is_same(&copy, &self.location) => {
                 return Ok(true);
             }
             // No move leaves these, and history must not wait for an operator to mend the fence.
@@ -25,7 +25,11 @@ impl Archive {
         };
         // They are read in the opposite order to their writes, so a move of the fence alone never shows.
         let latest = fence.place().generation(LATEST).await?;
-        if latest < FIRST && self.store.create(&OWN.into(), format!("{FIRST}\n").into()).await.is_ok() {
+        // A fence in an archive already tells that one from its copies.
+        if latest < FIRST
+            && !fence.place().is_an_archive().await?
+            && self.store.create(&OWN.into(), format!("{FIRST}\n").into()).await.is_ok()
+        {
             _ = fence.place().store.create(&LATEST.into(), format!("{FIRST}\n").into()).await;
         }
         Ok(latest > self.generation(OWN).await?)
@@ -41,7 +45,7 @@ impl Archive {
         place.adopt_copy().await?;
         let own = self.generation(OWN).await?;
         let mut latest = own.max(FIRST).max(place.generation(LATEST).await?);
-        let mut is_copy = !place.store.names(&HISTORY.into()).await?.is_empty() && place.generation(OWN).await? >= own;
+        let mut is_copy = place.is_an_archive().await? && place.generation(OWN).await? >= own;
         if let Some(present) = present {
             place.take_revocations(present).await?;
             place.take_holders(present).await?;
@@ -52,6 +56,11 @@ impl Archive {
             keeper.write_note(name, &(latest + 1)).await?;
         }
         Ok(place)
+    }
+
+    /// Whether it is more than a fence's place.
+    async fn is_an_archive(&self) -> Result<bool, Error> {
+        Ok(!self.store.names(&HISTORY.into()).await?.is_empty() || !self.backups().await?.is_empty())
     }
 
     async fn generation(&self, name: &'static str) -> Result<u64, Error> {

@@ -6,16 +6,21 @@
 //! A copy of the archive lacks the later ones. So they are kept at the fence's place too, where every replacement goes:
 //! when it closes the fence, and again when the old leases have ended.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use hex::FromHex;
 use object_store::path::Path;
+use tokio::time::timeout;
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Fence, Location, lineage::Ancestors};
+use crate::{Archive, Declared, Error, Fence, Location, lineage::Ancestors};
 
 const FOLDER: &str = "revoked";
+/// An earlier archive may be gone for good, and must not use up the time of a node's look at its fence.
+const LINEAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The place of a replaced cluster's fence may be in a region that answers nothing.
+const PLACE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Archive {
     /// Stores those that the archive does not have yet, and returns those that it had. A fenced archive takes them too, since its
@@ -38,15 +43,34 @@ impl Archive {
         Ok(())
     }
 
-    /// Stores here, and at the place of this archive's `fence`, what a replaced cluster has revoked since the restore.
-    pub async fn take_late_revocations(&self, replaced: u64, fence: &Fence) -> Result<(), Error> {
+    /// Stores here, and at the place of this archive's `fence`, what a replaced cluster has revoked since the restore. Every end of a
+    /// wait needs that.
+    pub async fn take_late_revocations(&self, replaced: u64, fence: Option<&Fence>) -> Result<(), Error> {
         let take = async {
-            let Some(place) = self.replaced_fence(replaced).await? else { return Ok(()) };
-            place.check_owner().await?;
-            self.take_revocations(&place).await?;
-            fence.place().take_revocations(self).await
+            let mut revoked = BTreeSet::new();
+            if let Some(place) = self.replaced_fence(replaced).await? {
+                place.check_owner().await?;
+                revoked = place.own_revocations().await?;
+            }
+            // The old nodes may have reached their archive, and not their fence.
+            _ = timeout(LINEAGE_TIMEOUT, self.gather_revocations(&mut revoked)).await;
+            self.store_revocations(&Vec::from_iter(revoked)).await?;
+            fence.map_or(self, Fence::place).take_revocations(self).await
         };
         take.await.map_err(|why| Error::RevocationsUnread(why.into()))
+    }
+
+    /// The same, for a wait that an operator ends. A cluster that is declared destroyed need not be read, and the reason is then given.
+    pub async fn take_last_revocations(
+        &self,
+        (cluster, word): (u64, Declared),
+        fence: Option<&Fence>,
+    ) -> Result<Option<Error>, Error> {
+        let taken = timeout(PLACE_TIMEOUT, self.take_late_revocations(cluster, fence)).await;
+        match taken.unwrap_or(Err(Error::TimedOut(PLACE_TIMEOUT))) {
+            Err(why) if word == Declared::Destroyed => Ok(Some(why)),
+            taken => taken.map(|()| None),
+        }
     }
 
     /// What this archive leads to. It fails unless every ancestor can be read.

@@ -87,7 +87,10 @@ impl Archive {
     async fn call_roll(&self, fence: Option<&Fence>, cluster: u64) -> Result<Option<(Sign, String)>, Error> {
         let (own, replaced) = (fence.map(Fence::place), self.replaced_fence(cluster).await?);
         let (place, successor) = if cluster == self.cluster { (own, None) } else { (replaced.as_ref(), own) };
-        let Some(place) = place else { return Ok(None) };
+        let Some(place) = place else {
+            // With the fence gone, the archive's list is left.
+            return Ok(if cluster == self.cluster { liveliest(self.holders().await?).await } else { None });
+        };
         place.check_owner().await?;
         let is_answered = ask(&place.store).await;
         // The answer stays, for a rival may not have read it yet.

@@ -124,10 +124,9 @@ impl Store {
         }
     }
 
-    /// Whether it is a copy of a folder, which nobody has adopted.
-    pub async fn is_copy(&self) -> Result<bool, Error> {
-        let of_folder = |root: &OpenFolder, _: &str| Ok(root.is_original()? == Some(false));
-        self.send(Limit::Write, &Path::default(), of_folder, async |_, _| Ok(false)).await
+    /// See [`OpenFolder::is_lookalike`].
+    pub async fn is_lookalike(&self) -> Result<bool, Error> {
+        self.send(Limit::Write, &Path::default(), |root, _| root.is_lookalike(), async |_, _| Ok(false)).await
     }
 
     /// Marks a folder of an earlier version, so that its copies can be told from it.

@@ -27,7 +27,7 @@ impl Archive {
     }
 }
 
-fn is_same(a: &Location, b: &Location) -> bool {
+pub(crate) fn is_same(a: &Location, b: &Location) -> bool {
     match (a, b) {
         (Location::Folder(a), Location::Folder(b)) => {
             a.canonicalize().is_ok_and(|a| b.canonicalize().is_ok_and(|b| a == b))

@@ -8,7 +8,6 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use archive::{Archive, Declared, Error, Fence, FenceChange, Location};
 use humantime::format_duration;
-use tokio::time::timeout;
 use wire::ClusterId;
 
 use crate::{serve::cluster_id, typed};
@@ -18,8 +17,6 @@ const ADVICE: &str = "the fence cannot be used. If its place is gone for good, a
 
 pub const TO_END_A_WAIT: &str = "To end the wait early, stop every old node and run `pennyrail fence --stopped ID` where their \
                                  ports can be reached, or delete their machines and give it --destroyed ID.";
-/// The place of a replaced cluster's fence may be in a region that answers nothing.
-const REVOCATIONS_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -86,13 +83,9 @@ impl Args {
         if let Some(doubt) = archive.check_stopped(Some(fence), words.clone()).await?.first() {
             bail!("{doubt}. {TO_END_A_WAIT}");
         }
-        for (cluster, word) in words {
-            let taken = timeout(REVOCATIONS_TIMEOUT, archive.take_late_revocations(cluster, fence)).await;
-            match taken.unwrap_or(Err(Error::TimedOut(REVOCATIONS_TIMEOUT))) {
-                Err(why) if word == Declared::Destroyed => {
-                    writeln!(stdout(), "Revoke again any token that was revoked since the restore: {why}")?
-                }
-                taken => taken?,
+        for word in words {
+            if let Some(why) = archive.take_last_revocations(word, Some(fence)).await? {
+                writeln!(stdout(), "Revoke again any token that was revoked since the restore: {why}")?;
             }
         }
         Ok(())

@@ -200,7 +200,10 @@ impl Successor<'_> {
         let mut awaited = state.as_ref().map_or_else(BTreeMap::new, |state| state.leases(cluster.0));
         old.check_fenceable().await?;
         let words = awaited.keys().filter_map(|&cluster| Declared::of(cluster, self.stopped, self.destroyed));
-        let doubts = old.check_stopped(fence.as_ref(), words).await?;
+        let doubts = old.check_stopped(fence.as_ref(), words.clone()).await?;
+        for earlier in words.filter(|word| word.0 != cluster.0) {
+            old.take_last_revocations(earlier, None).await?;
+        }
         awaited.retain(|&it, _| !self.has_stopped(ClusterId(it)) || doubts.iter().any(|doubt| doubt.cluster == it));
         let wait = Wait { length: wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default()), doubts };
 

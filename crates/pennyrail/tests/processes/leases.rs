@@ -452,13 +452,23 @@ fn an_old_folder_that_is_started_with_its_replacements_archive_stops_for_good() 
 #[test]
 fn a_copy_of_a_local_cluster_keeps_to_the_fence_that_a_restore_would_close() {
     let mut first = Bench::start(1);
+    back_up(&first);
     first.cluster.nodes[0].kill();
+    // The last release leaves neither.
+    ["generation", "latest-generation"]
+        .iter()
+        .for_each(|it| _ = fs::remove_file(archive(&first).join("leases").join(it)));
     let dir = tempdir().unwrap();
     fs::rename(copy(first.dir.path()), dir.path()).unwrap();
     let second = Bench::around(Cluster::start(&Plan::new(PROGRAM, dir.path().into(), 1)).unwrap(), dir);
     second.pay(1);
     assert_eq!(said(fence(&archive(&second), &[])), said(fence(&archive(&first), &[])));
     back_up(&second);
+    drop(second);
+    first.cluster.nodes[0].start().unwrap();
+    first.client = first.client_with(&first.cluster.admin);
+    first.pay(1);
+    back_up(&first);
 }
 
 #[test]
@@ -472,4 +482,42 @@ fn known_bug_400_a_node_that_was_declared_stopped_does_not_pay_if_it_is_started_
     cut_off_from_the_archive(&mut bench);
     let waits = said(fence(&new.path().join("archive"), &[])).contains("gives none");
     assert!(waits || bench.pay_within(1, Duration::from_secs(30))[0].is_err(), "both serve");
+}
+
+#[test]
+fn a_local_cluster_keeps_to_a_third_place_that_is_away_when_it_starts() {
+    let (dir, far) = (tempdir().unwrap(), tempdir().unwrap());
+    let (plan, own) = (Plan::new(PROGRAM, dir.path().into(), 1), dir.path().join("archive"));
+    let [place, away] = ["archive", "away"].map(|it| far.path().join(it));
+    drop(Cluster::start(&plan).unwrap());
+    let before = said(fence(&own, &["--move-to", place.to_str().unwrap()]));
+    fs::rename(&place, &away).unwrap();
+    let again = eventually(|| Cluster::start(&plan).ok());
+    fs::rename(&away, &place).unwrap();
+    assert_eq!(said(fence(&own, &[])), before);
+    again.destroy().unwrap();
+}
+
+/// A second `cp` after the move leaves that, and so does a move by the last release.
+#[test]
+fn a_fence_that_has_the_mark_of_its_earlier_folder_is_no_copy() {
+    let mut bench = Bench::start(1);
+    bench.cluster.nodes[0].kill();
+    let moved = copy(&archive(&bench));
+    let adopt = || said(fence(&moved, &["--move-to", moved.to_str().unwrap()]));
+    let before = adopt();
+    fs::copy(archive(&bench).join("original"), moved.join("original")).unwrap();
+    assert_eq!([said(fence(&moved, &[])), adopt()], [&*before; 2]);
+}
+
+#[test]
+fn a_node_that_outlives_its_fence_and_is_declared_destroyed_is_waited_for() {
+    let mut old = Bench::start(1);
+    move_fence_to_a_third_place(&mut old);
+    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
+    eventually(|| archive(&old).join("leases/holders").exists().then_some(()));
+    fs::rename(old.dir.path().join("fence"), old.dir.path().join("gone")).unwrap();
+    old.cluster.nodes[0].pause().unwrap();
+    said(replace_from(&archive(&old), &old, &name, &id, &new, &["--destroyed", &id, "--without-fence"]).0);
+    assert!(said(fence(&new.path().join("archive"), &[])).contains("gives none"), "both serve");
 }

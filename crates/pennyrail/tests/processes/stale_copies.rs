@@ -127,11 +127,50 @@ fn a_token_that_is_revoked_just_after_a_restore_from_a_copy_stays_revoked() {
 #[test]
 #[ignore = "long"]
 fn a_replacement_that_waits_out_the_lease_has_the_revocations_of_that_time() {
-    let (mut bench, new) = (Bench::start_founded_with(1, "--lease=3s"), tempdir().unwrap());
+    assert_a_late_revocation_holds("fence", |bench, command, _| {
+        let [place, away] = ["fence", "away"].map(|it| bench.dir.path().join(it));
+        fs::rename(&place, &away).unwrap();
+        switch(bench, command);
+        await_finding(bench, "the revocations of an earlier cluster");
+        fs::rename(&away, &place).unwrap();
+    });
+}
+
+#[test]
+#[ignore = "long"]
+fn a_late_revocation_holds_that_has_reached_only_the_old_archive() {
+    assert_a_late_revocation_holds("", |bench, command, _| {
+        let path = |name| bench.dir.path().join(name);
+        let [place, away, late, archived] = ["fence", "away", "revoked", "copy/revoked"].map(path);
+        // That keeps the wait from ending until the node has started, and the revocation has come.
+        fs::rename(&place, &away).unwrap();
+        switch(bench, command);
+        await_finding(bench, "the revocations of an earlier cluster");
+        fs::rename(late, archived).and_then(|()| fs::rename(&away, &place)).unwrap();
+    });
+}
+
+#[test]
+#[ignore = "long"]
+fn a_late_revocation_holds_after_a_second_restore_has_ended_the_wait() {
+    let third = tempdir().unwrap();
+    assert_a_late_revocation_holds("fence", |bench, _, name| {
+        let copy = bench.dir.path().join("copy");
+        let second = &fs::read_to_string(copy.join("fence")).unwrap()[..16];
+        let both = format!("{},{second}", cluster_of(&copy));
+        let (output, command) = replace_from(&copy, bench, name, second, &third, &["--stopped", &both]);
+        said(output);
+        switch(bench, command);
+    });
+}
+
+/// The revocation appears in `folder` after a restore from a copy. `start` is given the new node's command, and the backup's name.
+fn assert_a_late_revocation_holds(folder: &str, start: impl FnOnce(&mut Bench, Vec<String>, &str)) {
+    let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=3s"));
     move_fence_to_a_third_place(&mut bench);
     let (stolen, token) = bench.token(grant(&["admin"], None));
     let (name, id) = (back_up(&bench), cluster_of(&archive(&bench)));
-    let [copy, place, away, late] = ["copy", "fence", "away", "late"].map(|it| bench.dir.path().join(it));
+    let [copy, place, folder, late] = ["copy", "fence", folder, "late"].map(|it| bench.dir.path().join(it));
     copy_live(&archive(&bench), &copy);
     said(bench.run(["token", "revoke", &format!("{token:016x}")]));
     eventually(|| fs::read_dir(place.join("revoked")).ok()?.flatten().find(|file| file.file_name().len() == 64));
@@ -140,10 +179,8 @@ fn a_replacement_that_waits_out_the_lease_has_the_revocations_of_that_time() {
     fs::rename(place.join("revoked"), &late).unwrap();
     let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &[]);
     said(output);
-    fs::rename(&late, place.join("revoked")).and_then(|()| fs::rename(&place, &away)).unwrap();
-    switch(&mut bench, command);
-    await_finding(&bench, "the revocations of an earlier cluster");
-    fs::rename(&away, &place).unwrap();
+    fs::rename(&late, folder.join("revoked")).unwrap();
+    start(&mut bench, command, &name);
     bench.pay(1);
     assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
 }
@@ -290,8 +327,9 @@ fn a_copy_that_was_made_under_an_earlier_version_takes_no_history() {
             .chain(&["fence/leases/latest-generation"])
             .for_each(|it| _ = fs::remove_file(bench.dir.path().join(it)));
         let (share, copy) = (archive(&bench), crate::leases::copy(&archive(&bench)));
-        let files = contents(&copy.join("history")).len();
-        bench.cluster.nodes[0].start().unwrap();
+        let (files, link) = (contents(&copy.join("history")).len(), bench.dir.path().join("link"));
+        std::os::unix::fs::symlink(&share, &link).unwrap();
+        give_archive(&mut bench, &link);
         bench.pay(1);
         wait_until_archived(&bench);
 

@@ -288,7 +288,9 @@ fn adopt_fence(folder: &Path) -> Result<()> {
         let location = archive::Location::Folder(folder.into());
         let archive = archive::Archive::open(location.clone()).await?;
         let place = archive.latest_link().await?.map(|link| PathBuf::from(link.address()));
-        if place.is_some_and(|place| place.is_absolute() && place.ends_with(ARCHIVE)) {
+        if place.is_some_and(|place| place.is_absolute() && place.ends_with(ARCHIVE))
+            && !archive.has_given_up_fence().await?
+        {
             match archive::Fence::find_original(&archive).await {
                 Ok(_) | Err(archive::Error::Fenced(_)) => archive.adopt_copy().await?,
                 Err(_) => _ = archive::Fence::recreate(&archive, &Default::default()).await?,

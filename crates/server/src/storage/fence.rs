@@ -262,7 +262,7 @@ impl Lookout {
         let end_wait = (wait == Some(Duration::ZERO)).then_some(async {
             for &replaced in fence.state().awaited.keys() {
                 let archive = self.connected.get_or_try_init(|| connect(self.archive.clone(), look.cluster)).await?;
-                archive.take_late_revocations(replaced, fence).await?;
+                archive.take_late_revocations(replaced, Some(fence)).await?;
             }
             fence.end_wait().await
         });
