@@ -6,7 +6,7 @@
 
 **Cause.** The consumer held events from beyond the cut, and nothing told it which, or to drop them. So it also kept the payments that a restore had lost, and counted twice those that callers sent again.
 
-**Fix.** The 410 has a `rewind`: a time from which all events are withdrawn, and a cursor for that time. `pennyrail changes` moves them out of its file by itself, also if it is given an old cursor. [The decision](../decisions/feed-after-a-restore.md) says why ids stay as they are.
+**Fix.** The 410 has a `rewind`: a time from which all events are withdrawn, and a cursor for that time. `pennyrail changes` refuses to add to a file that has them, even from an old cursor, until `--rewind` has moved them out. [The decision](../decisions/feed-after-a-restore.md) says why ids stay as they are.
 
 **Test.** `after_a_restore_a_file_has_the_restored_ledgers_events_and_no_others`, `a_consumer_that_rewinds_as_it_is_told_has_each_event_of_the_restored_ledger_once`, and `a_rewind_gives_again_exactly_what_it_withdraws_whatever_the_clocks_did`.
 
@@ -16,4 +16,3 @@
 The first version wanted the file's first event to be before `since`. But a window is in the order of its keys, so it refused a file that had the whole ledger.
 
 **What is left.** A consumer of one's own must act on `rewind`. The decision shows that no answer can make one right that only skips ids.
-`changes` takes a file with an event from before `since` to have all later ones. If the output went to a new file in the middle of the window that has `since`, the file before may have some too.

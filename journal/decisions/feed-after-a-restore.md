@@ -12,7 +12,7 @@ In the second no event ever comes, under any id, so the consumer keeps a payment
 
 ## The options
 
-Only the chosen ones were built. The others lost by argument.
+Those that name no commit lost by argument.
 
 | question | option | verdict |
 | --- | --- | --- |
@@ -23,6 +23,8 @@ Only the chosen ones were built. The others lost by argument.
 | | name a time, and a cursor for it | **Chosen.** It is one `DELETE`, needs no state and no new format, and works with the nodes of `158f405f`. |
 | The time | one for each range of keys | It withdraws less. But events do not show their keys. |
 | | the earliest under the prefix | **Chosen.** What the ledger still has comes again. |
+| Who decides | `changes`, by itself | Built in `13ff8b11`. It cannot tell a rehearsal, nor whether earlier files have such events ([bug 594](../bugs/594-changes-rewound-on-a-guess.md)). |
+| | the operator, with `--rewind` | **Chosen.** Until then the command fails, and changes nothing. |
 | The file of `changes` | append a line that withdraws | Queries that exist would pass over it. |
 | | write a new file, and rename it | The shell and the other prefixes' consumers would go on writing to the old one. |
 | | set the tail aside, cut, and append what stays | **Chosen.** It also removes [zeros](../bugs/591-changes-keeps-zeros.md). |

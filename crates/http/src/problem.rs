@@ -150,8 +150,8 @@ impl Problem {
 
     pub(crate) fn cursor_lost(since: String, cursor: String) -> Problem {
         let detail = format!(
-            "the cursor is from after the backup that this ledger was restored from. Drop or undo every event that you have \
-             from {since} on, or lost and repeated payments will be counted. Then go on from the cursor {cursor}"
+            "the feed was read beyond the backup that this ledger was restored from. Unless this is a rehearsal, drop or undo \
+             every event that you have from {since} on, or lost and repeated payments will be counted. Then go on from the cursor {cursor}"
         );
         Problem { rewind: Some(Box::new(Rewind { since, cursor })), ..Problem::new(Code::CursorLost, detail) }
     }

@@ -15,7 +15,7 @@ use crate::{Error, Unknown};
 pub struct Rewind {
     /// Every event of the old chain that is dated this or later is withdrawn. Drop or undo those.
     pub since: Timestamp,
-    /// It gives what this ledger has in their place, and no event that is kept.
+    /// It gives what this ledger has in their place, and no event that is kept. The old cluster takes it too.
     pub cursor: FeedCursor,
 }
 
@@ -55,7 +55,7 @@ impl Rewind {
                 };
             }
         }
-        let (source, stretches) = (Source::Cluster(cluster), vec![whole(prefix, time, time)]);
+        let (source, stretches) = (old.source, vec![whole(prefix, time, time)]);
         Ok(Some(Rewind { since: time.date(), cursor: FeedCursor { prefix, source, era: time.era(), stretches } }))
     }
 }

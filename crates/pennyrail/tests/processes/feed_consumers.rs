@@ -117,16 +117,21 @@ fn after_a_restore_a_file_has_the_restored_ledgers_events_and_no_others() {
     let (new, before) = (rehearse(&old, &name, 1), lines("events.jsonl"));
     said(new.run(["load", "10", "PNY", "--first", "6000", "--balance", "5"]));
 
-    // Nothing can be taken back from a pipe or an earlier file, and nothing should be for another ledger's sake.
-    for (bench, output) in [(&new, ""), (&new, ">> today.jsonl"), (&with_history(), ">> events.jsonl")] {
-        let refused = run(bench, &format!(r#""$0" changes --prefix 0 --cursor-file cursor0 {output}"#));
-        assert!(!refused.status.success() && refused.stdout.is_empty() && lines("events.jsonl") == before);
+    // It may be a rehearsal, and earlier files may have such events too. Nothing is taken back for another ledger's sake.
+    let lost = "0 --cursor-file cursor0";
+    let refusals = [(&new, lost), (&new, "1 --cursor-file older"), (&with_history(), &format!("{lost} --rewind"))];
+    for (bench, options) in refusals {
+        let refused = run(bench, &format!(r#""$0" changes --prefix {options} >> events.jsonl"#));
+        assert!(!refused.status.success() && lines("events.jsonl") == before);
     }
+    said(run(&old, both));
+    fs::write(old.dir.path().join("events.jsonl.withdrawn"), &before[0][..20]).unwrap();
     // One consumer has its lost cursor, and the other is put back to one that is good.
-    said(run(&new, &format!("cp older cursor1; {both}")));
+    said(run(&new, &format!("cp older cursor1; {}", both.replace("changes", "changes --rewind"))));
     let (truth, withdrawn) = (sorted_lines(&said(new.run(["changes"]))), lines("events.jsonl.withdrawn"));
     assert_eq!(lines("events.jsonl"), truth);
     assert!(before.iter().all(|line| truth.contains(line) || withdrawn.contains(line)));
+    assert!(withdrawn.iter().all(|line| before.contains(line)));
 }
 
 /// A window is read in the order of its keys, so a file may begin with one of its latest events.
@@ -137,7 +142,7 @@ fn a_file_whose_first_line_is_from_beyond_the_cut_is_rewound_too() {
     said(old.run(["load", "2000", "PNY", "--first", "5000", "--balance", "5"]));
     said(shell(&old, APPEND));
     let new = rehearse(&old, &name, 1);
-    said(shell(&new, &format!("cd {}; {APPEND}", old.dir.path().display())));
+    said(shell(&new, &format!("cd {}; {APPEND} --rewind", old.dir.path().display())));
     let events = fs::read_to_string(old.dir.path().join("events.jsonl")).unwrap();
     assert_eq!(sorted_lines(&events), sorted_lines(&said(new.run(["changes"]))));
 }

@@ -49,45 +49,50 @@ impl EventFile {
     /// that they have cut short. No stored cursor has passed those. `length` is the file's before its end was mended.
     pub fn remove_zeros(&self, length: u64) -> io::Result<()> {
         let synced = length.saturating_sub(MAX_UNSYNCED_BYTES).min(self.reader.metadata()?.len());
-        let mut start = self.line_start(synced)?;
+        let Some(start) = self.find_line(self.line_start(synced)?, |line| line.contains(&0))? else { return Ok(()) };
+        self.rewrite(start, |kept| self.lines(start)?.try_for_each(|line| keep_intact(&line?, kept)))
+    }
+
+    /// Where the first line starts that is an event of the prefix from this time on.
+    pub fn find(&self, prefix: Prefix, since: Timestamp) -> io::Result<Option<u64>> {
+        self.find_line(0, |line| time_under(prefix, line) >= Some(since))
+    }
+
+    /// Moves the prefix's events from this time on to [`withdrawn_path`](Self::withdrawn_path), and counts them.
+    pub fn withdraw(&self, prefix: Prefix, since: Timestamp) -> io::Result<u64> {
+        let (Some(start), mut count) = (self.find(prefix, since)?, 0) else { return Ok(0) };
+        self.rewrite(start, |kept| {
+            let mut withdrawn = BufWriter::new(self.open_withdrawn()?);
+            for line in self.lines(start)? {
+                let line = line?;
+                let is_withdrawn = time_under(prefix, &line) >= Some(since);
+                count += u64::from(is_withdrawn);
+                write_line(&line, if is_withdrawn { &mut withdrawn } else { kept })?;
+            }
+            withdrawn.into_inner()?.sync_all()
+        })?;
+        Ok(count)
+    }
+
+    /// It may have the only trace of a lost payment, so it is mended like this file.
+    fn open_withdrawn(&self) -> io::Result<File> {
+        let writer = File::options().read(true).append(true).create(true).open(self.withdrawn_path())?;
+        self.share_permissions(&writer)?;
+        let file = EventFile { path: self.withdrawn_path(), reader: writer.try_clone()?, writer };
+        file.mend_end()?;
+        file.remove_zeros(0)?;
+        Ok(file.writer)
+    }
+
+    fn find_line(&self, mut start: u64, is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<Option<u64>> {
         for line in self.lines(start)? {
             let line = line?;
-            if line.contains(&0) {
-                return self.rewrite(start, |kept| self.lines(start)?.try_for_each(|line| keep_intact(&line?, kept)));
+            if is_wanted(&line) {
+                return Ok(Some(start));
             }
             start += line.len() as u64 + 1;
         }
-        Ok(())
-    }
-
-    /// Moves the prefix's events from this time on to [`withdrawn_path`](Self::withdrawn_path), and counts them. If the prefix has no
-    /// earlier event here, an older file may have such events too. It then changes nothing, and gives None.
-    pub fn withdraw(&self, prefix: Prefix, since: Timestamp) -> io::Result<Option<u64>> {
-        let (mut place, mut first, mut reaches_back, mut count) = (0, None, false, 0);
-        for line in self.lines(0)? {
-            let line = line?;
-            match time_under(prefix, &line) {
-                Some(time) if time >= since => first = first.or(Some(place)),
-                time => reaches_back |= time.is_some(),
-            }
-            place += line.len() as u64 + 1;
-        }
-        if let Some(start) = first.filter(|_| reaches_back) {
-            // They may be the only trace of a lost payment.
-            self.rewrite(start, |kept| {
-                let mut withdrawn =
-                    BufWriter::new(File::options().append(true).create(true).open(self.withdrawn_path())?);
-                self.share_permissions(withdrawn.get_ref())?;
-                for line in self.lines(start)? {
-                    let line = line?;
-                    let is_withdrawn = time_under(prefix, &line) >= Some(since);
-                    count += u64::from(is_withdrawn);
-                    write_line(&line, if is_withdrawn { &mut withdrawn } else { kept })?;
-                }
-                withdrawn.into_inner()?.sync_all()
-            })?;
-        }
-        Ok(reaches_back.then_some(count))
+        Ok(None)
     }
 
     pub fn withdrawn_path(&self) -> PathBuf {

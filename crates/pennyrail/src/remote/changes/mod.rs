@@ -33,6 +33,11 @@ pub struct Changes {
     /// Go on until the feed is complete up to this time, as in 2027-01-05T00:00:00Z
     #[arg(long, value_name = "TIME")]
     until: Option<String>,
+    // It is off because only the operator knows that this is no rehearsal, and where else the events went. See
+    // journal/decisions/feed-after-a-restore.md.
+    /// After a restore, move the withdrawn events out of the output's file, and go on
+    #[arg(long)]
+    rewind: bool,
 }
 
 impl Action for Changes {
@@ -66,16 +71,25 @@ impl Action for Changes {
             };
             // Even if a restored ledger takes the cursor, the output may have later events of the old one.
             let is_lost = page == Err(FeedError::CursorLost);
-            if (is_lost || page.as_ref().is_ok_and(|page| page.cursor.is_of_other_cluster_than(&cursor)))
+            let is_foreign = page.as_ref().is_ok_and(|page| page.cursor.is_of_other_cluster_than(&cursor));
+            if (is_lost || is_foreign)
                 && let Some(rewind) = rewind(client, &cursor, !stops_when_caught_up).await?
+                && (is_lost
+                    || rewind.since.0 > 0 && output.has_events(self.prefix, rewind.since).map_err(cannot_print)?)
             {
-                if output.withdraw(self.prefix, rewind.since).map_err(cannot_print)? {
-                    cursor = rewind.cursor;
-                    follower = client.follow(cursor.clone(), Reading::MAX_LIMIT);
-                    continue;
-                } else if is_lost {
-                    return Err(rewind.into());
+                if !self.rewind {
+                    let mut problem = Problem::from(rewind);
+                    problem.detail += ". Or run this once with --rewind, which does so for the file that it appends to";
+                    return Err(problem);
                 }
+                cursor = rewind.cursor;
+                // No stored cursor may be beyond events that have left. The beginning would not show a rerun that a rewind is due.
+                if let Some(file) = file.as_ref().filter(|_| cursor.complete_until().is_some()) {
+                    file.store(&cursor)?;
+                }
+                output.withdraw(self.prefix, rewind.since).map_err(cannot_print)?;
+                follower = client.follow(cursor.clone(), Reading::MAX_LIMIT);
+                continue;
             }
             let page = page?;
             output.print(&changes::Changes::from(&page).events).map_err(cannot_print)?;

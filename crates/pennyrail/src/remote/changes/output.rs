@@ -71,21 +71,23 @@ impl Output {
         written.map_or_else(|| self.write(events), Ok)
     }
 
-    /// Takes back the prefix's events from this time on. Returns false, and changes nothing, if some may be out of its reach.
-    pub fn withdraw(&self, prefix: Prefix, since: Timestamp) -> io::Result<bool> {
-        let count = self.with_mended_file(|file| {
+    /// Whether it is a file with events of the prefix from this time on.
+    pub fn has_events(&self, prefix: Prefix, since: Timestamp) -> io::Result<bool> {
+        Ok(self.with_mended_file(|file| file.find(prefix, since))?.flatten().is_some())
+    }
+
+    /// Takes back those events, if it is a file.
+    pub fn withdraw(&self, prefix: Prefix, since: Timestamp) -> io::Result<()> {
+        eprintln!(
+            "the events from {} on are withdrawn. Drop them from earlier files and wherever else they went, and close their days again",
+            view::rfc3339(since)
+        );
+        self.with_mended_file(|file| {
             let count = file.withdraw(prefix, since)?;
-            if let Some(count @ 1..) = count {
-                eprintln!(
-                    "the ledger has been restored, so the {count} events from {} on have moved to {}, and that time is read again. \
-                     Drop them wherever else they went, and close their days again",
-                    view::rfc3339(since),
-                    file.withdrawn_path().display()
-                );
-            }
-            Ok(count)
-        })?;
-        Ok(count.flatten().is_some())
+            eprintln!("{count} have moved to {}", file.withdrawn_path().display());
+            Ok(())
+        })
+        .map(drop)
     }
 
     /// None unless the output is a file that can be read.
