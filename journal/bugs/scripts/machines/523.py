@@ -1,6 +1,8 @@
 """Zone c has two machines. One is being drained, and the other dies. --control: both die, which is the worse fault."""
 
-from harness import CONTROL, Cluster, collections, need, now, say, sleep, verdict
+import collections
+
+from harness import CONTROL, Cluster, need, now, say, sleep, verdict
 
 c = Cluster("a1 b1 c1 a2 b2 c2", zones=True).up()
 voter = next(n for n in c.layout()[""] if n[0] == "c")
@@ -16,4 +18,7 @@ while now() < began + 45 and len(c.shards()) < 2:
     sleep(1)
 say(dict(answers), c.layout())
 say(c.cli("status")[1])
-verdict(len(c.shards()) < 2, "no split succeeds in 45 s, though all three of the shard's voters are up")
+verdict(
+    len(c.shards()) < 2,
+    "no split succeeds in 45 s, though all three of the shard's voters are up",
+)

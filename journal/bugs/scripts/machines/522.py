@@ -1,6 +1,20 @@
 """Two of six idle nodes have a full disk. The split's suspects flip between them for ever. --control: only one is full."""
 
-from harness import CONTROL, Cluster, atexit, collections, need, os, say, sh, sleep, subprocess, until, verdict
+import collections
+
+from harness import (
+    CONTROL,
+    Cluster,
+    atexit,
+    need,
+    os,
+    say,
+    sh,
+    sleep,
+    subprocess,
+    until,
+    verdict,
+)
 
 need(os.geteuid() == 0, "it needs root")
 c = Cluster("a1 a2 a3", flags=["--retry-window", "1s"]).up(accounts=1_500_000)
@@ -16,11 +30,18 @@ say("replicas:", c.layout(), "status:", c.cli("status")[1].splitlines()[-1])
 
 
 def aborts():
-    return [line for n in c.names for line in c.log(n).splitlines() if "abort the handoff" in line]
+    return [
+        line
+        for n in c.names
+        for line in c.log(n).splitlines()
+        if "abort the handoff" in line
+    ]
 
 
 def chosen():
-    return collections.Counter({n: c.log(n).count("a replica begins here") for n in c.names})
+    return collections.Counter(
+        {n: c.log(n).count("a replica begins here") for n in c.names}
+    )
 
 
 for attempt in range(1, 9):
@@ -31,4 +52,7 @@ for attempt in range(1, 9):
     say(f"attempt {attempt}: chose {sorted(chosen() - before)}; {c.layout()}")
     if len(c.shards()) > 1:
         break
-verdict(len(c.shards()) < 2 and len(aborts()) >= 8, f"{len(aborts())} splits in a row were aborted, beside four idle nodes with room")
+verdict(
+    len(c.shards()) < 2 and len(aborts()) >= 8,
+    f"{len(aborts())} splits in a row were aborted, beside four idle nodes with room",
+)
