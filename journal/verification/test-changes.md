@@ -2071,3 +2071,5 @@ Other changes:
 
 - `a_drain_aborts_a_split` is as it was before format 5, with 400 seeds for 20. Seed 379 failed it, so a leader now confirms a drain only once its own splits onto that node are aborted.
 - `the_staged_records_of_a_merge_take_nothing_from_the_budget_of_its_receiver` demanded that a receiver take a second budget during an outage, which is bug 493. It now demands none then, and still all 100 payments once the archive is back. The former `known_bug_493_*` also demands that the receiver fill the one budget.
+
+The tests of stuck reads gave 300 connections 3 s to open, and Python's failed 14 times of 20 with five copies on each core. They now want the fresh read sent before any stuck one ends. No second reader has checked that.

@@ -24,6 +24,12 @@ async def slow_node(seconds: float, requests: list[bytes]) -> AsyncIterator[str]
         yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
 
 
+async def until(holds: Callable[[], bool]) -> None:
+    async with asyncio.timeout(30):
+        while not holds():
+            await asyncio.sleep(0.05)
+
+
 async def time_in_the_queue_is_not_a_nodes() -> None:
     first, second = list[bytes](), list[bytes]()
     async with slow_node(0.5, first) as one, slow_node(0.5, second) as other:
@@ -45,17 +51,19 @@ async def a_new_call_is_answered_behind_a_backlog_that_cannot_be() -> None:
 
 async def a_read_is_sent_while_others_are_stuck(read: Callable[[AsyncClient, str], Coroutine[None, None, object]]) -> None:
     requests = list[bytes]()
-    async with slow_node(60, requests) as url, AsyncClient([url], "token", attempt_timeout=10) as client:
+    async with slow_node(60, requests) as url, AsyncClient([url], "token", timeout=60, attempt_timeout=60) as client:
         calls = [asyncio.create_task(read(client, name)) for name in ["stuck"] * 300 + ["fresh"]]
-        await asyncio.wait(calls, timeout=3)
-        assert any(b"fresh" in request for request in requests)
+        await until(lambda: any(b"fresh" in request for request in requests))
+        assert not any(call.done() for call in calls)
 
 
 async def stuck_calls_leave_the_process_most_of_its_files() -> None:
     requests = list[bytes]()
-    async with slow_node(60, requests) as url, AsyncClient([url], "token", attempt_timeout=10) as client:
-        await asyncio.wait([asyncio.create_task(client.account("stuck")) for _ in range(2000)], timeout=3)
-        assert 256 < len(requests) <= 512, len(requests)
+    async with slow_node(60, requests) as url, AsyncClient([url], "token", timeout=60, attempt_timeout=60) as client:
+        calls = [asyncio.create_task(client.account("stuck")) for _ in range(2000)]
+        await until(lambda: len(requests) >= 512)
+        await asyncio.wait(calls, timeout=1)
+        assert len(requests) == 512, len(requests)
 
 
 async def a_stuck_read_takes_no_other_kinds_connection() -> None:

@@ -163,7 +163,7 @@ test("reads of a dead shard hold up no other", async (context) => {
     url.endsWith("healthy") && response.writeHead(404).end('{"status": 404, "code": "account_not_found", "detail": ""}');
   const client = new Client([await serve(context, answerHealthy)], "token", { attemptTimeoutMs: 10_000 });
   const dead = Array.from({ length: 300 }, () => client.account("dead").catch(() => "held up"));
-  assert.equal(await Promise.race([client.account("healthy"), sleep(3_000, "held up")]), null);
+  assert.equal(await Promise.race([client.account("healthy"), ...dead]), null);
   await Promise.all(dead);
 });
 
