@@ -75,3 +75,20 @@ A leader dates nothing once its two clocks have parted by 200 ms since its last 
 The seeds now allow 1 s beside a fast clock, for 4. With only the second rule, 4 of 1,000 seeds of `clocks` failed that, and with all three none did.
 
 [The store's clock](../decisions/the-stores-clock.md) ends the early dates of a frozen shard at its next check, and those of a frozen cluster at its next look at the fence. **The time until then is open**: `known_bug_178_*`.
+
+## A key is a clock too
+
+[A key that is over a second ahead](../decisions/gaps-and-uptime.md#a-key-is-a-clock-too) now waits for a check and a look. So the first fresh key ends the early dates, and frozen clocks call no right key early. `a_key_that_is_ahead_of_frozen_clocks_*` shows that, and was written with the fix. What is left is a key from before the waking, which is dated between its own date and its answer.
+
+**A check and a look before every payment** were built in `63c3fd68`, and taken out. They do mend `known_bug_178_*`. But 13 other tests of the simulator's 614 failed, beside a store that answers as fast as a disk. Some of those only took another course.
+
+| measure | with it |
+| --- | --- |
+| a lone call after a rush | 110 ms |
+| a payment with followers 45 ms away | 90 ms more |
+| a busy cluster's p99 | over its limit of 14 ms |
+| callers of a zone that is cut off | 415 ms, over that test's limit |
+| one leader's questions | 12,000 a second, where 600 are allowed |
+
+By calculation, 1,000 nodes that look every 30 ms make 67,000 reads a second of one prefix, and S3 allows 5,500. A store that throttles, or is slow, cannot be waited for (promise 16), and then the bug is back. So it would cost every payment a trip to the store, and still not close the bug.
+A check alone, with no look, would cover a leader that was frozen without its peers. That was not measured by itself.

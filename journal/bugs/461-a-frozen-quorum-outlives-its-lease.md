@@ -6,6 +6,15 @@
 
 **Cause.** No uptime in reach has seen the time pass.
 
-**Open.** Only a look at the fence before each batch's answers could tell, and then no payment would outlast an outage of the store. That has not been tried.
+**It has no fix.** In both of these runs the fence goes out of reach just after a look.
+
+1. A second later a call comes. Promise 16 wants it answered, since the lease has 15 minutes left.
+2. Every machine is frozen for an hour, and the cluster is replaced. A second after they wake, the same call comes. Promise 23 forbids the answer.
+
+Each node has the same memory, disk, clocks and packets in both, so no format or protocol can part them. Nor can the replacement wait it out: to it, frozen machines are just like destroyed ones, which it must replace (promise 22). Only giving up promise 16 would end it, with a look at the fence before every answer.
+
+**If the fence can be read,** the cluster stops at its next look, within 30 s. The first key from after the waking now causes that look at once. A look before every payment [was tried](178-a-slow-answer-upholds-an-old-date.md#a-key-is-a-clock-too).
+
+**The fix of [bug 342](342-one-clock-ends-every-lease.md) widens it.** One wall clock that is set right no longer stops a quorum that was frozen whole.
 
 **Test.** `known_bug_461_*` is expected to fail.
