@@ -12,3 +12,5 @@ For a like reason, the retry of a rebuilt closing, or of a payment that has lost
 **What cannot be fixed.** A payment of 2 to the shop with a fee of 4 for the bank leaves the same credits in format 4 as one of 4 to the bank with a fee of 2 for the shop. The shop may refund only the first. And a payment that has lost a leg leaves those of a smaller one.
 
 **The tests** are `a_payment_with_fees_is_rebuilt_whole_from_any_one_credit`, on 1,500 random ledgers, `the_payee_of_a_rebuilt_payment_can_refund_it_*`, and the two `the_retry_of_a_rebuilt_c*`. `known_bug_419_*` is the second with credits of format 4.
+
+**Still open in format 5:** a payment within one shard can lose a fee in the same way, though never its payee. The decision says why.

@@ -23,3 +23,4 @@ Counting the new field in the weight of all terms changed what a shard says of i
 
 - A payment without fees is stored as before. One with a fee weighs 14 records in place of 6, so an outage of the archive fills a shard with them that much sooner. Each of its credits takes one more row, and has up to 220 more bytes in its receipt. That was not timed.
 - `Terms` has one more field, which a Rust caller that names every field must allow for.
+- At first every credit kept all the legs. With seven fees a giver's backlog then missed the 15 s of `a_givers_backlog_*`. So a credit without a receipt keeps only the payment's own leg. If it outlives its debit and one of the fees, that fee is lost. Writing each list once in a parcel or a snapshot is left to try.

@@ -117,6 +117,10 @@ impl Books<'_> {
             Mark::Partial { refunds, refundable, .. } if terms.rules().partial => (refunds, refundable),
             Mark::Partial { .. } | Mark::Found => return Ok(Err(Rejection::AlreadyRefunded)),
         };
+        // An undecided key may have been a refund of this payment.
+        if self.is_undecided_date(refunder.key, payment.date()) {
+            return Err(Refusal::Undecided);
+        }
         Ok(if refund.amount.get() > refundable {
             Err(Rejection::RefundExceedsPayment)
         } else if refunds >= Rules::MAX_REFUNDS {

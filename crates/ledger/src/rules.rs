@@ -117,14 +117,19 @@ impl Books<'_> {
     pub(crate) fn complete_rebuilt(&mut self, retry: &Instruction, debit: &Record) -> Result<Applied, Refusal> {
         let Instruction { transfer, terms } = retry;
         self.check_owner(transfer.from.key())?;
+        let is_paused = self.is_paused(transfer.from.key());
+        // After the pause, a key that is used again must not close an account with money in it, or end a later hold.
+        let may_close = |it: &Found| is_paused || it.account.balance == 0 || self.store.restrictions(it).closed;
+        let payer = self.store.find(transfer.from).filter(|it| !terms.rules().closes || may_close(it));
+        let captured = terms.captures_hold().filter(|hold| is_paused || hold.date() <= debit.at);
         let (Some(ruling), Some(outcome @ Outcome::Committed { sequence, .. }), Some(payer)) =
-            (debit.rebuilt_ruling(*transfer, terms), debit.outcome(), self.store.find(transfer.from))
+            (debit.rebuilt_ruling(*transfer, terms), debit.outcome(), payer)
         else {
             return Ok(Applied::Paid { outcome: Outcome::Rejected(Rejection::IdempotencyConflict), replayed: false });
         };
         let Rules { cap, closes, .. } = terms.rules();
         // A closing succeeds only once every hold has ended.
-        self.close_holds(transfer.from, HoldEnd::Released, |hold| *closes || Some(hold.id) == terms.captures_hold());
+        self.close_holds(transfer.from, HoldEnd::Released, |hold| *closes || Some(hold.id) == captured);
         if *closes {
             self.close_account(&payer);
         }

@@ -12,8 +12,13 @@ impl Books<'_> {
     /// Loads and refills derive their keys, so they could never go on with others. They go by the balances that they find.
     #[inline(always)]
     pub(crate) fn is_undecided(&self, payer: Key, transfer: &Transfer) -> bool {
-        transfer.id.date().0 < self.cursors.get(UNDECIDED, payer)
+        self.is_undecided_date(payer, transfer.id.date())
             && !(transfer.is_first_funding() || transfer.from.serves_reserve() && transfer.to.serves_reserve())
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_undecided_date(&self, payer: Key, date: Timestamp) -> bool {
+        date.0 < self.cursors.get(UNDECIDED, payer)
     }
 
     pub(crate) fn leave_undecided(&mut self, before: Timestamp) {

@@ -32,13 +32,14 @@ pub fn max_records_of(terms: &Terms) -> u64 {
     } else {
         let rules = terms.rules();
         let mark = u64::from(terms.refund_of.is_some()) + if rules.partial { weight(terms) } else { 0 };
-        let breakdowns = (1 + terms.fees.len()) * breakdown_bytes(&terms.fees).div_ceil(RECORD_BYTES);
+        let breakdowns = (usize::from(!terms.fees.is_empty()) + terms.fees.len())
+            * breakdown_bytes(&terms.fees).div_ceil(RECORD_BYTES);
         (2 + terms.fees.len() as u64) * (1 + weight(terms)) + mark + u64::from(rules.closes) + breakdowns as u64
     }
 }
 
 fn breakdown_bytes(fees: &[Fee]) -> usize {
-    if fees.is_empty() { 0 } else { size_of::<Breakdown>() + size_of_val(fees) }
+    size_of::<Breakdown>() + size_of_val(fees)
 }
 
 fn weight(terms: &Terms) -> u64 {

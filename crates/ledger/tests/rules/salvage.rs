@@ -343,7 +343,9 @@ fn salvage_and_check(seed: u64, supply: u64, manner: Manner) -> SalvageReport {
             *balances.entry(leg.from).or_default() -= leg.amount.get() as i64;
             *balances.entry(leg.to).or_default() += leg.amount.get() as i64;
         }
-        assert!(!manner.keeps_breakdown || debit.request() == sent, "seed {seed}: {debit:?}");
+        let was_local = matches!(answer, Some((Outcome::Committed { receipt: None, .. }, _)));
+        let is_whole = debit.request() == sent || was_local && debit.transfer == sent.transfer;
+        assert!(!manner.keeps_breakdown || is_whole, "seed {seed}: {debit:?}");
         let capture = Terms { hold: Some(HoldTerm::Capture(sent.transfer.id)), ..sent.terms.clone() };
         let are_replays = [&sent.terms, &capture].map(|terms| debit.answer(&sent.transfer, terms).1);
         assert_eq!(are_replays, [unpaid.is_empty(), unpaid.is_empty() && debit.is_rebuilt()], "seed {seed}: {debit:?}");
@@ -1070,4 +1072,64 @@ fn known_bug_420_a_restored_cluster_keeps_a_shard_whose_replicas_and_backups_are
         (cluster.files.keys().copied().collect(), vec![], true);
     cluster.keep(1, Provenance::Majority);
     assert!(cluster.salvage().unwrap().ledger.shards()[0].account(card).unwrap().is_some(), "the card is lost");
+}
+
+#[test]
+fn after_the_pause_a_rebuilt_key_closes_no_account_with_money_and_ends_no_later_hold() {
+    let (card, shard) = (under("0", 0), &mut with_rebuilt(vec![], vec![from_the_card(2, 7, false, Rules::default())]));
+    assert_eq!(complete(shard, closing(2)), Err(Rejection::IdempotencyConflict));
+    let id = TransferId::new(Timestamp(NOW.0 + 3_600_000), 1);
+    send(
+        shard,
+        payment(&Hold { id, account: card, amount: Amount::MIN, expires_in: 86_400.try_into().unwrap() }.into()),
+    )
+    .unwrap();
+    let terms = Terms { hold: Some(HoldTerm::Capture(id)), ..Terms::default() };
+    _ = complete(shard, after_sale(transfer(1, under("1", 0), card, 10), 2, 7, terms));
+    assert!(shard.has_open_hold(card, id));
+}
+
+/// The card has refunded a sale under the key 101. Its shard is lost, and so is the file with the credit. Gives that shard, and the sale.
+fn with_an_undecided_refund() -> (Cluster, Shard, Transfer) {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    let sale = transfer(100, shop, card, 5);
+    cluster.pay(0, sale.into());
+    cluster.split();
+    cluster.keep(0, Provenance::Minority);
+    cluster.commit(0, after_sale(sale, 101, 5, Terms { refund_of: Some(sale.id), ..Terms::default() })).unwrap();
+    cluster.deliver(0, 1);
+    cluster.archive_all(1);
+    cluster.files.clear();
+    cluster.keep(1, Provenance::Majority);
+    let mut shard = cluster.salvage().unwrap().ledger.into_shards().remove(0);
+    shard.run(Command::Resume(card.key())).unwrap();
+    (cluster, shard, sale)
+}
+
+#[test]
+fn a_payment_that_an_undecided_key_may_have_refunded_is_not_refunded_again() {
+    let (cluster, mut shard, sale) = with_an_undecided_refund();
+    let mut again = after_sale(sale, 0, 5, Terms { refund_of: Some(sale.id), ..Terms::default() });
+    let Command::PayWith { instruction, .. } = &mut again else { unreachable!() };
+    instruction.transfer.id = TransferId::new(Timestamp(cluster.now.0 + 60_000), 1);
+    assert_eq!(shard.run(again), Err(Refusal::Undecided));
+}
+
+#[test]
+#[should_panic(expected = "it is called unused")]
+fn known_bug_555_a_look_up_does_not_call_an_undecided_key_unused() {
+    let (mut cluster, shard, sale) = with_an_undecided_refund();
+    let query = Query::Outcome { payer: sale.to, id: transfer(101, sale.to, sale.from, 5).id };
+    assert!(!matches!(cluster.search(&shard, query), Progress::Absent(_)), "it is called unused");
+}
+
+#[test]
+#[should_panic(expected = "it is rejected for good")]
+fn known_bug_556_a_lost_payment_is_paid_again_though_a_later_one_was_rebuilt() {
+    let sequence = paused_with_rebuilt(vec![], vec![]).account(under("0", 0)).unwrap().unwrap().sequence;
+    let terms = Terms::default().with(Rules { if_sequence: Some(sequence), ..Rules::default() });
+    let first = payment(&Instruction { transfer: transfer(2, under("0", 0), under("0", 1), 1), terms });
+    send(&mut with_rebuilt(vec![], vec![first.clone()]), first.clone()).unwrap();
+    let shard = &mut with_rebuilt(vec![], vec![first.clone(), from_the_card(3, 1, false, Rules::default())]);
+    assert!(send(shard, first).is_ok(), "it is rejected for good");
 }
