@@ -2066,6 +2066,7 @@ Other changes:
 - `known_bug_317_*` ran on a scripted node that paid by receipts, which no node does now. `among_small_shards_*` takes its place on a real one.
 - The simulator's judge of a salvage takes the retry of a rebuilt capture for a possible release of its hold. Without that, seeds 172, 689 and 1120 of `salvage` failed, because they wanted the captured hold still open. Its judge of records checks a credit's breakdown against the debit.
 - The new test of whole payments allows a lost fee where the payment had no receipt (bug 419).
+- That judge ended a cap's old periods at a rebuilt debit's entry, though the guide counts it from its retry. Seed 222 then blamed a lost fare that was sent again in its order. Such a fare is now judged without its cap, if it was sent before that retry was answered.
 - Without the archive, 9 payments with a fee fit where 20 did, since their credits keep a breakdown.
 - The test of a load's payment to a used account wants nothing paid, in place of a rejection (bug 554).
 ## Repairs, and a merge's budget

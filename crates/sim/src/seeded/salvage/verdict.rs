@@ -214,6 +214,13 @@ fn check(
         {
             continue;
         }
+        if let Some(early) = paid_before_its_period_ended(&violation, new, rebuilt) {
+            for payment in history.payments.iter_mut().filter(|it| it.transfer.id == early) {
+                let rules = Rules { cap: None, ..payment.terms().rules().clone() };
+                payment.terms = payment.terms().clone().with(rules).boxed();
+            }
+            continue;
+        }
         // A rebuilt capture or sweep does not say that it is one, so it seems to ignore a freeze. All but its answers are judged again.
         let is_excused = |it: &&Instruction| {
             violation.what.ends_with("paid while it was frozen")
@@ -222,6 +229,30 @@ fn check(
         let Some(excused) = rebuilt.iter().find(is_excused) else { return Err(Failure::History(violation)) };
         history.payments.iter_mut().filter(|it| it.transfer == excused.transfer).for_each(|it| it.answer = None);
     }
+}
+
+/// A rebuilt payment ends older periods from its retry on, and not from its entry. Gives the key of a payment that is blamed for such
+/// a period, if it was sent before that retry was answered.
+fn paid_before_its_period_ended(
+    violation: &Violation,
+    new: &World,
+    rebuilt: &[Instruction],
+) -> Option<ledger::TransferId> {
+    let (blamed, later) =
+        violation.operations.split_first().filter(|_| violation.what.ends_with("paid in a period that was over"))?;
+    let capped = || {
+        new.calls()
+            .iter()
+            .filter_map(|call| Some((call, call.ask.payment().filter(|it| it.1.rules().cap.is_some())?.0.id)))
+    };
+    let (first, key) = capped().find(|(_, id)| blamed.contains(&format!("id: {id}")))?;
+    let is_counted =
+        |id| capped().any(|(call, it)| it == id && call.reply.as_ref().is_some_and(|(at, _)| *at < first.start));
+    let mut ending = rebuilt
+        .iter()
+        .map(|it| it.transfer.id)
+        .filter(|id| *id != key && later.iter().any(|it| it.contains(&format!("id: {id}"))));
+    ending.any(|id| !is_counted(id)).then_some(key).filter(|key| rebuilt.iter().all(|it| it.transfer.id != *key))
 }
 
 /// A retry makes a rebuilt payment count under its cap again, which the rebuilt entry does not show. Gives one such payment of the
