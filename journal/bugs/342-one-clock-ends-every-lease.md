@@ -21,3 +21,5 @@ That cost was a double spend: see [bug 447](447-frozen-nodes-outvote-a-paused-on
 **Cost.** If *every* machine was frozen with its uptime, and only one has had its wall clock set right, the others now serve on where they used to stop. That is the very run of this bug, so no fix can avoid it. Their quorum has no clock that ran, so it is a case of [bug 461](461-a-frozen-quorum-outlives-its-lease.md). A clock that leaps with its uptime still ends every lease, as [bug 460](460-a-start-with-a-wrong-clock-ends-every-lease.md) does.
 
 **Tests.** The first test above is back, with the same body, and failed without the fix. Those of bugs 447, 465 and 466 are unchanged. `a_cluster_that_was_frozen_whole_*` guards the cost.
+
+**Open again.** That cost was [a third double spend](562-the-vote-on-a-step-pays-twice.md), so the vote of `7a49da18` is gone. No safe fix exists: one clock that steps ahead shows its peers just what one does that is set right after all were frozen. Promise 16 wants the first served, and promise 23 forbids the second.

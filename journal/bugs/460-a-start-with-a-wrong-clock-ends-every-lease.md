@@ -9,3 +9,5 @@
 **Fixed for a restart.** The witness keeps the clocks of the node's first start in this boot, so the node knows its step, and [that is excused](342-one-clock-ends-every-lease.md). `a_node_that_restarts_with_its_clock_ahead_*` failed without it.
 
 **After a reboot there is no fix.** A machine that boots an hour ahead shows the others just what a right one does after they were frozen for an hour. Promise 16 wants the first served, and promise 23 forbids the second. `known_bug_460_*` is expected to fail.
+
+**The restart is open again,** since the vote that excused it [paid twice](562-the-vote-on-a-step-pays-twice.md).

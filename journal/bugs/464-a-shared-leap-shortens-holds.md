@@ -11,3 +11,5 @@
 **Cost.** Part of [bug 55](55-holds-wait-for-most-nodes.md) is back.
 
 **Tests.** `a_leap_of_every_clock_shortens_no_hold_*`, the two tests `stops::a_hold_is_whole_*`, and the four that call `leap_all` failed without it. The first of `stops` leaps the uptimes too. On real processes, the scene `holds_through_leaps_of_callers_too` leaps every clock there is.
+
+**What is left.** Independent testing of this fix let the shared leap fall inside a pause of all nodes, uptimes included. A hold of 40 s lasted 10, which `158f405f` does not show. `leap_all` moves no uptime, so only `scripts/lease` shows it.

@@ -34,8 +34,6 @@ pub(crate) struct Leaseholder {
     now: Now,
     /// The wall clock less the uptime, when a node first ran in this boot of the machine.
     first_origin: Option<Timestamp>,
-    /// The clocks then, or at its last look at the fence, as a lease from then.
-    at_look: Option<Lease>,
     peer_clocks: PeerClocks,
     lease: Lease,
     /// The lease of the last run. It is taken up once a look is in trouble.
@@ -78,10 +76,6 @@ impl Leaseholder {
 
     pub fn hear_clock(&mut self, from: &Addr, packet: &Packet) {
         self.peer_clocks.hear(from, packet);
-    }
-
-    pub fn hear_time(&mut self, from: &Addr, question: u64) {
-        self.peer_clocks.hear_answer(from, question);
     }
 
     fn left(&self) -> Duration {
@@ -134,17 +128,7 @@ impl Leaseholder {
             self.next_round =
                 env.now + if self.is_held() { LEASE_RETRY_INTERVAL.min(renewal) } else { URGENT_LEASE_INTERVAL };
             self.ask_peers(peers, env);
-            self.poll_about_steps(hints, env);
         }
-    }
-
-    fn poll_about_steps(&mut self, hints: &mut Hints, env: &mut Env) {
-        let (was_held, look) = (self.is_held(), self.at_look.unwrap_or_default());
-        // A wall clock may gain a tenth on an uptime that is as slow as a lease allows.
-        let drift = |lease: Lease| MAX_SKEW + (self.now.uptime + lease.length).saturating_sub(lease.uptime_end) / 10;
-        let is_sound = lead(self.now.wall.minus(self.now.uptime), origin_of(look)) <= drift(look);
-        self.peer_clocks.poll(self.now.uptime + drift(self.lease), is_sound, hints, env);
-        hints.owners_changed |= !was_held && self.is_held();
     }
 
     fn look(&mut self, env: &mut Env) {
@@ -181,21 +165,17 @@ impl Leaseholder {
             wire::renewal_interval(lease.length).saturating_sub(self.age(lease))
         });
         (self.look_began, self.look_ended, self.next_look) = (None, self.now.elapsed, self.now.elapsed + pause);
-        if let Ok(lease) = result {
-            self.at_look = Some(lease);
-            self.peer_clocks.excused.clear();
-        }
         let origins = std::mem::take(&mut self.origins_at_look);
         self.trouble = result.map(|lease| self.take(lease, origins, hints)).err();
     }
 
     /// A node that can see the fence does not go by this lease, since its cluster may have been replaced while it was stopped.
     pub fn recall(&mut self, kept: Lease) {
-        (self.kept, self.at_look) = (Some(kept), Some(kept));
+        self.kept = Some(kept);
     }
 
     pub fn recall_first_start(&mut self, clocks: Lease) {
-        (self.first_origin, self.at_look) = (Some(origin_of(clocks)), Some(clocks));
+        self.first_origin = Some(origin_of(clocks));
     }
 
     pub fn hear_question(&mut self, from: &Addr, question: u64) {

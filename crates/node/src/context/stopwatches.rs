@@ -29,12 +29,6 @@ struct Reading {
 #[derive(Clone, Default)]
 pub(super) struct Origins(BTreeMap<Addr, Timestamp>);
 
-impl Origins {
-    pub fn nodes(&self) -> impl Iterator<Item = &Addr> {
-        self.0.keys()
-    }
-}
-
 impl Stopwatches {
     pub fn hear(&mut self, from: &Addr, clock: Timestamp, kept: Option<Timestamp>) {
         self.arrived.push((from.clone(), clock, kept));
@@ -78,20 +72,7 @@ impl Stopwatches {
 
     /// Goes by a new lease, which is counted from the moment of these origins.
     pub fn begin_lease(&mut self, own_origin: Timestamp, origins: Origins) {
-        (self.own_origin, self.origins) = (own_origin, Origins::default());
-        self.restart(origins);
-    }
-
-    /// The present origins of the clocks by which this node's uptime would be over `limit`.
-    pub fn beyond(&self, limit: Duration) -> Origins {
-        let mut origins = self.origins();
-        origins.0.retain(|node, _| lead(self.last[node].clock, self.origin_of(node)) > limit);
-        origins
-    }
-
-    /// Lets those clocks count from these origins.
-    pub fn restart(&mut self, origins: Origins) {
-        self.origins.0.extend(origins.0);
+        (self.own_origin, self.origins) = (own_origin, origins);
         let uptimes = self.last.iter().map(|(node, last)| lead(last.clock, self.origin_of(node)));
         self.uptime = uptimes.max().unwrap_or_default();
     }

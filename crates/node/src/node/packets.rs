@@ -105,7 +105,6 @@ impl Node {
             PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
             PeerMessage::ThisTime(question) => {
                 cx.clock.hear_answer(question);
-                cx.lease.hear_time(from, question)
             }
             PeerMessage::Response(response) => self.answered(from, response),
             PeerMessage::Forward(envelope) => self.receive_envelope(from, envelope),

@@ -150,7 +150,8 @@ fn one_clock_that_steps_past_the_end_of_the_lease_lengthens_none_and_stops_nothi
 }
 
 #[test]
-fn one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away() {
+#[should_panic(expected = "has stopped the cluster")]
+fn known_bug_342_one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away() {
     for (node, dies_after) in (0..3).flat_map(|node| [None, Some(SECOND / 20), Some(SECOND)].map(|it| (node, it))) {
         let mut world = cluster();
         let began = world.now();
@@ -286,7 +287,16 @@ fn a_restart_long_after_a_step_of_the_clock_hides_no_freeze_of_the_others() {
     }
 }
 
-/// The first clock that is set right is just like one that goes wrong.
+#[test]
+fn a_cluster_that_was_frozen_whole_stops_once_any_clock_is_set_right() {
+    for node in 0..3 {
+        let mut world = cluster();
+        world.inject(cut(Parties::NODES)).and_then(|_| world.freeze_all(&[0, 1, 2], 2 * LEASE)).unwrap();
+        world.inject(Fault::Clock { node, skew_ms: 20_000, rate: 100 }).and_then(|_| world.run_for(SECOND)).unwrap();
+        assert!(!reads_within(5 * SECOND, &mut world), "n{node} was outvoted");
+    }
+}
+
 #[test]
 fn a_cluster_that_was_frozen_whole_stops_once_each_quorum_has_a_clock_that_is_set_right() {
     let orders = (0..3).flat_map(|first| [1, 2].map(|place| [first, (first + place) % 3]));
@@ -303,7 +313,8 @@ fn a_cluster_that_was_frozen_whole_stops_once_each_quorum_has_a_clock_that_is_se
 }
 
 #[test]
-fn a_node_that_restarts_with_its_clock_ahead_stops_nothing_while_the_fence_is_away() {
+#[should_panic(expected = "one clock has stopped the cluster")]
+fn known_bug_460_a_node_that_restarts_with_its_clock_ahead_stops_nothing_while_the_fence_is_away() {
     start_with_a_clock_ahead(false);
 }
 
