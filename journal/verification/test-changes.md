@@ -2071,3 +2071,18 @@ Other changes:
 
 - `a_drain_aborts_a_split` is as it was before format 5, with 400 seeds for 20. Seed 379 failed it, so a leader now confirms a drain only once its own splits onto that node are aborted.
 - `the_staged_records_of_a_merge_take_nothing_from_the_budget_of_its_receiver` demanded that a receiver take a second budget during an outage, which is bug 493. It now demands none then, and still all 100 payments once the archive is back. The former `known_bug_493_*` also demands that the receiver fill the one budget.
+## Log marks
+
+No second reader has checked these yet. A shard without a voter and its archive [now waits](../decisions/log-marks.md), which `a_shard_without_a_voter_and_its_archive_waits_*` checks.
+
+- Stories that had a bare majority confirm without the archive now `discard_log_marks`: the archive takes those at once, and keeps none. Their faults and assertions are as they were, and they get no help from the new marks.
+  They are the six `left-behind-*` that cut the archive, `late-mount-is-not-excused`, `leaving-voter-is-needed`, both of `beyond-the-fault-model`, `forks.rs`, two tests of a small follower in `memory.rs`, one of a sleeper, and that of bug 342.
+- So does `vouched-majority-needs-no-archive`, which is now `vouched-majority-is-in-no-doubt`. **Its old claim is no longer true.** `whole-shard-needs-no-archive` has what is.
+- `slow-sole-voter` and `repaired-receiver-is-found-through-another-node` failed under 20 and 17 seeds of 40 before the change, by the order of two lines. They take either order, under ten seeds.
+- The test of bug 503 compares the replicas of the shards that serve. Its idle shard's old copy now has the longest log, and is refused. The shard with the payment must still serve.
+- The test of bug 504 had parts too small to carry the shard's changes, and failed with no stand-in at all. They are four times as large, and it also bounds the unarchived records.
+- `known_bug_94_*` is now `trust_for_an_old_copy_and_a_laggard_undoes_no_payment`, which judges the answers, since the outdated shard's log does differ.
+- The tests of beats begin their load at a report. They had relied on how long the founding took.
+- On real processes, `rolled_back_to_an_uncommitted_mark` gives `trust --without-archive` to the two followers that pay without their leader and the archive.
+- `known_bug_37_nor_does_one_*` no longer showed with syncs of 0.8 s, so it tries 1.2 and 1.6 s too.
+- `a_restored_shard_delivers_receipts_of_both_streams_*` counts its second from when the payee's shard is loaded too, which now happens to come last.

@@ -154,6 +154,7 @@ fn one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_
     for (node, dies_after) in (0..3).flat_map(|node| [None, Some(SECOND / 20), Some(SECOND)].map(|it| (node, it))) {
         let mut world = cluster();
         let began = world.now();
+        world.discard_log_marks();
         world.inject(cut(Parties::NODES)).unwrap();
         world.inject(Fault::Clock { node, skew_ms: 3_600_000, rate: 100 }).unwrap();
         if let Some(span) = dies_after {
