@@ -14,5 +14,16 @@
 
 **What was tried.** Two designs were weighed and not built. Plain LIFO starves some of many workers. Dropping calls that have little time left needs a threshold that suits every timeout.
 
-**What is left.** The first case, a pause, passes. The burst still shows: 715 of 34,045 reads timed out on shared cores, where over half had. That was not traced.
-A release build on busy cores later had 12,391 of 32,071 time out. A test against a pretend node, `5116fcbe`, showed it in none of six runs, and was removed. So this part has no test.
+## The burst
+
+After that fix, a burst still had from 179 to 12,391 reads time out. A test against a pretend node, `5116fcbe`, showed it in none of six runs, and was removed.
+
+**Cause.** Counting dials, and the garbage collector's time, showed it. To start 18,000 tasks held the loop for over 2 s, nearly all of it in the collector. The first 200 requests then met their answers and their deadlines in one turn, and the deadline won.
+So the client closed every connection, took the node for silent, and spent 3 s on handshakes. Any program that blocked its loop for 2 s did the same, and so did TypeScript, where timers run before reads.
+
+**Fix.** An attempt reads what has come before it gives up. A waiting call is one future and one timer, without a coroutine and a `Timeout` around them.
+With the first change alone, the burst took 9.5 and 10.7 s. With both it took 7.2, 7.7 and 8.2 s, with 56 dials in place of about 300, and no failure. The cores were busy.
+
+**Tests.** `an_answer_counts_if_it_came_while_the_loop_was_busy`, and its like in `connections.mjs`. Each failed without its fix. No test in CI makes the burst itself.
+
+**Cost.** A timeout comes one turn of the loop later.

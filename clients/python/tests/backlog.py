@@ -2,7 +2,9 @@
 
 import asyncio
 import resource
+import socket
 import sys
+import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 
@@ -36,6 +38,17 @@ async def time_in_the_queue_is_not_a_nodes() -> None:
         async with AsyncClient([one, other], "token", timeout=60, attempt_timeout=4) as client:
             await asyncio.gather(*(client.release_hold("1", "key") for _ in range(3000)))
     assert (len(first), len(second)) == (3000, 0), (len(first), len(second))
+
+
+async def an_answer_counts_if_it_came_while_the_loop_was_busy() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        async with AsyncClient([f"http://127.0.0.1:{server.getsockname()[1]}"], "token", timeout=20, attempt_timeout=3) as client:
+            call = asyncio.create_task(client.release_hold("1", "key"))
+            with (await asyncio.to_thread(server.accept))[0] as connection:
+                await asyncio.to_thread(connection.recv, 1000)
+                connection.sendall(RELEASED)
+                time.sleep(3.5)
+                await call
 
 
 async def a_new_call_is_answered_behind_a_backlog_that_cannot_be() -> None:
@@ -91,6 +104,7 @@ if __name__ == "__main__" and "--few-files" in sys.argv:
 elif __name__ == "__main__":
     resource.setrlimit(resource.RLIMIT_NOFILE, (2048, 2048))
     asyncio.run(time_in_the_queue_is_not_a_nodes())
+    asyncio.run(an_answer_counts_if_it_came_while_the_loop_was_busy())
     asyncio.run(a_new_call_is_answered_behind_a_backlog_that_cannot_be())
     asyncio.run(a_read_is_sent_while_others_are_stuck(lambda client, key: client.look_up("1", key)))
     asyncio.run(a_read_is_sent_while_others_are_stuck(AsyncClient.account))

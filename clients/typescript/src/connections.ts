@@ -93,6 +93,16 @@ function dial({ protocol, hostname, port }: URL, limits: Limits): Promise<Connec
   });
 }
 
+/** A loop that has been busy runs its timers before it reads what has come, so this lets it read first. Returns what cancels it. */
+function afterSilence(ms: number, act: () => void): () => void {
+  let afterReading: NodeJS.Immediate | undefined;
+  const timer = setTimeout(() => (afterReading = setImmediate(act)), ms);
+  return () => {
+    clearTimeout(timer);
+    clearImmediate(afterReading);
+  };
+}
+
 const pools = new Map<string, Pool>();
 
 /** Gives the whole answer, or throws. It follows no redirect. */
@@ -108,11 +118,11 @@ export function exchange(address: string, { lane, method, headers, body, onLine 
     };
     const fail = (error: unknown): void => {
       lose(error);
-      clearTimeout(timer);
+      stopTimer();
       pool.forget(waiter);
       request?.destroy();
     };
-    const timer = setTimeout(() => fail(new Error(`no whole answer in ${limits.timeoutMs} ms`)), limits.timeoutMs);
+    const stopTimer = afterSilence(limits.timeoutMs, () => fail(new Error(`no whole answer in ${limits.timeoutMs} ms`)));
     // A request can close with neither an answer nor an error.
     const onEarlyClose = (): void => lose(new Error("the connection closed without an answer"));
     const use = (connection: Connection): void => {
@@ -124,7 +134,7 @@ export function exchange(address: string, { lane, method, headers, body, onLine 
       }
       request.on("error", lose).on("close", onEarlyClose);
       request.on("close", () => {
-        clearTimeout(timer);
+        stopTimer();
         // The agent takes its socket back only after this event.
         queueMicrotask(() => pool.giveBack(connection));
       });

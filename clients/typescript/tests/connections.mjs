@@ -57,6 +57,13 @@ test("a firewall that demands a user agent lets the client through", async (cont
   await releaseAt(await serve(context, (request, response) => (request.headers["user-agent"] ? released(request, response) : response.writeHead(403).end())));
 });
 
+test("an answer counts if it came while the loop was busy", async (context) => {
+  let requests = 0;
+  const block = () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2500);
+  await releaseAt(await serve(context, (...exchange) => released(...exchange) && ++requests === 1 && setImmediate(block)));
+  assert.equal(requests, 1);
+});
+
 test("a stall brings few dials, and no call waits for them", async (context) => {
   const url = await serve(context, (...exchange) => setTimeout(released, 20, ...exchange));
   await releaseAt(url);

@@ -152,7 +152,15 @@ class _AsyncioStream:
         self._reader, self._writer = reader, writer
 
     async def read(self, deadline: float) -> bytes:
-        async with asyncio.timeout(_time_left(deadline)):
+        seconds = _time_left(deadline)
+        try:
+            return await self._read_within(seconds)
+        except TimeoutError:
+            # A loop that has been busy meets the answer and the deadline in one turn. The node was not silent.
+            return await self._read_within(0)
+
+    async def _read_within(self, seconds: float) -> bytes:
+        async with asyncio.timeout(seconds):
             return await self._reader.read(1 << 20)
 
     async def write(self, data: bytes, deadline: float) -> None:
@@ -166,6 +174,22 @@ class _AsyncioStream:
     def close(self) -> None:
         if not self._writer.is_closing():
             self._writer.transport.abort()
+
+
+class _Promise(asyncio.Future[Any]):
+    """A burst has one for each call, so it is made of few objects: the garbage collector goes over them all many times."""
+
+    timer: asyncio.TimerHandle | None = None
+
+    def resolve(self, value: Any) -> None:
+        if self.timer:
+            self.timer.cancel()
+        if not self.done():
+            self.set_result(value)
+
+    def expire(self) -> None:
+        if not self.done():
+            self.set_exception(TimeoutError("timed out"))
 
 
 class Asyncio:
@@ -194,18 +218,11 @@ class Asyncio:
         task.add_done_callback(lambda _: then())
 
     def promise(self, deadline: float | None = None) -> tuple[Callable[[Any], None], Awaitable[Any]]:
-        future = asyncio.get_running_loop().create_future()
-
-        async def wait(until: float) -> Any:
-            # In Python 3.11, `asyncio.wait_for` swallows a cancellation that comes together with the result.
-            async with asyncio.timeout(until - time.monotonic()):
-                return await future
-
-        def resolve(value: Any) -> None:
-            if not future.cancelled():
-                future.set_result(value)
-
-        return resolve, future if deadline is None else wait(deadline)
+        loop = asyncio.get_running_loop()
+        promise = _Promise(loop=loop)
+        if deadline is not None:
+            promise.timer = loop.call_later(deadline - time.monotonic(), promise.expire)
+        return promise.resolve, promise
 
     async def cancel_tasks(self) -> None:
         for task in self._tasks:
