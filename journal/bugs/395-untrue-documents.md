@@ -31,4 +31,6 @@ A leader whose clocks stood still can misdate an entry ([178](178-a-slow-answer-
 
 The four scripts hold the old sentences, and not the pages, so they still fail. Their controls do what the pages now say.
 
-**Tests.** `the_reference_has_every_flag_of_the_commands_that_run_nodes`. No test runs every example of the guides.
+**Tests.** `the_reference_has_every_flag_of_the_commands_that_run_nodes`.
+`every_example_in_the_manual_works` runs the guides' commands as they are written, on loopback, with a stand-in for systemd, and fails on an example that nothing runs. It found no wrong example.
+It leaves out two that need the last release or a large machine, and the drills' two, whose commands other tests run. Of the list in `cli.md` it checks only that each command parses. Nothing runs the Kubernetes recipe, or the unit's hardening.

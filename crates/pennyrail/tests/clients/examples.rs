@@ -15,13 +15,17 @@ use crate::{
     up::{PROGRAM, SUPPLY, Up, eventually, new_key},
 };
 
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+pub const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const README: &str = include_str!("../../../../README.md");
 const TUTORIAL: &str = include_str!("../../../../docs/start.md");
 
 /// A document's code blocks in one language.
-fn blocks<'a>(document: &'a str, language: &str) -> Vec<&'a str> {
+pub fn blocks<'a>(document: &'a str, language: &str) -> Vec<&'a str> {
     document.split("```").skip(1).step_by(2).filter_map(|block| block.strip_prefix(language)).collect()
+}
+
+pub fn path_with_program() -> String {
+    format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), env::var("PATH").unwrap())
 }
 
 /// Runs a document's shell commands against `up`, which has other ports and another folder than the document's cluster.
@@ -32,9 +36,8 @@ fn run_commands(up: &Up, script: &str) {
         .replace("examples/", &format!("{ROOT}/examples/"))
         .replace("./clients/", &format!("{ROOT}/clients/"))
         .replace("cargo run", &format!("cargo run --manifest-path {ROOT}/Cargo.toml"));
-    let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
-    bash.args(["-exo", "pipefail", "-c", &script]).env("PATH", path).env("PENNYRAIL_NODE", up.addr(0));
+    bash.args(["-exo", "pipefail", "-c", &script]).env("PATH", path_with_program()).env("PENNYRAIL_NODE", up.addr(0));
     assert!(bash.current_dir(up.path("")).status().unwrap().success());
 }
 

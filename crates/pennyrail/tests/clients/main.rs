@@ -8,6 +8,7 @@ mod dialling;
 mod examples;
 mod frames;
 mod freezing;
+mod guides;
 mod history;
 mod holds;
 mod input;

@@ -127,9 +127,11 @@ async fn an_analyst_reads_the_folder_of_history_as_one_dataset_though_it_has_bee
     fs::write(folder.path().join("history/probes/0000000000000002"), "a probe of format 3").unwrap();
     archive.tidy_history().await.unwrap();
 
+    let (example, _) = DOCUMENT.split_once("```python").unwrap().1.split_once("```").unwrap();
+    let polars = format!("import polars{example}assert len(entries) == len(polars.read_parquet('history')) == 1");
     for (package, version, script) in [
         ("pyarrow", "27.0.0", "import pyarrow.parquet; assert len(pyarrow.parquet.read_table('history')) == 1"),
-        ("polars", "2.2.0", "import polars; assert len(polars.read_parquet('history')) == 1"),
+        ("polars", "2.2.0", &polars),
         ("duckdb", DUCKDB, "import duckdb; assert len(duckdb.read_parquet('history')) == 1"),
     ] {
         let output = python_with(package, version).args(["-c", script]).current_dir(folder.path()).output().unwrap();

@@ -17,8 +17,9 @@ static INSTALLED: LazyLock<String> = LazyLock::new(|| {
     format!("{ROOT}/target/clients")
 });
 
-pub fn wait_for_build() {
-    LazyLock::force(&INSTALLED);
+/// Waits for the build.
+pub fn installed() -> &'static str {
+    &INSTALLED
 }
 
 #[derive(Clone, Copy)]

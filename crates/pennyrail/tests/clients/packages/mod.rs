@@ -149,7 +149,7 @@ fn a_typescript_client_connects_despite_a_slow_name_and_a_dead_address() {
 #[ignore = "needs Python, Node.js and jq"]
 fn the_generated_models_are_current() {
     // It shares its tools with the build, so it must not run at the same time.
-    driver::wait_for_build();
+    driver::installed();
     let mut generate = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/generate"));
     assert!(generate.arg("--check").env("PENNYRAIL", PROGRAM).status().unwrap().success());
 }
@@ -397,7 +397,7 @@ fn a_proxys_own_problem_is_no_answer(language: Language) {
 /// The first node's answer would take over 20 s, or for ever. The second node's tells that the first was given up.
 fn an_answer_that_stalls_or_trickles_is_given_up(language: Language) {
     let up = Up::with_accounts(1, 2);
-    driver::wait_for_build();
+    driver::installed();
     for reply in [Reply::Stalled, Reply::Trickled] {
         let (slow, began) = (proxy(up.url(0), move |_| reply), Instant::now());
         let outcome = Driver::start(language, &[&slow, up.url(1)], &up.token, LONG).call(pay(&new_key(), 1, 2, 1));
