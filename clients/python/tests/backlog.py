@@ -8,8 +8,9 @@ import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 
-from pennyrail import AsyncClient, NoAnswer
+from pennyrail import AsyncClient, Refused
 
+FORBIDDEN = b'{"status": 403, "code": "forbidden", "detail": ""}'
 RELEASED = b"HTTP/1.1 204 No Content\r\nIdempotency-Key: key\r\n\r\n"
 
 
@@ -22,7 +23,7 @@ async def slow_node(seconds: float, requests: list[bytes]) -> AsyncIterator[str]
                 await asyncio.sleep(seconds)
                 writer.write(RELEASED)
 
-    with closing(await asyncio.start_server(serve, "127.0.0.1", 0)) as server:
+    with closing(await asyncio.start_server(serve, "127.0.0.1", 0, backlog=1024)) as server:
         yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
 
 
@@ -79,8 +80,8 @@ async def stuck_calls_leave_the_process_most_of_its_files() -> None:
         assert len(requests) == 512, len(requests)
 
 
-async def a_stuck_read_takes_no_other_kinds_connection() -> None:
-    used = set[asyncio.StreamWriter]()
+async def stuck_reads_take_no_other_kinds_connection() -> None:
+    used, stuck = set[asyncio.StreamWriter](), list[asyncio.StreamWriter]()
 
     async def answer_releases(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError, EOFError, asyncio.CancelledError):
@@ -88,14 +89,34 @@ async def a_stuck_read_takes_no_other_kinds_connection() -> None:
                 if (await reader.readuntil(b"\r\n\r\n")).startswith(b"DELETE"):
                     used.add(writer)
                     writer.write(RELEASED)
+                else:
+                    stuck.append(writer)
 
     with closing(await asyncio.start_server(answer_releases, "127.0.0.1", 0)) as server:
-        async with AsyncClient([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token", timeout=3) as client:
-            await client.release_hold("1", "key")
-            with suppress(NoAnswer):
-                await client.look_up("1", "old")
-            await client.release_hold("1", "key")
+        async with AsyncClient([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token", timeout=60, attempt_timeout=60) as client:
+            reads = list[asyncio.Task[object]]()
+            for _ in range(3):
+                reads.append(asyncio.create_task(client.look_up("1", "old")))
+                await until(lambda: len(stuck) == len(reads))
+                await client.release_hold("1", "key")
     assert len(used) == 1
+
+
+async def a_token_with_one_connection_makes_calls_of_every_kind() -> None:
+    connections = list[asyncio.StreamWriter]()
+
+    async def refuse(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        connections.append(writer)
+        with closing(writer), suppress(OSError, EOFError, asyncio.CancelledError):
+            while await reader.readuntil(b"\r\n\r\n"):
+                writer.write(b"HTTP/1.1 403 Forbidden\r\nContent-Length: %d\r\n\r\n%s" % (len(FORBIDDEN), FORBIDDEN))
+
+    with closing(await asyncio.start_server(refuse, "127.0.0.1", 0)) as server:
+        async with AsyncClient([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token") as client:
+            for call in client.look_up, client.release_hold, client.look_up:
+                with suppress(Refused):
+                    await call("1", "key")
+    assert len(connections) == 1
 
 
 if __name__ == "__main__" and "--few-files" in sys.argv:
@@ -109,4 +130,5 @@ elif __name__ == "__main__":
     asyncio.run(a_read_is_sent_while_others_are_stuck(lambda client, key: client.look_up("1", key)))
     asyncio.run(a_read_is_sent_while_others_are_stuck(AsyncClient.account))
     asyncio.run(stuck_calls_leave_the_process_most_of_its_files())
-    asyncio.run(a_stuck_read_takes_no_other_kinds_connection())
+    asyncio.run(stuck_reads_take_no_other_kinds_connection())
+    asyncio.run(a_token_with_one_connection_makes_calls_of_every_kind())

@@ -103,14 +103,20 @@ function afterSilence(ms: number, act: () => void): () => void {
   };
 }
 
-const pools = new Map<string, Pool>();
+const pools = new Map<string, Record<Lane, Pool>>();
+
+function poolsOf(origin: string): Record<Lane, Pool> {
+  const lanes: Pool[] = [];
+  const found = pools.get(origin) ?? { transfers: new Pool(lanes), history: new Pool(lanes), others: new Pool(lanes) };
+  pools.set(origin, found);
+  return found;
+}
 
 /** Gives the whole answer, or throws. It follows no redirect. */
 export function exchange(address: string, { lane, method, headers, body, onLine }: HttpRequest, limits: Limits): Promise<HttpResponse> {
   return new Promise((resolve, reject) => {
     const [url, began] = [new URL(address), performance.now()];
-    const pool = pools.get(`${lane} ${url.origin}`) ?? new Pool();
-    pools.set(`${lane} ${url.origin}`, pool);
+    const pool = poolsOf(url.origin)[lane];
     let request: http.ClientRequest | undefined;
     const lose = (error: unknown): void => {
       if (request) pool.closeIdleSince(began);
@@ -130,6 +136,7 @@ export function exchange(address: string, { lane, method, headers, body, onLine 
         request = (url.protocol === "https:" ? https : http).request(url, { method, headers, agent: connection });
       } catch (error) {
         connection.socket.destroy();
+        pool.giveBack(connection);
         return fail(error);
       }
       request.on("error", lose).on("close", onEarlyClose);

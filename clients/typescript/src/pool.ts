@@ -1,9 +1,12 @@
 /**
- * The connections to one node.
+ * One lane's connections to one node.
  *
  * A request that finds them all busy takes whichever is free first: one of those, or a spare that is dialled meanwhile.
  * So no request waits for a handshake beside an idle connection, and a node's stall does not bring a dial for each call.
  * An agent of Node.js binds a request to the socket that it dials for it, so each connection here has an agent to itself.
+ *
+ * A token may have only so many connections, so a lane borrows those that another has left idle for a while. If it has no
+ * other request under way it borrows any. So a crowd of stuck requests, each of which loses its connection, takes none in use.
  *
  * Invariant: while any request waits, a dial is under way, so none depends on a slow request's end.
  */
@@ -17,6 +20,9 @@ import type { Socket } from "node:net";
  */
 const KEEP_ALIVE_MS = 30_000;
 const SPARE_KEEP_ALIVE_MS = 5_000;
+
+/** After this long an idle connection is free for every lane. */
+const RESERVED_FOR_MS = 1000;
 
 /** One spare is dialled for so many requests that wait, up to a limit. */
 const REQUESTS_PER_DIAL = 4;
@@ -47,11 +53,23 @@ export class Pool {
   /** The most recently used is last. */
   #idle: Connection[] = [];
   readonly #waiters = new Set<Waiter>();
+  readonly #lanes: Pool[];
+  #inUse = 0;
   #dials = 0;
 
+  /** It joins the node's other lanes. */
+  constructor(lanes: Pool[]) {
+    this.#lanes = lanes;
+    lanes.push(this);
+  }
+
   take(waiter: Waiter): void {
+    const isAlone = this.#inUse + this.#waiters.size === 0;
     this.#waiters.add(waiter);
-    for (let connection; this.#waiters.size > 0 && (connection = this.#idle.pop()); ) this.giveBack(connection);
+    for (const lane of [this, ...this.#lanes]) {
+      const takeIdle = () => (lane === this || isAlone ? lane.#idle.pop() : lane.#takeFree());
+      for (let connection; this.#waiters.size > 0 && (connection = takeIdle()); ) this.#offer(connection);
+    }
     this.#dialIfShort();
   }
 
@@ -60,16 +78,26 @@ export class Pool {
   }
 
   giveBack(connection: Connection): void {
-    if (!connection.socket.writable || !connection.socket.readable) return;
-    const waiter = this.#nextWaiter();
-    connection.idleSince = performance.now();
-    if (waiter) waiter.use(connection);
-    else this.#idle.push(connection);
+    this.#inUse--;
+    this.#offer(connection);
   }
 
   /** A request that began then has lost its connection. Those that have carried no answer since may be as dead. */
   closeIdleSince(began: number): void {
     for (const { socket, idleSince } of this.#idle) if (idleSince <= began) socket.destroy();
+  }
+
+  #offer(connection: Connection): void {
+    if (!connection.socket.writable || !connection.socket.readable) return;
+    const waiter = this.#nextWaiter();
+    connection.idleSince = performance.now();
+    if (!waiter) return void this.#idle.push(connection);
+    this.#inUse++;
+    waiter.use(connection);
+  }
+
+  #takeFree(): Connection | undefined {
+    return this.#idle[0]?.idleSince + RESERVED_FOR_MS <= performance.now() ? this.#idle.shift() : undefined;
   }
 
   #nextWaiter(): Waiter | undefined {
@@ -93,8 +121,8 @@ export class Pool {
 
   #adopt(connection: Connection): void {
     const { socket } = connection;
-    socket.setTimeout(SPARE_KEEP_ALIVE_MS).on("timeout", () => this.#idle.includes(connection) && socket.destroy());
-    socket.on("close", () => (this.#idle = this.#idle.filter((other) => other !== connection)));
-    this.giveBack(connection);
+    socket.setTimeout(SPARE_KEEP_ALIVE_MS).on("timeout", () => this.#lanes.some((lane) => lane.#idle.includes(connection)) && socket.destroy());
+    socket.on("close", () => this.#lanes.forEach((lane) => (lane.#idle = lane.#idle.filter((other) => other !== connection))));
+    this.#offer(connection);
   }
 }

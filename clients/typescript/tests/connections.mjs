@@ -174,11 +174,29 @@ test("reads of a dead shard hold up no other", async (context) => {
   await Promise.all(dead);
 });
 
-test("a read that waits for the archive takes no other kind's connection", async (context) => {
-  const ports = new Set();
-  const url = await serve(context, (request, response) => request.method === "DELETE" && released(ports.add(request.socket.remotePort), response));
-  await releaseAt(url);
-  await assert.rejects(new Client([url], "token", { timeoutMs: 200 }).lookUp("1", "old"), NoAnswer);
-  await releaseAt(url);
+test("reads that wait for the archive take no other kind's connection", async (context) => {
+  const [ports, stuck] = [new Set(), []];
+  const url = await serve(context, (request, response) => (request.method === "DELETE" ? released(ports.add(request.socket.remotePort), response) : stuck.push(response)));
+  const [client, reads] = [new Client([url], "token", { timeoutMs: 60_000, attemptTimeoutMs: 60_000 }), []];
+  while (reads.length < 3) {
+    reads.push(client.lookUp("1", "old"));
+    while (stuck.length < reads.length) await sleep(10);
+    await releaseAt(url);
+  }
+  stuck.forEach((response) => notFound(null, response));
+  await Promise.allSettled(reads);
   assert.equal(ports.size, 1);
+});
+
+test("the connections that one kind of call has left idle serve another", async (context) => {
+  const [ports, held] = [new Set(), []];
+  const url = await serve(context, (request, response) => {
+    ports.add(request.socket.remotePort);
+    if (held.push(response) === 5) held.splice(0).forEach((it) => notFound(null, it));
+  });
+  const client = new Client([url], "token");
+  await Promise.allSettled(Array.from({ length: 5 }, () => client.lookUp("1", "old")));
+  await sleep(1100);
+  await Promise.allSettled(Array.from({ length: 5 }, () => releaseAt(url)));
+  assert.equal(ports.size, 5);
 });

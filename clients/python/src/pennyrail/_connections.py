@@ -5,6 +5,7 @@ after a whole answer.
 """
 
 import ssl
+import threading
 import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
@@ -95,7 +96,10 @@ class Connections:
     def __init__(self, runtime: Runtime, nodes: Iterable[str], tls: ssl.SSLContext) -> None:
         self._runtime = runtime
         self._tls = tls
-        self._pools = {(node, lane): Pool(runtime, partial(self._connect, node)) for node in nodes for lane in get_args(Lane)}
+        self._pools = dict[tuple[str, Lane], Pool[_Connection]]()
+        for node in nodes:
+            new_pool = partial(Pool, runtime, partial(self._connect, node), threading.Lock(), [])
+            self._pools |= {(node, lane): new_pool() for lane in get_args(Lane)}
 
     async def request(self, node: str, request: Request, timeout: float) -> Response:
         """Returns the whole answer, or raises one of `ERRORS`."""

@@ -1,7 +1,10 @@
-"""The connections to one node.
+"""One lane's connections to one node.
 
 A request that finds them all busy takes whichever is free first: one of those, or a spare that is dialled meanwhile.
 So no request waits for a handshake beside an idle connection, and a node's stall does not bring a dial for each call.
+
+A token may have only so many connections, so a lane borrows those that another has left idle for a while. If it has no
+other request under way it borrows any. So a crowd of stuck requests, each of which loses its connection, takes none in use.
 
 Invariant: while any request waits, a dial is under way, so none depends on a slow request's end.
 """
@@ -19,6 +22,9 @@ from ._runtime import Runtime, Stream
 # after which a node or a usual proxy closes it.
 _KEEP_ALIVE = 30.0
 _SPARE_KEEP_ALIVE = 5.0
+
+# The seconds after which an idle connection is free for every lane.
+_RESERVED_FOR = 1.0
 
 # One spare is dialled for so many requests that wait, up to a limit.
 _REQUESTS_PER_DIAL = 4
@@ -40,10 +46,13 @@ class _Waiter(Generic[C]):
 
 
 class Pool(Generic[C]):
-    def __init__(self, runtime: Runtime, connect: Callable[[float], Awaitable[C]]) -> None:
+    def __init__(self, runtime: Runtime, connect: Callable[[float], Awaitable[C]], lock: threading.Lock, lanes: "list[Pool[C]]") -> None:
+        """It joins the node's other `lanes`, which have the same `lock`."""
+        lanes.append(self)
         self._runtime = runtime
         self._connect = connect
-        self._lock = threading.Lock()
+        self._lock = lock
+        self._lanes = lanes
         # Each with the time since which it has been idle, and that until which it is kept. The most recently used is last.
         self._idle = deque[tuple[C, float, float]]()
         self._waiters = deque[_Waiter[C]]()
@@ -57,9 +66,10 @@ class Pool(Generic[C]):
         with self._lock:
             self._users += 1
             self._is_closed = False
-            if connection := self._take_idle():
-                return connection
             is_alone = self._users == 1
+            for lane in self, *self._lanes:
+                if connection := lane._take_idle(only_if_free=lane is not self and not is_alone):
+                    return connection
             if not is_alone:
                 wake, woken = self._runtime.promise(deadline)
                 waiter: _Waiter[C] = _Waiter(deadline, wake, TimeoutError())
@@ -139,12 +149,12 @@ class Pool(Generic[C]):
         else:
             self._idle.append((result, now := time.monotonic(), now + keep_alive))
 
-    def _take_idle(self) -> C | None:
+    def _take_idle(self, *, only_if_free: bool) -> C | None:
         now = time.monotonic()
         while self._idle and self._idle[0][2] <= now:
             self._idle.popleft()[0].stream.close()
-        while self._idle:
-            connection, _, until = self._idle.pop()
+        while self._idle and not (only_if_free and now < self._idle[0][1] + _RESERVED_FOR):
+            connection, _, until = self._idle.popleft() if only_if_free else self._idle.pop()
             if now < until and not connection.stream.has_ended():
                 return connection
             connection.stream.close()
