@@ -2081,3 +2081,5 @@ The tests of stuck reads gave 300 connections 3 s to open, and Python's failed 1
 As strict again: the `leaps` seeds, `holds_through_leaps_of_callers_too`, and the test of bug 467. Sound replacements that demand a wait: `long-power-cut-with-every-clock-reset`, `clocks_behind_by_less_than_the_outage` and `a_store_whose_clock_drifts_*`.
 Still less strict, as the price of bug 260: `a_leader_asks_six_nodes_*`, and the holds of `slow_answers_*`. `a_bad_time_server_does_not_expire_a_hold_in_a_minute` demands a wait where it demanded a capture, and `leap_all` moves no uptime.
 The tests of bugs 342 and 460 are expected failures again, since their fix paid twice.
+
+**Bug 710.** The packages' tests that a stuck read takes no other kind's connection now have three stuck reads, the first before any other call, since a lone read may borrow. The pretend node of `backlog.py` has a listen queue of 1,024. With 100 its first test failed on starved cores, probably by overflowing.

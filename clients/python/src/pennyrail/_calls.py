@@ -50,8 +50,8 @@ class Calls:
         attempt_timeout: float,
         ca: str | None,
     ) -> None:
-        # A fork may be unable to read the file. The line break keeps an empty one from meaning the system's authorities.
-        nodes, authorities = list(nodes), Path(ca).read_text("ascii", "ignore") + "\n" if ca else None
+        # A fork may be unable to read the file.
+        nodes, authorities = list(nodes), _read_authorities(ca) if ca else None
 
         def start() -> Gatherer:
             tls = ssl.create_default_context(cadata=authorities)
@@ -220,3 +220,10 @@ def _rfc3339(time: datetime) -> str:
     if time.utcoffset() is None:
         raise ValueError(f"{time} has no time zone")
     return time.astimezone(UTC).isoformat().replace("+00:00", "Z")
+
+
+def _read_authorities(path: str) -> str:
+    # Certificates are ASCII, which UTF-16 only pads with zeros.
+    text = Path(path).read_text("ascii", "ignore").replace("\0", "")
+    # Files that were joined may have no line break between them. The last keeps an empty text from meaning the system's authorities.
+    return "\n".join(filter(None, text.replace("-----BEGIN", "\n-----BEGIN").splitlines())) + "\n"

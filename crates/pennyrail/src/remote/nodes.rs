@@ -58,6 +58,7 @@ impl Action for Advise {
 #[derive(Args)]
 pub struct Release {
     /// The node's name or address
+    #[arg(value_parser = crate::typed::word)]
     name: String,
 }
 
@@ -74,6 +75,7 @@ impl Action for Release {
 #[derive(Args)]
 pub struct Drain {
     /// The node's name or address
+    #[arg(value_parser = crate::typed::word)]
     name: String,
     // This orders the opposite of a drain, so it is off. Give it when a drained node is to serve again. It has no gain
     // to measure. journal/decisions/placement.md explains drains.
@@ -130,6 +132,7 @@ impl Action for Drain {
 #[derive(Args)]
 pub struct Remove {
     /// The node's name or address
+    #[arg(value_parser = crate::typed::word)]
     name: String,
 }
 

@@ -34,7 +34,7 @@ impl Action for Resume {
 }
 
 fn read(path: &str) -> Result<Requests, String> {
-    parse(&std::fs::read_to_string(path).map_err(|error| error.to_string())?).map_err(|error| format!("{error:#}"))
+    access::read_text(path.as_ref()).and_then(|text| parse(&text)).map_err(|error| format!("{error:#}"))
 }
 
 /// It also takes what a spreadsheet saves as CSV.

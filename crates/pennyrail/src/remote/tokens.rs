@@ -33,6 +33,7 @@ impl Command {
 #[derive(Args)]
 pub struct Create {
     /// Who it is for
+    #[arg(value_parser = crate::typed::word)]
     name: String,
     /// Any of read, open, pay, reserve, freeze, feed and admin
     #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true, value_parser = crate::typed::word)]
@@ -80,6 +81,7 @@ impl Action for List {
 #[derive(Args)]
 pub struct Revoke {
     /// As `token list` shows it. Never the secret
+    #[arg(value_parser = crate::typed::word)]
     id: String,
 }
 

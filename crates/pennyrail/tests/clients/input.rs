@@ -82,3 +82,25 @@ fn lists_tokens_and_bodies_are_read_as_they_were_meant() {
         assert!(pay(body)["detail"].as_str().unwrap().contains("not compressed"));
     }
 }
+
+#[test]
+fn names_from_a_file_that_windows_saved_are_found() {
+    let up = Up::with_accounts(1, 1);
+    let made: Value = up.says("token create till\r --scopes read --json").parse().unwrap();
+    assert!(up.says(&format!("token revoke {}\r", made["id"].as_str().unwrap())).contains("  till  read  revoked"));
+    up.says("drain n3\r --undo");
+    up.says("statement 1 --since 2027-01-04T18:30:00Z\r");
+
+    let list = format!("\u{feff}1 {}\r\n", new_key());
+    fs::write(up.path("list"), Vec::from_iter(list.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    up.says(&format!("resume --only {}", up.path("list").display()));
+}
+
+#[test]
+fn a_cursor_is_stored_where_its_link_leads() {
+    let up = Up::with_accounts(1, 1);
+    std::os::unix::fs::symlink("kept", up.path("link")).unwrap();
+    let read = |file| up.says(&format!("changes --cursor-file {}", up.path(file).display()));
+    assert_ne!(read("link"), "");
+    assert_eq!(read("kept"), "");
+}

@@ -8,6 +8,10 @@ use std::{
 
 /// A kill or a power cut meanwhile leaves the old contents or the new, and never a part.
 pub fn replace(path: &Path, fill: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> io::Result<()> {
+    // A link's target may be all that outlasts a container.
+    if let Ok(target) = fs::read_link(path) {
+        return replace(&path.with_file_name(target), fill);
+    }
     let draft = path.with_added_extension("new");
     let mut file = BufWriter::new(File::create(&draft)?);
     fill(&mut file)?;
