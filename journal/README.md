@@ -40,7 +40,7 @@ Older entries also use these words:
 - [wrong-clocks.md](decisions/wrong-clocks.md): keeping keys from a wrong date apart, with no clock to say which date is wrong.
 - [reads.md](decisions/reads.md): why a read rides on a log entry.
 - [vouching.md](decisions/vouching.md): why an old disk cannot vote.
-- [stand-ins.md](decisions/stand-ins.md): how a shard bears a machine that is reverted with its memory.
+- [stand-ins.md](decisions/stand-ins.md), [log-marks.md](decisions/log-marks.md): how a shard bears a machine that is reverted with its memory.
 - [witnesses.md](decisions/witnesses.md): how nodes threw out good disks, and what a witness may say of a disk that has been away.
 - [rollback.md](decisions/rollback.md): how a shard notices that all of its folders are old copies.
 - [backups.md](decisions/backups.md): one cut with no pause, a chain of fences, and why one lost shard cannot be revived.

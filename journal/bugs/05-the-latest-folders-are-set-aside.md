@@ -80,3 +80,11 @@ the next round would do the same harm. That was weighed on paper and not built. 
 **An attempt at that failed** (`d7b620de`). An idle mark counted its shard's records, and outdated no state that had more. That test then passed. But a tester of the change showed on real processes that an old copy can have more records too,
 once it has gone its own way: after `trust --without-archive` and one rejected payment, or by committing a payment that the true log had overwritten. It then served for good, a frozen account paid, and the latest folders were outdated.
 That is a wrong answer where the old bug only refuses, so it was undone. It had refused no sound folders in 116 restarts of all nodes. `old_copies_that_have_gone_their_own_way_are_outdated_by_an_idle_mark` fails on it.
+
+## Why no fix is left
+
+Let the archive be away, and all three replicas confirm a payment, as promise 16 demands under that one fault. Nothing but their disks can know of it. Put back copies from just before it, and bring the archive back.
+Every byte is now what a power cut just before the payment would have left, after which promise 10 says that the shard serves. A block-level copy keeps inodes and birth times too.
+
+With the archive up, [a log mark](../decisions/log-marks.md) before every answer would tell. That puts two requests to the store into each payment, and [failed 32 tests](../decisions/stand-ins.md) as a mark of the older kind.
+It would have to go on without them in an outage, so safety would again rest on a timer. Copies are now outdated by any payment that a voter was late for, as well as by a file.

@@ -130,8 +130,9 @@ and `receive_packet` takes that up before it reads any message. So the follower'
 
 - The word of where the group is takes one detour: each replica also tells a random other node, which passes it on once (`repaired-receiver-is-found-through-another-node`).
   A group that has left all of its first members is still not found if no node at all can carry its word to the giver's. The giver would have to send its closing parcel blindly to every node. The range waits. The test is `known_bug_122_a_repaired_new_group_is_found_though_it_can_send_to_none_of_the_givers`.
-- A replica that slept through the activation still puts the shard back in doubt if its vote is needed, if it wins, or if the other voters hear of its doubt from the winner before they vote. The shard then waits until the archive answers.
-  To end that, a replica would have to overrule a needed vote by its own memory of a comparison, which an old copy may have too. No argument was found that this is safe, so it was not built. The test is `known_bug_122_a_sleeper_whose_vote_is_needed_does_not_renew_a_deferred_doubt`.
+
+**A replica that slept through the activation** put the shard back in doubt if its vote was needed, and the shard then waited for the archive. A winner that is vouched for outright, has no caveat of its own and holds the activation
+now drops such a doubt. One that was still owed would have come with that entry, and an old copy is not vouched for. Both expected failures, `a_sleeper_whose_vote_is_needed_*` and `a_sleeper_that_decides_*`, now pass.
 
 **The attack on the last mend.** Another tester cut the power of a new group in 20 runs with 3 or 5 replicas, and activated it with the archive away among crashes and pauses. No read was served until the archive was back.
 In 4 runs on old copies of every folder nothing was served. An abort of a split whose doubt is deferred was not tried on real processes.

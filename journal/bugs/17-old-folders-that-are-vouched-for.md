@@ -95,6 +95,14 @@ A restored *leader* that goes on in its own term forks the log with equal terms,
 "What no rule can see" was wrong to say that the archive would have to be written before every answer. It is needed only when a voter goes. [Stand-ins](../decisions/stand-ins.md) has the design, its cost, and the three cases that stay open.
 The tests are in `crates/sim/tests/suite/reverted_machines.rs`, and the script is now `disks/machine-restored-with-its-memory`.
 
+### The three cases are closed
+
+[Log marks](../decisions/log-marks.md) have no timer, and cover each commit. A test for each case, in `reverted_machines.rs`, failed without them. On real processes `scripts/stand-ins/revert.py` no longer shows the bug.
+
+**The erased evidence stays open, but one harmed replica can no longer cause it.** A fork now needs most of a shard's machines to be reverted. An overruled group replaces nobody until the marks have judged it, and `trust` keeps the disk that it gives up.
+A record of where each term began would not end it: a replica is deleted on hearing a route, whose group may have been merged away since, so that nobody is left to ask. It would have to be kept for ever.
+`known_bug_17_*` now needs an archive that discards its log marks.
+
 ## A torn sector
 
 **How it showed.** The log wrote its last block again with each sync until it was full, and a segment's first records shared a block with its label. A disk that destroys the sector that it is writing when the power goes

@@ -12,4 +12,5 @@
 
 **Cost.** A deposed leader's open calls are more often proposed afresh.
 
-**Still open.** The drop is not logged, so a restart before the successor's first append brings the entries back.
+**After a restart** the entries came back, since the drop is not logged. Messages now carry [a digest of the log](../decisions/log-marks.md), so the successor's first append finds them, and they win no election.
+The test is `nor_does_one_that_is_restarted_before_it_hears_of_its_successor`.

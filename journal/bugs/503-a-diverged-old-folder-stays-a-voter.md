@@ -15,4 +15,5 @@ The next version passed in the simulator and not on real processes, where the th
 
 **Cost.** One more message to each voter after a power cut. If the diverged copy has the longest log, it wins, is refused, and the shard waits until that folder is wiped.
 
-**Still open.** Nothing is compared if either side holds that entry only in a snapshot. Votes would have to carry a digest.
+**The second fix.** Nothing was compared if either side held that entry only in a snapshot, or if it was empty. Every append now carries a digest of the log before it, which replaced the repeated entry.
+Format 5 logs the digest at a snapshot's end. `so_is_one_whose_log_is_all_in_a_snapshot` fails without that record, so format 4 keeps that case.

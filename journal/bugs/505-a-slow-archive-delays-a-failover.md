@@ -4,8 +4,10 @@
 
 **How it shows.** With an archive that takes 0.25 s and round trips of 60 ms, a leader whose disk hangs is replaced in 1.06 to 1.10 s, where `158f405f` took 0.60 to 0.65. The script is [failover.py](scripts/stand-ins/failover.py).
 
-**Cause.** A winner's wait for the marks, of 200 ms, and its first stand-in's, of 300 ms, run one after the other.
+**Cause.** A winner waits for the archive. The first fix gave up after 0.5 s, which let a balance be spent twice. [Log marks](../decisions/log-marks.md) never give up, so this is now worse:
+two requests to read, and two each for the vote, the first entry and the first payment.
 
-**Left to try.** One deadline, counted from when the old leader was last heard. Each shorter wait widens the open cases of bug 17.
+**Why no fix is possible.** A winner that lacks a vote must hear from the archive before it overwrites anything, and the archive must have its first payment before that is answered. The journal of log marks has the two histories for each.
+So an archive that takes half a second breaks promise 8 in any design that keeps promise 1. Fewer requests would only move that bound.
 
 **Test.** `known_bug_505_*`.

@@ -95,3 +95,8 @@ Those mends met 17 power cuts under load on real processes, each followed by sta
 The 4 with a flipped bit in the last record were named and passed over, even after a start of the last release; segments that the last release had used twice were checked only by reading.
 
 **On real processes** another tester tried 16 cases with either release as the writer, in which the last release then started first, starts were killed, or the releases took turns. All 12 damaged logs were named and passed over, and all 4 unharmed ones were trusted.
+
+## `trust` for an old copy
+
+It undid payments that the laggard lacked, unless a mark had happened to follow them. Each such payment now has [a log mark](../decisions/log-marks.md), which a leader in doubt reads, so the shard is outdated before any answer.
+That goes for `--broken-logs` too. If both trusted disks have lost the payment it is [bug 5](05-the-latest-folders-are-set-aside.md). The test is `trust_for_an_old_copy_and_a_laggard_undoes_no_payment`.

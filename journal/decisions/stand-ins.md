@@ -1,5 +1,7 @@
 # The archive stands in for an absent voter
 
+[Log marks](log-marks.md) have replaced this design, and closed its three cases.
+
 **The problem** is [bug 17](../bugs/17-old-folders-that-are-vouched-for.md). A commit and an election may share one replica. If its machine is reverted with its memory, a confirmed payment is gone.
 The simulator could only restart a process on an old folder and witness. It now reverts a *running* machine, by taking it from a twin world with the same seed. Four stories then failed under 20 seeds of 20:
 a reverted follower and a laggard, a reverted leader and a laggard, a reverted leader beside a dead node, and [a reverted leader with no other fault](../bugs/500-a-reverted-leader-keeps-a-rival-entry.md).

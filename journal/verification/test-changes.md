@@ -2083,3 +2083,18 @@ Still less strict, as the price of bug 260: `a_leader_asks_six_nodes_*`, and the
 The tests of bugs 342 and 460 are expected failures again, since their fix paid twice.
 
 **Bug 710.** The packages' tests that a stuck read takes no other kind's connection now have three stuck reads, the first before any other call, since a lone read may borrow. The pretend node of `backlog.py` has a listen queue of 1,024. With 100 its first test failed on starved cores, probably by overflowing.
+## Log marks
+
+No second reader has checked these yet. A shard without a voter and its archive [now waits](../decisions/log-marks.md), which `a_shard_without_a_voter_and_its_archive_waits_*` checks.
+
+- Stories that had a bare majority confirm without the archive now `discard_log_marks`: the archive takes those at once, and keeps none. Their faults and assertions are as they were, and they get no help from the new marks.
+  They are the six `left-behind-*` that cut the archive, `late-mount-is-not-excused`, `leaving-voter-is-needed`, both of `beyond-the-fault-model`, `forks.rs`, two tests of a small follower in `memory.rs`, one of a sleeper, and that of bug 342.
+- So does `vouched-majority-needs-no-archive`, which is now `vouched-majority-is-in-no-doubt`. **Its old claim is no longer true.** `whole-shard-needs-no-archive` has what is.
+- `slow-sole-voter` and `repaired-receiver-is-found-through-another-node` failed under 20 and 17 seeds of 40 before the change, by the order of two lines. They take either order, under ten seeds.
+- The test of bug 503 compares the replicas of the shards that serve. Its idle shard's old copy now has the longest log, and is refused. The shard with the payment must still serve.
+- The test of bug 504 had parts too small to carry the shard's changes, and failed with no stand-in at all. They are four times as large, and it also bounds the unarchived records.
+- `known_bug_94_*` is now `trust_for_an_old_copy_and_a_laggard_undoes_no_payment`, which judges the answers, since the outdated shard's log does differ.
+- The tests of beats begin their load at a report. They had relied on how long the founding took.
+- On real processes, `rolled_back_to_an_uncommitted_mark` gives `trust --without-archive` to the two followers that pay without their leader and the archive.
+- `known_bug_37_nor_does_one_*` no longer showed with syncs of 0.8 s, so it tries 1.2 and 1.6 s too.
+- `a_restored_shard_delivers_receipts_of_both_streams_*` counts its second from when the payee's shard is loaded too, which now happens to come last.

@@ -250,10 +250,12 @@ fn stranded(status: &Status) -> Option<Finding> {
 fn awaits_archive(status: &Status) -> Option<Finding> {
     let waiting = shards(status, |shard| shard.state == ShardState::AwaitsArchive)?;
     let summary = format!(
-        "After a reboot, no payments for {waiting} until the archive shows that the folders are not old copies."
+        "No payments for {waiting} until the archive shows that the folders are not old copies. A shard needs that after a \
+         power cut, and while one of its replicas is away."
     );
-    let advice = "Bring the archive back. If that cannot be, and you are sure that no folder has been restored from a \
-                  copy, run `pennyrail trust --without-archive` with the nodes' secret as its token.";
+    let advice = "Bring the archive back, or the missing node. If that cannot be, and you are sure that no folder or \
+                  machine has been restored from a copy, \
+                  run `pennyrail trust --without-archive` with the nodes' secret as its token.";
     finding(Severity::Critical, "awaits_archive", summary, advice)
 }
 

@@ -61,7 +61,8 @@ pub enum ShardState {
     Leaderless,
     /// A majority is there, but after a reboot it waits for the rest, or to be trusted.
     Stranded,
-    /// It has a leader, but after a reboot it waits for the archive to show that its folders are not old copies.
+    /// It has a leader, but after a reboot it waits for the archive to show that its folders are not old copies, or
+    /// to stand in for a voter.
     AwaitsArchive,
     NoMajority,
     /// It was started on old copies of its folders, and lacks entries that the archive has.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Condition, Member, Note, PeerOp, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd};
 
 use crate::{
-    Effect,
+    Effect, Office,
     cluster::gossip::Hints,
     consensus::{Consensus, Position},
     context::{LeaderRpc, Network, RpcTag},
@@ -37,6 +37,7 @@ pub(crate) enum Change {
 }
 
 impl Change {
+    /// It passes over the digest with which an entry of format 5 ends.
     pub fn of(entry: &RaftEntry) -> postcard::Result<Change> {
         match &entry.data[..] {
             data if entry.changes_roster => postcard::from_bytes(data).map(Change::Roster),
@@ -76,6 +77,16 @@ impl Group {
     pub fn route(&self) -> Option<Arc<Route>> {
         let (marker, leader) = (self.shard.marker()?, self.consensus.leader()?);
         Some(Arc::new(Route { marker, roster: self.consensus.roster().clone(), term: self.claimed_term(), leader }))
+    }
+
+    /// None unless this replica has won its present term, or may yet.
+    pub fn office(&self) -> Option<Office> {
+        let consensus = &self.consensus;
+        consensus.seeks_or_holds_lead().then(|| Office {
+            group: self.id,
+            leader: consensus.id(),
+            term: consensus.term(),
+        })
     }
 
     /// The term in its route. A leader in doubt claims none, or the route to old copies could outrank the one to the latest

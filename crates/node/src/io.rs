@@ -8,7 +8,10 @@ use ledger::{
 };
 use placement::{HealthSample, MachineLoad};
 use serde::{Deserialize, Serialize};
-use wire::{Addr, BackupName, ClusterId, Failpoint, Fingerprint, Manifest, Note, Packet, PartId, Request, Response};
+use wire::{
+    Addr, BackupName, ClusterId, Failpoint, Fingerprint, LogMark, Manifest, Note, Packet, PartId, ReplicaId, Request,
+    Response,
+};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -129,6 +132,14 @@ pub enum SnapshotWrite {
     Delete,
 }
 
+/// One replica's lead of its group, or its bid for that, in one term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Office {
+    pub group: GroupId,
+    pub leader: ReplicaId,
+    pub term: u64,
+}
+
 #[derive(Debug)]
 pub enum ArchiveTask {
     /// Checks that the archive can be reached, and that it is the one that the cluster was founded with.
@@ -148,9 +159,13 @@ pub enum ArchiveTask {
     /// Stores a mark that has no file.
     WriteMark {
         mark: ArchiveMark,
-        /// The leader's Raft term, if its shard is idle, so that the mark may wait for others.
-        idle_term: Option<u64>,
+        /// The leader's Raft term.
+        term: u64,
     },
+    /// Reads the group's newest.
+    ReadLogMark(Office),
+    /// Stores it, unless the group has another of that number or a higher.
+    WriteLogMark(Office, LogMark),
     /// The marks that this group's leader must compare its shard with. The driver also looks for the shard's newest files, and
     /// later reports any that is [lost](ArchiveResult::Lost).
     ReadMarks(GroupId, MarkQuery, Vec<FileId>),
@@ -204,6 +219,9 @@ pub enum ArchiveResult {
     Written(FileId, Result<(), String>),
     MarkWritten(ArchiveMark, Result<(), String>),
     Marks(GroupId, Result<Vec<ArchiveMark>, String>),
+    LogMarkRead(Office, Result<Option<LogMark>, String>),
+    /// Whether it is now the newest.
+    LogMarkWritten(Office, Result<bool, String>),
     PartWritten(PartId, Result<(), String>),
     /// Its slices. None if it could not be read.
     PartRead(PartId, Option<Vec<Bytes>>),

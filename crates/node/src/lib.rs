@@ -55,7 +55,9 @@ mod tokens;
 pub use config::{Config, Identity, Limits, max_unarchived};
 pub use env::profile::Profile;
 pub use flow::batching::BEAT_CYCLE;
-pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, Lease, LogWrite, Now, SnapshotId, SnapshotWrite};
+pub use io::{
+    ArchiveResult, ArchiveTask, ClientId, Effect, Event, Lease, LogWrite, Now, Office, SnapshotId, SnapshotWrite,
+};
 pub use node::{Node, departure::Departure};
 pub use placement::{HealthSample, MachineLoad, node_load::max_accounts, params::HEALTH_PERIOD};
 pub use replica::{

@@ -5,11 +5,13 @@
 //! | [`tree`] | every mark, filed by its prefix, with the newest first |
 //! | [`sheets`] | the later marks of idle shards, in one write for all that a node leads |
 //! | [`flat`] | the marks of formats 1 to 3, which must all be listed to find any |
+//! | [`logs`] | marks of another kind, by which the archive stands in for a voter |
 //!
 //! **Invariant:** a shard that is behind any stored mark is behind one that [`Archive::marks`] gives for its keys. A mark is left
 //! out only for a higher one that covers the same keys, and a key's number never falls.
 
 mod flat;
+mod logs;
 mod sheets;
 mod tree;
 
@@ -70,12 +72,6 @@ impl Archive {
     /// Stores the mark that comes before a file.
     pub async fn put_mark(&self, mark: ArchiveMark) -> Result<(), Error> {
         self.file_mark(Filed { mark, sequel: Sequel::Tree }, None).await
-    }
-
-    /// Stores a mark that answers wait for. It may overtake an idle one, so it leads readers to the sheet too.
-    pub async fn put_urgent_mark(&self, mark: ArchiveMark) -> Result<(), Error> {
-        let sequel = Sequel::Sheet(lock(&self.marks.sheet).id);
-        self.file_mark(Filed { mark, sequel }, None).await
     }
 
     /// Stores a mark that has no file, for the leader of this Raft term. Only the first of a run of them costs a request of its own.

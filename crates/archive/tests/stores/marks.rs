@@ -1,11 +1,12 @@
 //! A leader reads only some of the marks. They must tell it as much as all would, in few requests.
 
-use std::{collections::BTreeMap, iter::successors};
+use std::{collections::BTreeMap, iter::successors, time::Instant};
 
 use archive::Archive;
 use futures_util::future::try_join_all;
-use ledger::{ArchiveMark, Key, MarkQuery, Prefix};
+use ledger::{ArchiveMark, GroupId, Key, MarkQuery, Prefix};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
+use wire::{LogMark, ReplicaId, Tip};
 
 use crate::{CLUSTER, in_folder, memory::Memory};
 
@@ -208,4 +209,26 @@ async fn the_newest_mark_is_found_in_a_bucket_that_lists_in_no_order() {
         archive.put_mark(mark).await.unwrap();
         assert_eq!(read(&archive, Prefix::ROOT).await, [mark]);
     }
+}
+
+#[tokio::test]
+async fn a_log_marks_number_is_taken_once_even_after_it_has_been_deleted() {
+    let (folder, group) = (tempfile::tempdir().unwrap(), GroupId(1));
+    let archive = in_folder(folder.path(), CLUSTER);
+    archive.claim().await.unwrap();
+    let mark = |number, term| LogMark { number, term, leader: ReplicaId(1), tip: Tip::default() };
+    assert_eq!(archive.newest_log_mark(group).await.unwrap(), None);
+    for number in 0..50 {
+        assert!(archive.put_log_mark(group, mark(number, 2)).await.unwrap());
+    }
+    let kept = || std::fs::read_dir(folder.path().join("marks/logs/0000000000000001")).unwrap().count();
+    let began = Instant::now();
+    while kept() > 32 {
+        assert!(began.elapsed().as_secs() < 60, "old marks are not deleted");
+        tokio::task::yield_now().await;
+    }
+    for number in [0, 30, 49] {
+        assert!(!archive.put_log_mark(group, mark(number, 3)).await.unwrap(), "{number} was taken again");
+    }
+    assert_eq!(archive.newest_log_mark(group).await.unwrap(), Some(mark(49, 2)));
 }

@@ -13,6 +13,7 @@
 //!
 //! A voter may have slept through the comparison. So a leader drops a deferred doubt that it has only from votes which it did not
 //! need. That loses no doubt that is owed: the network might have lost those votes, and it would then have won without one.
+//! Nor does it if the leader holds the activation: a doubt that was still owed would have come with that entry.
 
 use raft::eraftpb::{Message, MessageType};
 
@@ -66,12 +67,13 @@ impl Consensus {
         }
     }
 
-    /// Lifts a deferred doubt that this leader has only from votes, once the others are enough to have elected it without one.
-    pub(super) fn drop_borrowed_doubt(&mut self, env: &mut Env) {
+    /// Lifts a deferred doubt that this leader has only from votes, once the others are enough to have elected it without one, or
+    /// if its shard is active.
+    pub fn drop_borrowed_doubt(&mut self, is_active: bool, env: &mut Env) {
         if self.caveat == Caveat::Deferred
             && self.leads()
             && self.doubt_borrowed_in == Some((self.term(), self.roster.version))
-            && self.vouching.has_quorum_without_caveats(&self.raw.raft)
+            && (is_active || self.vouching.has_quorum_without_caveats(&self.raw.raft))
         {
             self.set_caveat(Caveat::None, env);
         }

@@ -6,7 +6,7 @@
 //!
 //! The rejection is a heartbeat response with `reject` set. Raft itself never sends one, so it needs no new format.
 
-use raft::eraftpb::{Entry, Message, MessageType};
+use raft::eraftpb::{Message, MessageType};
 use wire::{Addr, Format, PeerMessage};
 
 use super::{Consensus, Fork, Position, assurance::Assurance, codec};
@@ -19,6 +19,10 @@ impl Consensus {
 
     pub fn has_forked(&self) -> bool {
         self.fork != Fork::None
+    }
+
+    pub fn report_fork(&mut self) {
+        self.fork = Fork::Reported;
     }
 
     pub fn contradict(&mut self, is_logged: bool) {
@@ -45,13 +49,18 @@ impl Consensus {
         from: &Addr,
         message: &Message,
         assurance: Assurance,
+        is_unanimous: bool,
         env: &mut Env,
     ) -> bool {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgHeartbeatResponse};
         let difference = if message.msg_type == MsgAppend { self.first_difference(message) } else { None };
-        let is_rewritten = self.is_rewritten_by(message);
-        let is_repetition = message.msg_type == MsgAppend && message.reject;
-        if is_rewritten && is_repetition && assurance != Assurance::PLAIN && self.is_vouched_outright() {
+        // A leader that has been deposed retracts what it has not committed.
+        let lasts = |place: Position| {
+            message.term >= self.term() || place.index <= message.commit.min(self.hard_state().commit)
+        };
+        let is_rewritten = self.first_rewritten(message).is_some_and(lasts);
+        // Old copies that have run on their own may have had a leader in the same term as the latest folders.
+        if is_rewritten && is_unanimous && assurance != Assurance::PLAIN && self.is_vouched_outright() {
             self.admit_to_being_old(env);
         }
         if is_rewritten && !self.is_vouched() {
@@ -78,39 +87,10 @@ impl Consensus {
             return false;
         }
         if message.msg_type == MsgHeartbeatResponse && message.reject {
-            self.fork = Fork::Reported;
-        }
-        if is_repetition {
-            return false;
+            self.report_fork();
         }
         // A deposed leader may differ in entries that it has not committed. Any other is contradicted once it has committed them.
         difference.is_none() && !is_rewritten || message.term < self.term()
-    }
-
-    /// Old copies that have run on their own may have had a leader in the same term as the latest folders. So just before its first
-    /// append to a voter, a unanimous winner repeats the entry that this follows, whose contents the voter then compares. It sets `reject`,
-    /// so that a voter which lacks the entry does not take it uncompared. To the version before, it is an ordinary append.
-    pub(super) fn repetition_before(&self, append: &Message) -> Option<Message> {
-        if append.msg_type != MessageType::MsgAppend || !self.won_unanimously() {
-            return None;
-        }
-        self.raw.raft.prs().get(append.to).filter(|progress| progress.matched == 0)?;
-        let entries = vec![self.raw.store().get(append.index)?.clone()].into();
-        let index = append.index - 1;
-        Some(Message { index, log_term: self.term_at(index)?, entries, reject: true, ..append.clone() })
-    }
-
-    /// Whether a leader has written two entries at one index in one term, and may get both committed. One that has been deposed
-    /// retracts the second, unless it has committed it.
-    fn is_rewritten_by(&self, append: &Message) -> bool {
-        let rewrites = |theirs: &Entry| {
-            let own = self.raw.store().get(theirs.index);
-            own.is_some_and(|own| {
-                own.term == theirs.term && (&own.data, &own.context) != (&theirs.data, &theirs.context)
-            })
-        };
-        let mut lasting = append.entries.iter().filter(|it| append.term >= self.term() || it.index <= append.commit);
-        lasting.any(rewrites)
     }
 
     /// The first entry that is committed here, and of which this append shows that its sender has another.

@@ -112,9 +112,10 @@ impl Consensus {
     pub fn propose_roster(&mut self, roster: &Roster) {
         assert!(roster.voters.iter().any(|voter| voter.replica == self.id()));
         // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
+        let contents = self.chain(&crate::env::wal::encode(roster));
         let proposed = match self.roster.joint {
-            Some(_) => self.raw.propose_conf_change(crate::env::wal::encode(roster), ConfChangeV2::default()),
-            None => self.raw.propose_conf_change(crate::env::wal::encode(roster), ConfChange::default()),
+            Some(_) => self.raw.propose_conf_change(contents, ConfChangeV2::default()),
+            None => self.raw.propose_conf_change(contents, ConfChange::default()),
         };
         proposed.expect("a roster was proposed while can_change_roster was false");
     }
@@ -123,7 +124,10 @@ impl Consensus {
     pub fn apply_roster(&mut self, roster: Roster, env: &mut Env) -> Result<(), Invalid> {
         let follows = self.roster.version.checked_add(1) == Some(roster.version) && roster.is_well_formed();
         let changes = codec::conf_changes(&self.roster, &roster);
-        if !follows || changes.is_empty() || changes.iter().any(|change| self.raw.apply_conf_change(change).is_err()) {
+        if !follows
+            || changes.is_empty()
+            || changes.iter().any(|change| self.within_backing(|raw| raw.apply_conf_change(change)).is_err())
+        {
             return Err(Invalid("a roster does not follow from the one before"));
         }
         let old = std::mem::replace(&mut self.roster, roster);

@@ -1,9 +1,9 @@
 //! What a replica remembers beside Raft's own state. The rules for each part are in the file that imports it.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use raft::eraftpb::Message;
-use wire::{Addr, LatestBoot, PeerMessage, RaftEntry, ReplicaId};
+use wire::{Addr, LatestBoot, PeerMessage, ReplicaId, Tip};
 
 use super::tail::Position;
 
@@ -84,16 +84,28 @@ pub(super) struct Unsynced {
     pub messages: Vec<(ReplicaId, PeerMessage)>,
 }
 
+/// What a candidate or a leader has gathered in one term.
 #[derive(Default)]
-pub(super) struct Withheld {
-    /// The committed entries that have not been given out to be applied.
-    pub entries: VecDeque<RaftEntry>,
-    /// The term whose commands are withheld.
-    pub commands: Option<u64>,
-    /// In this term, the leader does not wait for a voter that lacks this index.
-    pub excused_below: Position,
-    /// The term whose victory is withheld.
-    pub victory: Option<u64>,
-    /// Where the log ended when it was found to lack a committed entry.
-    pub short_log: Option<Position>,
+pub(super) struct Backing {
+    pub term: u64,
+    pub is_required: bool,
+    pub is_withheld: bool,
+    /// Where its log ended when it won.
+    pub won_with: Position,
+    /// Whether each voter that has said where its own log ends endorses that.
+    pub verdicts: Vec<(ReplicaId, bool)>,
+    /// Where the logs end that are known to be a part of its own.
+    pub log_ends: BTreeMap<ReplicaId, u64>,
+    pub is_unopposed: bool,
+    /// The last entry of this term that a majority has synced.
+    pub on_quorum: u64,
+    /// The last entry that the archive has acknowledged. None until it has voted.
+    pub archived: Option<u64>,
+}
+
+/// Where a replica's snapshots end, with the digests that their files lack.
+#[derive(Default)]
+pub(super) struct SnapshotTips {
+    pub saving: Tip,
+    pub saved: Tip,
 }

@@ -10,7 +10,7 @@ use raft::{
     eraftpb::{Entry, Snapshot},
 };
 
-use wire::{Claim, Share};
+use wire::{Claim, Share, Tip};
 
 use crate::env::Env;
 
@@ -33,6 +33,7 @@ pub(super) struct Tail {
     initial: RaftState,
     /// The entry before the first that is held.
     trimmed: Position,
+    trimmed_digest: Option<u64>,
     /// Boxed, since a queue has up to four slots for each entry, and one large block is seldom of use again once it is freed.
     entries: VecDeque<Box<Entry>>,
     bytes: usize,
@@ -42,7 +43,7 @@ pub(super) struct Tail {
 
 impl Tail {
     pub fn new(initial: RaftState, trimmed: Position) -> Tail {
-        Tail { initial, trimmed, entries: VecDeque::new(), bytes: 0, claim: None }
+        Tail { initial, trimmed, trimmed_digest: None, entries: VecDeque::new(), bytes: 0, claim: None }
     }
 
     /// Appends an entry, first truncating any entries at or after its index.
@@ -66,18 +67,30 @@ impl Tail {
         let (most, memory) = (env.config.limits.tail_bytes, env.config.memory_bytes);
         let capacity = Share::capacity_for(most).max((memory / MEMORY_PER_BUDGET) as usize);
         let budget_bytes = most.min(Share::max_alone(capacity.saturating_sub(env.kept_log.held())));
+        let mut last_filled = None;
         while let Some(entry) = self
             .entries
             .pop_front_if(|first| first.index <= applied && (first.index <= replicated || self.bytes > budget_bytes))
         {
             self.bytes -= size(&entry);
             self.trimmed = Position { index: entry.index, term: entry.term };
+            last_filled = Some(entry).filter(|entry| !contents(entry).is_empty()).or(last_filled);
         }
+        self.trimmed_digest = last_filled.map_or(self.trimmed_digest, |entry| digest_of(&entry));
         // The slots of a long tail would otherwise outlast its entries, outside any budget.
         if self.entries.capacity() > MIN_SLOTS.max(4 * self.entries.len()) {
             self.entries.shrink_to(MIN_SLOTS.max(2 * self.entries.len()));
         }
         self.claim = (self.trimmed.index < applied).then(|| env.kept_log.claim(self.bytes));
+    }
+
+    /// The [digest](super::digests) up to the entry before the first that is held, if that is this one.
+    pub fn trimmed_digest(&self, index: u64) -> Option<u64> {
+        self.trimmed_digest.filter(|_| index == self.trimmed.index)
+    }
+
+    pub fn learn_trimmed_digest(&mut self, tip: Tip) {
+        self.trimmed_digest = self.trimmed_digest.or(tip.digest.filter(|_| tip.index == self.trimmed.index));
     }
 
     pub fn bytes(&self) -> usize {
@@ -95,6 +108,14 @@ impl Tail {
     fn last(&self) -> u64 {
         self.trimmed.index + self.entries.len() as u64
     }
+}
+
+fn contents(entry: &Entry) -> &[u8] {
+    if entry.data.is_empty() { &entry.context } else { &entry.data }
+}
+
+pub(super) fn digest_of(entry: &Entry) -> Option<u64> {
+    Some(contents(entry)).filter(|it| !it.is_empty()).map(twox_hash::XxHash3_64::oneshot)
 }
 
 fn size(entry: &Entry) -> usize {

@@ -6,7 +6,7 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 use rand::Rng;
-use wire::Role;
+use wire::{ReplicaId, Role};
 
 use super::{
     Consensus,
@@ -95,7 +95,7 @@ impl Consensus {
         }
     }
 
-    fn send_heartbeat(&mut self) {
+    pub fn send_heartbeat(&mut self) {
         self.timing.silent_ticks = 0;
         self.raw.ping();
     }
@@ -159,10 +159,9 @@ impl Consensus {
     /// Raft gives up a transfer of the lead whose successor has not confirmed every entry in time, which on a slow node's
     /// links may happen each time. Those entries are on their way, so it is told to campaign after them, and this one steps down.
     fn force_handover(&mut self) {
-        let raft = &mut self.raw.raft;
+        let raft = &self.raw.raft;
         if let Some(successor) = raft.lead_transferee.filter(|_| raft.election_elapsed + 1 >= STICKINESS_TICKS) {
-            raft.send_timeout_now(successor);
-            raft.become_follower(raft.term, raft::INVALID_ID);
+            self.give_way_to(ReplicaId(successor));
         }
     }
 

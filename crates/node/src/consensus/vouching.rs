@@ -170,10 +170,6 @@ impl Vouching {
         }
     }
 
-    pub fn has_outright_vote(&self, voter: u64, term: u64) -> bool {
-        self.outright_votes.iter().any(|vote| (vote.voter, vote.term) == (voter, term))
-    }
-
     /// Whether this replica makes a quorum with those of its voters that are vouched for outright and have no caveat.
     pub fn has_quorum_without_caveats(&self, raft: &Raft) -> bool {
         let others = self.outright_votes.iter().filter(|vote| vote.term == raft.term && !vote.has_caveat);

@@ -75,6 +75,8 @@ pub(crate) enum Record {
     Contradicted(ReplicaId),
     /// The successor of `Time`. Since [`Format::V5`].
     Clocks(super::logged_time::LoggedTime),
+    /// Where its snapshot ends, with the digest of the log up to there. Since [`Format::V5`].
+    SnapshotTip(ReplicaId, wire::Tip),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

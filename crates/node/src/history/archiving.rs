@@ -201,7 +201,7 @@ impl Archiving {
                 self.rounds.note_mark(true);
             }
             State::AwaitingBareMark { mark, term } if shard.has_committed(mark) => {
-                env.use_archive(ArchiveTask::WriteMark { mark, idle_term: Some(term) });
+                env.use_archive(ArchiveTask::WriteMark { mark, term });
                 self.state = State::WritingBareMark(mark);
                 self.rounds.note_mark(false);
             }

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use ledger::{ArchiveMark, Command, FileId, Marker, Prefix, Shard};
+use ledger::{ArchiveMark, Command, Marker, Prefix, Shard};
 use wire::Unavailable;
 
 use super::timeouts::MARKS_RETRY_INTERVAL;
@@ -32,8 +32,6 @@ pub(crate) struct RollbackCheck {
     state: State,
     /// Whether the latest read of the marks failed.
     has_failed: bool,
-    /// The newest files as its winner knew them, before it had applied its whole log.
-    early_files: Option<Vec<FileId>>,
 }
 
 enum State {
@@ -68,10 +66,7 @@ impl RollbackCheck {
         }
         let is_due = match self.state {
             State::Due(at) => env.now >= at,
-            State::Passed(passed) => {
-                self.early_files.take().is_some_and(|early| early != group.shard.newest_files(MAX_SOUGHT_FILES))
-                    || Some(passed) != marker
-            }
+            State::Passed(passed) => Some(passed) != marker,
             State::Early { .. } => marker.is_some(),
             State::Reading(_) | State::Suspect | State::Overtaken => false,
         };
@@ -111,31 +106,6 @@ impl RollbackCheck {
             (Some(marks), _) if marks.iter().any(|&mark| shard.is_overtaken(mark)) => State::Overtaken,
             (Some(_), Some(marker)) => State::Passed(marker),
         };
-    }
-
-    pub fn begin_before_leading(&mut self, group: &Group, env: &mut Env) {
-        self.tick(group, env);
-        self.early_files = Some(group.shard.newest_files(MAX_SOUGHT_FILES));
-    }
-
-    /// Takes the marks that a [winner](super::accession) has asked for. Unless the shard plainly passes, its leader reads them again.
-    pub fn read_before_leading(&mut self, marks: Option<&[ArchiveMark]>, shard: &Shard, env: &Env) {
-        let State::Reading(Some(marker)) = self.state else { return };
-        self.has_failed = marks.is_none();
-        self.state = match marks {
-            None => State::Due(env.now + MARKS_RETRY_INTERVAL),
-            Some(marks) if marks.iter().any(|&mark| shard.is_behind(mark) || shard.is_overtaken(mark)) => {
-                State::default()
-            }
-            Some(_) => State::Passed(marker),
-        };
-    }
-
-    /// Has the marks read again, though the shard has passed.
-    pub fn repeat(&mut self) {
-        if let State::Passed(_) = self.state {
-            self.state = State::default();
-        }
     }
 
     /// Whether the log may have forked, so that nothing that it applies may be told to anybody.

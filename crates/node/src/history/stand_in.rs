@@ -1,152 +1,172 @@
-//! Lets the archive stand in for a voter that is away.
+//! Has the archive stand in for a voter that is away or late, by storing [`LogMark`]s. `consensus::backing` says what needs that.
 //!
-//! A payment on two disks of three is lost if one of those machines is reverted to a snapshot, and then elects the third. So a leader
-//! applies and answers a command when *every* voter has it. If one is late, the leader commits a mark and stores it. That voter is then
-//! *excused* until it has caught up with the mark. An [election](super::accession) that lacks a vote reads the marks.
+//! **Invariant:** a leader stores a mark only as the successor of one whose term is no later than its own, and whose tip its log holds.
+//! So the marks of a group describe one log, whatever its replicas have forgotten, and a winner's mark fences every earlier leader.
 //!
-//! **Invariant:** while the archive answers in time, every voter has each confirmed command, or else has not acknowledged a stored
-//! mark. The one exception is a leader whose voters keep being late. It withholds nothing, so its marks follow its answers.
+//! The timers here decide only when to ask, and who asks. None of them lets anything go ahead without an answer.
 
 use std::time::Duration;
 
-use ledger::{ArchiveMark, Command, Step};
 use placement::Peers as _;
-use wire::{Member, ReplicaId};
+use wire::{LogMark, Member};
 
-use super::{
-    rollback::RollbackCheck,
-    timeouts::{ERRATIC_VOTER_TIMEOUT, LATENESS_MEMORY, SILENT_VOTER_TIMEOUT, STAND_IN_TIMEOUT, VOTER_TIMEOUT},
-};
-use crate::{
-    ArchiveTask, cluster::peers::Peers, context::archive::Archive, env::Env, group::Group,
-    payments::proposals::Proposals, time::Clock,
-};
+use super::timeouts::{STALL_TIMEOUT, STAND_IN_PAUSES, VOTER_TIMEOUT};
+use crate::{ArchiveTask, Office, cluster::peers::Peers, env::Env, group::Group};
 
-/// Voters that have been late this often in a row are *erratic*. To wait for them would slow every payment.
-const MAX_TIMES_LATE: u32 = 3;
-
-/// What a stand-in borrows from its node for one turn.
-pub(crate) struct StandInContext<'a> {
-    pub env: &'a mut Env,
-    pub archive: &'a Archive,
-    pub clock: &'a Clock,
-    pub peers: &'a Peers,
-}
-
+/// It begins afresh with each term in which its replica is a candidate.
 #[derive(Default)]
 pub(crate) struct StandIn {
-    /// A committed entry that not every awaited voter has. One is timed at once.
-    probe: Option<Probe>,
-    /// How often a voter has been late in a row, and when last.
-    times_late: u32,
-    last_late: Duration,
-    /// The last voter to say that it does not follow.
-    pub refuser: Option<ReplicaId>,
-    /// The mark that is being made, and since when.
-    attempt: Option<(Stage, Duration)>,
+    term: u64,
+    has_won: bool,
+    won_at: Duration,
+    state: State,
+    /// An entry that waits for the last voter, and since when. One is timed at once.
+    probe: Option<(u64, Duration)>,
+    /// The first failure since a mark was stored, or since none was wanted.
+    failing_since: Option<Duration>,
+    next_attempt: Duration,
 }
 
-struct Probe {
-    index: u64,
-    since: Duration,
-    is_late: bool,
-}
-
-#[derive(Clone, Copy)]
-enum Stage {
-    Comparing,
-    /// The mark has been proposed, at this index.
-    Committing(ArchiveMark, u64),
-    Storing(ArchiveMark, u64),
-}
-
-/// Whether the shard may cease to serve some of its keys at this command, and so refuse a later mark.
-pub(super) fn may_end_service(command: &Command) -> bool {
-    match command {
-        Command::Handoff(step) => matches!(**step, Step::Seal(_)),
-        other => matches!(other, Command::Compare(_)),
-    }
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Unread,
+    Reading,
+    /// The newest mark, as far as this leader knows.
+    Known(Option<LogMark>),
+    Writing(LogMark),
 }
 
 impl StandIn {
-    pub fn advance(
-        &mut self,
-        rollback: &mut RollbackCheck,
-        proposals: &mut Proposals,
-        group: &mut Group,
-        cx: &mut StandInContext,
-    ) {
-        let Some(matched) = self.find_absentee(group, cx) else { return self.attempt = None };
-        let (stage, since) = self.attempt.get_or_insert_with(|| {
-            // This leader may itself have been reverted since that voter last answered, and a mark of its own would hide that.
-            if matched > 0 {
-                rollback.repeat();
+    /// Call it before a winner can write or send anything.
+    pub fn review(&mut self, group: &mut Group, peers: &Peers, env: &mut Env) {
+        let Some(office) = group.office() else { return };
+        if self.term != office.term {
+            *self = StandIn { term: office.term, ..StandIn::default() };
+            // A candidate reads ahead, which shortens a failover. If the mark is stale by the time that it is needed, the write fails.
+            if !group.consensus.leads() {
+                self.begin_reading(office, env);
             }
-            (Stage::Comparing, cx.env.now)
-        });
-        let mut is_hopeless = cx.archive.is_failing() || cx.env.is_due(*since + STAND_IN_TIMEOUT);
-        match *stage {
-            _ if is_hopeless => {}
-            Stage::Comparing => match group.shard.next_mark(group.consensus.term()) {
-                Some(mark) if rollback.objection(group).is_none() && !proposals.has_in_flight(may_end_service) => {
-                    rollback.tick(group, cx.env);
-                    if rollback.has_passed(&group.shard) && group.consensus.can_propose() {
-                        let index = proposals.propose_now(Command::Mark(mark), group, cx.clock, cx.env);
-                        *stage = Stage::Committing(mark, index);
-                    }
+        }
+        let consensus = &mut group.consensus;
+        if !consensus.leads() {
+            return;
+        }
+        // Such a leader answers nothing, and may be an old copy, which must add nothing to the archive.
+        let is_mute = consensus.is_in_doubt() || consensus.has_forked() || group.shard.is_outdated();
+        let needs_backing = !is_mute && !consensus.is_overruled();
+        if !std::mem::replace(&mut self.has_won, true) {
+            (self.won_at, self.failing_since) = (env.now, None);
+            if needs_backing {
+                consensus.withhold_victory();
+            }
+        }
+        consensus.require_backing(needs_backing);
+
+        let is_failing = self.failing_since.is_some();
+        if !self.is_wanted(group, peers, env) {
+            self.failing_since = None;
+        } else if let Some(voter) = group.consensus.dissenter().filter(|_| is_failing || self.is_stalled(group, env)) {
+            group.consensus.give_way_to(voter);
+        } else if needs_backing && self.failing_since.is_some_and(|since| env.is_due(since + STALL_TIMEOUT)) {
+            give_way(group, peers, env);
+            self.ask(is_mute, group, env);
+        } else {
+            self.ask(is_mute, group, env);
+        }
+    }
+
+    /// Whether it has long been waiting to take office.
+    pub fn is_stalled(&self, group: &Group, env: &Env) -> bool {
+        group.consensus.is_victory_withheld() && env.now >= self.won_at + STALL_TIMEOUT
+    }
+
+    fn is_wanted(&mut self, group: &Group, peers: &Peers, env: &mut Env) -> bool {
+        let consensus = &group.consensus;
+        if consensus.has_forked() || group.shard.is_outdated() {
+            return false;
+        }
+        // Old copies may all endorse each other.
+        if consensus.is_in_doubt() || consensus.is_overruled() {
+            return !consensus.has_archives_vote();
+        }
+        if !consensus.is_endorsed() {
+            return env.is_due(self.won_at + VOTER_TIMEOUT);
+        }
+        let (shared, on_quorum) = (consensus.last_shared(), consensus.last_on_quorum());
+        self.probe.take_if(|(index, _)| *index <= shared);
+        let is_slow = |voter: &Member| peers.report(&voter.addr).is_some_and(|it| it.condition.is_slow());
+        on_quorum > consensus.hard_state().commit
+            && (env.is_due(self.probe.get_or_insert((on_quorum, env.now)).1 + VOTER_TIMEOUT)
+                || consensus.roster().voters.iter().any(is_slow))
+    }
+
+    fn ask(&mut self, is_mute: bool, group: &mut Group, env: &mut Env) {
+        let Some(office) = group.office().filter(|_| env.is_due(self.next_attempt)) else { return };
+        match self.state {
+            State::Reading | State::Writing(_) => {}
+            State::Unread => self.begin_reading(office, env),
+            State::Known(Some(mark))
+                if mark.term > office.term || mark.term == office.term && mark.leader != office.leader =>
+            {
+                group.consensus.step_down_to(mark.term)
+            }
+            State::Known(Some(mark)) if !group.consensus.holds(mark.tip) => {
+                // Those have committed without backing, so it is too late to wait for the holder.
+                match is_mute || group.consensus.is_overruled() {
+                    true => group.consensus.report_fork(),
+                    false => group.consensus.renounce(mark.tip),
                 }
-                _ => is_hopeless = true,
-            },
-            // It may not have been applied, but nothing before it in the log can make the shard refuse it.
-            Stage::Committing(mark, index) if group.consensus.hard_state().commit >= index => {
-                cx.env.use_archive(ArchiveTask::WriteMark { mark, idle_term: None });
-                *stage = Stage::Storing(mark, index);
             }
-            Stage::Committing(..) | Stage::Storing(..) => {}
-        }
-        if is_hopeless {
-            self.excuse_voters_below(matched + 1, group);
-        }
-    }
-
-    /// How far the log of a voter reaches that has been awaited for too long. Of several, the furthest.
-    fn find_absentee(&mut self, group: &mut Group, cx: &mut StandInContext) -> Option<u64> {
-        let (consensus, now) = (&mut group.consensus, cx.env.now);
-        let (shared, committed) = (consensus.last_shared(), consensus.hard_state().commit);
-        self.probe.take_if(|probe| probe.index <= shared);
-        if shared < committed {
-            let probe = self.probe.get_or_insert(Probe { index: committed, since: now, is_late: false });
-            if !probe.is_late && cx.env.is_due(probe.since + VOTER_TIMEOUT) {
-                (probe.is_late, self.times_late, self.last_late) = (true, self.times_late.saturating_add(1), now);
+            // Every voter has left the earlier terms, or has been given up, so there is nobody to fence.
+            State::Known(_) if is_mute => group.consensus.count_archive(0),
+            State::Known(_) if group.consensus.is_victory_withheld() && group.consensus.has_archives_vote() => {}
+            State::Known(newest) => {
+                let (number, earlier) = newest.map_or_else(Default::default, |it| (it.number + 1, it.tip));
+                let tip = group.consensus.offer_tip().filter(|tip| tip.index > earlier.index).unwrap_or(earlier);
+                let mark = LogMark { number, term: office.term, leader: office.leader, tip };
+                env.use_archive(ArchiveTask::WriteLogMark(office, mark));
+                self.state = State::Writing(mark);
             }
         }
-        if now > self.last_late + LATENESS_MEMORY {
-            self.times_late = 0;
-        }
-        let is_slow = |voter: &Member| cx.peers.report(&voter.addr).is_some_and(|it| it.condition.is_slow());
-        let is_erratic = self.times_late >= MAX_TIMES_LATE || consensus.awaited_voters().any(|(it, _)| is_slow(it));
-        consensus.withhold_commands(!is_erratic);
-
-        let timeout = if is_erratic { ERRATIC_VOTER_TIMEOUT } else { VOTER_TIMEOUT };
-        let overdue = self.probe.as_ref().filter(|probe| cx.env.is_due(probe.since + timeout)).map_or(0, |it| it.index);
-        let absentees = consensus.awaited_voters().filter(|&(voter, matched)| {
-            matched < overdue
-                || self.refuser == Some(voter.replica)
-                || consensus.silence(voter.replica, cx.env) >= SILENT_VOTER_TIMEOUT
-        });
-        absentees.map(|(_, matched)| matched).max()
     }
 
-    pub fn mark_stored(&mut self, stored: ArchiveMark, group: &mut Group) {
-        if let Some((Stage::Storing(mark, index), _)) = self.attempt
-            && mark == stored
-        {
-            self.excuse_voters_below(index, group);
-        }
+    fn begin_reading(&mut self, office: Office, env: &mut Env) {
+        env.use_archive(ArchiveTask::ReadLogMark(office));
+        self.state = State::Reading;
     }
 
-    fn excuse_voters_below(&mut self, index: u64, group: &mut Group) {
-        group.consensus.excuse_voters_below(index);
-        (self.attempt, self.refuser) = (None, None);
+    pub fn read(&mut self, result: &Result<Option<LogMark>, String>, _: &mut Group, env: &Env) {
+        let &Ok(newest) = result else { return self.fail(env) };
+        self.state = State::Known(newest);
+    }
+
+    pub fn written(&mut self, result: &Result<bool, String>, group: &mut Group, env: &Env) {
+        let (State::Writing(mark), Ok(true)) = (self.state, result) else { return self.fail(env) };
+        (self.state, self.failing_since) = (State::Known(Some(mark)), None);
+        if !group.consensus.is_endorsed() {
+            // A voter that has not voted will not acknowledge the first entry either.
+            self.probe = Some((group.consensus.last_index() + 1, self.won_at));
+        }
+        group.consensus.count_archive(mark.tip.index);
+    }
+
+    fn fail(&mut self, env: &Env) {
+        let outage = env.now - *self.failing_since.get_or_insert(env.now);
+        self.next_attempt = env.now + (outage / 2).clamp(*STAND_IN_PAUSES.start(), *STAND_IN_PAUSES.end());
+        self.state = State::Unread;
+    }
+}
+
+/// Lets a voter try that reaches the archive. If there is none, a leader steps down all the same, which frees the calls that it holds.
+fn give_way(group: &mut Group, peers: &Peers, env: &Env) {
+    let consensus = &group.consensus;
+    let may_succeed = |voter: &&Member| {
+        voter.replica != consensus.id() && group.is_responsive(voter, env) && peers.reaches_archive(&voter.addr)
+    };
+    match consensus.roster().voters.iter().find(may_succeed).map(|voter| voter.replica) {
+        Some(voter) => group.consensus.give_way_to(voter),
+        None if consensus.is_victory_withheld() => {}
+        None => group.consensus.step_down_to(0),
     }
 }

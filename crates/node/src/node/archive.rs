@@ -1,8 +1,25 @@
 //! Hands each result from the archive to the part of the node that asked for it.
 
-use crate::{ArchiveResult, Node, backup::fence::Fence, context::network, replica::Replica};
+use crate::{
+    ArchiveResult, Node, Office, backup::fence::Fence, context::network, env::Env, group::Group,
+    history::stand_in::StandIn, replica::Replica,
+};
 
 impl Node {
+    fn tell_stand_in<T>(
+        &mut self,
+        office: Office,
+        result: Result<T, String>,
+        tell: impl FnOnce(&mut StandIn, &Result<T, String>, &mut Group, &Env),
+    ) {
+        if let Some(replica) = self.replicas.get_mut(&office.leader).filter(|it| it.group.office() == Some(office)) {
+            tell(&mut replica.stand_in, &result, &mut replica.group, &self.cx.env);
+        }
+        if let Err(reason) = result {
+            self.cx.archive.write_failed(reason, &self.cx.env);
+        }
+    }
+
     pub(super) fn hear_archive(&mut self, result: ArchiveResult) {
         match result {
             ArchiveResult::Checked(result) => self.cx.archive.checked(result, &self.cx.env),
@@ -34,20 +51,21 @@ impl Node {
                 }
             }
             ArchiveResult::MarkWritten(mark, result) => {
-                for Replica { leader, group, .. } in self.replicas.values_mut() {
-                    leader.iter_mut().for_each(|it| it.mark_written(mark, result.is_ok(), group, &self.cx.env));
-                }
+                let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
+                leaders.for_each(|leader| leader.mark_written(mark, result.is_ok(), &self.cx.env));
                 result.unwrap_or_else(|reason| self.cx.archive.write_failed(reason, &self.cx.env));
             }
             ArchiveResult::Marks(group, marks) => {
-                for replica in self.replicas.values_mut().filter(|replica| replica.group.id == group) {
-                    replica.marks_read(marks.as_deref().ok(), &self.cx.env);
+                for Replica { leader, group, .. } in self.replicas.values_mut().filter(|it| it.group.id == group) {
+                    leader.iter_mut().for_each(|it| it.marks_read(marks.as_deref().ok(), group, &self.cx.env));
                 }
                 // No file can be written until the marks have been read.
                 if let Err(reason) = marks {
                     self.cx.archive.write_failed(reason, &self.cx.env);
                 }
             }
+            ArchiveResult::LogMarkRead(office, result) => self.tell_stand_in(office, result, StandIn::read),
+            ArchiveResult::LogMarkWritten(office, result) => self.tell_stand_in(office, result, StandIn::written),
             ArchiveResult::PartWritten(part, result) => {
                 let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
                 leaders.for_each(|leader| leader.part_written(part, &result, &mut self.cx.env));

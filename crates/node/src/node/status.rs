@@ -174,7 +174,8 @@ impl Replica {
             false => voter != consensus.id() && consensus.has_broken_log(),
         };
         // A new group has no comparison to wait for until it is activated.
-        let awaits_archive = consensus.is_in_doubt() && !(shard.marker().is_none() && consensus.is_doubt_deferred());
+        let awaits_archive = consensus.is_in_doubt() && !(shard.marker().is_none() && consensus.is_doubt_deferred())
+            || self.stand_in.is_stalled(&self.group, env);
         ReplicaStatus {
             replica: consensus.id(),
             group: *id,

@@ -281,19 +281,6 @@ impl Proposals {
         }
     }
 
-    /// Proposes a command that needs no date, ahead of the queue and however full the pipeline is. Returns its index.
-    pub fn propose_now(&mut self, command: Command, group: &mut Group, clock: &Clock, env: &Env) -> u64 {
-        self.len += 1;
-        let batch = Batch { at: Timestamp(0), commands: vec![command] };
-        self.append(batch, vec![Waiter::Nobody], Reads::default(), group, clock, env);
-        group.consensus.last_index()
-    }
-
-    /// Whether such a command has been proposed, and not applied.
-    pub fn has_in_flight(&self, is_sought: impl Fn(&Command) -> bool) -> bool {
-        self.in_flight.iter().flat_map(|proposal| &proposal.batch).flat_map(|batch| &batch.commands).any(is_sought)
-    }
-
     /// Proposes an entry, after one that begins an era if the shard is behind. No entry may do without that in era 0, which
     /// records no opening, freeze or end of a hold. So the first era begins even in a tie, at a date that has passed.
     fn append(

@@ -117,6 +117,10 @@ impl Recovery {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
                 replica.is_contradicted = true;
             }
+            Record::SnapshotTip(replica, tip) => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.snapshot_tip = tip;
+            }
             Record::OldCopy(replica) => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
                 replica.boots.flaw = Flaw::OldCopy;

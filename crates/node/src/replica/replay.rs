@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use ledger::{HashSecret, Restore, Shard};
-use wire::{Birth, Boot, Create, RaftEntry, Roster};
+use wire::{Birth, Boot, Create, RaftEntry, Roster, Tip};
 
 use crate::{
     consensus::{Boots, GENESIS, Position},
@@ -28,6 +28,7 @@ pub(crate) struct Recovered {
     pub boots: Boots,
     pub caveat: Caveat,
     pub is_contradicted: bool,
+    pub snapshot_tip: Tip,
     pub hard_state: HardState,
     pub entries: VecDeque<RaftEntry>,
     pub snapshot: Option<Saved>,
@@ -50,6 +51,7 @@ impl Recovered {
             boots: Boots::default(),
             caveat: Caveat::None,
             is_contradicted: false,
+            snapshot_tip: Tip::default(),
             hard_state,
             entries,
             snapshot: None,
@@ -72,6 +74,7 @@ pub struct CaughtUp {
     pub(crate) boots: Boots,
     pub(crate) caveat: Caveat,
     pub(crate) is_contradicted: bool,
+    pub(crate) snapshot_tip: Tip,
     pub(crate) snapshot: Option<Saved>,
     pub(crate) hard_state: HardState,
     /// The log position of its snapshot, or of its creation if it has none. `roster` is as of this position.
@@ -92,8 +95,18 @@ impl Replay {
     }
 
     pub fn apply(self) -> Result<CaughtUp, Damaged> {
-        let Recovered { origin, vouched_in, boots, caveat, is_contradicted, hard_state, entries, snapshot, loading } =
-            self.recovered;
+        let Recovered {
+            origin,
+            vouched_in,
+            boots,
+            caveat,
+            is_contradicted,
+            snapshot_tip,
+            hard_state,
+            entries,
+            snapshot,
+            loading,
+        } = self.recovered;
         let damaged = |problem| Damaged(format!("replica {:?} has {problem}", origin.member.replica));
         let (mut shard, base, mut commands, roster) = match (&snapshot, loading) {
             (Some(Saved { end, .. }), Loading::Whole(shard)) => {
@@ -135,6 +148,7 @@ impl Replay {
             vouched_in,
             caveat,
             is_contradicted,
+            snapshot_tip,
             boots,
             snapshot,
             hard_state,

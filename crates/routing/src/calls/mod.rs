@@ -27,6 +27,7 @@ mod timeouts;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
     time::Duration,
 };
 
@@ -101,6 +102,7 @@ pub struct Calls<T> {
     /// It goes after the rest, since no call waits for it.
     route_fetch: Option<(Addr, Request)>,
     last_id: u64,
+    binds_ids: bool,
     rng: SmallRng,
 }
 
@@ -132,11 +134,18 @@ impl<T> Calls<T> {
             outgoing: Vec::new(),
             route_fetch: None,
             last_id,
+            binds_ids: false,
             gateway_key: Key(last_id.rotate_left(1)),
             gathering: Gathering::new(),
             spill: Spill::default(),
             rng,
         }
+    }
+
+    /// Makes each call's id depend on its time and its contents. That is for a node, whose answers outlive connections: if its machine
+    /// is reverted, it counts the same numbers again, and must not take the answer to a forgotten call for that to a new one.
+    pub fn bind_ids(&mut self) {
+        self.binds_ids = true;
     }
 
     /// Whom to ask when no route is known, or a route leads nowhere.
@@ -161,12 +170,13 @@ impl<T> Calls<T> {
             self.dial_ahead(now, routes, &work.op);
         }
         if matches!(target, Target::Owner)
+            && !self.binds_ids
             && deadline >= now + timeouts::SILENCE
             && let Some(route) = self.clear_route(now, routes, &work)
         {
             return self.send_first(now, route, work, deadline, tag);
         }
-        let call = self.new_call(work, target, deadline, tag);
+        let call = self.new_call(now, work, target, deadline, tag);
         let id = call.id;
         self.begin(now, routes, call);
         id
@@ -182,7 +192,7 @@ impl<T> Calls<T> {
         deadline: Duration,
         tag: T,
     ) -> u64 {
-        let mut call = self.new_call(work.into(), target, deadline, tag);
+        let mut call = self.new_call(now, work.into(), target, deadline, tag);
         call.may_relay = false;
         let id = call.id;
         self.begin(now, routes, call);
@@ -387,9 +397,16 @@ impl<T> Calls<T> {
         self.len() == 0
     }
 
-    fn new_call(&mut self, work: Work, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {
+    fn new_call(&mut self, now: Duration, work: Work, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {
         self.last_id += 1;
-        Box::new(Call::new(work.op.request_id(self.last_id), work, target, deadline, tag))
+        let mut number = self.last_id;
+        if self.binds_ids {
+            let contents = (number, now, work.op.key(), work.op.payment().map(|(transfer, _)| transfer));
+            #[expect(clippy::disallowed_types, reason = "the number begins at random, and no caller sees it")]
+            let hasher: rustc_hash::FxBuildHasher = Default::default();
+            number = (number << 33 | hasher.hash_one(contents) >> 31) >> 1;
+        }
+        Box::new(Call::new(work.op.request_id(number), work, target, deadline, tag))
     }
 
     fn begin(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {

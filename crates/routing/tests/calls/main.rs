@@ -9,6 +9,7 @@ mod storm;
 mod world;
 
 use routing::{Routes, Target};
+use types::{Timestamp, Transfer, TransferId};
 use wire::{Answer, DataOp, Op, Relay, Request, Unavailable};
 use world::{Mood, World, addr, route};
 
@@ -446,4 +447,17 @@ fn a_caller_does_not_dial_each_of_hundreds_of_dead_shards_many_times_a_second() 
         }
     }
     assert!(dials < 3 * 1_500, "{dials}");
+}
+
+/// Bug 540. The two are one node, before and after its machine is reverted.
+#[test]
+fn a_node_that_counts_again_gives_another_payment_another_id() {
+    let ids = [1, 2].map(|number| {
+        let mut world = World::new(0);
+        world.calls.bind_ids();
+        let id = TransferId::new(Timestamp(0), number);
+        let pay = Op::Data(DataOp::Pay(Transfer { id, from: 1.into(), to: 2.into(), amount: 1.try_into().unwrap() }));
+        world.calls.start(world.time(), &world.routes, pay, Target::Owner, world.deadline(), 0)
+    });
+    assert_ne!(ids[0], ids[1]);
 }

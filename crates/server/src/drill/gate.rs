@@ -68,6 +68,10 @@ impl Gate {
                     ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),
+                    ArchiveResult::LogMarkRead(office, _) => ArchiveResult::LogMarkRead(office, cut.map(|()| None)),
+                    ArchiveResult::LogMarkWritten(office, _) => {
+                        ArchiveResult::LogMarkWritten(office, cut.map(|()| false))
+                    }
                     ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),
                     ArchiveResult::Replayed(ended) => ArchiveResult::Replayed(Box::new((ended.0, None))),
                     ArchiveResult::Marks(group, _) => ArchiveResult::Marks(group, cut.map(|()| Vec::new())),

@@ -328,20 +328,23 @@ impl Store {
                 };
                 ArchiveResult::Written(file, self.note_write(self.within(TASK_TIMEOUT, write).await))
             }
-            ArchiveTask::WriteMark { mark, idle_term } => {
+            ArchiveTask::WriteMark { mark, term } => {
                 self.probe_from().get_or_insert(Instant::now() + OVERDUE_AFTER);
-                let write = async {
-                    match idle_term {
-                        Some(term) => self.archive(cluster)?.put_idle_mark(mark, term).await,
-                        None => self.archive(cluster)?.put_urgent_mark(mark).await,
-                    }
-                };
+                let write = async { self.archive(cluster)?.put_idle_mark(mark, term).await };
                 ArchiveResult::MarkWritten(mark, self.note_write(self.report(write.await)))
             }
             ArchiveTask::ReadMarks(group, query, newest_files) => {
                 self.lost.expect(newest_files);
                 let marks = async { self.archive(cluster)?.marks(query).await };
                 ArchiveResult::Marks(group, self.probe_if_failed(self.report(marks.await)))
+            }
+            ArchiveTask::ReadLogMark(office) => {
+                let read = async { self.archive(cluster)?.newest_log_mark(office.group).await };
+                ArchiveResult::LogMarkRead(office, self.probe_if_failed(self.report(read.await)))
+            }
+            ArchiveTask::WriteLogMark(office, mark) => {
+                let write = async { self.archive(cluster)?.put_log_mark(office.group, mark).await };
+                ArchiveResult::LogMarkWritten(office, self.probe_if_failed(self.report(write.await)))
             }
             ArchiveTask::WritePart(part, slices) => {
                 let write = async {

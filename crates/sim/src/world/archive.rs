@@ -8,11 +8,12 @@ use std::{
 use bytes::Bytes;
 use client::{Commit, PayError};
 use ledger::{
-    ArchiveMark, Contents, Day, Excerpt, FileId, MarkQuery, Query, Rejection, Row, Rows, Terms, Transfer, Wanted,
+    ArchiveMark, Contents, Day, Excerpt, FileId, GroupId, MarkQuery, Query, Rejection, Row, Rows, Terms, Transfer,
+    Wanted,
 };
 use node::{ArchiveResult, ArchiveTask, Event};
 use rand::{Rng, rngs::SmallRng};
-use wire::{BackupName, Manifest, PartId};
+use wire::{BackupName, LogMark, Manifest, PartId};
 
 use super::{Fault, Party, World, network::up_to};
 use crate::Path;
@@ -147,6 +148,12 @@ impl World {
                 ArchiveResult::Lease(result.map(|()| self.grant_lease(node, since)))
             }
             ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
+            // A reverted machine draws the same names again. The real store refuses one that is taken by other contents.
+            ArchiveTask::Write { files, .. }
+                if self.invariants.are_void && files.iter().any(|(file, _)| self.archive.contains_key(file)) =>
+            {
+                ArchiveResult::Written(files[0].0, Err("the name is taken".into()))
+            }
             ArchiveTask::Write { files, mark } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
                 let (file, stored_before) = (files[0].0, self.archive.len());
@@ -173,6 +180,16 @@ impl World {
             }
             ArchiveTask::ReadMarks(group, query, _) => {
                 ArchiveResult::Marks(group, result.map(|()| self.marks_for(query)))
+            }
+            ArchiveTask::ReadLogMark(office) => {
+                ArchiveResult::LogMarkRead(office, result.map(|()| self.log_mark(office.group)))
+            }
+            ArchiveTask::WriteLogMark(office, mark) => {
+                let is_newest = self.log_mark(office.group).is_none_or(|it| it.number < mark.number || it == mark);
+                if is_newest && (result.is_ok() || self.rng.random()) {
+                    self.log_marks.iter_mut().for_each(|marks| _ = marks.insert(office.group, mark));
+                }
+                ArchiveResult::LogMarkWritten(office, result.map(|()| is_newest))
             }
             ArchiveTask::WritePart(part, slices) => {
                 if result.is_ok() || self.rng.random() {
@@ -232,6 +249,16 @@ impl World {
         self.hosts[node].tell(self.now, Event::Archive(result));
     }
 
+    fn log_mark(&self, group: GroupId) -> Option<LogMark> {
+        self.log_marks.as_ref()?.get(&group).copied()
+    }
+
+    /// From now on the archive takes every log mark at once, whatever its other faults, and keeps none. A bare majority then
+    /// goes on and leaves no trace, as under a leader of the version before. That lets a story test the other defences.
+    pub fn discard_log_marks(&mut self) {
+        self.log_marks = None;
+    }
+
     fn store_mark(&mut self, mark: ArchiveMark, is_synced: bool) {
         for marks in [&mut self.marks].into_iter().chain(is_synced.then_some(&mut self.unsynced.synced_marks)) {
             marks.retain(|old| !mark.prefix.covers(old.prefix) || old.number > mark.number);
@@ -252,6 +279,8 @@ impl World {
             | ArchiveTask::LookAtFence { .. }
             | ArchiveTask::WriteMark { .. }
             | ArchiveTask::ReadMarks(..)
+            | ArchiveTask::ReadLogMark(_)
+            | ArchiveTask::WriteLogMark(..)
             | ArchiveTask::WriteManifest(_)
             | ArchiveTask::WriteRevocations(_)
             | ArchiveTask::FindBackup(_) => 0,
@@ -272,7 +301,12 @@ impl World {
     }
 
     fn archive_trouble(&self, node: usize, task: &ArchiveTask) -> Option<(Duration, f64)> {
-        if self.leases.is_apart && matches!(task, ArchiveTask::LookAtFence { .. }) {
+        let is_spared = match task {
+            ArchiveTask::LookAtFence { .. } => self.leases.is_apart,
+            ArchiveTask::ReadLogMark(_) | ArchiveTask::WriteLogMark(..) => self.log_marks.is_none(),
+            _ => false,
+        };
+        if is_spared {
             return None;
         }
         self.faults().find_map(|fault| match fault {
@@ -290,12 +324,14 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::LookAtFence { .. } => ArchiveResult::FenceClosed,
         ArchiveTask::Write { ref files, .. } => ArchiveResult::Written(files[0].0, Err(fenced())),
         ArchiveTask::WriteMark { mark, .. } => ArchiveResult::MarkWritten(mark, Err(fenced())),
+        ArchiveTask::WriteLogMark(office, _) => ArchiveResult::LogMarkWritten(office, Err(fenced())),
         ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
         ArchiveTask::FindOwner
         | ArchiveTask::ReadMarks(..)
+        | ArchiveTask::ReadLogMark(_)
         | ArchiveTask::ReadPart(_)
         | ArchiveTask::Read { .. }
         | ArchiveTask::Replay { .. } => {

@@ -132,6 +132,8 @@ pub struct World {
     cluster: ClusterId,
     archive: archive::Files,
     marks: BTreeSet<ArchiveMark>,
+    /// None once they are [discarded](World::discard_log_marks).
+    log_marks: Option<BTreeMap<ledger::GroupId, wire::LogMark>>,
     backups: archive::Backups,
     unsynced: unsynced::Unsynced,
     /// None unless it was restored from another world's backup.
@@ -212,6 +214,7 @@ impl World {
             cluster: ClusterId(seed),
             archive: archive::Files::new(),
             marks: BTreeSet::new(),
+            log_marks: Some(BTreeMap::new()),
             backups: archive::Backups::default(),
             unsynced: unsynced::Unsynced::new(seed),
             inheritance: None,

@@ -139,9 +139,8 @@ fn a_backup_is_completed_through_a_narrow_link() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "the backup is starved")]
-fn known_bug_504_a_backup_ends_beside_a_slow_follower_and_a_slow_archive() {
-    let limits = Limits { slice_records: 16, ..Limits::default() };
+fn a_backup_ends_beside_a_slow_follower_and_a_slow_archive() {
+    let limits = Limits { slice_records: 64, ..Limits::default() };
     let mut world = crate::placement::Cluster::of(Shape { limits, ..crate::placement::shape(3) }, 1, 1).with_accounts();
     world.world.inject(Fault::Archive { nodes: Parties::NODES, delay: 4 * SECOND, failing: 0.0 }).unwrap();
     let back_up = |it: &mut crate::placement::Cluster, number| {
@@ -156,4 +155,9 @@ fn known_bug_504_a_backup_ends_beside_a_slow_follower_and_a_slow_archive() {
     world.world.inject(Fault::SlowDisk { node, delay: 240 * MS }).unwrap();
     let seconds = back_up(&mut world, 2);
     assert!(seconds.is_some_and(|it| it <= 3 * usual), "the backup is starved: {seconds:?} s, for {usual}");
+    for _ in 0..120 {
+        world.flood_until(100, SECOND, |_| false);
+        let unarchived = world.world.replicas(leader(&world.world))[0].unarchived;
+        assert!(unarchived < 30 * 200, "archiving is starved: {unarchived} records wait");
+    }
 }

@@ -92,7 +92,7 @@ fn a_flood_stops_no_audit() {
 #[ignore = "long"]
 #[should_panic(expected = "an audit was refused")]
 fn known_bug_37_nor_does_one_whose_credits_take_two_seconds() {
-    assert_audited(1, 800 * MS);
+    [800, 1200, 1600].into_iter().for_each(|sync| assert_audited(1, sync * MS));
 }
 
 #[test]

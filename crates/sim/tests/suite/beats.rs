@@ -19,6 +19,8 @@ fn cluster(event_cost: Duration) -> World {
     for ask in [Ask::Issue(currency, 1_000_000.try_into().unwrap()), Ask::Open(1.into(), currency)] {
         world.ask(0, ask).and_then(|_| world.settle()).unwrap();
     }
+    // The load begins with one of the nodes' reports, however long the founding has taken.
+    world.run_for((500 - world.now().subsec_millis() % 500) * MS).unwrap();
     world
 }
 

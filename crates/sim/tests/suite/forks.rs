@@ -31,6 +31,7 @@ fn fork(nodes: usize, formats: Formats, seed: u64, away: Duration) -> (World, us
     let holder = leader(&world);
     let followers = Vec::from_iter(world.nodes().filter(|&it| it != holder && !world.replicas(it).is_empty()));
     world.allow_forks();
+    world.discard_log_marks();
     world.inject(cut(Parties::node(holder))).unwrap();
     world.back_up_with_memory(followers[0]);
     let lag = isolate(&mut world, followers[1]);

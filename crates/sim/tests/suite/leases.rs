@@ -155,6 +155,7 @@ fn known_bug_342_one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_wh
     for (node, dies_after) in (0..3).flat_map(|node| [None, Some(SECOND / 20), Some(SECOND)].map(|it| (node, it))) {
         let mut world = cluster();
         let began = world.now();
+        world.discard_log_marks();
         world.inject(cut(Parties::NODES)).unwrap();
         world.inject(Fault::Clock { node, skew_ms: 3_600_000, rate: 100 }).unwrap();
         if let Some(span) = dies_after {

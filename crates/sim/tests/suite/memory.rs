@@ -373,6 +373,7 @@ fn a_small_follower_is_given_no_more_unarchived_records_than_it_can_hold() {
         world.set_limits(Limits { max_unarchived: 50, ..Limits::default() });
         restart(&mut world, 2);
         world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+        world.discard_log_marks();
         let stop = is_down_meanwhile.then(|| world.inject(Fault::Stop(2)).unwrap());
         for _ in 0..100 {
             transfer(&mut world, 0.into(), 1.into(), 1);
@@ -390,6 +391,7 @@ fn a_small_followers_limit_delays_no_transfer_while_the_archive_works() {
     let (mut world, payers) = eight_shards(1 << 30, Limits::default());
     shrink_a_node(&mut world, Limits { max_unarchived: 2400, ..Limits::default() });
     world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing: 0.0 }).unwrap();
+    world.discard_log_marks();
     world.inject(Fault::Stop(2)).and_then(|_| world.run_for(2000 * MS)).unwrap();
     assert_eq!(delayed_transfers(&mut world, &payers), 0, "so many transfers were delayed");
 }

@@ -215,8 +215,9 @@ fn a_restored_shard_delivers_receipts_of_both_streams_though_it_led_while_they_w
         assert!(world.now() < 60 * SECOND, "no leader {what}");
     };
     let (loading, _) = await_leader("was loading receipts", &|it| it.marker.is_none() && it.receipts > 0);
-    let (shard, loaded) = await_leader("ended the load", &|it| it.replica == loading.replica && it.marker.is_some());
+    let (shard, _) = await_leader("ended the load", &|it| it.replica == loading.replica && it.marker.is_some());
     assert_eq!(shard.receipts as usize, under("0").count());
+    let (_, loaded) = await_leader("serves the payee", &|it| it.marker.is_some_and(|it| it.prefix.contains(to.key())));
     let (_, delivered) = await_leader("delivered all", &|it| it.replica == loading.replica && it.receipts == 0);
     assert!(delivered - loaded < SECOND);
 }

@@ -2,14 +2,17 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use client::Reply;
+use client::{Ask, Reply};
+use ledger::Prefix;
+use node::Limits;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
-use sim::{Damage, Failure, Fault, FaultId, Parties, Shape, World};
+use sim::{Damage, Failure, Fault, FaultId, Parties, Party, Shape, World};
 use wire::Formats;
 
 use crate::{
     archive_access::{cut, leader, open_account, pay},
-    forks::isolate,
+    forks::{isolate, pays_within},
 };
 
 const MS: Duration = Duration::from_millis(1);
@@ -19,7 +22,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn cluster(seed: u64) -> (World, [usize; 3]) {
     let Formats { oldest, newest } = Formats::OF_THIS_BUILD;
     let formats = Formats { oldest, newest: if seed.is_multiple_of(2) { newest } else { oldest } };
-    let world = open_account(World::of_build(formats, Shape::plain(3), seed, 0).unwrap());
+    let world = open_account(World::of_build(formats, Shape::plain(3), seed, crate::fixtures::trace_level()).unwrap());
     let leader = leader(&world);
     (world, [0, 1, 2].map(|place| (leader + place) % 3))
 }
@@ -79,11 +82,12 @@ fn a_reverted_leader_and_a_laggard_confirm_nothing() {
         let (mut world, nodes) = cluster(seed);
         world.allow_forks();
         swap_holder_for_laggard(&mut world, cluster(seed).0, nodes)?;
-        pays(&mut world).map(|_| world)
+        assert!(pays(&mut world)?, "the shard does not serve again");
+        Ok(world)
     });
 }
 
-/// The follower can elect nobody, so it is still in the leader's term.
+/// The follower can elect nobody, so it is still in the leader's term. It must not take a mere proposal for a fork (bug 541).
 #[test]
 fn a_reverted_leader_confirms_nothing_with_a_follower_that_has_the_payment() {
     assert_spends_once(|seed| {
@@ -99,7 +103,8 @@ fn a_reverted_leader_confirms_nothing_with_a_follower_that_has_the_payment() {
         }
         world.run_for(seed as u32 / 10 * SECOND)?;
         world.revert_machine(leader, beside_a_dead_node()?.0)?;
-        pays(&mut world).and_then(|_| pays(&mut world)).map(|_| world)
+        assert!(pays(&mut world)? && pays(&mut world)?, "the shard does not serve again");
+        Ok(world)
     });
 }
 
@@ -116,6 +121,23 @@ fn a_reverted_leader_that_takes_a_payment_before_it_hears_of_its_successor_does_
         world.run_for(seed as u32 * 20 * MS).and_then(|()| world.heal(restore)).and_then(|()| world.run_for(SECOND))?;
         assert!(pays(&mut world)?, "the shard does not serve again");
         Ok(world)
+    });
+}
+
+/// The rest of bug 500. Its rival entry is on its disk, and it has been restarted, so it no longer knows that it led.
+#[test]
+fn nor_does_one_that_is_restarted_before_it_hears_of_its_successor() {
+    assert_spends_once(|seed| {
+        let (mut world, [leader, ..]) = cluster(seed);
+        assert!(pays(&mut world)?);
+        let restore = isolate(&mut world, leader);
+        world.revert_machine(leader, cluster(seed).0)?;
+        pay(&mut world);
+        world.run_for(10 * MS)?;
+        let crash = world.inject(Fault::Crash { node: leader, loses_power: false, damage: None })?;
+        world.run_for(seed as u32 * 20 * MS).and_then(|()| world.heal(crash)).and_then(|()| world.heal(restore))?;
+        assert!(pays(&mut world)?, "the shard does not serve again");
+        world.run_for(SECOND).map(|()| world)
     });
 }
 
@@ -139,14 +161,169 @@ fn a_laggard_that_has_been_away_before_and_caught_up_is_awaited_again() {
 }
 
 #[test]
-#[should_panic(expected = "a balance was spent twice")]
-fn known_bug_17_a_machine_may_be_reverted_while_the_archive_is_away() {
-    assert_spends_once_after(|world, _| world.inject(cut(Parties::NODES)).map(|_| None));
+fn a_machine_may_be_reverted_while_the_archive_is_away() {
+    assert_spends_once(|seed| {
+        let (mut world, [leader, follower, laggard]) = cluster(seed);
+        let lag = isolate(&mut world, laggard);
+        // The archive goes before the first payment, or just after it.
+        assert!(seed < 10 || pays(&mut world)?);
+        let outage = world.inject(cut(Parties::NODES))?;
+        let _is_paid = seed >= 10 || pays(&mut world)?;
+        let absence = isolate(&mut world, leader);
+        world.allow_forks();
+        world.revert_machine(follower, cluster(seed).0)?;
+        world.heal(lag).and_then(|()| pays(&mut world))?;
+        world.heal(outage).and_then(|()| world.heal(absence))?;
+        assert!(has_spent_twice(&world) || pays(&mut world)?, "the shard does not serve again");
+        Ok(world)
+    });
 }
 
 #[test]
-#[should_panic(expected = "a balance was spent twice")]
-fn known_bug_17_a_machine_may_be_reverted_to_a_snapshot_that_has_the_latest_mark() {
+fn a_machine_may_be_reverted_while_the_archive_is_slow() {
+    let slowness = Fault::Archive { nodes: Parties::NODES, delay: 1500 * MS, failing: 0.0 };
+    assert_spends_once_after(|world, _| world.inject(slowness).map(|_| None));
+}
+
+#[test]
+fn a_machine_may_be_reverted_beside_a_voter_that_keeps_being_late() {
+    assert_spends_once_after(|world, laggard| {
+        for _ in 0..5 {
+            let lag = isolate(world, laggard);
+            pays(world).and_then(|_| world.run_for(20 * MS))?;
+            world.heal(lag).and_then(|()| world.run_for(120 * MS))?;
+        }
+        Ok(None)
+    });
+}
+
+/// Bug 94. The operator gives up the only disk that has the payment, which nothing but its log mark shows.
+#[test]
+fn trust_for_an_old_copy_and_a_laggard_undoes_no_payment() {
+    assert_spends_once(|seed| {
+        let (mut world, [holder, old, laggard]) = cluster(seed);
+        let lag = isolate(&mut world, laggard);
+        assert!(pays(&mut world)?);
+        world.back_up(old);
+        assert!(pays(&mut world)?);
+        world.allow_forks();
+        world.allow_blind_trust(old);
+        let mut unplug = |node, damage| world.inject(Fault::Crash { node, loses_power: true, damage });
+        let cuts = [lag, unplug(laggard, None)?, unplug(old, Some(Damage::Rollback))?];
+        unplug(holder, None)?;
+        cuts.into_iter().try_for_each(|cut| world.heal(cut)).and_then(|()| world.run_for(3 * SECOND))?;
+        for node in [laggard, old] {
+            world.ask(0, world.trust(node, Prefix::ROOT, false)).and_then(|_| world.run_for(SECOND))?;
+        }
+        pays(&mut world)?;
+        assert!(has_spent_twice(&world) || world.replicas(old)[0].outdated, "the loss has gone unnoticed");
+        Ok(world)
+    });
+}
+
+/// These are the price: two faults at once stop a shard, until either ends or an operator takes the risk.
+#[test]
+fn a_shard_without_a_voter_and_its_archive_waits_until_either_returns_or_it_is_overruled() {
+    assert_spends_once(|seed| {
+        let (mut world, nodes) = cluster(seed);
+        let (outage, away) = (world.inject(cut(Parties::NODES))?, nodes[seed as usize / 10]);
+        pay(&mut world);
+        world.run_for(seed as u32 % 5 * MS / 4)?;
+        let absence = world.inject(Fault::Crash { node: away, loses_power: false, damage: None })?;
+        assert!(!pays(&mut world)?, "a bare majority has confirmed a payment");
+        let mut others = nodes.into_iter().filter(|&node| node != away);
+        let winner = others.find(|&node| !world.replicas(node)[0].vouched).expect("status shows no wait");
+        match seed % 3 {
+            0 => world.heal(outage)?,
+            1 => world.heal(absence)?,
+            _ => _ = world.ask(0, Ask::TrustWithoutArchive(Party::Node(winner).addr(), Prefix::ROOT))?,
+        }
+        assert!(pays_within(1500 * MS, &mut world), "with seed {seed} the shard does not serve again");
+        Ok(world)
+    });
+}
+
+#[test]
+fn a_leader_without_a_voter_and_its_archive_gives_way_to_a_follower_that_has_the_archive() {
+    assert_spends_once(|seed| {
+        let (mut world, [leader, _, laggard]) = cluster(seed);
+        world.inject(cut(Parties::node(leader)))?;
+        isolate(&mut world, laggard);
+        assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard waits");
+        Ok(world)
+    });
+}
+
+/// Pays among random cuts, restarts, and troubles of the archive.
+fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Result<(), Failure> {
+    for _ in 0..rng.random_range(1..12) {
+        let [node, other] = [(); 2].map(|()| rng.random_range(0..3));
+        let (from, to) = (Parties::node(node), Parties::node(other));
+        match rng.random_range(0..12) {
+            0 | 1 => faults.push(isolate(world, node)),
+            2 => faults.push(world.inject(Fault::Cut { from, to, both_ways: true })?),
+            3 => faults.push(world.inject(cut(if node == other { Parties::NODES } else { from }))?),
+            4 => faults.push(world.inject(Fault::Archive { nodes: Parties::NODES, delay: SECOND, failing: 0.2 })?),
+            5 => world.inject(Fault::Crash { node, loses_power: false, damage: None }).and_then(|it| world.heal(it))?,
+            6..9 if !faults.is_empty() => world.heal(faults.remove(0))?,
+            _ => {}
+        }
+        pay(world);
+        world.run_for(MS.mul_f64(700f64.powf(rng.random())))?;
+    }
+    Ok(())
+}
+
+/// The snapshot is of any moment, and of any node. Once the faults have ended, the shard must serve with no operator.
+fn revert_at_random(seed: u64) -> Result<World, Failure> {
+    let begin = || {
+        let (mut world, mut faults, mut rng) = (cluster(seed).0, Vec::new(), SmallRng::seed_from_u64(seed));
+        if seed % 4 == 2 {
+            // Nodes that restart then keep little of their logs.
+            world.set_limits(Limits { log_bytes: 10_000, tail_bytes: 1000, ..Shape::plain(3).limits });
+        }
+        stir(&mut world, &mut faults, &mut rng).map(|()| (world, faults, rng))
+    };
+    let (mut world, mut faults, mut rng) = begin()?;
+    stir(&mut world, &mut faults, &mut rng)?;
+    world.allow_forks();
+    if rng.random() {
+        faults.drain(..).try_for_each(|fault| world.heal(fault))?;
+        faults.push(isolate(&mut world, rng.random_range(0..3)));
+    }
+    world.revert_machine(rng.random_range(0..3), begin()?.0)?;
+    stir(&mut world, &mut faults, &mut rng)?;
+    faults.into_iter().try_for_each(|fault| world.heal(fault))?;
+    world.run_for(5 * SECOND)?;
+    let serves = pays(&mut world)?;
+    assert!(
+        serves || has_spent_twice(&world),
+        "seed {seed}: the shard does not serve again: {:?}",
+        [0, 1, 2].map(|node| world
+            .replicas(node)
+            .iter()
+            .map(|it| (it.role, it.term, it.applied, it.outdated, it.vouched))
+            .collect::<Vec<_>>())
+    );
+    // Each replica leads in turn, and so shows what it holds.
+    for _ in 0..3 {
+        let leader = leader(&world);
+        let absence = isolate(&mut world, leader);
+        pays(&mut world).and_then(|_| world.heal(absence)).and_then(|()| world.run_for(SECOND))?;
+    }
+    assert!(!has_spent_twice(&world), "seed {seed}: a balance was spent twice");
+    Ok(world)
+}
+
+#[test]
+#[ignore = "long"]
+fn any_machine_may_be_reverted_to_any_moment_among_other_faults() {
+    let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..1000);
+    seeds.into_par_iter().for_each(|seed| _ = revert_at_random(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
+}
+
+#[test]
+fn a_machine_may_be_reverted_to_a_snapshot_that_has_the_latest_mark() {
     assert_spends_once_after(|world, laggard| {
         let lag = isolate(world, laggard);
         pays(world).map(|_| Some(lag))

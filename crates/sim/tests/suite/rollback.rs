@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Prefix, Transfer, TransferId};
+use node::Limits;
 use sim::{Fault, Parties, Party, Shape, World};
 use wire::{Failpoint, ReplicaStatus, Role, Stage};
 
@@ -305,6 +306,16 @@ fn the_latest_folders_are_not_contradicted_by_outdated_copies_that_still_run() {
 /// Bug 503. Both sets of folders have elected a leader in the same term, so their logs seem to match.
 #[test]
 fn an_old_copy_that_has_answered_reads_is_replaced_when_it_meets_the_latest_folders() {
+    assert_diverged_copy_is_replaced(Shape::plain(3).limits);
+}
+
+#[test]
+fn so_is_one_whose_log_is_all_in_a_snapshot() {
+    assert_diverged_copy_is_replaced(Limits { log_bytes: 0, ..Shape::plain(3).limits });
+}
+
+/// The limits are those of the node that keeps its old copy.
+fn assert_diverged_copy_is_replaced(limits: Limits) {
     let mut has_matched = false;
     for seed in 0..6 {
         let (mut world, [lower, _]) = two_shards(3, seed);
@@ -316,7 +327,11 @@ fn an_old_copy_that_has_answered_reads_is_replaced_when_it_meets_the_latest_fold
                 |node| world.inject(Fault::Crash { node, loses_power: loses_power(node), damage: None }).unwrap();
             let stops = [0, 1, 2].map(stop);
             world.exchange_folders(nodes);
-            stops.into_iter().try_for_each(|stop| world.heal(stop)).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+            for (node, stop) in stops.into_iter().enumerate() {
+                world.set_limits(if node == 2 { limits.clone() } else { Shape::plain(3).limits });
+                world.heal(stop).unwrap();
+            }
+            world.run_for(3 * SECOND).unwrap();
             Vec::from_iter(world.replicas(0).iter().map(|it| it.term))
         };
         let hang = Fault::Archive { nodes: Parties::NODES, delay: 100_000 * SECOND, failing: 1.0 };
@@ -335,7 +350,12 @@ fn an_old_copy_that_has_answered_reads_is_replaced_when_it_meets_the_latest_fold
         has_matched = true;
         restart(&mut world, &[0, 1]);
         assert_eq!(balance(&mut world, lower[0]), Some(0));
-        let commands = |node| world.replicas(node).iter().map(|it| it.commands).sum::<u64>();
+        // If the idle shard's old copy has the longest log, the others refuse it, and that shard serves nothing.
+        let leaders = (0..3).flat_map(|node| world.replicas(node)).filter(|it| it.role == Role::Leader && it.vouched);
+        let serving = Vec::from_iter(leaders.map(|it| it.group));
+        let commands = |node| {
+            world.replicas(node).iter().filter(|it| serving.contains(&it.group)).map(|it| it.commands).sum::<u64>()
+        };
         assert_eq!(commands(2), commands(0), "with seed {seed} the third replica has skipped a payment");
     }
     assert!(has_matched, "the terms differ under every seed");

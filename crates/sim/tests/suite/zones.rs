@@ -237,7 +237,8 @@ fn a_slow_zone_gives_up_its_leads_and_no_other_node_is_blamed() {
         cluster.flood_until(1_000, 5 * SECOND, |_| false);
         let slow = cluster.world.nodes().filter(|&node| cluster.world.condition(node).is_some_and(Condition::is_slow));
         assert_eq!(Vec::from_iter(slow), [1, 4, 7], "{:?}", fault(1));
-        assert!(cluster.p99(SECOND) <= 2 * normal, "{:?}", fault(1));
+        let p99 = cluster.p99(SECOND);
+        assert!(p99 <= 2 * normal, "{p99:?} for {normal:?}, with {:?}", fault(1));
     });
 }
 

@@ -3,6 +3,7 @@
 pub(crate) mod backup;
 pub(crate) mod failure_domain;
 pub(crate) mod format;
+pub(crate) mod log_mark;
 pub(crate) mod member;
 pub(crate) mod node_record;
 pub(crate) mod settings;

@@ -1,6 +1,11 @@
 """Times failovers as a client sees them. REPLICAS, FAULT (pause, kill, disk), DELAY (seconds for each request to the archive), ROUNDS."""
 
-from rig import BIN, CONTROL, LAG, Rig, key, os, signal, time, until, verdict
+import os
+import signal
+import time
+
+from harness import BIN, CONTROL, key, until, verdict
+from rig import LAG, Rig
 import re
 
 E = os.environ.get

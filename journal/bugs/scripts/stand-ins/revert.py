@@ -1,7 +1,12 @@
 """A follower is paused, 100 is paid, the other follower goes back (folder and witness), the leader is paused, and 100 is paid again.
 The archive is fast for the first payment, so its mark is stored. Afterwards each request to it takes DELAY s (control: 0.02)."""
 
-from rig import CONTROL, Rig, key, need, os, say, signal, time, until, verdict
+import os
+import signal
+import time
+
+from harness import CONTROL, key, need, say, until, verdict
+from rig import Rig
 
 DELAY = 0.02 if CONTROL else float(os.environ.get("DELAY", 0.12))
 c = Rig(3).up()

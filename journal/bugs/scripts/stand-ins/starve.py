@@ -1,6 +1,13 @@
 """One follower's syncs take SYNC ms (control: none), and each request to the archive DELAY s. RATE transfers a second are offered."""
 
-from rig import BIN, CONTROL, LAG, Rig, collections, key, os, subprocess, threading, time, until, verdict
+import collections
+import os
+import subprocess
+import threading
+import time
+
+from harness import BIN, CONTROL, key, until, verdict
+from rig import LAG, Rig
 
 E = os.environ.get
 SYNC, DELAY, T, RATE = 0 if CONTROL else int(E("SYNC", 120)), float(E("DELAY", 1)), int(E("T", 90)), int(E("RATE", 2000))

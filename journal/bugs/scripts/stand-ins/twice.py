@@ -1,7 +1,15 @@
 """For 0.3 s of every 1.6, one follower's syncs take SYNC ms. Each request to the archive takes DELAY s. The leader never changes.
 Every request is sent once, so each must get a first request's answer. --control leaves the disk alone."""
 
-from rig import CONTROL, LAG, Rig, collections, http, json, key, need, os, threading, time, until, verdict
+import collections
+import http.client
+import json
+import os
+import threading
+import time
+
+from harness import CONTROL, key, need, until, verdict
+from rig import LAG, Rig
 
 E = os.environ.get
 SYNC, DELAY = 0 if CONTROL else int(E("SYNC", 100)), float(E("DELAY", 0.02))

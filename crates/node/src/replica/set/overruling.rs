@@ -30,13 +30,16 @@ struct Overruling {
 }
 
 impl Overrulings {
-    /// Overrules the doubt of the leaders under `prefix`.
+    /// Overrules the leaders under `prefix` that are in doubt, or wait for the archive to stand in for a voter.
     pub fn begin(&mut self, caller: Caller, prefix: Prefix, replicas: &mut Replicas, env: &mut Env) {
-        let led = replicas.values_mut().filter(|it| it.leader.is_some()).map(|it| &mut it.group);
+        let led = replicas
+            .values_mut()
+            .filter(|it| it.leader.is_some() || it.group.consensus.is_victory_withheld())
+            .map(|it| &mut it.group);
         let mut counted = Vec::new();
         for Group { consensus, .. } in led.filter(|it| prefix.contains(it.shard.anchor().0) && !it.shard.is_outdated())
         {
-            if consensus.is_in_doubt() && consensus.leads() {
+            if consensus.is_in_doubt() && consensus.leads() || consensus.is_victory_withheld() {
                 consensus.settle_doubt(Caveat::Overruled, env);
                 let overruling = Overruling { term: consensus.term(), after: consensus.last_index() };
                 self.unconfirmed.insert(consensus.id(), overruling);
@@ -52,7 +55,8 @@ impl Overrulings {
         self.unconfirmed.retain(|id, overruling| {
             let leads = |it: &&mut Group| it.consensus.leads() && it.consensus.term() == overruling.term;
             let Some(group) = replicas.get_mut(id).map(|it| &mut it.group).filter(leads) else {
-                lost.push(*id);
+                // A giver may have ended its merge already.
+                lost.extend(Some(*id).filter(|id| replicas.get_mut(id).is_some()));
                 return false;
             };
             if group.consensus.last_index() == overruling.after && group.consensus.can_propose() {

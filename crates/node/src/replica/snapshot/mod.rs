@@ -87,6 +87,7 @@ impl Snapshots {
         if let Some(saved) = self.saving.take_if(|saving| saving.file() == file).and_then(Saving::finish) {
             self.saved_bytes = group.shard.copy_bytes();
             self.adopt(saved, false, group, env);
+            group.consensus.note_snapshot_saved(env);
         }
         let mut incoming = std::mem::take(&mut self.incoming);
         let is_used = incoming.finish(file, env, |received, env| self.install(received, group, env));

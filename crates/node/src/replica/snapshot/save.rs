@@ -47,6 +47,7 @@ impl Saving {
             let slice = group.shard.next_slice(*copy, records);
             self.file.append(slice.contents, slice.last, env);
             if slice.last {
+                group.consensus.note_snapshot_end(group.applied.index);
                 self.state = State::Syncing(group.snapshot_end());
             }
         }

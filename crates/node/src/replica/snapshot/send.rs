@@ -138,6 +138,10 @@ impl Outgoing {
             lagging.iter().for_each(|member| repair.copy_began(member.replica, group));
             self.sending.iter().for_each(|it| repair.copy_goes_on(it.to.replica, it.times_outgrown(group), group));
         }
+        if !lagging.is_empty() {
+            // A member takes slices only from a leader that it has heard from.
+            group.consensus.send_heartbeat();
+        }
         self.sending.extend(lagging.into_iter().map(|member| Sending::new(member, group, env)));
     }
 }

@@ -240,6 +240,8 @@ pub enum Command {
     BackUp(String, #[arg(key = "with_memory", optional)] bool),
     /// These nodes' storage does not show their witnesses that a volume has been away.
     HideMoves(String),
+    /// The archive takes every log mark, even while it is cut, and keeps none.
+    DiscardLogMarks,
     /// Heals the faults that this command made, or all; or only the `oldest` of them.
     Heal(Option<String>, #[arg(key = "oldest", optional)] bool),
 

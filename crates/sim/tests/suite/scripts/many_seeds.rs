@@ -188,15 +188,14 @@ fn a_sleeper_whose_vote_is_not_needed_does_not_renew_a_deferred_doubt() {
 /// Both of the others start at one instant, and under a few seeds they split their votes.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "t2: no answer yet")]
-fn known_bug_122_a_sleeper_that_decides_a_split_vote_leaves_its_shard_serving() {
+fn a_sleeper_that_decides_a_split_vote_leaves_its_shard_serving() {
     play_under(0..300, &SLEEPER.replace("run 5ms\n", ""));
 }
 
 #[test]
-#[should_panic(expected = "t2: no answer yet")]
-fn known_bug_122_a_sleeper_whose_vote_is_needed_does_not_renew_a_deferred_doubt() {
-    let script = SLEEPER.replace("kill second\n", "unplug second\n").replace("run 5ms\nheal kill\n", "");
+fn a_sleeper_whose_vote_is_needed_does_not_renew_a_deferred_doubt() {
+    let script =
+        SLEEPER.replace("kill second\n", "discard_log_marks\nunplug second\n").replace("run 5ms\nheal kill\n", "");
     assert_eq!(goldenscript::generate(&mut Runner::new(0), &script).unwrap(), script);
 }
 
@@ -285,6 +284,26 @@ fn play_either_way(seeds: u64, script: &str, written: &str, other: &str) {
     assert!((0..seeds).into_par_iter().filter(is_as_written).count() > 0, "no seed gave {written:?}");
 }
 
+/// Which of the two payments is sent again first is chance.
+#[test]
+fn a_slow_sole_voter_leads_only_once_its_log_is_synced() {
+    let script = include_str!("../../../scripts/many-seeds/slow-sole-voter");
+    let unnamed = |text: &str| text.replace("t2: committed", "t1: committed").lines().map(String::from).collect();
+    for seed in 0..10 {
+        let output = goldenscript::generate(&mut Runner::new(seed), script).unwrap();
+        let [found, written]: [std::collections::BTreeSet<String>; 2] = [&output, script].map(unnamed);
+        assert_eq!(found, written, "with seed {seed}");
+    }
+}
+
+/// Whether the giver or the caller hears first is chance.
+#[test]
+fn a_repaired_receiver_is_found_through_another_node() {
+    let paid = "t1: committed as entry 2 of the payer, leaving 70";
+    let script = include_str!("../../../scripts/many-seeds/repaired-receiver-is-found-through-another-node");
+    play_either_way(10, script, &format!("\n{paid}\nsplit of root: released"), &format!(", released\n{paid}"));
+}
+
 /// Which of the two callers hears first is chance.
 #[test]
 fn a_drain_aborts_a_split() {
@@ -337,7 +356,6 @@ fn an_overruling_outlasts_the_leader_that_has_just_confirmed_it() {
     play_under(0..24, script);
 }
 
-/// These seeds do not meet bug 122, so they need no pause.
 #[test]
 fn a_sleeper_needs_no_pause_under_its_first_seeds() {
     play_under(0..20, &SLEEPER.replace("run 5ms\n", ""));

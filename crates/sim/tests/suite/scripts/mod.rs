@@ -69,14 +69,6 @@ fn known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away() {
 }
 
 #[test]
-#[should_panic(expected = "replicas differ")]
-fn known_bug_94_trust_for_an_old_copy_undoes_no_payment() {
-    let script = include_str!("../../../scripts/beyond-the-fault-model/trust-in-a-copy-from-the-last-boot");
-    let script = script.replace("isolate laggard\n", "cut_archive holder\nisolate laggard\n");
-    (0..10).for_each(|seed| _ = goldenscript::generate(&mut Runner::new(seed), &script).unwrap());
-}
-
-#[test]
 fn a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
     let script = include_str!("../../../scripts/hard-cases/receiver-outlasts-its-first-members");
     let script =

@@ -38,7 +38,7 @@ impl Theatre {
             formats.unwrap_or(Formats::OF_THIS_BUILD),
             cluster::shape(command)?,
             seed,
-            std::env::var("TRACE").map_or(0, |level| level.parse().unwrap_or(1)),
+            crate::fixtures::trace_level(),
         )?;
         world.back_up(0);
         let currency = "PNY".parse()?;
@@ -209,6 +209,7 @@ impl Theatre {
                 self.cast.nodes(name)?.into_iter().for_each(|node| back_up(&mut self.world, node))
             }
             Command::HideMoves(name) => self.cast.nodes(name)?.into_iter().for_each(|node| self.world.hide_moves(node)),
+            Command::DiscardLogMarks => self.world.discard_log_marks(),
             Command::Heal(kind, oldest) => {
                 let healed =
                     self.faults.extract_if(.., |(made_by, _)| kind.as_ref().is_none_or(|kind| kind == made_by));

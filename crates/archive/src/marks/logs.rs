@@ -1,0 +1,52 @@
+//! Each group's [`LogMark`]s, as one small object for each number, with the newest first.
+//!
+//! **Invariant:** a mark counts as stored only if its number was free, and it was then found to be the newest. So this is a
+//! compare-and-swap, though old numbers are freed again.
+
+use ledger::GroupId;
+use object_store::path::Path;
+use wire::LogMark;
+
+use crate::{Archive, Error, sealed};
+
+/// How many of a group's marks are kept. They fill a listing's first page, which so passes over no deleted versions.
+const KEPT: u64 = 32;
+
+impl Archive {
+    pub async fn newest_log_mark(&self, group: GroupId) -> Result<Option<LogMark>, Error> {
+        let (verified, newest) = tokio::join!(self.verify(), self.newest_number(group));
+        let Some(path) = verified.and(newest)?.map(|number| path(group, number)) else { return Ok(None) };
+        let contents = self.store.get(&path).await?.ok_or_else(|| Error::Unreachable(format!("{path} has gone")))?;
+        sealed::unseal(&path, &contents).map(Some).map_err(Error::Unreachable)
+    }
+
+    /// Returns whether it is now the group's newest. It may be so after an error too.
+    pub async fn put_log_mark(&self, group: GroupId, mark: LogMark) -> Result<bool, Error> {
+        let own = path(group, mark.number);
+        let put = async {
+            // The listing also shows that no gateway has swallowed the write.
+            let is_ours = self.store.probe(&own, sealed::seal(&own, &mark)).await?;
+            Ok(is_ours && self.newest_number(group).await? == Some(mark.number))
+        };
+        let (verified, is_newest) = tokio::join!(self.verify(), put);
+        let is_newest = verified.and(is_newest)?;
+        if let Some(old) = mark.number.checked_sub(KEPT).filter(|_| is_newest) {
+            let store = self.store.clone();
+            // No payment waits for this, and one that is left behind does no harm.
+            tokio::spawn(async move { store.delete(&path(group, old)).await });
+        }
+        Ok(is_newest)
+    }
+
+    async fn newest_number(&self, group: GroupId) -> Result<Option<u64>, Error> {
+        self.store.first(&folder(group).into(), |name| u64::from_str_radix(name, 16).ok().map(|it| !it)).await
+    }
+}
+
+fn folder(group: GroupId) -> String {
+    format!("marks/logs/{:016x}", group.0)
+}
+
+fn path(group: GroupId, number: u64) -> Path {
+    format!("{}/{:016x}", folder(group), !number).into()
+}

@@ -1,0 +1,186 @@
+//! A voter whose machine is reverted to a snapshot has forgotten votes and entries, and does not know it. Two bare majorities may
+//! share nobody else. So votes and acknowledgements need *backing*: every voter, or else a majority and the
+//! archive. `history::stand_in` asks the archive.
+//!
+//! **Invariant:** a winner writes and sends no entry until its log has been *endorsed* by every voter or by the archive. And its
+//! commit index passes only entries that every voter has synced, or that the archive has acknowledged. No timer ends either wait.
+//!
+//! Each majority has a sound voter, and the archive forgets nothing. So an endorsed log has every committed entry.
+
+use raft::eraftpb::{Entry, Message, MessageType};
+use wire::{ReplicaId, Tip};
+
+use super::{Consensus, Position, digests, state::Backing};
+
+impl Consensus {
+    /// What it has gathered in its present term, if it has won that.
+    fn backing(&self) -> Option<&Backing> {
+        Some(&self.backing).filter(|it| it.term == self.term() && self.leads())
+    }
+
+    fn backing_mut(&mut self) -> &mut Backing {
+        if self.backing.term != self.term() {
+            self.backing = Backing { term: self.term(), ..Backing::default() };
+        }
+        &mut self.backing
+    }
+
+    /// Without this a leader follows plain Raft. That is for one that answers nothing, or that an operator has overruled.
+    pub fn require_backing(&mut self, is_required: bool) {
+        self.backing_mut().is_required = is_required;
+        if self.is_victory_withheld() && (self.is_endorsed() || !is_required) {
+            self.take_office();
+        }
+        let (before, on_quorum, term) = (self.raw.raft.raft_log.committed, self.backing.on_quorum, self.term());
+        self.within_backing(|raw| raw.raft.raft_log.maybe_commit(on_quorum, term));
+        let raft = &mut self.raw.raft;
+        if raft.raft_log.committed > before && raft.should_bcast_commit() {
+            raft.bcast_append();
+        }
+    }
+
+    /// Makes a call in which Raft may commit or send entries, and takes back what lacks backing. Raft has no hook for that.
+    pub(super) fn within_backing<T>(&mut self, call: impl FnOnce(&mut raft::RawNode<super::Tail>) -> T) -> T {
+        let (before, sent) = (self.raw.raft.raft_log.committed, self.raw.raft.msgs.len());
+        let result = call(&mut self.raw);
+        if self.is_victory_withheld() {
+            self.raw.raft.msgs.retain(|message| message.msg_type != MessageType::MsgAppend);
+        }
+        let after = self.raw.raft.raft_log.committed;
+        if let Some(backing) = self.backing().filter(|it| it.is_required && after > before) {
+            let backed = if self.is_endorsed() { self.last_shared().max(backing.archived.unwrap_or(0)) } else { 0 };
+            let (raft, commit) = (&mut self.raw.raft, backed.clamp(before, after));
+            raft.raft_log.committed = commit;
+            raft.msgs[sent..].iter_mut().for_each(|message| message.commit = message.commit.min(commit));
+            self.backing.on_quorum = after.max(self.backing.on_quorum);
+        }
+        result
+    }
+
+    /// The last entry that every voter has synced.
+    pub fn last_shared(&self) -> u64 {
+        let matched = |id: ReplicaId| self.raw.raft.prs().get(id.0).map_or(0, |progress| progress.matched);
+        self.roster.voters.iter().map(|voter| matched(voter.replica)).min().unwrap_or(0)
+    }
+
+    /// The last entry that plain Raft would have committed.
+    pub fn last_on_quorum(&self) -> u64 {
+        self.raw.raft.raft_log.committed.max(self.backing().map_or(0, |it| it.on_quorum))
+    }
+
+    /// What the archive may acknowledge, if anything waits for that. It is never retracted from now on.
+    pub fn offer_tip(&mut self) -> Option<Tip> {
+        let index = Some(self.last_on_quorum()).filter(|&index| index > self.raw.raft.raft_log.committed)?;
+        self.offered = Position { index, term: self.term() };
+        Some(self.tip_at(index))
+    }
+
+    /// The archive has voted for this leader, and has acknowledged its log up to this index.
+    pub fn count_archive(&mut self, index: u64) {
+        self.backing_mut().archived = Some(index);
+    }
+
+    pub fn has_archives_vote(&self) -> bool {
+        self.backing().is_some_and(|it| it.archived.is_some())
+    }
+
+    pub fn is_endorsed(&self) -> bool {
+        // Raft grants a vote to a rival log that is merely as long. The archive knows nothing of what every voter has had.
+        let has_majority = |it: &Backing| !it.is_withheld || self.roster.is_quorum(|voter| self.endorses(voter));
+        self.backing().is_some_and(|it| it.is_unopposed || it.archived.is_some() && has_majority(it))
+    }
+
+    fn endorses(&self, voter: ReplicaId) -> bool {
+        voter == self.id() || self.backing.verdicts.contains(&(voter, true))
+    }
+
+    /// Takes note of where a voter's log ends. It says so in its vote, and again whenever it answers a winner that is withheld.
+    pub(super) fn hear_of_log_end(&mut self, message: &Message) {
+        let is_told = match message.msg_type {
+            MessageType::MsgRequestVoteResponse => !message.reject,
+            MessageType::MsgHeartbeatResponse => message.index > 0 && self.is_victory_withheld(),
+            _ => false,
+        };
+        if !is_told || message.term != self.term() {
+            return;
+        }
+        let (voter, theirs) = (ReplicaId(message.from), digests::tip_in(message));
+        let own = if self.leads() { self.backing.won_with } else { self.log_end() };
+        let may_be_right = theirs.index > self.raw.raft.raft_log.committed && self.differs_from(theirs);
+        let endorses = (theirs.term, theirs.index) <= (own.term, own.index) && !may_be_right;
+        let verdicts = &mut self.backing_mut().verdicts;
+        verdicts.retain(|(other, _)| *other != voter);
+        verdicts.push((voter, endorses));
+        if self.raw.raft.raft_log.match_term(theirs.index, theirs.term) && endorses && theirs.term > 0 {
+            self.backing.log_ends.insert(voter, theirs.index);
+        }
+        self.count_endorsements();
+    }
+
+    fn count_endorsements(&mut self) {
+        self.backing.is_unopposed |= self.roster.voters.iter().all(|voter| self.endorses(voter.replica));
+    }
+
+    /// Raft has just made this replica the leader, and appended its first entry.
+    pub(super) fn note_victory(&mut self) {
+        let Tip { index, term, .. } = self.tip_at(self.last_index() - 1);
+        self.backing_mut().won_with = Position { index, term };
+        self.count_endorsements();
+    }
+
+    /// A voter whose log may have more than this withheld winner's. It might be endorsed where this one is not.
+    pub fn dissenter(&self) -> Option<ReplicaId> {
+        let verdicts = &self.backing().filter(|it| it.is_withheld)?.verdicts;
+        let may_do_better = verdicts.len() + 1 >= self.roster.voters.len() || self.has_archives_vote();
+        verdicts.iter().find(|(_, endorses)| !endorses && may_do_better).map(|&(voter, _)| voter)
+    }
+
+    /// Takes back the winner's first entry, unless it is endorsed already. It then only sends heartbeats.
+    pub fn withhold_victory(&mut self) {
+        if !self.is_endorsed() {
+            self.backing.is_withheld = true;
+            self.truncate(self.backing.won_with.index + 1);
+            self.within_backing(|raw| raw.ping());
+        }
+    }
+
+    pub fn is_victory_withheld(&self) -> bool {
+        self.backing().is_some_and(|it| it.is_withheld)
+    }
+
+    fn take_office(&mut self) {
+        self.backing.is_withheld = false;
+        let raft = &mut self.raw.raft;
+        assert!(raft.append_entry(&mut [Entry::default()]), "Raft dropped a leader's first entry");
+        for (&id, progress) in raft.mut_prs().iter_mut() {
+            // That spares a rejected append, and so wins back some of the time that the archive takes.
+            progress.next_idx = self.backing.log_ends.get(&ReplicaId(id)).map_or(progress.next_idx, |end| end + 1);
+            progress.resume();
+        }
+        raft.bcast_append();
+    }
+
+    /// Steps down, and has this voter campaign at once.
+    pub fn give_way_to(&mut self, successor: ReplicaId) {
+        self.raw.raft.send_timeout_now(successor.0);
+        self.step_down_to(self.term());
+    }
+
+    /// Steps down, since this log lacks what the archive has acknowledged.
+    pub fn renounce(&mut self, lacked: Tip) {
+        self.step_down_to(self.term());
+        self.retract_uncommitted();
+        // Rival entries would keep it from endorsing the holder, who has every one of these that counts.
+        self.truncate(self.raw.raft.raft_log.committed + 1);
+        self.lacked = Some(lacked);
+    }
+
+    /// Whether it has renounced, and has not been sent what it lacked. It then does not campaign.
+    pub fn has_short_log(&self) -> bool {
+        self.lacked.is_some_and(|lacked| !self.holds(lacked))
+    }
+
+    pub(super) fn log_end(&self) -> Position {
+        Position { index: self.last_index(), term: self.raw.raft.raft_log.last_term() }
+    }
+}

@@ -1,0 +1,135 @@
+//! Raft takes a term and an index to name one log. But a leader whose machine is reverted writes other entries in the same places, and
+//! so do old copies that run on their own. So a message that names a place also carries the *digest* of the log up to there.
+//!
+//! **Invariant:** in format 5, two logs with one digest have the same commands. Each entry that is not empty ends with the digest
+//! before it, which makes a hash chain. In format 4 a digest covers only the last such entry.
+//!
+//! It travels in `reject_hint`, which Raft uses only to reject an append. There 0 means unknown, as from an earlier version.
+
+use raft::eraftpb::{Entry, Message, MessageType};
+use wire::Tip;
+
+use super::{Consensus, assurance::Assurance};
+use crate::env::{Env, wal::Record};
+
+/// The place that an append follows, that a heartbeat commits, or at which a voter's log ends.
+pub(super) fn tip_in(message: &Message) -> Tip {
+    Tip { term: message.log_term, index: message.index, digest: Some(message.reject_hint).filter(|&it| it != 0) }
+}
+
+impl Consensus {
+    /// It may not have been written yet.
+    pub(super) fn entry(&self, index: u64) -> Option<&Entry> {
+        let unstable = &self.raw.raft.raft_log.unstable;
+        match index.checked_sub(unstable.offset) {
+            Some(place) => unstable.entries.get(place as usize),
+            None => self.raw.store().get(index),
+        }
+    }
+
+    fn digest(&self, mut index: u64) -> Option<u64> {
+        while let Some(entry) = self.entry(index) {
+            if let Some(digest) = super::tail::digest_of(entry) {
+                return Some(digest);
+            }
+            index -= 1;
+        }
+        self.raw.store().trimmed_digest(index)
+    }
+
+    /// Raft gives term 0 for an entry that is no longer in memory.
+    pub(super) fn tip_at(&self, index: u64) -> Tip {
+        Tip { term: self.raw.raft.raft_log.term(index).unwrap_or(0), index, digest: self.digest(index) }
+    }
+
+    /// The bytes of the next entry.
+    pub(super) fn chain(&self, data: &[u8]) -> Vec<u8> {
+        match self.is_chained && !data.is_empty() {
+            true => [data, &self.digest(self.last_index()).unwrap_or(0).to_le_bytes()].concat(),
+            false => data.to_vec(),
+        }
+    }
+
+    /// Whether Raft would take the two logs for one up to this place, though they are known not to be.
+    pub(super) fn differs_from(&self, theirs: Tip) -> bool {
+        let differs = |digest| self.digest(theirs.index).is_some_and(|own| own != digest);
+        self.raw.raft.raft_log.match_term(theirs.index, theirs.term) && theirs.digest.is_some_and(differs)
+    }
+
+    /// What is no longer in memory is committed, and was compared before that.
+    pub fn holds(&self, tip: Tip) -> bool {
+        let log = &self.raw.raft.raft_log;
+        match tip.index < log.first_index() - 1 {
+            true => log.term(log.first_index() - 1).is_ok_and(|term| term >= tip.term),
+            false => log.match_term(tip.index, tip.term) && !self.differs_from(tip),
+        }
+    }
+
+    /// A heartbeat that commits what this log lacks means that acknowledged entries were lost: the machine was reverted,
+    /// or an operator trusted a stale disk. Raft would panic, or commit whatever lies in their place.
+    pub(super) fn lacks_commit_of(&self, message: &Message) -> bool {
+        message.msg_type == MessageType::MsgHeartbeat
+            && message.term >= self.term()
+            && message.commit > self.raw.raft.raft_log.committed
+            && (message.commit > self.last_index() || message.log_term > 0 && !self.holds(tip_in(message)))
+    }
+
+    /// A snapshot that is being saved ends at this index, whose entry may have left memory by the time that it is complete.
+    pub fn note_snapshot_end(&mut self, index: u64) {
+        self.snapshot_tips.saving = self.tip_at(index);
+    }
+
+    pub fn note_snapshot_saved(&mut self, env: &mut Env) {
+        self.keep_snapshot_tip(self.snapshot_tips.saving, env);
+    }
+
+    /// A snapshot from the leader has no digest, but the next append or heartbeat has. A leader in doubt may have another log.
+    pub(super) fn learn_digest(&mut self, message: &Message, assurance: Assurance, env: &mut Env) {
+        let (log, tip) = (&self.raw.raft.raft_log, tip_in(message));
+        let base = log.first_index() - 1;
+        if self.raw.store().trimmed_digest(base).is_none()
+            && matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat)
+            && assurance == Assurance::PLAIN
+            && tip.digest.is_some()
+            && (base..=log.committed.min(message.commit)).contains(&tip.index)
+            && log.match_term(tip.index, tip.term)
+            && self.digest(tip.index).is_none()
+        {
+            self.keep_snapshot_tip(Tip { digest: tip.digest, ..self.tip_at(base) }, env);
+        }
+    }
+
+    pub fn keep_snapshot_tip(&mut self, tip: Tip, env: &mut Env) {
+        self.snapshot_tips.saved = tip;
+        self.raw.mut_store().learn_trimmed_digest(tip);
+        self.restate_snapshot_tip().iter().for_each(|record| _ = env.wal.append(record));
+    }
+
+    /// The record that a checkpoint writes for it. Format 4 has none.
+    pub fn restate_snapshot_tip(&self) -> Option<Record> {
+        let tip = self.snapshot_tips.saved;
+        (self.is_chained && tip.digest.is_some()).then_some(Record::SnapshotTip(self.id(), tip))
+    }
+
+    /// Call it before the log changes again.
+    pub(super) fn add_digest(&self, message: &mut Message) {
+        use MessageType::*;
+        let index = match (message.msg_type, message.reject) {
+            (MsgAppend | MsgAppendResponse, false) => message.index,
+            (MsgRequestPreVote | MsgRequestVote, _) | (MsgRequestPreVoteResponse | MsgRequestVoteResponse, true) => {
+                message.commit
+            }
+            // A leader that has sent it an entry has no more use for this.
+            (MsgRequestVoteResponse | MsgHeartbeatResponse, false) if self.log_end().term < message.term => {
+                (message.log_term, message.index) = (self.log_end().term, self.last_index());
+                message.index
+            }
+            (MsgHeartbeat, _) => {
+                (message.log_term, message.index) = (self.term_at(message.commit).unwrap_or(0), message.commit);
+                message.index
+            }
+            _ => return,
+        };
+        message.reject_hint = self.digest(index).unwrap_or(0);
+    }
+}
