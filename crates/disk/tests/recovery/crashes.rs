@@ -269,3 +269,20 @@ fn a_start_makes_a_folder_durable_that_has_just_been_moved() {
         assert_eq!(machine.start().node.writes, Vec::from_iter(0..=13), "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the folder is lost")]
+fn known_bug_543_a_moved_folder_is_made_durable_though_its_first_start_fails() {
+    for steps in 0..20 {
+        let mut machine = Machine::default();
+        machine.found().unwrap();
+        commit(&mut machine.start(), 1..=12);
+        machine.folder = machine.folder.unsynced_copy();
+        machine.folder.fail_after(Some(steps));
+        drop(machine.try_start());
+        machine.folder.fail_after(None);
+        commit(&mut machine.start(), [13]);
+        machine.lose_power(0);
+        assert!(machine.start().node.writes.contains(&13), "the folder is lost");
+    }
+}
