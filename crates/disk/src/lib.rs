@@ -9,6 +9,7 @@
 //! | `rejected-N/` | files that could not be trusted. They are never erased |
 
 mod directory;
+mod durable;
 mod error;
 mod filler;
 mod folder;

@@ -23,6 +23,7 @@ use wire::{Boot, DiskId};
 
 use crate::{
     Error, Fault, File, Folder, Log, Sizes, Snapshots,
+    durable::make_durable,
     format::Name,
     replay::replay,
     run::Run,
@@ -197,6 +198,7 @@ impl<F: Folder> Disk<F> {
         let node = reader.finish(admitted.identity())?;
         // The segments beyond the tail are about to be deleted, so the head must stop naming them.
         head.write(&self.folder)?;
+        make_durable(&self.folder, &head, &admitted.snapshots)?;
         head.replace_last_segment(&self.folder, &tail_bytes)?;
         Ok((admitted, node, standing))
     }

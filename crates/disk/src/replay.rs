@@ -69,8 +69,6 @@ pub fn replay<F: Folder>(
         if let Some(tail) = &mut tail {
             tail.is_broken |= !segment.ends_at(&bytes, end.unwrap_or(LABEL_BYTES));
         }
-        // Whatever has copied or moved the folder may not have synced it.
-        segment.file.sync()?;
         if let Some(end) = end {
             tail_bytes = segment.cut(head.disk, bytes, end);
         }
@@ -80,7 +78,7 @@ pub fn replay<F: Folder>(
 
 /// Some disks give an error for a sector that a power cut has torn. Such a block reads as zeros here, which never pass for filler.
 /// It must fail twice, around a good read of the file's label, so that a disk which is away for a moment loses no record.
-fn read_around_torn_blocks<F: File>(file: &F) -> io::Result<Vec<u8>> {
+pub fn read_around_torn_blocks<F: File>(file: &F) -> io::Result<Vec<u8>> {
     let is_unreadable = |offset: usize, buffer: &mut [u8]| match file.read(offset as u64, buffer) {
         Err(error) if error.raw_os_error() == Some(EIO) => Ok(true),
         result => result.map(|()| false),

@@ -99,13 +99,23 @@ impl Head {
     /// sync alone would succeed without writing anything. They may as well have been synced and acknowledged, so they
     /// are not written again where they lie: a power cut could destroy that sector. A synced copy takes the file's name.
     pub fn replace_last_segment(&self, folder: &impl Folder, bytes: &[u8]) -> io::Result<()> {
+        self.replace(folder, Name::Segment(self.last_segment), |copy| copy.write(0, bytes))?;
+        folder.sync()
+    }
+
+    /// Gives `name` to a new file, once `write` has filled it and it is synced. This head must be the one on the disk.
+    pub fn replace<F: Folder>(
+        &self,
+        folder: &F,
+        name: Name,
+        write: impl FnOnce(&F::File) -> io::Result<()>,
+    ) -> io::Result<()> {
         // The head does not name this one, so after a crash any release deletes it.
         let copy = Name::Segment(self.last_segment + 1).text();
         let file = folder.create(&copy)?;
-        file.write(0, bytes)?;
+        write(&file)?;
         file.sync()?;
-        folder.rename(&copy, &Name::Segment(self.last_segment).text())?;
-        folder.sync()
+        folder.rename(&copy, &name.text())
     }
 
     pub fn segments(&self) -> std::ops::RangeInclusive<u64> {

@@ -102,8 +102,7 @@ pub fn read(
         let bytes = file.read_up_to(offset, size)?;
         match Record::decode(id.0, &bytes).filter(|record| record.number == number) {
             Some(Record { kind: Kind::Contents, body, .. }) => each(body)?,
-            // Whatever has copied or moved the folder may not have synced it.
-            Some(Record { kind: Kind::Mark, .. }) => return Ok(file.sync()?),
+            Some(Record { kind: Kind::Mark, .. }) => return Ok(()),
             None => return Err(Fault::Rejected(format!("slice {number} of `{}` is damaged", name.text()))),
         }
         (offset, number) = (offset + size, number + 1);

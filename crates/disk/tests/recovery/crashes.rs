@@ -203,7 +203,7 @@ fn a_power_cut_that_destroys_a_block_during_a_start_loses_nothing_that_was_synce
 /// synced, or its sync failed, and then it must last from the first start that has read it.
 #[test]
 fn two_starts_that_are_cut_short_at_any_steps_lose_nothing_that_was_synced_or_read() {
-    const STEPS: u32 = 32;
+    const STEPS: u32 = 48;
     let endings = || (0..=STEPS).flat_map(|steps| [(steps, false), (steps, true)]);
     for (first, second) in endings().flat_map(|first| endings().map(move |second| (first, second))) {
         for has_failed in [false, true] {
@@ -271,15 +271,16 @@ fn a_start_makes_a_folder_durable_that_has_just_been_moved() {
 }
 
 #[test]
-#[should_panic(expected = "the folder is lost")]
-fn known_bug_543_a_moved_folder_is_made_durable_though_its_first_start_fails() {
-    for steps in 0..20 {
+fn a_moved_folder_is_made_durable_though_its_first_start_fails() {
+    for failures in (0..40).flat_map(|first| (0..60).map(move |second| [first, second])) {
         let mut machine = Machine::default();
         machine.found().unwrap();
         commit(&mut machine.start(), 1..=12);
         machine.folder = machine.folder.unsynced_copy();
-        machine.folder.fail_after(Some(steps));
-        drop(machine.try_start());
+        for steps in failures {
+            machine.folder.fail_after(Some(steps));
+            drop(machine.try_start());
+        }
         machine.folder.fail_after(None);
         commit(&mut machine.start(), [13]);
         machine.lose_power(0);
