@@ -2098,3 +2098,13 @@ No second reader has checked these yet. A shard without a voter and its archive 
 - On real processes, `rolled_back_to_an_uncommitted_mark` gives `trust --without-archive` to the two followers that pay without their leader and the archive.
 - `known_bug_37_nor_does_one_*` no longer showed with syncs of 0.8 s, so it tries 1.2 and 1.6 s too.
 - `a_restored_shard_delivers_receipts_of_both_streams_*` counts its second from when the payee's shard is loaded too, which now happens to come last.
+
+## The operator of `witnessed-leaps`
+
+No second reader has checked this yet. In seed 9 all clocks leap at once and the store's does not, so they are [tied until an operator sets them](../../docs/concepts/history.md#tied-clocks).
+The seeds' operator looked only at a cluster that took 5 s to settle. This one had no call open and settled in under 2 s, so nobody set the clocks, and the last payments were rightly refused.
+The operator now also looks once such a payment has waited 5 s. It still acts only if status shows a tie, and undoes only leaps that the store lacks. The seeds, the faults and the limit of 60 s are as they were.
+
+## The steps of a start
+
+No second reader has checked this yet. `two_starts_that_are_cut_short_*` checks that it has tried every step of a start. The fix of bug 543 adds steps, so it tries 48 where it tried 32.

@@ -13,7 +13,7 @@ use crate::{Failure, Party, World};
 /// For all that is left to do: to elect, replace, deliver, release and drop.
 const BOUND: Duration = Duration::from_secs(30);
 /// A group with all of its voters has a leader by now, so an operator looks at those that have none.
-const OPERATOR_WAITS: Duration = Duration::from_secs(5);
+pub(crate) const OPERATOR_WAITS: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
 
 /// Every replica, with its node.

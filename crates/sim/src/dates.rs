@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use client::{Ask, Reply, Wait};
 use ledger::{Account, AccountId, Transfer, TransferId};
 
-use crate::{Failure, Path, World};
+use crate::{Failure, Path, World, calm::OPERATOR_WAITS};
 
 /// After the faults are healed, every account must pay without the archive within this time.
 const PAYS_WITHIN: Duration = Duration::from_secs(60);
@@ -58,7 +58,12 @@ impl World {
     }
 
     fn await_call(&mut self, call: usize) -> Result<(), Failure> {
-        let deadline = self.now() + PAYS_WITHIN;
+        let (operator_due, deadline) = (self.now() + OPERATOR_WAITS, self.now() + PAYS_WITHIN);
+        while self.calls()[call].is_open() && self.step(operator_due)? {}
+        // A cluster with no call open settles before the operator has looked at it, even if some clocks are tied.
+        if self.calls()[call].is_open() {
+            self.set_tied_clocks()?;
+        }
         while self.calls()[call].is_open() && self.step(deadline)? {}
         Ok(())
     }
