@@ -2085,7 +2085,7 @@ The tests of bugs 342 and 460 are expected failures again, since their fix paid 
 **Bug 710.** The packages' tests that a stuck read takes no other kind's connection now have three stuck reads, the first before any other call, since a lone read may borrow. The pretend node of `backlog.py` has a listen queue of 1,024. With 100 its first test failed on starved cores, probably by overflowing.
 ## Log marks
 
-No second reader has checked these yet. A shard without a voter and its archive [now waits](../decisions/log-marks.md), which `a_shard_without_a_voter_and_its_archive_waits_*` checks.
+A shard without a voter and its archive [now waits](../decisions/log-marks.md), which `a_shard_without_a_voter_and_its_archive_waits_*` checks.
 
 - Stories that had a bare majority confirm without the archive now `discard_log_marks`: the archive takes those at once, and keeps none. Their faults and assertions are as they were, and they get no help from the new marks.
   They are the six `left-behind-*` that cut the archive, `late-mount-is-not-excused`, `leaving-voter-is-needed`, both of `beyond-the-fault-model`, `forks.rs`, two tests of a small follower in `memory.rs`, one of a sleeper, and that of bug 342.
@@ -2108,3 +2108,14 @@ The operator now also looks once such a payment has waited 5 s. It still acts on
 ## The steps of a start
 
 No second reader has checked this yet. `two_starts_that_are_cut_short_*` checks that it has tried every step of a start. The fix of bug 543 adds steps, so it tries 48 where it tried 32.
+**A second reader** read these changes, and ran none of them against the earlier code.
+
+| Change | Verdict |
+| --- | --- |
+| `discard_log_marks` in the stories of old folders and forks; `trust` on real processes; either order of two lines; beats; the restored shard's second | Sound. `leaving-voter-is-needed` also lost its cut of the archive, which only served to keep a mark out. |
+| `vouched-majority-is-in-no-doubt`, and the test of bug 342 | **Weaker,** as the promise is. They pass only beside an archive that no cluster has. So does the sleeper's, which is therefore no proof that bug 122 is fixed. |
+| `a_small_followers_limit_delays_no_transfer_while_the_archive_works` | **The reason above does not fit.** Its archive is slow, not away, and the change hides the marks' delay. It still tests the follower's limit. |
+| Bug 503 | Sound: the read before the comparison shows that the payment's shard serves. That the idle shard stops is a new cost. |
+| Bug 504 | Its workload is lighter. It has yet to be seen failing with the larger parts on the first stand-ins. |
+| Bugs 94 and 37 | Sound for what they claim. The first accepts an outdated shard, so it shows that the loss is noticed, not that the payment is kept. |
+| `the_staged_records_of_a_merge_*` | Sound. The 40 payments that it wanted during the outage were bug 493, and its other two counts are unchanged. |
