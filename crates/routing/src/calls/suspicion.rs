@@ -238,10 +238,11 @@ impl<T> Calls<T> {
             });
         if let Some((which, sent)) = inquiry {
             self.health.note_answer(from, sent, None);
-            if let (Answer::Retry(Unavailable::Unreachable), Some(suspicion)) =
-                (answer, self.suspicions.get_mut(&which))
-            {
-                suspicion.note_witness(from, now);
+            match (answer, self.suspicions.get_mut(&which)) {
+                (Answer::Retry(Unavailable::Unreachable), Some(suspicion)) => suspicion.note_witness(from, now),
+                // It has told of the shard's return, and may be the only node with no backlog.
+                (Answer::StillLeads { .. }, Some(suspicion)) => _ = suspicion.witnesses.remove(from),
+                _ => {}
             }
             if self.refresh.is_some()
                 && let Some(suspicion) =
