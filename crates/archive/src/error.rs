@@ -43,6 +43,8 @@ pub enum Error {
     Missing(FileId),
     #[error("archive file {0} is damaged ({1}); restore it from a backup")]
     Damaged(FileId, String),
+    #[error("{1}")]
+    RuinedLogMark(u64, String),
     #[error("archive file {0} already exists with other contents")]
     Taken(FileId),
     #[error("the archive refuses this node's credentials: {0}")]
@@ -103,6 +105,7 @@ impl Error {
             }
             Error::Missing(_) => "an archive file is missing",
             Error::Damaged(..) => "an archive file is damaged",
+            Error::RuinedLogMark(..) => "a log mark in the archive is damaged",
             Error::Taken(_) => "an archive file already exists with other contents",
             Error::Denied(_) => "the archive refuses this node's credentials",
             Error::Unreachable(_) => "the archive cannot be reached, or fails requests",

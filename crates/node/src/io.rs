@@ -220,6 +220,8 @@ pub enum ArchiveResult {
     MarkWritten(ArchiveMark, Result<(), String>),
     Marks(GroupId, Result<Vec<ArchiveMark>, String>),
     LogMarkRead(Office, Result<Option<LogMark>, String>),
+    /// The newest has this number, and cannot be decoded.
+    LogMarkRuined(Office, u64, String),
     /// Whether it is now the newest.
     LogMarkWritten(Office, Result<bool, String>),
     PartWritten(PartId, Result<(), String>),

@@ -2,6 +2,8 @@
 //!
 //! **Invariant:** a mark counts as stored only if its number was free, and it was then found to be the newest. So this is a
 //! compare-and-swap, though old numbers are freed again.
+//!
+//! An object holds its mark twice, since a bare majority must wait if it cannot read the newest.
 
 use ledger::GroupId;
 use object_store::path::Path;
@@ -15,9 +17,12 @@ const KEPT: u64 = 32;
 impl Archive {
     pub async fn newest_log_mark(&self, group: GroupId) -> Result<Option<LogMark>, Error> {
         let (verified, newest) = tokio::join!(self.verify(), self.newest_number(group));
-        let Some(path) = verified.and(newest)?.map(|number| path(group, number)) else { return Ok(None) };
+        let Some(number) = verified.and(newest)? else { return Ok(None) };
+        let path = path(group, number);
         let contents = self.store.get(&path).await?.ok_or_else(|| Error::Unreachable(format!("{path} has gone")))?;
-        sealed::unseal(&path, &contents).map(Some).map_err(Error::Unreachable)
+        let (first, second) = contents.split_at(contents.len() / 2);
+        let mark = sealed::unseal(&path, first).or_else(|_| sealed::unseal(&path, second));
+        mark.map(Some).map_err(|reason| Error::RuinedLogMark(number, reason))
     }
 
     /// Returns whether it is now the group's newest. It may be so after an error too.
@@ -25,7 +30,7 @@ impl Archive {
         let own = path(group, mark.number);
         let put = async {
             // The listing also shows that no gateway has swallowed the write.
-            let is_ours = self.store.probe(&own, sealed::seal(&own, &mark)).await?;
+            let is_ours = self.store.probe(&own, sealed::seal(&own, &mark).repeat(2).into()).await?;
             Ok(is_ours && self.newest_number(group).await? == Some(mark.number))
         };
         let (verified, is_newest) = tokio::join!(self.verify(), put);

@@ -232,3 +232,22 @@ async fn a_log_marks_number_is_taken_once_even_after_it_has_been_deleted() {
     }
     assert_eq!(archive.newest_log_mark(group).await.unwrap(), Some(mark(49, 2)));
 }
+
+/// Bug 613.
+#[tokio::test]
+async fn a_log_mark_outlasts_any_flipped_bit_and_one_that_is_ruined_is_named() {
+    let (folder, group) = (tempfile::tempdir().unwrap(), GroupId(1));
+    let archive = in_folder(folder.path(), CLUSTER);
+    let mark = LogMark { number: 1, term: 2, leader: ReplicaId(3), tip: Tip::default() };
+    assert!(archive.claim().await.is_ok() && archive.put_log_mark(group, mark).await.unwrap());
+    let file = folder.path().join("marks/logs/0000000000000001/fffffffffffffffe");
+    let sound = std::fs::read(&file).unwrap();
+    for place in 0..sound.len() {
+        let mut damaged = sound.clone();
+        damaged[place] ^= 1;
+        std::fs::write(&file, damaged).unwrap();
+        assert_eq!(archive.newest_log_mark(group).await.unwrap(), Some(mark));
+    }
+    std::fs::write(&file, "").unwrap();
+    assert!(matches!(archive.newest_log_mark(group).await, Err(archive::Error::RuinedLogMark(1, _))));
+}

@@ -6,6 +6,8 @@
 //! commit index passes only entries that every voter has synced, or that the archive has acknowledged. No timer ends either wait.
 //!
 //! Each majority has a sound voter, and the archive forgets nothing. So an endorsed log has every committed entry.
+//!
+//! Only a group that is in doubt or overruled ever commits more, and it stays so until that has backing too.
 
 use raft::eraftpb::{Entry, Message, MessageType};
 use wire::{ReplicaId, Tip};
@@ -25,7 +27,7 @@ impl Consensus {
         &mut self.backing
     }
 
-    /// Without this a leader follows plain Raft. That is for one that answers nothing, or that an operator has overruled.
+    /// Without this a leader follows plain Raft. That is for one whose shard stops for good, or that an operator has overruled.
     pub fn require_backing(&mut self, is_required: bool) {
         self.backing_mut().is_required = is_required;
         if self.is_victory_withheld() && (self.is_endorsed() || !is_required) {
@@ -47,14 +49,31 @@ impl Consensus {
             self.raw.raft.msgs.retain(|message| message.msg_type != MessageType::MsgAppend);
         }
         let after = self.raw.raft.raft_log.committed;
-        if let Some(backing) = self.backing().filter(|it| it.is_required && after > before) {
-            let backed = if self.is_endorsed() { self.last_shared().max(backing.archived.unwrap_or(0)) } else { 0 };
-            let (raft, commit) = (&mut self.raw.raft, backed.clamp(before, after));
+        if let Some(backing) = self.backing().filter(|_| after > before) {
+            let (backed, first) = (self.last_backed(), if backing.has_read { backing.won_with.index + 1 } else { 0 });
+            let commit = if backing.is_required { backed.max(first).clamp(before, after) } else { after };
+            if commit > before.max(backed) {
+                self.backing.unbacked = commit;
+            }
+            let raft = &mut self.raw.raft;
             raft.raft_log.committed = commit;
             raft.msgs[sent..].iter_mut().for_each(|message| message.commit = message.commit.min(commit));
             self.backing.on_quorum = after.max(self.backing.on_quorum);
         }
         result
+    }
+
+    fn last_backed(&self) -> u64 {
+        if self.is_endorsed() { self.last_shared().max(self.backing.archived.unwrap_or(0)) } else { 0 }
+    }
+
+    /// Whether all that it has committed has backing.
+    pub fn is_backed(&self) -> bool {
+        self.backing().is_some_and(|it| it.unbacked == 0 || it.unbacked <= self.last_backed())
+    }
+
+    pub fn awaits_backing(&self) -> bool {
+        self.last_on_quorum() > self.raw.raft.raft_log.committed || !self.is_backed()
     }
 
     /// The last entry that every voter has synced.
@@ -70,7 +89,7 @@ impl Consensus {
 
     /// What the archive may acknowledge, if anything waits for that. It is never retracted from now on.
     pub fn offer_tip(&mut self) -> Option<Tip> {
-        let index = Some(self.last_on_quorum()).filter(|&index| index > self.raw.raft.raft_log.committed)?;
+        let index = self.awaits_backing().then(|| self.last_on_quorum())?;
         self.offered = Position { index, term: self.term() };
         Some(self.tip_at(index))
     }
@@ -78,6 +97,12 @@ impl Consensus {
     /// The archive has voted for this leader, and has acknowledged its log up to this index.
     pub fn count_archive(&mut self, index: u64) {
         self.backing_mut().archived = Some(index);
+    }
+
+    /// The archive has nothing against this leader, which may store nothing there.
+    pub fn count_reading(&mut self) {
+        self.count_archive(0);
+        self.backing.has_read = true;
     }
 
     pub fn has_archives_vote(&self) -> bool {

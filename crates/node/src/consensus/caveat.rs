@@ -14,6 +14,9 @@
 //! A voter may have slept through the comparison. So a leader drops a deferred doubt that it has only from votes which it did not
 //! need. That loses no doubt that is owed: the network might have lost those votes, and it would then have won without one.
 //! Nor does it if the leader holds the activation: a doubt that was still owed would have come with that entry.
+//!
+//! An overruling also lets a majority do without the archive, so one sleeper must not bring it back. A candidate that is vouched for
+//! outright takes none from a vote: it would have come with the entries. And an overruled winner is in doubt unless a quorum is overruled.
 
 use raft::eraftpb::{Message, MessageType};
 
@@ -33,8 +36,18 @@ impl Consensus {
         self.caveat == Caveat::Deferred && self.vouching.is_cleared(&self.raw.raft)
     }
 
+    /// Whether no voter of this leader is known to be anything but an old copy, or the replacement of one.
+    pub fn may_be_all_old(&self) -> bool {
+        let is_plain = self.is_vouched_outright() && self.caveat == Caveat::None;
+        !is_plain && self.vouching.plain_voters(&self.raw.raft).next().is_none()
+    }
+
     /// Lets this leader vouch outright for its replicas, which take this caveat.
     pub fn settle_doubt(&mut self, caveat: Caveat, env: &mut Env) {
+        if self.is_overruled() && caveat == Caveat::None && self.can_propose() {
+            // Whoever sleeps through this then has too short a log to win.
+            self.propose(&[]);
+        }
         self.set_caveat(caveat, env);
         self.vouching.clear(&self.raw.raft);
     }
@@ -62,6 +75,7 @@ impl Consensus {
         match message.msg_type {
             _ if message.term < self.term() => {}
             MsgAppend | MsgHeartbeat if assurance.is_outright() => self.set_caveat(caveat, env),
+            MsgRequestVoteResponse if caveat == Caveat::Overruled && self.is_vouched_outright() => {}
             MsgAppend | MsgHeartbeat | MsgRequestVoteResponse => self.set_caveat(caveat.max(self.caveat), env),
             _ => {}
         }

@@ -38,7 +38,7 @@ impl Consensus {
     }
 
     /// Raft gives term 0 for an entry that is no longer in memory.
-    pub(super) fn tip_at(&self, index: u64) -> Tip {
+    pub fn tip_at(&self, index: u64) -> Tip {
         Tip { term: self.raw.raft.raft_log.term(index).unwrap_or(0), index, digest: self.digest(index) }
     }
 

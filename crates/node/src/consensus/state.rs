@@ -101,6 +101,10 @@ pub(super) struct Backing {
     pub on_quorum: u64,
     /// The last entry that the archive has acknowledged. None until it has voted.
     pub archived: Option<u64>,
+    /// Whether the archive's vote is only a reading, which lets the first entry be committed and does not back it.
+    pub has_read: bool,
+    /// The last entry that it has committed without backing.
+    pub unbacked: u64,
 }
 
 /// Where a replica's snapshots end, with the digests that their files lack.

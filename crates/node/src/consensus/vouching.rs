@@ -84,7 +84,7 @@ pub(super) struct Vouching {
 struct OutrightVote {
     term: u64,
     voter: u64,
-    has_caveat: bool,
+    caveat: Caveat,
 }
 
 struct VoteRequest {
@@ -160,20 +160,29 @@ impl Vouching {
         self.cleared_term = raft.term;
     }
 
-    /// Clears a leader that needed no unvouched or provisional vote.
-    pub fn review_victory(&mut self, raft: &Raft) {
+    /// Clears a leader that needed no unvouched or provisional vote. An overruled one counts only voters that are overruled too.
+    pub fn review_victory(&mut self, raft: &Raft, is_overruled: bool) {
         if raft.state == StateRole::Leader && !self.is_cleared(raft) {
-            let others = self.outright_votes.iter().filter(|vote| vote.term == raft.term).map(|vote| vote.voter);
+            let counts = |vote: &&OutrightVote| !is_overruled || vote.caveat == Caveat::Overruled;
+            let others = self.outright_votes_in(raft.term).filter(counts).map(|vote| vote.voter);
             if raft.prs().has_quorum(&others.chain(self.is_vouched_outright().then_some(raft.id)).collect()) {
                 self.clear(raft);
             }
         }
     }
 
+    fn outright_votes_in(&self, term: u64) -> impl Iterator<Item = &OutrightVote> {
+        self.outright_votes.iter().filter(move |vote| vote.term == term)
+    }
+
+    /// Those of its voters that are vouched for outright and have no caveat.
+    pub fn plain_voters(&self, raft: &Raft) -> impl Iterator<Item = u64> {
+        self.outright_votes_in(raft.term).filter(|vote| vote.caveat == Caveat::None).map(|vote| vote.voter)
+    }
+
     /// Whether this replica makes a quorum with those of its voters that are vouched for outright and have no caveat.
     pub fn has_quorum_without_caveats(&self, raft: &Raft) -> bool {
-        let others = self.outright_votes.iter().filter(|vote| vote.term == raft.term && !vote.has_caveat);
-        raft.prs().has_quorum(&others.map(|vote| vote.voter).chain([raft.id]).collect())
+        raft.prs().has_quorum(&self.plain_voters(raft).chain([raft.id]).collect())
     }
 
     /// Starts another run, unvouched. What this one was granted, it was granted under false pretences.
@@ -222,8 +231,8 @@ impl Vouching {
                 let is_outright = envelope.vouched && assurance.is_outright();
                 if is_outright && message.term == raft.term && envelope.echo == Some(self.run) {
                     self.outright_votes.retain(|vote| vote.term >= raft.term && vote.voter != message.from);
-                    let has_caveat = assurance.caveat() != Caveat::None;
-                    self.outright_votes.push(OutrightVote { term: message.term, voter: message.from, has_caveat });
+                    let caveat = assurance.caveat();
+                    self.outright_votes.push(OutrightVote { term: message.term, voter: message.from, caveat });
                 }
                 let asked = raft.state == StateRole::Candidate && message.term == raft.term;
                 if asked && envelope.echo == Some(self.run) {

@@ -50,6 +50,15 @@ enum State {
     Passed(Marker),
 }
 
+/// How a leader's latest comparison, which may be an early one, has come out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Comparison {
+    Open,
+    Unreadable,
+    Behind,
+    Passed,
+}
+
 impl Default for State {
     fn default() -> State {
         State::Due(Duration::ZERO)
@@ -131,6 +140,15 @@ impl RollbackCheck {
     /// What a request that needs the comparison is told until then.
     pub fn reason_to_wait(&self) -> Unavailable {
         if self.has_failed { Unavailable::ArchiveUnreadable } else { Unavailable::NoOwner }
+    }
+
+    pub fn comparison(&self, shard: &Shard) -> Comparison {
+        match self.state {
+            _ if self.has_passed(shard) || self.has_passed_early() => Comparison::Passed,
+            State::Suspect => Comparison::Behind,
+            _ if self.has_failed => Comparison::Unreadable,
+            _ => Comparison::Open,
+        }
     }
 
     pub fn has_passed(&self, shard: &Shard) -> bool {

@@ -4,13 +4,19 @@
 //! So the marks of a group describe one log, whatever its replicas have forgotten, and a winner's mark fences every earlier leader.
 //!
 //! The timers here decide only when to ask, and who asks. None of them lets anything go ahead without an answer.
+//!
+//! A group that may be all old copies stores nothing until it has passed a comparison, or it would shut out the latest folders.
+//! Its leader only reads the mark, which is enough for the first entry that the comparison needs.
 
 use std::time::Duration;
 
 use placement::Peers as _;
 use wire::{LogMark, Member};
 
-use super::timeouts::{STALL_TIMEOUT, STAND_IN_PAUSES, VOTER_TIMEOUT};
+use super::{
+    rollback::Comparison,
+    timeouts::{STALL_TIMEOUT, STAND_IN_PAUSES, VOTER_TIMEOUT},
+};
 use crate::{ArchiveTask, Office, cluster::peers::Peers, env::Env, group::Group};
 
 /// It begins afresh with each term in which its replica is a candidate.
@@ -22,9 +28,14 @@ pub(crate) struct StandIn {
     state: State,
     /// An entry that waits for the last voter, and since when. One is timed at once.
     probe: Option<(u64, Duration)>,
+    /// The commit index, and since when it has been held back there.
+    held_back: Option<(u64, Duration)>,
     /// The first failure since a mark was stored, or since none was wanted.
     failing_since: Option<Duration>,
     next_attempt: Duration,
+    /// Whether the archive has given an error, or an operator has said that it is away, since a mark was last stored.
+    is_away: bool,
+    ruined: Option<Ruined>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -37,9 +48,17 @@ enum State {
     Writing(LogMark),
 }
 
+/// A newest mark that cannot be decoded.
+#[derive(Clone, Copy)]
+struct Ruined {
+    number: u64,
+    /// An entry that was proposed after it was found. Once every voter has that, this log holds all that the mark helped to commit.
+    roll_call: Option<u64>,
+}
+
 impl StandIn {
     /// Call it before a winner can write or send anything.
-    pub fn review(&mut self, group: &mut Group, peers: &Peers, env: &mut Env) {
+    pub fn review(&mut self, comparison: Comparison, group: &mut Group, peers: &Peers, env: &mut Env) {
         let Some(office) = group.office() else { return };
         if self.term != office.term {
             *self = StandIn { term: office.term, ..StandIn::default() };
@@ -48,13 +67,17 @@ impl StandIn {
                 self.begin_reading(office, env);
             }
         }
-        let consensus = &mut group.consensus;
-        if !consensus.leads() {
+        if !group.consensus.leads() {
             return;
         }
-        // Such a leader answers nothing, and may be an old copy, which must add nothing to the archive.
-        let is_mute = consensus.is_in_doubt() || consensus.has_forked() || group.shard.is_outdated();
-        let needs_backing = !is_mute && !consensus.is_overruled();
+        self.is_away |= comparison == Comparison::Unreadable;
+        let (is_waived, consensus) = (self.is_waived(group), &mut group.consensus);
+        let may_store = comparison == Comparison::Passed || !consensus.may_be_all_old();
+        // Such a leader commits only the entry that stops its shard for good, and tells nobody anything.
+        let is_condemned = consensus.has_forked()
+            || group.shard.is_outdated()
+            || comparison == Comparison::Behind && !may_store && consensus.has_archives_vote();
+        let needs_backing = !is_condemned && !is_waived;
         if !std::mem::replace(&mut self.has_won, true) {
             (self.won_at, self.failing_since) = (env.now, None);
             if needs_backing {
@@ -62,33 +85,58 @@ impl StandIn {
             }
         }
         consensus.require_backing(needs_backing);
+        if let Some(Ruined { roll_call: roll_call @ None, .. }) = &mut self.ruined
+            && consensus.can_propose()
+        {
+            *roll_call = Some(consensus.propose(&[]));
+        }
+        let commit = consensus.hard_state().commit;
+        let held_back = self.held_back.filter(|&(index, _)| index == commit).unwrap_or((commit, env.now));
+        self.held_back = (consensus.is_victory_withheld() || consensus.last_on_quorum() > commit).then_some(held_back);
 
         let is_failing = self.failing_since.is_some();
-        if !self.is_wanted(group, peers, env) {
+        if is_condemned || !self.is_wanted(group, peers, env) {
             self.failing_since = None;
-        } else if let Some(voter) = group.consensus.dissenter().filter(|_| is_failing || self.is_stalled(group, env)) {
+        } else if let Some(voter) = group.consensus.dissenter().filter(|_| is_failing || self.is_stalled(env)) {
             group.consensus.give_way_to(voter);
-        } else if needs_backing && self.failing_since.is_some_and(|since| env.is_due(since + STALL_TIMEOUT)) {
-            give_way(group, peers, env);
-            self.ask(is_mute, group, env);
         } else {
-            self.ask(is_mute, group, env);
+            let stuck_since = self.failing_since.zip(self.held_back).map(|(failing, (_, held))| failing.max(held));
+            if stuck_since.is_some_and(|since| env.is_due(since + STALL_TIMEOUT)) {
+                give_way(self.ruined.is_none(), group, peers, env);
+            }
+            self.ask(may_store, group, env);
         }
     }
 
-    /// Whether it has long been waiting to take office.
-    pub fn is_stalled(&self, group: &Group, env: &Env) -> bool {
-        group.consensus.is_victory_withheld() && env.now >= self.won_at + STALL_TIMEOUT
+    /// Whether a majority goes on alone. That takes an operator's word, which a majority has logged, and an archive that is away.
+    fn is_waived(&self, group: &Group) -> bool {
+        self.is_away && group.consensus.is_overruled() && !group.consensus.is_in_doubt()
+    }
+
+    pub fn hear_that_archive_is_away(&mut self) {
+        self.is_away = true;
+    }
+
+    fn is_stalled(&self, env: &Env) -> bool {
+        self.held_back.is_some_and(|(_, since)| env.now >= since + STALL_TIMEOUT)
+    }
+
+    /// Whether this replica leads, and can commit nothing for want of a voter and the archive. An idle one has not yet tried.
+    pub fn is_blocked(&self, group: &Group, is_archive_failing: bool, env: &Env) -> bool {
+        let consensus = &group.consensus;
+        let lacks_voter = || consensus.roster().voters.iter().any(|voter| consensus.misses(voter.replica, env));
+        consensus.leads()
+            && !self.is_waived(group)
+            && (self.is_stalled(env) && (consensus.is_victory_withheld() || self.failing_since.is_some())
+                || is_archive_failing && lacks_voter())
     }
 
     fn is_wanted(&mut self, group: &Group, peers: &Peers, env: &mut Env) -> bool {
         let consensus = &group.consensus;
-        if consensus.has_forked() || group.shard.is_outdated() {
-            return false;
-        }
         // Old copies may all endorse each other.
-        if consensus.is_in_doubt() || consensus.is_overruled() {
-            return !consensus.has_archives_vote();
+        let owes_reading = (consensus.is_in_doubt() || consensus.is_overruled()) && !consensus.has_archives_vote();
+        if owes_reading || self.ruined.is_some() {
+            return true;
         }
         if !consensus.is_endorsed() {
             return env.is_due(self.won_at + VOTER_TIMEOUT);
@@ -96,34 +144,38 @@ impl StandIn {
         let (shared, on_quorum) = (consensus.last_shared(), consensus.last_on_quorum());
         self.probe.take_if(|(index, _)| *index <= shared);
         let is_slow = |voter: &Member| peers.report(&voter.addr).is_some_and(|it| it.condition.is_slow());
-        on_quorum > consensus.hard_state().commit
+        consensus.awaits_backing()
             && (env.is_due(self.probe.get_or_insert((on_quorum, env.now)).1 + VOTER_TIMEOUT)
                 || consensus.roster().voters.iter().any(is_slow))
     }
 
-    fn ask(&mut self, is_mute: bool, group: &mut Group, env: &mut Env) {
+    fn ask(&mut self, may_store: bool, group: &mut Group, env: &mut Env) {
         let Some(office) = group.office().filter(|_| env.is_due(self.next_attempt)) else { return };
+        let consensus = &mut group.consensus;
         match self.state {
             State::Reading | State::Writing(_) => {}
             State::Unread => self.begin_reading(office, env),
             State::Known(Some(mark))
                 if mark.term > office.term || mark.term == office.term && mark.leader != office.leader =>
             {
-                group.consensus.step_down_to(mark.term)
+                consensus.step_down_to(mark.term)
             }
-            State::Known(Some(mark)) if !group.consensus.holds(mark.tip) => {
-                // Those have committed without backing, so it is too late to wait for the holder.
-                match is_mute || group.consensus.is_overruled() {
-                    true => group.consensus.report_fork(),
-                    false => group.consensus.renounce(mark.tip),
+            State::Known(Some(mark)) if !consensus.holds(mark.tip) => {
+                // It has taken office since that mark, so no holder is to be waited for. A mark of its own shows a revert.
+                let is_too_late = mark.term < office.term && !consensus.is_victory_withheld();
+                match is_too_late && (consensus.is_in_doubt() || consensus.is_overruled()) {
+                    true => consensus.report_fork(),
+                    false => consensus.renounce(mark.tip),
                 }
             }
-            // Every voter has left the earlier terms, or has been given up, so there is nobody to fence.
-            State::Known(_) if is_mute => group.consensus.count_archive(0),
-            State::Known(_) if group.consensus.is_victory_withheld() && group.consensus.has_archives_vote() => {}
+            State::Known(_) if !may_store && !consensus.has_archives_vote() => {
+                consensus.count_reading();
+                env.wake_by(env.now);
+            }
+            State::Known(_) if !may_store || consensus.is_victory_withheld() && consensus.has_archives_vote() => {}
             State::Known(newest) => {
                 let (number, earlier) = newest.map_or_else(Default::default, |it| (it.number + 1, it.tip));
-                let tip = group.consensus.offer_tip().filter(|tip| tip.index > earlier.index).unwrap_or(earlier);
+                let tip = consensus.offer_tip().filter(|tip| tip.index > earlier.index).unwrap_or(earlier);
                 let mark = LogMark { number, term: office.term, leader: office.leader, tip };
                 env.use_archive(ArchiveTask::WriteLogMark(office, mark));
                 self.state = State::Writing(mark);
@@ -137,13 +189,28 @@ impl StandIn {
     }
 
     pub fn read(&mut self, result: &Result<Option<LogMark>, String>, _: &mut Group, env: &Env) {
+        self.is_away |= result.is_err();
         let &Ok(newest) = result else { return self.fail(env) };
-        self.state = State::Known(newest);
+        (self.state, self.ruined) = (State::Known(newest), None);
+    }
+
+    /// A ruined mark counts as an archive that is away. Whoever may do without the archive takes it for a mark of its own.
+    pub fn found_ruined(&mut self, number: u64, group: &Group, env: &Env) {
+        let ruined = self.ruined.filter(|it| it.number == number).unwrap_or(Ruined { number, roll_call: None });
+        (self.ruined, self.is_away) = (Some(ruined), true);
+        let consensus = &group.consensus;
+        if ruined.roll_call.is_some_and(|index| index <= consensus.last_shared() || self.is_waived(group)) {
+            let (term, leader, tip) = (self.term, consensus.id(), consensus.tip_at(consensus.hard_state().commit));
+            self.state = State::Known(Some(LogMark { number, term, leader, tip }));
+        } else {
+            self.fail(env);
+        }
     }
 
     pub fn written(&mut self, result: &Result<bool, String>, group: &mut Group, env: &Env) {
+        self.is_away = result.is_err();
         let (State::Writing(mark), Ok(true)) = (self.state, result) else { return self.fail(env) };
-        (self.state, self.failing_since) = (State::Known(Some(mark)), None);
+        (self.state, self.failing_since, self.ruined) = (State::Known(Some(mark)), None, None);
         if !group.consensus.is_endorsed() {
             // A voter that has not voted will not acknowledge the first entry either.
             self.probe = Some((group.consensus.last_index() + 1, self.won_at));
@@ -159,14 +226,15 @@ impl StandIn {
 }
 
 /// Lets a voter try that reaches the archive. If there is none, a leader steps down all the same, which frees the calls that it holds.
-fn give_way(group: &mut Group, peers: &Peers, env: &Env) {
+fn give_way(may_another_do_better: bool, group: &mut Group, peers: &Peers, env: &Env) {
     let consensus = &group.consensus;
     let may_succeed = |voter: &&Member| {
         voter.replica != consensus.id() && group.is_responsive(voter, env) && peers.reaches_archive(&voter.addr)
     };
-    match consensus.roster().voters.iter().find(may_succeed).map(|voter| voter.replica) {
+    match consensus.roster().voters.iter().find(may_succeed).filter(|_| may_another_do_better).map(|voter| voter.replica) {
         Some(voter) => group.consensus.give_way_to(voter),
-        None if consensus.is_victory_withheld() => {}
+        // It holds no call yet, and may be sending a snapshot to the voter that it lacks.
+        None if group.applied.term != consensus.term() => {}
         None => group.consensus.step_down_to(0),
     }
 }

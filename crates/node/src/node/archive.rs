@@ -65,6 +65,9 @@ impl Node {
                 }
             }
             ArchiveResult::LogMarkRead(office, result) => self.tell_stand_in(office, result, StandIn::read),
+            ArchiveResult::LogMarkRuined(office, number, reason) => {
+                self.tell_stand_in::<()>(office, Err(reason), |it, _, group, env| it.found_ruined(number, group, env))
+            }
             ArchiveResult::LogMarkWritten(office, result) => self.tell_stand_in(office, result, StandIn::written),
             ArchiveResult::PartWritten(part, result) => {
                 let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());

@@ -91,7 +91,7 @@ impl Node {
             replicas: self
                 .replicas
                 .values()
-                .map(|replica| replica.status(self.replicas.is_demoted(replica), &cx.env))
+                .map(|replica| replica.status(self.replicas.is_demoted(replica), cx.archive.is_failing(), &cx.env))
                 .collect(),
             counters: cx.env.metrics.counters(cx.env.now),
             facts: Facts {
@@ -164,7 +164,7 @@ impl Node {
 }
 
 impl Replica {
-    fn status(&self, is_demoted: bool, env: &Env) -> ReplicaStatus {
+    fn status(&self, is_demoted: bool, is_archive_failing: bool, env: &Env) -> ReplicaStatus {
         let Group { id, consensus, shard, applied, commands, .. } = &self.group;
         let giving = shard.giving().map(|giving| (giving.handoff(), giver::stage(giving)));
         let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
@@ -175,7 +175,7 @@ impl Replica {
         };
         // A new group has no comparison to wait for until it is activated.
         let awaits_archive = consensus.is_in_doubt() && !(shard.marker().is_none() && consensus.is_doubt_deferred())
-            || self.stand_in.is_stalled(&self.group, env);
+            || self.stand_in.is_blocked(&self.group, is_archive_failing, env);
         ReplicaStatus {
             replica: consensus.id(),
             group: *id,

@@ -68,7 +68,9 @@ impl Gate {
                     ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),
-                    ArchiveResult::LogMarkRead(office, _) => ArchiveResult::LogMarkRead(office, cut.map(|()| None)),
+                    ArchiveResult::LogMarkRead(office, _) | ArchiveResult::LogMarkRuined(office, ..) => {
+                        ArchiveResult::LogMarkRead(office, cut.map(|()| None))
+                    }
                     ArchiveResult::LogMarkWritten(office, _) => {
                         ArchiveResult::LogMarkWritten(office, cut.map(|()| false))
                     }

@@ -340,7 +340,12 @@ impl Store {
             }
             ArchiveTask::ReadLogMark(office) => {
                 let read = async { self.archive(cluster)?.newest_log_mark(office.group).await };
-                ArchiveResult::LogMarkRead(office, self.probe_if_failed(self.report(read.await)))
+                let read = read.await;
+                let ruined = if let Err(archive::Error::RuinedLogMark(number, _)) = read { Some(number) } else { None };
+                match (ruined, self.probe_if_failed(self.report(read))) {
+                    (Some(number), Err(reason)) => ArchiveResult::LogMarkRuined(office, number, reason),
+                    (_, read) => ArchiveResult::LogMarkRead(office, read),
+                }
             }
             ArchiveTask::WriteLogMark(office, mark) => {
                 let write = async { self.archive(cluster)?.put_log_mark(office.group, mark).await };

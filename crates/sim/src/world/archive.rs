@@ -181,6 +181,10 @@ impl World {
             ArchiveTask::ReadMarks(group, query, _) => {
                 ArchiveResult::Marks(group, result.map(|()| self.marks_for(query)))
             }
+            ArchiveTask::ReadLogMark(office) if result.is_ok() && self.damaged_log_marks.contains(&office.group) => {
+                let number = self.log_mark(office.group).map_or(0, |it| it.number);
+                ArchiveResult::LogMarkRuined(office, number, "a log mark is damaged".into())
+            }
             ArchiveTask::ReadLogMark(office) => {
                 ArchiveResult::LogMarkRead(office, result.map(|()| self.log_mark(office.group)))
             }
@@ -188,6 +192,7 @@ impl World {
                 let is_newest = self.log_mark(office.group).is_none_or(|it| it.number < mark.number || it == mark);
                 if is_newest && (result.is_ok() || self.rng.random()) {
                     self.log_marks.iter_mut().for_each(|marks| _ = marks.insert(office.group, mark));
+                    self.damaged_log_marks.retain(|&group| group != office.group);
                 }
                 ArchiveResult::LogMarkWritten(office, result.map(|()| is_newest))
             }
@@ -251,6 +256,11 @@ impl World {
 
     fn log_mark(&self, group: GroupId) -> Option<LogMark> {
         self.log_marks.as_ref()?.get(&group).copied()
+    }
+
+    /// Ruins the contents of each group's newest log mark.
+    pub fn damage_log_marks(&mut self) {
+        self.damaged_log_marks = self.log_marks.iter().flat_map(|marks| marks.keys().copied()).collect();
     }
 
     /// From now on the archive takes every log mark at once, whatever its other faults, and keeps none. A bare majority then

@@ -134,6 +134,8 @@ pub struct World {
     marks: BTreeSet<ArchiveMark>,
     /// None once they are [discarded](World::discard_log_marks).
     log_marks: Option<BTreeMap<ledger::GroupId, wire::LogMark>>,
+    /// The groups whose newest log mark cannot be decoded.
+    damaged_log_marks: Vec<ledger::GroupId>,
     backups: archive::Backups,
     unsynced: unsynced::Unsynced,
     /// None unless it was restored from another world's backup.
@@ -215,6 +217,7 @@ impl World {
             archive: archive::Files::new(),
             marks: BTreeSet::new(),
             log_marks: Some(BTreeMap::new()),
+            damaged_log_marks: Vec::new(),
             backups: archive::Backups::default(),
             unsynced: unsynced::Unsynced::new(seed),
             inheritance: None,

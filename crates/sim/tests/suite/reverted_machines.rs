@@ -254,6 +254,124 @@ fn a_leader_without_a_voter_and_its_archive_gives_way_to_a_follower_that_has_the
     });
 }
 
+fn crash(world: &mut World, node: usize) -> Result<FaultId, Failure> {
+    world.inject(Fault::Crash { node, loses_power: false, damage: None })
+}
+
+/// Gives `trust --without-archive` to the nodes that are running.
+fn waive(world: &mut World) -> Result<(), Failure> {
+    for node in Vec::from_iter(world.nodes().filter(|&node| !world.replicas(node).is_empty())) {
+        world.ask(0, Ask::TrustWithoutArchive(Party::Node(node).addr(), Prefix::ROOT))?;
+    }
+    world.run_for(SECOND)
+}
+
+/// Leaves every replica overruled. Gives the archive's outage.
+fn overrule_all(world: &mut World) -> Result<FaultId, Failure> {
+    let (outage, absence) = (world.inject(cut(Parties::NODES))?, crash(world, 0)?);
+    assert!(!pays(world)?, "a bare majority has confirmed a payment");
+    waive(world).and_then(|()| world.heal(absence)).and_then(|()| world.run_for(SECOND))?;
+    assert!(pays(world)?, "an overruled shard does not serve");
+    Ok(outage)
+}
+
+/// Leaves every replica provisional. Gives the archive's outage.
+fn reboot_all(world: &mut World) -> Result<FaultId, Failure> {
+    let outage = world.inject(cut(Parties::NODES))?;
+    let cuts = [0, 1, 2].map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: None }));
+    cuts.into_iter().try_for_each(|cut| world.heal(cut?))?;
+    world.run_for(3 * SECOND).map(|()| outage)
+}
+
+/// The laggard sleeps through the end of the outage that `begin` gives. Snapshot, payment and revert all come after that.
+fn assert_bears_a_revert_beside_a_sleeper(begin: fn(&mut World) -> Result<FaultId, Failure>) {
+    assert_spends_once(|seed| {
+        let prepare = || {
+            let mut world = cluster(seed).0;
+            let outage = begin(&mut world)?;
+            let laggard = (leader(&world) + 2) % 3;
+            let lag = isolate(&mut world, laggard);
+            world.heal(outage).and_then(|()| world.run_for(5 * SECOND)).map(|()| (world, laggard, lag))
+        };
+        let (mut world, laggard, lag) = prepare()?;
+        let leader = leader(&world);
+        let follower = 3 - leader - laggard;
+        assert!(pays(&mut world)?);
+        world.allow_forks();
+        let (delay, failing) = [(MS, 0.0), (300 * MS, 0.0), (MS, 1.0)][seed as usize % 3];
+        let faults =
+            [isolate(&mut world, leader), world.inject(Fault::Archive { nodes: Parties::NODES, delay, failing })?];
+        world.revert_machine(follower, prepare()?.0)?;
+        world.heal(lag).and_then(|()| pays(&mut world))?;
+        faults.into_iter().try_for_each(|fault| world.heal(fault))?;
+        world.run_for(2 * SECOND)?;
+        assert!(has_spent_twice(&world) || pays(&mut world)?, "with seed {seed} the shard does not serve again");
+        Ok(world)
+    });
+}
+
+/// Bug 610.
+#[test]
+fn a_laggard_that_is_still_overruled_waives_nothing() {
+    assert_bears_a_revert_beside_a_sleeper(overrule_all);
+}
+
+/// Bug 612.
+#[test]
+fn a_laggard_that_is_still_provisional_does_not_get_its_shard_outdated() {
+    assert_bears_a_revert_beside_a_sleeper(reboot_all);
+}
+
+/// Nodes then keep little of their logs, so a laggard soon needs a snapshot.
+fn keep_short_logs(world: &mut World) {
+    world.set_limits(Limits { log_bytes: 10_000, tail_bytes: 1000, slice_records: 4, ..Shape::plain(3).limits });
+}
+
+/// Bug 611.
+#[test]
+fn a_voter_that_returns_while_the_archive_is_away_gets_its_snapshot_however_long_that_takes() {
+    assert_spends_once(|seed| {
+        let (mut world, nodes @ [.., laggard]) = cluster(seed);
+        keep_short_logs(&mut world);
+        for node in nodes {
+            crash(&mut world, node).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND))?;
+        }
+        let absence = crash(&mut world, laggard)?;
+        for account in 2..2000 {
+            world.ask(0, Ask::Open(account.into(), "PNY".parse().unwrap())).and_then(|_| world.run_for(MS))?;
+        }
+        world.run_for(SECOND).and_then(|()| world.inject(cut(Parties::NODES)))?;
+        assert!(!pays(&mut world)?, "a bare majority has confirmed a payment");
+        world.inject(Fault::SlowDisk { node: laggard, delay: 50 * MS })?;
+        world.heal(absence)?;
+        assert!(pays_within(30 * SECOND, &mut world), "with seed {seed} a whole shard does not serve");
+        Ok(world)
+    });
+}
+
+/// Bug 613. Nothing tells what a ruined mark said, so a bare majority must wait.
+#[test]
+fn a_ruined_mark_is_superseded_once_every_voter_is_back_or_an_operator_says_so() {
+    assert_spends_once(|seed| {
+        let (mut world, [first, _, laggard]) = cluster(seed);
+        let lag = isolate(&mut world, laggard);
+        assert!(pays(&mut world)?);
+        world.heal(lag).and_then(|()| world.run_for(SECOND))?;
+        world.damage_log_marks();
+        let absence = crash(&mut world, first)?;
+        assert!(!pays(&mut world)?, "a bare majority has confirmed a payment");
+        if seed >= 10 {
+            waive(&mut world)?;
+            assert!(pays(&mut world)?, "an overruled shard does not serve");
+        }
+        world.heal(absence).and_then(|()| world.run_for(5 * SECOND))?;
+        let second = leader(&world);
+        crash(&mut world, second)?;
+        assert!(pays(&mut world)?, "with seed {seed} the mark still stops a majority");
+        Ok(world)
+    });
+}
+
 /// Pays among random cuts, restarts, and troubles of the archive.
 fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Result<(), Failure> {
     for _ in 0..rng.random_range(1..12) {
@@ -265,6 +383,7 @@ fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Res
             3 => faults.push(world.inject(cut(if node == other { Parties::NODES } else { from }))?),
             4 => faults.push(world.inject(Fault::Archive { nodes: Parties::NODES, delay: SECOND, failing: 0.2 })?),
             5 => world.inject(Fault::Crash { node, loses_power: false, damage: None }).and_then(|it| world.heal(it))?,
+            9 if node == other => world.damage_log_marks(),
             6..9 if !faults.is_empty() => world.heal(faults.remove(0))?,
             _ => {}
         }
@@ -278,9 +397,18 @@ fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Res
 fn revert_at_random(seed: u64) -> Result<World, Failure> {
     let begin = || {
         let (mut world, mut faults, mut rng) = (cluster(seed).0, Vec::new(), SmallRng::seed_from_u64(seed));
-        if seed % 4 == 2 {
-            // Nodes that restart then keep little of their logs.
-            world.set_limits(Limits { log_bytes: 10_000, tail_bytes: 1000, ..Shape::plain(3).limits });
+        if seed % 4 >= 2 {
+            keep_short_logs(&mut world);
+        }
+        match seed % 5 {
+            0 => faults.push(reboot_all(&mut world)?),
+            kind @ (1 | 2) => {
+                // An operator's word covers the time of the overruling, so the snapshot is from after it. One replica sleeps on.
+                let outage = if kind == 1 { overrule_all(&mut world)? } else { reboot_all(&mut world)? };
+                faults.push(isolate(&mut world, rng.random_range(0..3)));
+                world.heal(outage).and_then(|()| world.run_for(5 * SECOND))?;
+            }
+            _ => {}
         }
         stir(&mut world, &mut faults, &mut rng).map(|()| (world, faults, rng))
     };
@@ -318,7 +446,7 @@ fn revert_at_random(seed: u64) -> Result<World, Failure> {
 #[test]
 #[ignore = "long"]
 fn any_machine_may_be_reverted_to_any_moment_among_other_faults() {
-    let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..1000);
+    let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..2500);
     seeds.into_par_iter().for_each(|seed| _ = revert_at_random(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
 }
 

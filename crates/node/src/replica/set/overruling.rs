@@ -10,8 +10,10 @@ use wire::{Answer, Member, ReplicaId};
 
 use super::Replicas;
 use crate::{
+    context::Context,
     env::{Env, output::Caller, wal::Caveat},
     group::Group,
+    replica::Replica,
 };
 
 const LEAD_LOST: &str = "a shard lost its leader before the other replicas had heard of this; run the command again";
@@ -31,15 +33,15 @@ struct Overruling {
 
 impl Overrulings {
     /// Overrules the leaders under `prefix` that are in doubt, or wait for the archive to stand in for a voter.
-    pub fn begin(&mut self, caller: Caller, prefix: Prefix, replicas: &mut Replicas, env: &mut Env) {
-        let led = replicas
-            .values_mut()
-            .filter(|it| it.leader.is_some() || it.group.consensus.is_victory_withheld())
-            .map(|it| &mut it.group);
-        let mut counted = Vec::new();
-        for Group { consensus, .. } in led.filter(|it| prefix.contains(it.shard.anchor().0) && !it.shard.is_outdated())
-        {
-            if consensus.is_in_doubt() && consensus.leads() || consensus.is_victory_withheld() {
+    pub fn begin(&mut self, caller: Caller, prefix: Prefix, replicas: &mut Replicas, cx: &mut Context) {
+        let (mut counted, env) = (Vec::new(), &mut cx.env);
+        let is_meant =
+            |it: &Group| it.consensus.leads() && prefix.contains(it.shard.anchor().0) && !it.shard.is_outdated();
+        for Replica { group, stand_in, .. } in replicas.values_mut().filter(|it| is_meant(&it.group)) {
+            let (is_blocked, consensus) =
+                (stand_in.is_blocked(group, cx.archive.is_failing(), env), &mut group.consensus);
+            if consensus.is_in_doubt() || is_blocked {
+                stand_in.hear_that_archive_is_away();
                 consensus.settle_doubt(Caveat::Overruled, env);
                 let overruling = Overruling { term: consensus.term(), after: consensus.last_index() };
                 self.unconfirmed.insert(consensus.id(), overruling);
