@@ -149,20 +149,7 @@ That promise was given up instead: they hold [a lease](../decisions/fence-lease.
 The tests are `leases::a_replaced_cluster_that_cannot_reach_its_fence_has_stopped_paying_when_its_replacement_begins` on real processes, `crates/sim/tests/suite/leases.rs`, and the seeds of `--faults fence`,
 which fail if the old cluster answers a payment that was made after the wait.
 
-### Log marks: built, and not yet taken
+### Testing of the log marks
 
-The commits `69ea7374..072506cd` have a second design, with its own page in the journal and bugs 540 to 543: every commit and election needs all voters, or a majority and a conditional write to the archive.
-It closes the three cases, and bugs 94, 500, 503 and 504, in the simulator. A rolling upgrade and four checked records passed on real processes.
-It costs a write to the archive for each commit while a voter is away, and a shard without a voter and its archive waits.
-
-Independent testing of it, on real processes, found four bugs. They are to be mended before it is taken.
-
-| it showed | cause | left to try |
-| --- | --- | --- |
-| A follower sleeps through the end of `trust --without-archive`. One later revert spends a balance twice. | Its vote passes the waiver on. | Waive only if a quorum has logged that. |
-| Without the archive, a voter that needs a snapshot never catches up, and the shard stays stopped. | `give_way` steps down every 0.5 s, which ends the sending. | Keep the lead while that voter catches up. |
-| With a laggard that is still provisional, one revert outdates the shard for good. | A winner in doubt commits as plain Raft. | Withhold any winner that lacks a vote. |
-| One damaged mark stops a shard that lacks a node. | No successor can be written without reading it. | Let a whole shard write past it, and name it in status. |
-
-Three bugs that it found are open until then. A reverted node can give one payment another's answer (540), a reverted leader can stop its shard for good (541), and a reverted follower can commit forgotten entries (542).
-So is 543: a failed first sync leaves a copied folder unsynced. Their tests are in those commits.
+Their first form is in the commits `69ea7374..072506cd`. A rolling upgrade and four checked records passed on it. Independent testing on real processes found four bugs, which were mended before it was taken:
+[610](610-a-stale-waiver-spends-twice.md), [611](611-a-returning-voter-never-gets-its-snapshot.md), [612](612-a-provisional-laggard-outdates-the-shard.md) and [613](613-a-damaged-mark-stops-a-majority.md).

@@ -44,6 +44,14 @@ The first version passed every written story, and failed that search under 7 of 
 
 It then passed 10,000 seeds.
 
+## No exempt states
+
+The first form let a leader that was in doubt or overruled commit as plain Raft does. The guess was that the first answers nothing and the second has an operator's word. But one sleeper's vote could bring back either state
+([bugs 610](../bugs/610-a-stale-waiver-spends-twice.md) and [612](../bugs/612-a-provisional-laggard-outdates-the-shard.md)). Now every winner is withheld, and nothing that lacks backing is told to a caller, unless a quorum is overruled and the archive has just failed.
+
+To have even a group of old copies store marks would need no case at all. It lost on paper: their tip would shut out the latest folders, and a *tentative* tip needs rules of its own for being withdrawn.
+The search now begins with an overruling or a power cut under three seeds of five, keeps short logs under half, and ruins the newest mark under one of seven.
+
 ## Cost
 
 - While a voter is away, a payment waits for two to four requests to the archive, and a failover for up to eight ([bug 505](../bugs/505-a-slow-archive-delays-a-failover.md)).
@@ -56,5 +64,6 @@ It then passed 10,000 seeds.
 
 ## What is not covered
 
-- A group that is in doubt or overruled commits as plain Raft does. The first answers nothing, though a split's new group is repaired meanwhile. The second has an operator's word.
+- A winner none of whose voters is vouched for outright commits its first entry on a reading of the mark. If it dies before that entry has backing, and a voter is then reverted to before it, the shard may be outdated. That is by reading.
+- A snapshot from the time of an overruling is covered only by the operator's word.
 - A rival log that is still uncommitted when the power goes may get its shard outdated. One that a restarted leader holds beside a dead third node waits for that node. Neither gives an answer.

@@ -2119,3 +2119,10 @@ No second reader has checked this yet. `two_starts_that_are_cut_short_*` checks 
 | Bug 504 | Its workload is lighter. It has yet to be seen failing with the larger parts on the first stand-ins. |
 | Bugs 94 and 37 | Sound for what they claim. The first accepts an outdated shard, so it shows that the loss is noticed, not that the payment is kept. |
 | `the_staged_records_of_a_merge_*` | Sound. The 40 payments that it wanted during the outage were bug 493, and its other two counts are unchanged. |
+
+## Log marks for a leader in doubt
+
+No second reader has checked these yet. Both follow from [bug 612](../bugs/612-a-provisional-laggard-outdates-the-shard.md).
+
+- `replacements-inherit-a-new-groups-doubt` cuts the archive after its three repairs, where it did so before them. **Its claim that such a group is repaired without the archive is no longer true.** That the replacements inherit the doubt is checked as before.
+- `overruled-shard-is-repaired-once-compared` names the node that it trusts as the `winner`, since a `leader` is one that has committed. Its faults and its output are the same.

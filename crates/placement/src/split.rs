@@ -45,8 +45,11 @@ fn saturates_node(load: &ShardLoad, view: &View) -> bool {
     // A node that paces its callers answers promptly whatever it has taken up, so Little's law gives their wait.
     let is_saturated =
         |it: &Sample| it.is_saturated || it.node_utilization > SATURATED_BUSY && it.keeps_waiting(LONG_WAIT);
-    load.is_recently(|sample| is_saturated(sample) && sample.open_requests >= MIN_OPEN_REQUESTS_TO_SPLIT)
-        && is_among_hottest(load, view)
+    // Two shards may make a hot load between them, and each then has only half of the queue.
+    let hot = view.ops_here(MIN_HOT_OPS);
+    let is_half_of_hot_load = view.load.ops >= hot && 2 * load.ops() >= hot;
+    let is_to_blame = |it: &Sample| is_half_of_hot_load || it.open_requests >= MIN_OPEN_REQUESTS_TO_SPLIT;
+    load.is_recently(|sample| is_saturated(sample) && is_to_blame(sample)) && is_among_hottest(load, view)
 }
 
 fn is_among_hottest(load: &ShardLoad, view: &View) -> bool {

@@ -72,7 +72,8 @@ impl StandIn {
         }
         self.is_away |= comparison == Comparison::Unreadable;
         let (is_waived, consensus) = (self.is_waived(group), &mut group.consensus);
-        let may_store = comparison == Comparison::Passed || !consensus.may_be_all_old();
+        let has_passed_early = consensus.is_doubt_deferred() && group.shard.marker().is_none();
+        let may_store = comparison == Comparison::Passed || has_passed_early || !consensus.may_be_all_old();
         // Such a leader commits only the entry that stops its shard for good, and tells nobody anything.
         let is_condemned = consensus.has_forked()
             || group.shard.is_outdated()
@@ -124,11 +125,12 @@ impl StandIn {
     /// Whether this replica leads, and can commit nothing for want of a voter and the archive. An idle one has not yet tried.
     pub fn is_blocked(&self, group: &Group, is_archive_failing: bool, env: &Env) -> bool {
         let consensus = &group.consensus;
+        let is_withheld = consensus.is_victory_withheld();
         let lacks_voter = || consensus.roster().voters.iter().any(|voter| consensus.misses(voter.replica, env));
         consensus.leads()
             && !self.is_waived(group)
-            && (self.is_stalled(env) && (consensus.is_victory_withheld() || self.failing_since.is_some())
-                || is_archive_failing && lacks_voter())
+            && (self.is_stalled(env) && (is_withheld || self.failing_since.is_some())
+                || is_archive_failing && (is_withheld || lacks_voter()))
     }
 
     fn is_wanted(&mut self, group: &Group, peers: &Peers, env: &mut Env) -> bool {
@@ -231,7 +233,14 @@ fn give_way(may_another_do_better: bool, group: &mut Group, peers: &Peers, env: 
     let may_succeed = |voter: &&Member| {
         voter.replica != consensus.id() && group.is_responsive(voter, env) && peers.reaches_archive(&voter.addr)
     };
-    match consensus.roster().voters.iter().find(may_succeed).filter(|_| may_another_do_better).map(|voter| voter.replica) {
+    match consensus
+        .roster()
+        .voters
+        .iter()
+        .find(may_succeed)
+        .filter(|_| may_another_do_better)
+        .map(|voter| voter.replica)
+    {
         Some(voter) => group.consensus.give_way_to(voter),
         // It holds no call yet, and may be sending a snapshot to the voter that it lacks.
         None if group.applied.term != consensus.term() => {}

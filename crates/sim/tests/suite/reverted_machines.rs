@@ -383,7 +383,6 @@ fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Res
             3 => faults.push(world.inject(cut(if node == other { Parties::NODES } else { from }))?),
             4 => faults.push(world.inject(Fault::Archive { nodes: Parties::NODES, delay: SECOND, failing: 0.2 })?),
             5 => world.inject(Fault::Crash { node, loses_power: false, damage: None }).and_then(|it| world.heal(it))?,
-            9 if node == other => world.damage_log_marks(),
             6..9 if !faults.is_empty() => world.heal(faults.remove(0))?,
             _ => {}
         }
@@ -420,10 +419,18 @@ fn revert_at_random(seed: u64) -> Result<World, Failure> {
         faults.push(isolate(&mut world, rng.random_range(0..3)));
     }
     world.revert_machine(rng.random_range(0..3), begin()?.0)?;
+    let is_mark_ruined = seed.is_multiple_of(7);
+    if is_mark_ruined {
+        world.damage_log_marks();
+    }
     stir(&mut world, &mut faults, &mut rng)?;
     faults.into_iter().try_for_each(|fault| world.heal(fault))?;
     world.run_for(5 * SECOND)?;
     let serves = pays(&mut world)?;
+    // That is beyond the fault model, and only the mark may have told which of two rival logs was committed.
+    if is_mark_ruined && !serves && !has_spent_twice(&world) {
+        return Ok(world);
+    }
     assert!(
         serves || has_spent_twice(&world),
         "seed {seed}: the shard does not serve again: {:?}",
@@ -447,7 +454,10 @@ fn revert_at_random(seed: u64) -> Result<World, Failure> {
 #[ignore = "long"]
 fn any_machine_may_be_reverted_to_any_moment_among_other_faults() {
     let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..2500);
-    seeds.into_par_iter().for_each(|seed| _ = revert_at_random(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
+    let play = |seed| _ = revert_at_random(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    let failed: Vec<u64> =
+        seeds.into_par_iter().filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err()).collect();
+    assert!(failed.is_empty(), "it failed under the seeds {failed:?}");
 }
 
 #[test]

@@ -21,15 +21,7 @@ def sig(n, s):
     return c.procs[n].send_signal(s)
 
 
-def files():
-    return [os.path.join(p, f) for top in (c.data(rev), c.witness(rev)) for p, _, fs in os.walk(top) for f in fs if os.path.isfile(os.path.join(p, f))]
-
-
-sig(rev, signal.SIGSTOP)
-time.sleep(0.02)
-copy = {f: open(f, "rb").read() for f in files()}
-sig(rev, signal.SIGCONT)
-time.sleep(1.5)
+copy = c.copy(rev)
 c.open(4)
 time.sleep(0.2)
 sig(lag, signal.SIGSTOP)
@@ -42,13 +34,7 @@ marks = c.stored()["marks"] - marks
 sig(lead, signal.SIGSTOP)
 c.kill(rev)
 c.delay(DELAY)
-for f in files():
-    if f not in copy:
-        os.remove(f)
-    elif open(f, "rb").read() != copy[f]:
-        with open(f, "r+b") as o:
-            o.write(copy[f])
-            o.truncate()
+c.put_back(rev, copy)
 c.start(lag)
 time.sleep(5)
 c.start(rev)

@@ -1,8 +1,10 @@
 """The cluster, with store.py as its archive, and disks whose syncs can be slowed or hung."""
 
 from harness import Cluster, atexit, call, free_port, os, subprocess, sys, time, until
+import signal
 import struct
 import threading
+from pathlib import Path
 
 os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test", AWS_REGION="us-east-1")
 SHIM = r"""
@@ -59,6 +61,43 @@ class Rig(Cluster):
     def disk(self, n, ms):
         with open(f"{self.dir}/disk{n}", "r+b") as f:
             f.write(struct.pack("i", ms))
+
+    def faults(self, n: int, **faults: object) -> None:
+        """The node needs --drill."""
+        until(lambda: self.api(n, "PUT", "/drill/faults", faults)[0] == 200, 20, "a fault was refused")
+
+    def cut(self, n: int) -> None:
+        self.faults(n, deaf_to="All", mute_to="All")
+
+    def findings(self, n: int) -> list[str]:
+        return [it["code"] for it in self.api(n, "GET", "/v1/status")[1].get("findings", [])]
+
+    def payments(self, n: int, payer: int, seconds: float) -> int:
+        """How many are confirmed in that time."""
+        count, end = 0, time.time() + seconds
+        while time.time() < end:
+            count += self.pay(n, payer, self.reserve, 1)[0] == 201
+            time.sleep(0.01)
+        return count
+
+    def files(self, n: int) -> list[Path]:
+        return [it for top in (self.data(n), self.witness(n)) for it in Path(top).rglob("*") if it.is_file()]
+
+    def copy(self, n: int) -> dict[Path, bytes]:
+        """The folder and the witness of a running node."""
+        self.procs[n].send_signal(signal.SIGSTOP)
+        time.sleep(0.02)
+        copy = {it: it.read_bytes() for it in self.files(n)}
+        self.procs[n].send_signal(signal.SIGCONT)
+        time.sleep(1.5)
+        return copy
+
+    def put_back(self, n: int, copy: dict[Path, bytes]) -> None:
+        for file in self.files(n):
+            if file not in copy:
+                file.unlink()
+            elif file.read_bytes() != copy[file]:
+                file.write_bytes(copy[file])
 
 
 LAG = [0]

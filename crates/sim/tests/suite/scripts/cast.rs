@@ -30,6 +30,10 @@ impl Cast {
         let followers = members(giver).filter(|node| leader(giver) != Ok(*node));
         let nodes: Vec<usize> = match part {
             "leader" => vec![leader(giver)?],
+            "winner" => {
+                let has_won = |it: &wire::ReplicaStatus| it.group == giver && it.role == wire::Role::Leader;
+                members(giver).filter(|&node| world.replicas(node).iter().any(has_won)).collect()
+            }
             "follower" => followers.filter(is_unnamed).take(1).collect(),
             "successor" => {
                 let node = leader(giver)?;

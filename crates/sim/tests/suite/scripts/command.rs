@@ -63,6 +63,7 @@ pub enum Command {
     /// Names the `leader`, a `follower`, the `successor` (who campaigns first), the `followers` or the `replicas` of the
     /// shard that has this prefix's first key, its `unnamed` followers, or an `outsider` to it; the `idle` nodes; or the `receiver`
     /// (its leader), a `newcomer` (a follower) or the `newcomers` in a handoff of that key.
+    /// Its `winner` has been elected, but may have committed nothing.
     Name(String, String, Bits),
     /// Opens and funds an account, or `count` of them, whose keys start so.
     Open {
