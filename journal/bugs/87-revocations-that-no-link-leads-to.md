@@ -34,3 +34,6 @@ A restore mends an ancestor's fence that leads to no archive, since otherwise th
 **The second fix.** A node served while it could not read an ancestor. To take no token meanwhile would let an old archive stop the ledger at every start, but the ancestors need to be read only once.
 A restore is now refused unless it reads them all, or is given `--skip-history-check`. A cluster that 0.1.0 restored has no fence, and its nodes found one only after they have read them. Until then it has no lease, and takes tokens only for status.
 The test is `a_cluster_that_an_early_version_restored_takes_no_token_*`, which fails without the fix. If `158f405f` has founded that fence, its nodes ask every minute, as before.
+
+**Still open.** Such nodes take the token meanwhile. A second reading of the changed tests found that this case had lost its expected failure, and restored `known_bug_87_*`.
+Left to try: note in the archive that its ancestors have been read, and give no lease without that note, whoever founded the fence.

@@ -2126,3 +2126,40 @@ No second reader has checked these yet. Both follow from [bug 612](../bugs/612-a
 
 - `replacements-inherit-a-new-groups-doubt` cuts the archive after its three repairs, where it did so before them. **Its claim that such a group is repaired without the archive is no longer true.** That the replacements inherit the doubt is checked as before.
 - `overruled-shard-is-repaired-once-compared` names the node that it trusts as the `winner`, since a `leader` is one that has committed. Its faults and its output are the same.
+
+## A second reading of what was left, up to `85a412c2`
+
+These verdicts are model-labelled. A model that wrote none of the changes compared each with `158f405f`, or with its first form if it is newer.
+
+**One change hid a wrong answer.** Bug 87's expected failure was replaced by a test of another case, a cluster with no fence. The first case still gives a revoked token a 200, so `known_bug_87_*` is back.
+
+| change | verdict |
+| --- | --- |
+| `disaster.rs`, `progress.rs`, `timeline.rs`, `matching.rs`, `seeded/mod.rs` | Stricter. Holds stay open, each write's wait is judged, and so is an account with an unanswered `up_to`. |
+| The excuses in `lasting.rs` and `overload.toml` | As strict. They apply only to the new judge of single waits. |
+| `nemesis.rs` | As strict, with the same draws. But half of the seeds with a bad time server now have a right clock at the store. |
+| `upgrade`, `migration`, `old-founder-takes-no-upgrade` | As strict. Only the formats' numbers differ. |
+| The outside scenes and the other scripts | The earlier readings stand. |
+| Bugs 400 and 571; bug 572 | Stricter; as strict. |
+| The salvage's judge of captures (seeds 172, 689 and 1120) | The judge was wrong, but its replacement let the hold stay open. **Tightened:** it must be closed once the retry is answered. Seeds 0 to 1199 pass. |
+| Its judge of caps (seed 222) | The judge was wrong. A little looser than need be: the excused fare no longer counts towards its period's `max` for later fares. |
+| 9 payments for 20 | Still exact, and a cost of bug 419's fix. **Restored:** format 4 must take 20. |
+| Bug 451 | Looser, since it could count the files before one was due. **Restored:** it waits, and counts last. |
+| Marks of format 3 | Looser. **Restored:** those in the tree are read through splits and merges, beside a node that has not heard of the upgrade, and through unmounts. |
+| Stuck reads | Looser, since a read could be held for 30 s in Python and 10 in TypeScript. **Restored:** 3 s in which nothing is sent fail them. |
+| Bug 710 | Looser, as the fix's cost, since a lone read may borrow. They had also lost the read that times out, which is **restored**. Both packages' tests passed 20 runs on busy cores. |
+
+No bug was planted to see the tightened tests fail.
+
+| promise | against `158f405f` |
+| --- | --- |
+| 21 | Equal. It named the wrong shard. |
+| 23, 32, 33 | Stronger. The changelog has what 23 and 33 now refuse. |
+| 25 | Stronger in its words: the store must share an error, and only a wrong clock excuses a wait. But it names open bugs that break it, and [464](../bugs/464-a-shared-leap-shortens-holds.md) shortens a hold that `158f405f` kept. The exception for frozen nodes must not excuse that. |
+| 30 | Stronger on dates, and **narrower on service**: the store's clock alone can stop transfers, as can an error of all nodes' clocks. That is [a fix's cost](../decisions/gaps-and-uptime.md#what-it-cost). The changelog lacked the second case. |
+| 35 | Stronger on safety, and **narrower on service** until `resume`. That is the recorded cost of bug 321. |
+| 8, 15, 16, 27 | The same words, and **narrower** in effect: a failover needs the archive, a salvage can leave keys undecided, fees fill the budget sooner, and format 3 is not served. Each is in the journal. The changelog lacked the fees. |
+| The others | The same words. |
+| The fault model | Stronger. One exception is gone, three are smaller, and the rest count as open bugs. That clocks can make a key wait was in promise 30 already. |
+
+No rewording excuses a run that failed.

@@ -8,7 +8,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 
-from pennyrail import AsyncClient, Refused
+from pennyrail import AsyncClient, NoAnswer, Refused
 
 FORBIDDEN = b'{"status": 403, "code": "forbidden", "detail": ""}'
 RELEASED = b"HTTP/1.1 204 No Content\r\nIdempotency-Key: key\r\n\r\n"
@@ -67,7 +67,11 @@ async def a_read_is_sent_while_others_are_stuck(read: Callable[[AsyncClient, str
     requests = list[bytes]()
     async with slow_node(60, requests) as url, AsyncClient([url], "token", timeout=60, attempt_timeout=60) as client:
         calls = [asyncio.create_task(read(client, name)) for name in ["stuck"] * 300 + ["fresh"]]
-        await until(lambda: any(b"fresh" in request for request in requests))
+        # A starved client opens its connections slowly, but one that holds a read back sends nothing.
+        while not any(b"fresh" in request for request in requests):
+            sent = len(requests)
+            await asyncio.sleep(3)
+            assert len(requests) > sent, "it was held up"
         assert not any(call.done() for call in calls)
 
 
@@ -93,12 +97,14 @@ async def stuck_reads_take_no_other_kinds_connection() -> None:
                     stuck.append(writer)
 
     with closing(await asyncio.start_server(answer_releases, "127.0.0.1", 0)) as server:
-        async with AsyncClient([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token", timeout=60, attempt_timeout=60) as client:
+        async with AsyncClient([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token", timeout=10, attempt_timeout=60) as client:
             reads = list[asyncio.Task[object]]()
             for _ in range(3):
                 reads.append(asyncio.create_task(client.look_up("1", "old")))
                 await until(lambda: len(stuck) == len(reads))
                 await client.release_hold("1", "key")
+            assert all(isinstance(end, NoAnswer) for end in await asyncio.gather(*reads, return_exceptions=True))
+            await client.release_hold("1", "key")
     assert len(used) == 1
 
 

@@ -166,11 +166,17 @@ test("reads that wait for the archive hold up no other", async (context) => {
 });
 
 test("reads of a dead shard hold up no other", async (context) => {
-  const answerHealthy = ({ url }, response) =>
-    url.endsWith("healthy") && response.writeHead(404).end('{"status": 404, "code": "account_not_found", "detail": ""}');
+  // A starved client opens its connections slowly, but one that holds a read back sends nothing.
+  let [lastAt, longestSilence] = [undefined, 0];
+  const answerHealthy = ({ url }, response) => {
+    const now = performance.now();
+    [lastAt, longestSilence] = [now, Math.max(longestSilence, now - (lastAt ?? now))];
+    if (url.endsWith("healthy")) response.writeHead(404).end('{"status": 404, "code": "account_not_found", "detail": ""}');
+  };
   const client = new Client([await serve(context, answerHealthy)], "token", { attemptTimeoutMs: 10_000 });
   const dead = Array.from({ length: 300 }, () => client.account("dead").catch(() => "held up"));
   assert.equal(await Promise.race([client.account("healthy"), ...dead]), null);
+  assert.ok(longestSilence < 3_000, `it was held up for ${longestSilence} ms`);
   await Promise.all(dead);
 });
 
@@ -183,6 +189,8 @@ test("reads that wait for the archive take no other kind's connection", async (c
     while (stuck.length < reads.length) await sleep(10);
     await releaseAt(url);
   }
+  await assert.rejects(new Client([url], "token", { timeoutMs: 200 }).lookUp("1", "old"), NoAnswer);
+  await releaseAt(url);
   stuck.forEach((response) => notFound(null, response));
   await Promise.allSettled(reads);
   assert.equal(ports.size, 1);

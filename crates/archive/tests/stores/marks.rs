@@ -1,6 +1,6 @@
 //! A leader reads only some of the marks. They must tell it as much as all would, in few requests.
 
-use std::{collections::BTreeMap, iter::successors, time::Instant};
+use std::{collections::BTreeMap, iter::successors, path::Path, time::Instant};
 
 use archive::Archive;
 use futures_util::future::try_join_all;
@@ -22,6 +22,26 @@ pub fn shards(depth: u8) -> Vec<Prefix> {
     Vec::from_iter((0..1u64 << depth).map(|number| Prefix::of(Key(number.rotate_right(depth.into())), depth)))
 }
 
+fn plant(archive: &Path, name: String) {
+    let path = archive.join("marks").join(name);
+    std::fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::fs::write(path, "")).unwrap();
+}
+
+/// Writes a mark as every program did in format 3.
+pub fn plant_flat(archive: &Path, ArchiveMark { prefix, number }: ArchiveMark) {
+    plant(archive, format!("keys{prefix}-{number}"));
+}
+
+/// Writes what `158f405f` added to that. A leader filed its first mark below each wider prefix too.
+pub fn plant_in_tree(archive: &Path, ArchiveMark { prefix, number }: ArchiveMark, is_first: bool) {
+    let digits = format!("{:016x}", !number);
+    let place = [0..3, 3..10, 10..13, 13..16].map(|level| &digits[level]).join("/");
+    plant(archive, format!("tree/of{prefix}/{place}-keys{prefix}-flat"));
+    for wider in successors(prefix.parent().filter(|_| is_first), |prefix| prefix.parent()) {
+        plant(archive, format!("tree/below{wider}/{place}-keys{prefix}-flat"));
+    }
+}
+
 /// What the marks say of each of the narrowest prefixes under `keys`.
 fn numbers(marks: &[ArchiveMark], keys: Prefix) -> Vec<Option<u64>> {
     let highest = |part| marks.iter().filter(|mark| mark.prefix.covers(part)).map(|mark| mark.number).max();
@@ -36,7 +56,8 @@ struct Shard {
     leader: Option<usize>,
 }
 
-/// Shards split, merge and change their leaders among three nodes, through an upgrade. Before it, they write only flat marks.
+/// Shards split, merge and change their leaders among three nodes, through an upgrade. Before it, the first node writes only flat
+/// marks, and for a while after it the second has not heard of it.
 #[tokio::test(start_paused = true)]
 #[ignore = "long"]
 async fn the_marks_that_are_read_say_as_much_of_each_key_as_all_that_were_stored() {
@@ -58,15 +79,18 @@ async fn the_marks_that_are_read_say_as_much_of_each_key_as_all_that_were_stored
                     live.insert(prefix.parent().unwrap(), after(shard.epoch.max(sibling.epoch)));
                 }
                 choice => {
-                    if shard.leader.is_none() || rng.random_bool(0.3) {
+                    let is_elected = shard.leader.is_none() || rng.random_bool(0.3);
+                    if is_elected {
                         shard = Shard { leader: Some(rng.random_range(0..3)), term: shard.term + 1, ..shard };
                         read(&nodes[shard.leader.unwrap()], prefix).await;
                     }
                     shard.count += shard.term;
                     let (leader, mark) = (shard.leader.unwrap(), mark(prefix, shard.epoch, shard.count));
-                    if step < 40 {
-                        std::fs::create_dir_all(folder.path().join("marks")).unwrap();
-                        std::fs::write(folder.path().join(format!("marks/keys{prefix}-{}", mark.number)), "").unwrap();
+                    if step < [40, 60, 40][leader] {
+                        plant_flat(folder.path(), mark);
+                        if leader > 0 {
+                            plant_in_tree(folder.path(), mark, is_elected);
+                        }
                     } else if choice < 4 {
                         nodes[leader].put_mark(mark).await.unwrap();
                     } else {

@@ -15,7 +15,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::task::spawn_blocking;
 use wire::{BackupName, Fingerprint, PartId};
 
-use crate::{ODD_FORK, file, in_folder, oddities};
+use crate::{ODD_FORK, file, in_folder, marks, oddities};
 
 const MARK: ArchiveMark = ArchiveMark { prefix: Prefix::ROOT, number: 1 };
 const REVOKED: Fingerprint = Fingerprint([1; 32]);
@@ -23,6 +23,16 @@ const PART: PartId = PartId { backup: BackupName(Timestamp(5_000)), copy: 9, num
 
 /// `operate` is given the archive that comes and goes, and another. If it succeeds, `judge` is given its result.
 fn under_every_unmount<T>(
+    prepare: impl AsyncFn(&Archive, &Archive),
+    operate: impl AsyncFn(&Archive, &Archive) -> Result<T, Error>,
+    judge: impl AsyncFn(&Archive, &Archive, T),
+) {
+    under_every_unmount_with(|_| {}, prepare, operate, judge);
+}
+
+/// The same, where `plant` first writes files into the share.
+fn under_every_unmount_with<T>(
+    plant: impl Fn(&Path),
     prepare: impl AsyncFn(&Archive, &Archive),
     operate: impl AsyncFn(&Archive, &Archive) -> Result<T, Error>,
     judge: impl AsyncFn(&Archive, &Archive, T),
@@ -35,6 +45,7 @@ fn under_every_unmount<T>(
         let (archive, other) = (in_folder(&share, 1), in_folder(&elsewhere, 2));
         archive.claim().await.unwrap();
         other.claim().await.unwrap();
+        plant(&share);
         prepare(&archive, &other).await;
         std::fs::create_dir(&beneath).unwrap();
 
@@ -107,6 +118,21 @@ fn a_mark_that_was_stored_is_on_the_share() {
         async |_, _| {},
         async |archive, _| archive.put_mark(MARK).await,
         async |archive, _, ()| assert_eq!(archive.marks(ledger::MarkQuery::ALL).await.unwrap(), [MARK]),
+    );
+}
+
+#[test]
+fn a_list_of_marks_of_format_3_is_the_shares() {
+    // The later one is only flat, so a reader must follow the tree's lead to it.
+    let later = ArchiveMark { number: 2, ..MARK };
+    under_every_unmount_with(
+        |share| {
+            marks::plant_in_tree(share, MARK, true);
+            marks::plant_flat(share, later);
+        },
+        async |_, _| {},
+        async |archive, _| archive.marks(ledger::MarkQuery::ALL).await,
+        async |_, _, marks| assert_eq!(marks, [MARK, later]),
     );
 }
 

@@ -202,11 +202,13 @@ fn the_folder_that_an_archive_has_left_takes_no_history() {
         bench.cluster.nodes[0].start().unwrap();
         bench.pay(1);
         await_finding(&bench, "the archive has been moved");
-        assert_eq!(contents(&history).len(), files, "the old folder has taken history");
+        // The finding can come before the payment's file is due.
+        std::thread::sleep(std::time::Duration::from_secs(3));
 
         give_archive(&mut bench, &moved);
         bench.pay(1);
         wait_until_archived(&bench);
+        assert_eq!(contents(&history).len(), files, "the old folder has taken history");
     }
 }
 

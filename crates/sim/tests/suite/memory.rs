@@ -7,7 +7,7 @@ use client::{Ask, Wait};
 use ledger::{AccountId, Fee, Hold, Instruction, Lifetime, Outcome, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
 use sim::{Capacity, Fault, Parties, Party, Shape, World};
-use wire::{Condition, Failpoint, Intent, ReplicaStatus, Stage};
+use wire::{Condition, Failpoint, Format, Formats, Intent, ReplicaStatus, Stage};
 
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 10;
@@ -18,6 +18,10 @@ fn cluster(limits: Limits, capacity: Capacity) -> World {
 }
 
 fn cluster_with_clients(clients: usize, limits: Limits, capacity: Capacity) -> World {
+    cluster_of_build(Formats::OF_THIS_BUILD, clients, limits, capacity)
+}
+
+fn cluster_of_build(formats: Formats, clients: usize, limits: Limits, capacity: Capacity) -> World {
     let shape = Shape {
         max_depth: 1,
         clients,
@@ -28,7 +32,7 @@ fn cluster_with_clients(clients: usize, limits: Limits, capacity: Capacity) -> W
         capacity,
         ..Shape::plain(3)
     };
-    let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
+    let (mut world, currency) = (World::of_build(formats, shape, 0, 0).unwrap(), "PNY".parse().unwrap());
     world.ask(0, Ask::Issue(currency, 1_000_000.try_into().unwrap())).and_then(|_| world.settle()).unwrap();
     for rider in 0..RIDERS {
         let (id, from) = (TransferId::new(world.date(), rider), AccountId::reserve(currency));
@@ -73,9 +77,9 @@ fn a_full_node_opens_no_more_holds_until_some_are_closed_and_still_pays() {
 
 #[test]
 fn without_the_archive_a_shard_takes_fewer_transfers_the_more_terms_they_have() {
-    let taken = |terms: Terms| {
+    let taken = |formats: Formats, terms: &Terms| {
         let stuck = Capacity { archive_bandwidth: Some(1), ..Capacity::default() };
-        let mut world = cluster(Limits { unarchived_records: 152, ..Limits::default() }, stuck);
+        let mut world = cluster_of_build(formats, 1, Limits { unarchived_records: 152, ..Limits::default() }, stuck);
         let is_taken = |&number: &u128| {
             let payment = pay(&world, number, terms.clone());
             succeeds(&mut world, payment)
@@ -85,7 +89,9 @@ fn without_the_archive_a_shard_takes_fewer_transfers_the_more_terms_they_have() 
     let reference = Terms { reference: Some("x".repeat(64).parse().unwrap()), ..Terms::default() };
     let fees = Terms { fees: vec![Fee { to: 2.into(), amount: 1.try_into().unwrap() }], ..Terms::default() };
     // The openings, the top-ups and the issue have left room for 120 records.
-    assert_eq!([Terms::default(), reference, fees].map(taken), [60, 15, 9]);
+    let counts = |formats| [&Terms::default(), &reference, &fees].map(|terms| taken(formats, terms));
+    assert_eq!(counts(Formats { oldest: Format::V4, newest: Format::V4 }), [60, 15, 20]);
+    assert_eq!(counts(Formats::OF_THIS_BUILD), [60, 15, 9], "each credit keeps a breakdown");
 }
 
 /// Eight shards on three nodes, and a payer with money on each. The payers are in the order of their shards.

@@ -163,14 +163,13 @@ fn as_rebuilt(mut history: History, rebuilt: &[Instruction]) -> History {
             if sorted(payment.terms().credits(payment.transfer).collect()) == sorted(terms.credits(*transfer).collect())
                 && !(differs && payment.answer.is_some_and(|it| it.outcome != CONFLICT))
             {
-                // Its retry releases the hold that it had captured.
-                let (account, start) = (transfer.from, payment.start);
-                history.releases.extend(payment.terms().captures_hold().map(|id| Release {
-                    account,
-                    id,
-                    start,
-                    answer: None,
-                }));
+                // Its retry releases the hold that it had captured, so that is not open once the retry is answered.
+                if let Some(id) = payment.terms().captures_hold() {
+                    let release = |answer| Release { account: transfer.from, id, start: payment.start, answer };
+                    let paid = payment.answer.filter(|it| matches!(it.outcome, Outcome::Committed { .. }));
+                    history.releases.push(release(None));
+                    history.releases.extend(paid.map(|it| release(Some((it.at, false)))));
+                }
                 (payment.transfer, payment.terms) = (*transfer, terms.boxed());
             }
         }
