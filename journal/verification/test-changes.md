@@ -2127,7 +2127,7 @@ No second reader has checked these yet. Both follow from [bug 612](../bugs/612-a
 - `replacements-inherit-a-new-groups-doubt` cuts the archive after its three repairs, where it did so before them. **Its claim that such a group is repaired without the archive is no longer true.** That the replacements inherit the doubt is checked as before.
 - `overruled-shard-is-repaired-once-compared` names the node that it trusts as the `winner`, since a `leader` is one that has committed. Its faults and its output are the same.
 
-## A second reading of what was left, up to `85a412c2`
+## A second reading of what was left, up to `81f68fa8`
 
 These verdicts are model-labelled. A model that wrote none of the changes compared each with `158f405f`, or with its first form if it is newer.
 
@@ -2148,18 +2148,22 @@ These verdicts are model-labelled. A model that wrote none of the changes compar
 | Marks of format 3 | Looser. **Restored:** those in the tree are read through splits and merges, beside a node that has not heard of the upgrade, and through unmounts. |
 | Stuck reads | Looser, since a read could be held for 30 s in Python and 10 in TypeScript. **Restored:** 3 s in which nothing is sent fail them. |
 | Bug 710 | Looser, as the fix's cost, since a lone read may borrow. They had also lost the read that times out, which is **restored**. Both packages' tests passed 20 runs on busy cores. |
+| The steps of a start; `overruled-shard-is-repaired-once-compared` | Stricter; as strict. |
+| The operator of `witnessed-leaps` | **Looser,** and changed after seed 9 failed. The wait that it accepts is promise 30's price. The `leaps` seeds get no help from it. |
+| `replacements-inherit-a-new-groups-doubt` | **Looser,** as the cost of bug 612's fix: no group is repaired without the archive. |
 
 No bug was planted to see the tightened tests fail.
 
 | promise | against `158f405f` |
 | --- | --- |
+| 16 | **Narrower.** A vouched majority never waited for the archive, and now does while a replica is away. So promises 7 to 11 and 31 need the archive then, though their words do not say so. The journal and the changelog have it as the cost of bug 17's fix. |
 | 21 | Equal. It named the wrong shard. |
 | 23, 32, 33 | Stronger. The changelog has what 23 and 33 now refuse. |
 | 25 | Stronger in its words: the store must share an error, and only a wrong clock excuses a wait. But it names open bugs that break it, and [464](../bugs/464-a-shared-leap-shortens-holds.md) shortens a hold that `158f405f` kept. The exception for frozen nodes must not excuse that. |
 | 30 | Stronger on dates, and **narrower on service**: the store's clock alone can stop transfers, as can an error of all nodes' clocks. That is [a fix's cost](../decisions/gaps-and-uptime.md#what-it-cost). The changelog lacked the second case. |
 | 35 | Stronger on safety, and **narrower on service** until `resume`. That is the recorded cost of bug 321. |
-| 8, 15, 16, 27 | The same words, and **narrower** in effect: a failover needs the archive, a salvage can leave keys undecided, fees fill the budget sooner, and format 3 is not served. Each is in the journal. The changelog lacked the fees. |
+| 15, 16's budget, 27 | The same words, and **narrower** in effect: a salvage can leave keys undecided, fees fill the budget sooner, and format 3 is not served. Each is in the journal. The changelog lacked the fees. |
 | The others | The same words. |
-| The fault model | Stronger. One exception is gone, three are smaller, and the rest count as open bugs. That clocks can make a key wait was in promise 30 already. |
+| The fault model | Stronger. Three exceptions are gone, that of wrong clocks is smaller, and those that are left count as open bugs. That clocks can make a key wait was in promise 30 already. |
 
-No rewording excuses a run that failed.
+Each narrower promise is the cost of a fix of lost data or a wrong answer, except the end of format 3. None was reworded to excuse a run, but tests were eased to agree with 16 and 30.
