@@ -221,7 +221,8 @@ async def feed_from_before_the_upgrade(stage: Stage) -> None:
             await stage.start(node)
             await sleep(2)
         status, reply = await stage.ask("GET", "/v1/changes")
-        stage.claim("N29", "there is no feed before the upgrade", status == 409, reply)
+        had_feed = (await stage.order("GET", "/v1/status"))["format"] >= 4
+        stage.claim("N29", "there is a feed only from format 4 on", status == (200 if had_feed else 409), reply)
         chains = consumers(stage)
         async with following(chains):
             await stage.must("upgrade", "--timeout", "30s")
@@ -230,7 +231,8 @@ async def feed_from_before_the_upgrade(stage: Stage) -> None:
                 return bool((await stage.ask("GET", "/v1/changes?cursor=now"))[1].get("complete_until"))
 
             await until("every shard had a feed", is_in_force)
-            stage.writer.write("upgraded", at=time.time())
+            if not had_feed:  # the judge then excuses what the earlier formats did not record
+                stage.writer.write("upgraded", at=time.time())
             await stage.kill(nodes[0])
             await stage.start(nodes[0])
             await sleep(20)
