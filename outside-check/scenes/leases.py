@@ -1,6 +1,7 @@
 """A ledger answers about money only under a lease from its fence, so it never serves beside its replacement."""
 
 import asyncio
+import json
 import os
 import shutil
 import time
@@ -208,5 +209,34 @@ async def rival_replacements(stage: Stage) -> None:
     stage.api = stage.api_for(stage.nodes)
 
 
-SCENES = [lease_runs_out, lease_is_kept, replacement_beside_a_cut_off_cluster, replacement_beside_a_paused_cluster]
+async def lease_shortened_before_a_salvage(stage: Stage) -> None:
+    """Nobody declares the lost nodes stopped, and the healthy shard serves while their long lease runs out."""
+    long_lease = 60  # seconds
+    healthy, harmed = await stage.found_two_shards_apart(init=["--lease", f"{long_lease}s"])
+    accounts, archive = await stage.accounts("0", 2), stage.archive
+    stage.is_closed = True  # the scenes of salvages judge the books
+    await stage.kill(*harmed[:2])
+    await stage.must("fence", "--archive", archive, "--lease", f"{LEASE}s")
+    async with stage.served("N2", "a healthy shard serves while the lease is shortened", accounts, healthy, 2):
+        await sleep(1.1 * long_lease + RENEWAL_TIMEOUT)
+    halted = time.time()
+    code, said = await stage.command("salvage", "--json", "--lost", ",".join(node.name for node in harmed[:2]))
+    if code:
+        raise Unstaged(f"the salvage failed: {said}")
+    name, cluster = json.JSONDecoder().raw_decode(said, said.index("{"))[0]["name"], await cluster_of(stage, archive)
+    await stage.kill(*healthy, harmed[2])
+    new = stage.make_nodes(3, place="successor")
+    stage.nodes, stage.api, stage.archive = new, stage.api_for(new), new[0].archive
+    await stage.must("init", *new[0].where, "--restore", name, "--from", archive, "--replace", cluster)
+    await stage.start(*new)
+
+    async def serves() -> bool:
+        return (await stage.api.read(accounts[0]))[0] == 200
+
+    is_back, stop = await within(2 * long_lease, serves), time.time() - halted
+    print(f"the healthy shard stopped for {stop:.1f} s", flush=True)
+    stage.claim("N2", "the stop lasts for the short lease, and not for the long one", is_back and LEASE < stop < long_lease, stop)
+
+
+SCENES = [lease_runs_out, lease_is_kept, lease_shortened_before_a_salvage, replacement_beside_a_cut_off_cluster, replacement_beside_a_paused_cluster]
 SCENES += [replacement_beside_a_restarted_cluster, replacement_beside_a_rebooted_cluster, rival_replacements]
