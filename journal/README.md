@@ -110,6 +110,7 @@ Older entries also use these words:
 - [gaps-in-history.md](decisions/gaps-in-history.md): why a salvage leaves keys undecided.
 - [what-a-credit-keeps.md](decisions/what-a-credit-keeps.md): how a lost debit is rebuilt whole.
 - [salvage.md](decisions/salvage.md): salvage.
+- [salvage-beside-serving-shards.md](decisions/salvage-beside-serving-shards.md): two attempts at a salvage with no halt.
 - [background-writes.md](decisions/background-writes.md): the disk's background work, and the memory of the rush.
 - [bulk-and-pages.md](decisions/bulk-and-pages.md): opening in bulk, the archive's encoder, and what is left of a payment's cost.
 - [restore.md](decisions/restore.md): a restore loads each shard on its own nodes.

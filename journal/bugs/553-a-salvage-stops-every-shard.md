@@ -8,15 +8,11 @@ C and every other node are the same in both. To serve the old balance is right i
 **Its last answers cannot be kept,** by the same two histories. A write to the archive before each answer would be a fourth copy, as five replicas are two more. That moves the number of losses which it takes, and ends no such history.
 
 **The other shards need not stop, but they do.** They serve for as long as the operator waits, and stop from the halt until the restore: 31 s in [the one measured run](../decisions/salvage.md#what-was-measured), and the lease unless the lost nodes are known to be off. That loses nothing and answers nothing wrongly.
-No argument rules out a salvage beside serving shards, and none has been built. It would need four things that the halt gives at once:
+The guide now has the operator shorten the lease first, so that it runs out while they serve.
 
-| it needs | because |
-| --- | --- |
-| a fence for one group | The lost nodes may return, and are a majority. Ownership ends only by a seal in the owner's own log, and a lease covers a whole node. |
-| every shard to refuse that group's streams, for good | A late delivery would credit a debit that the salvage has not rebuilt. |
-| a cut without that shard, from which no receipt to it is dropped | Credits must be paired with debits in one state. A range that is sealed for the lost group, or by it, is in no cut. |
-| a loss account that is funded by live shards | The reserve may be in one. |
+**What was tried.** [Two designs](../decisions/salvage-beside-serving-shards.md) were built on the ledger's state machine. A new epoch alone failed: two groups answered for one key in 1,851 seeds of 2,000.
+Generations of groups, with a lease, held in 200,000 seeds of plain transfers. So no argument rules a fix out.
 
-That is a second way to change ownership, beside the handoff, and the first that would rest on a clock.
+**Left to try:** the second design in the nodes, the archive and the fence. It is unfinished, and has not failed.
 
 **The test** is `known_bug_k1_*`, which is expected to fail.

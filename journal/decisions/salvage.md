@@ -69,6 +69,6 @@ It took 19 s, and the restore 12 s, in one run of an unoptimized build on a crow
 
 ## Not built
 
-- Salvage while the healthy shards go on serving.
+- Salvage while the healthy shards go on serving, beyond [a model](salvage-beside-serving-shards.md).
 - A receiver's staged records as a source. They have no cursors until the closing parcel. If the giver has no replica left, the range falls back to the backup and the archive.
 - A narrower window for a shard with no replica. The archive does not say up to when it is complete.

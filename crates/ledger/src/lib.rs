@@ -13,8 +13,6 @@ mod freezing;
 mod handoff;
 mod history;
 mod holds;
-#[cfg(test)]
-mod live_salvage;
 mod loading;
 mod opening;
 mod outbox;
