@@ -36,7 +36,7 @@ impl Node {
             _ if self.tokens.is_revoked(token) => false,
             Op::Admin(op) if op.is_trust() => false,
             Op::Data(DataOp::Cluster | DataOp::WhoLeads { .. }) => false,
-            Op::Data(DataOp::Routes) => true,
+            Op::Data(DataOp::Routes) => !self.is_enrolled(),
             // A token that revokes itself would be refused by each node that heard of that from its quorum.
             Op::Admin(op) if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => false,
             // A leader acts on these, or tells a version, before it hears from its quorum.
