@@ -85,7 +85,15 @@ To have followers refuse such a leader's entries lost on paper too, since it sen
 
 It costs a status from each node and a read in each shard, only while a node is unconfirmed. A shard that cannot serve then makes the answer a 503.
 The test is `a_revocation_is_not_confirmed_until_a_paused_leader_has_been_replaced`. Without the fix the revocation is confirmed. The payment itself was not seen in that run.
-A token that revokes itself by the library can read nothing afterwards. It reads before, and demands that every leader confirms. That misses a node which is elected between the two, and pauses.
+A token that revokes itself by the library can read nothing afterwards. It reads before, and demands that every leader confirms. That missed a node which is elected between the two, and pauses.
 
-**What no check can reach.** A node that is cut off still tells any token that it knows the routes, as each redirect does. To check those would put a round trip before payments. A leader that does not know that it is deposed gives it events too, but has none from after the revocation.
+**The sixth fix, for that gap.** The digest by which a node confirms its rosters now has its terms too, and each shard's leader in the latest term must be among those that confirm. A later leader then needs a vote from a node that has the revocation.
+An election in that moment makes the answer "unconfirmed". Nodes and libraries of `158f405f` keep the gap. The test is `a_tokens_own_revocation_is_unconfirmed_if_a_silent_node_may_have_been_elected`, which fails without the fix.
+
+**The seventh fix, for events.** We had thought that a paused leader gives a revoked token old events. Two attempts to show that failed, since it steps down before it serves a reader. One that was frozen with its clocks would have, for 450 ms.
+A page of events now rides in an entry, as a statement does. That costs each page a commit's time. The test is `a_leader_that_has_just_been_cut_off_gives_no_events`, which fails without the fix.
+
+**What no check can reach.** A node that is cut off still tells any token that it knows the routes, as each redirect does. They are from before the revocation, since any packet from a node that knows brings that along.
+The node sees the same whether the token is valid or was revoked during the cut. A valid one must be told, or a caller whose seed is cut off cannot pay, though one node has failed (promise 8).
+To check the token before the routes was tried, and taken out. It mends `known_bug_18_*`, but an audit or a backup then fails if its seed is cut off, and each redirect still names a shard's nodes.
 And if most of a shard's folders are put back and the archive never had the revocation, nothing in reach has it. A payment is lost in the same way.

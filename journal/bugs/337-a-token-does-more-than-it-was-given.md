@@ -16,7 +16,9 @@ The paused leader and the unread ancestor are in [18](18-revoked-token-works.md)
 ## What is left
 
 A token without `read` learns a balance by paying: `known_bug_337_*`. No design can prevent that. Take two histories that differ only in a balance, 4 in one and 5 in the other. A payment of 5 must be rejected in the first, since no balance goes negative, and is paid in the second.
-A gate must be told which, and so it finds any balance by halving with holds, or by paying until it is refused.
+A gate must be told which (promises 1 and 2), and so it finds any balance by halving with holds, or by paying until it is refused.
 
 Leaving the number out of the answer would only make that slower, and was weighed. The released guide promises it to gates, for their display. The released Rust library and the schema of the HTTP answer have no paid outcome without a balance, and a thief would speak their version.
 So they would have to be told a false one, or something that they cannot read, for a payment that was made.
+
+An answer that comes later, or a limit on attempts, only slows the search too. So nothing is left to try. Promise 18 holds, since the token makes only requests that it was given, and `--max-amount` bounds what it can probe.

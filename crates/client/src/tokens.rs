@@ -11,7 +11,7 @@
 //! shard's log. Its leader has the revocation from its quorum's acknowledgements, as has every later one, and no earlier one can commit.
 //!
 //! Who votes is read after the revocation. A token that revokes itself must do both before, and each node then says, in its
-//! answer, whether the voters are the same. A node's refusal of that token confirms nothing: it may come before the sync, and it does
+//! answer, whether its voters and terms are the same. A node's refusal of that token confirms nothing: it may come before the sync, and it does
 //! not name the newcomers that have enrolled there.
 
 use std::{
@@ -26,7 +26,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 use types::AccountId;
-use wire::{Addr, Denial, Grant, NodeStatus, NodesDigest, Role, Roster, Route, Secret, Token, Unavailable};
+use wire::{
+    Addr, Denial, Format, Grant, NodeStatus, NodesDigest, ReplicaStatus, Role, Roster, Route, Secret, Token,
+    Unavailable,
+};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -54,24 +57,46 @@ struct Audience {
     /// Of the nodes that the cluster lists as on.
     listed: NodesDigest,
     /// If a token revokes itself: what the nodes showed it just before.
-    shown: BTreeMap<Addr, NodeStatus>,
+    shown: BTreeMap<Addr, Shown>,
+}
+
+/// One node's replicas, and the digest by which it confirms that they are still so.
+struct Shown {
+    replicas: Vec<ReplicaStatus>,
+    digest: NodesDigest,
 }
 
 impl Audience {
     fn digest_for(&self, node: &Addr) -> NodesDigest {
-        let Some(status) = self.shown.get(node) else { return self.listed };
-        self.listed.with_rosters(status.replicas.iter().map(|replica| (replica.marker, &replica.roster)))
+        self.shown.get(node).map_or(self.listed, |shown| shown.digest)
+    }
+
+    fn note(&mut self, statuses: BTreeMap<Addr, NodeStatus>) {
+        let note = |(node, NodeStatus { replicas, formats, .. })| {
+            let mut digest = self.listed.with_rosters(replicas.iter().map(|replica| (replica.marker, &replica.roster)));
+            if formats.newest >= Format::V5 {
+                digest = digest.with_terms(replicas.iter().map(|replica| replica.term));
+            }
+            (node, Shown { replicas, digest })
+        };
+        self.shown = statuses.into_iter().map(note).collect();
+    }
+
+    /// Whether what is shown has a majority of every shard, and its leader in the latest term.
+    fn has_bound_every_shard(&self) -> bool {
+        let mut latest = BTreeMap::new();
+        for replica in self.shown.values().flat_map(|shown| &shown.replicas) {
+            let known = latest.entry(replica.group).or_default();
+            *known = (replica.term, replica.role == Role::Leader).max(*known);
+        }
+        let shards = cover_every_shard(self.shown.iter().map(|(node, shown)| (node, &shown.replicas)));
+        shards.is_some_and(|shards| {
+            shards.spans().all(|(_, route)| matches!(latest.get(&route.marker.group), Some((_, true))))
+        })
     }
 
     fn some_shard_agrees(&self, silent: &[Addr]) -> bool {
         self.routes.spans().any(|(_, route)| has_quorum(&route.roster, |node| !silent.contains(node)))
-    }
-
-    /// Whether so many nodes are a minority of every shard's voters, whoever those are now. Stale routes can show that, since
-    /// no shard ever has fewer voters than it had, or than the shard that was split to make it.
-    fn every_roster_can_spare(&self, nodes: usize) -> bool {
-        let voters = |roster: &Roster| roster.old_voters().len().min(roster.new_voters().count());
-        self.routes.is_complete() && self.routes.spans().all(|(_, route)| 2 * nodes < voters(&route.roster))
     }
 }
 
@@ -81,13 +106,13 @@ fn has_quorum(roster: &Roster, agrees: impl Fn(&Addr) -> bool) -> bool {
 
 /// The shards, if these nodes are a majority of each. Routes may be stale, so it goes by the rosters that their own replicas
 /// have. No roster is left behind until one of any such majority has seen it change.
-fn cover_every_shard(statuses: impl Iterator<Item = NodeStatus>) -> Option<Routes> {
+fn cover_every_shard<'a>(shown: impl Iterator<Item = (&'a Addr, &'a Vec<ReplicaStatus>)>) -> Option<Routes> {
     let (mut routes, mut nodes) = (Routes::default(), BTreeSet::new());
-    for status in statuses {
-        nodes.insert(status.addr);
-        for replica in status.replicas {
+    for (node, replicas) in shown {
+        nodes.insert(node);
+        for replica in replicas {
             let Some(marker) = replica.marker else { continue };
-            routes.learn(Arc::new(Route { marker, roster: replica.roster, term: 0, leader: replica.replica }));
+            routes.learn(Arc::new(Route { marker, roster: replica.roster.clone(), term: 0, leader: replica.replica }));
         }
     }
     let are_covered = routes.spans().all(|(_, route)| has_quorum(&route.roster, |node| nodes.contains(node)));
@@ -119,16 +144,12 @@ impl Client {
         let mut audience = self.audience().await?;
         let Some(token) = self.find(id, &audience).await? else { return Ok(None) };
         let is_own = self.holds(id);
-        let leaders = if is_own { self.show_beforehand(&mut audience).await } else { None };
+        let did_serve = is_own && self.show_beforehand(&mut audience).await;
         let spread = self.spread(Token { revoked: true, ..Token::clone(&token) }, &mut audience).await?;
         let silent = &spread.unconfirmed;
         let is_confirmed = match is_own {
             _ if silent.is_empty() => true,
-            true => {
-                leaders.is_some_and(|leaders| !leaders.iter().any(|leader| silent.contains(leader)))
-                    && (audience.every_roster_can_spare(silent.len())
-                        || cover_every_shard(audience.shown.into_values()).is_some())
-            }
+            true => did_serve && audience.has_bound_every_shard(),
             false => self.binds_every_shard(&audience, silent).await,
         };
         if is_confirmed { Ok(Some(spread)) } else { Err(Error::Unconfirmed(spread.unconfirmed)) }
@@ -168,22 +189,23 @@ impl Client {
     async fn covered_shards(&self, audience: &Audience, silent: &[Addr]) -> Option<Routes> {
         let asks =
             audience.nodes.iter().filter(|node| !silent.contains(node)).map(|node| Ask::Status(Some(node.clone())));
-        let statuses = ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::Status).flatten();
-        cover_every_shard(statuses.map(|status| *status).filter(|status| !silent.contains(&status.addr)))
+        let statuses = Vec::from_iter(ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::Status).flatten());
+        cover_every_shard(statuses.iter().map(|it| (&it.addr, &it.replicas)).filter(|(node, _)| !silent.contains(node)))
     }
 
-    /// Notes what the nodes show, and gives those that lead, unless a silent one may. It also opens the connections, which a node will
+    /// Notes what the nodes show, and returns whether every shard does without the silent ones. It also opens the connections, which a node will
     /// not do for a token that it knows to be revoked.
-    async fn show_beforehand(&self, audience: &mut Audience) -> Option<Vec<Addr>> {
-        audience.shown = self.prompt_statuses(audience.nodes.iter().cloned().collect()).await;
+    async fn show_beforehand(&self, audience: &mut Audience) -> bool {
+        audience.note(self.prompt_statuses(audience.nodes.iter().cloned().collect()).await);
         if audience.shown.len() < audience.nodes.len() {
             let silent = Vec::from_iter(audience.nodes.iter().filter(|it| !audience.shown.contains_key(it)).cloned());
-            self.binds_every_shard(audience, &silent).await.then_some(())?;
+            if !self.binds_every_shard(audience, &silent).await {
+                return false;
+            }
             // They have aged while a silent node was waited for.
-            audience.shown = self.prompt_statuses(audience.shown.keys().cloned().collect()).await;
+            audience.note(self.prompt_statuses(audience.shown.keys().cloned().collect()).await);
         }
-        let leads = |status: &&NodeStatus| status.replicas.iter().any(|replica| replica.role == Role::Leader);
-        Some(audience.shown.values().filter(leads).map(|status| status.addr.clone()).collect())
+        true
     }
 
     /// Asks every node, and goes on as soon as one knows the token.
@@ -254,4 +276,76 @@ impl Client {
 fn clearest(errors: Vec<Error>) -> Error {
     let clearest = errors.into_iter().min_by_key(|error| matches!(error, Error::Unknown(_)));
     clearest.unwrap_or(Unknown::Unavailable(Unavailable::NoOwner).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{Epoch, GroupId, Key, Marker, Prefix};
+    use wire::{Boot, DiskId, Member, ReplicaId};
+
+    use super::*;
+
+    const MARKER: Marker = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
+
+    fn addr(node: u64) -> Addr {
+        format!("n{node}:7100").as_str().into()
+    }
+
+    fn roster(voters: u64) -> Roster {
+        let member = |node| Member {
+            replica: ReplicaId(node),
+            name: format!("n{node}").into(),
+            addr: addr(node),
+            domain: format!("m{node}").as_str().into(),
+            disk: DiskId(node),
+            boot: Boot(1),
+        };
+        Roster::of((1..=voters).map(member).collect())
+    }
+
+    /// The caller's route has five voters. The first nodes have confirmed these roles and terms, among so many voters.
+    fn is_bound(voters: u64, confirmed: &[(Role, u64)]) -> bool {
+        let show = |(node, &(role, term))| {
+            let replica = ReplicaStatus {
+                replica: ReplicaId(node),
+                group: MARKER.group,
+                anchor: Key(0),
+                marker: Some(MARKER),
+                roster: roster(voters),
+                role,
+                missing: Vec::new(),
+                vouched: true,
+                outdated: false,
+                term,
+                applied: 0,
+                commands: 0,
+                accounts: 0,
+                receipts: 0,
+                records: 0,
+                unarchived: 0,
+                ops: 0,
+                ops_slope: None,
+                handoff: None,
+            };
+            (node, vec![replica])
+        };
+        let shown = (1..).zip(confirmed).map(show).chain((voters + 1..=5).map(|idle| (idle, Vec::new())));
+        let (mut routes, listed) = (Routes::default(), NodesDigest::default());
+        routes.learn(Arc::new(Route { marker: MARKER, roster: roster(5), term: 1, leader: ReplicaId(1) }));
+        let shown = shown.map(|(node, replicas)| (addr(node), Shown { replicas, digest: listed })).collect();
+        Audience { routes, nodes: (1..=5).map(addr).collect(), listed, shown }.has_bound_every_shard()
+    }
+
+    #[test]
+    fn a_tokens_own_revocation_needs_a_majority_of_a_shard_that_has_shrunk() {
+        assert!(is_bound(3, &[(Role::Leader, 1), (Role::Follower, 1)]));
+        assert!(!is_bound(3, &[(Role::Leader, 1)]));
+    }
+
+    #[test]
+    fn a_tokens_own_revocation_is_unconfirmed_if_a_silent_node_may_have_been_elected() {
+        assert!(is_bound(3, &[(Role::Leader, 2), (Role::Follower, 1)]));
+        assert!(!is_bound(3, &[(Role::Leader, 1), (Role::Follower, 2)]));
+        assert!(!is_bound(3, &[(Role::Follower, 2), (Role::Follower, 2)]));
+    }
 }

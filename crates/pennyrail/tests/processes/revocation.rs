@@ -10,7 +10,7 @@ use std::{
 };
 
 use client::{Client, Credentials, Error, PayError, Unknown, Wait};
-use ledger::AccountId;
+use ledger::{AccountId, FeedAnswer, FeedQuery, FeedTime, Prefix, Stretch, Want};
 use serde_json::{Value, json};
 use server::{
     drill::{Faults, Nodes},
@@ -22,7 +22,7 @@ use wire::{
 };
 
 use crate::{
-    backups::{archive, back_up, rehearse, said},
+    backups::{archive, back_up, cluster_of, rehearse, said},
     harness::{Bench, TEST_TIMEOUT, assert_fails, eventually, top_up},
     tokens::{expect, grant},
 };
@@ -322,6 +322,29 @@ fn a_revocation_is_not_confirmed_until_a_paused_leader_has_been_replaced() {
     let theft = bench.runtime.block_on(theft).unwrap();
     assert_eq!(bench.balance(), 1, "a revoked token has paid: {theft:?}");
     assert!(matches!(revoked, Err(Error::Unconfirmed(_))), "{revoked:?}");
+}
+
+/// It cannot tell this from having been frozen, with its clocks, while the token was revoked.
+#[test]
+fn a_leader_that_has_just_been_cut_off_gives_no_events() {
+    let mut bench = Bench::start(3);
+    let ((stolen, _), leader) = (stolen_token(&bench), bench.leader());
+    let node = bench.cluster.nodes[leader].addr.clone();
+    let cluster = u64::from_str_radix(&cluster_of(&archive(&bench)), 16).unwrap();
+    let mut call = connect(&node, &stolen);
+    let mut query = |until, want| {
+        let stretch = Stretch { keys: Prefix::ROOT.into(), since: FeedTime::START, until, head: None };
+        let op = Op::Data(DataOp::Feed(FeedQuery { cluster, stretch, want }.into()));
+        if let Some(Answer::Feed(answer)) = call(op) { Some(*answer) } else { None }
+    };
+    let has_events = |answer| matches!(answer, Some(FeedAnswer::Events { events, .. }) if !events.is_empty());
+    let until = eventually(|| {
+        bench.pay(1);
+        let FeedAnswer::Present(present) = query(FeedTime::START, Want::Present)? else { return None };
+        has_events(query(present.time, Want::Events { limit: 1 })).then_some(present.time)
+    });
+    isolate(&bench, leader, false);
+    assert!(!has_events(query(until, Want::Events { limit: 1 })), "the token may have been revoked");
 }
 
 /// Makes a node deaf and mute to all others.
@@ -719,6 +742,27 @@ fn a_token_that_revokes_itself_is_not_told_of_success_while_a_shard_lacks_its_ma
     assert!(matches!(revoked, Err(Error::Unconfirmed(_) | Error::Unknown(_))), "{revoked:?}");
 }
 
+/// Makes calls on one connection.
+fn connect(node: &wire::Addr, token: &Credentials) -> impl FnMut(Op) -> Option<Answer> + use<> {
+    let (mut socket, mut unread) = (TcpStream::connect(node.as_str()).unwrap(), Vec::new());
+    wire::encode(&Hello::Client(token.secret().clone()), &mut unread);
+    socket.write_all(&std::mem::take(&mut unread)).unwrap();
+    move |op| {
+        let mut bytes = Vec::new();
+        wire::encode(&[Request::new(1, false, op)][..], &mut bytes);
+        socket.write_all(&bytes).ok()?;
+        loop {
+            let mut buffer = [0; 1 << 12];
+            let count = socket.read(&mut buffer).ok().filter(|&count| count > 0)?;
+            unread.extend_from_slice(&buffer[..count]);
+            if let Some(mut frame) = wire::decode::<Vec<Response>>(&mut &unread[..], MAX_FRAME_BYTES).unwrap() {
+                unread.clear();
+                return frame.pop().map(|response| response.answer);
+            }
+        }
+    }
+}
+
 /// The connection is from before the revocation. Each attempt has a token of its own, since that is closed in half a second.
 #[test]
 fn a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_nothing() {
@@ -736,35 +780,28 @@ fn a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_not
         let seen = nodes.with_rosters(replicas.iter().map(|it| (it.marker, &it.roster)));
         let earlier = wire::Roster { version: replicas[0].roster.version - 1, ..replicas[0].roster.clone() };
         let outdated = nodes.with_rosters([(replicas[0].marker, &earlier)].into_iter());
+        let [same_term, earlier_term] = [0, 1].map(|age| seen.with_terms(replicas.iter().map(|it| it.term - age)));
         let mut decoy = revocation(true);
         decoy.fingerprint.0[31] ^= 1;
 
-        let (mut socket, mut unread) = (TcpStream::connect(node.as_str()).unwrap(), Vec::new());
-        wire::encode(&Hello::Client(own.secret().clone()), &mut unread);
-        socket.write_all(&std::mem::take(&mut unread)).unwrap();
-        let mut call = |op| {
-            let mut bytes = Vec::new();
-            wire::encode(&[Request::new(1, false, op)][..], &mut bytes);
-            socket.write_all(&bytes).ok()?;
-            loop {
-                let mut buffer = [0; 1 << 12];
-                let count = socket.read(&mut buffer).ok().filter(|&count| count > 0)?;
-                unread.extend_from_slice(&buffer[..count]);
-                if let Some(mut frame) = wire::decode::<Vec<Response>>(&mut &unread[..], MAX_FRAME_BYTES).unwrap() {
-                    unread.clear();
-                    return frame.pop().map(|response| response.answer);
-                }
-            }
-        };
+        let mut call = connect(&node, &own);
         call(Op::Data(DataOp::Cluster))?;
         revoke_without(&bench, 0, id, &[]);
         let own = revocation(true);
-        let puts = [(&own, seen), (&own, outdated), (&own, nodes), (&decoy, seen), (&revocation(false), seen)]
-            .map(|(token, digest)| Op::Admin(AdminOp::PutTokenAt(node.clone(), token.clone().into(), digest)));
+        let puts = [
+            (&own, seen),
+            (&own, same_term),
+            (&own, earlier_term),
+            (&own, outdated),
+            (&own, nodes),
+            (&decoy, seen),
+            (&revocation(false), seen),
+        ]
+        .map(|(token, digest)| Op::Admin(AdminOp::PutTokenAt(node.clone(), token.clone().into(), digest)));
         puts.into_iter().chain([Op::Admin(AdminOp::Status)]).map(call).collect::<Option<Vec<_>>>()
     });
-    assert_eq!(answers[0], Answer::TokenPut(Vec::new()));
-    assert_eq!(answers[1..], [const { Answer::Denied(Denial::Revoked) }; 5]);
+    assert_eq!(answers[..2], [const { Answer::TokenPut(Vec::new()) }; 2]);
+    assert_eq!(answers[2..], [const { Answer::Denied(Denial::Revoked) }; 6]);
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub enum AdminOp {
     TokenAt(Addr, u64),
     /// `TokenPut`, once the node at this address has the token or its revocation on disk. Or `Conflict`, if there are too many.
     /// The digest is of the nodes that the caller will ask in any case. A token that revokes itself makes it
-    /// [with the rosters](NodesDigest::with_rosters) that it has read at this node.
+    /// [with the rosters](NodesDigest::with_rosters) and [the terms](NodesDigest::with_terms) that it has read at this node.
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
 
     /// `Trusted`. It is sent only to a node that supports [`Format::V4`].

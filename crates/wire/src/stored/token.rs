@@ -174,4 +174,9 @@ impl NodesDigest {
     pub fn with_rosters<'a>(self, replicas: impl Iterator<Item = (Option<Marker>, &'a Roster)>) -> NodesDigest {
         NodesDigest(types::digest(&(self, Vec::from_iter(replicas))))
     }
+
+    /// Stands for those replicas' terms too, and so shows that none has voted since.
+    pub fn with_terms(self, terms: impl Iterator<Item = u64>) -> NodesDigest {
+        NodesDigest(types::digest(&(self, Vec::from_iter(terms))))
+    }
 }

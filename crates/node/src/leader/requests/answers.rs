@@ -1,6 +1,6 @@
 //! Answers the requests of an entry when it is applied.
 
-use ledger::{AccountId, Applied, Cut, FeedProgress, Giving, Outcome, Prefix, Query, Refusal, Transfer};
+use ledger::{AccountId, Applied, Cut, FeedProgress, Giving, Outcome, Prefix, Query, Refusal, Transfer, Want};
 use wire::{Answer, DataOp, Note, Op, PeerOp, RaftEntry, SalvageAnswer, Stage, Unavailable};
 
 use crate::{
@@ -204,7 +204,10 @@ fn answer_reads(Bundle { mut origin, calls, .. }: Bundle<Read>, group: &Group, c
     }
 }
 
-fn answer_present(request: PendingRequest, group: &Group, cx: &mut Context) {
+fn answer_feed(request: PendingRequest, group: &Group, cx: &mut Context) {
+    if request.op.feed_query().is_some_and(|query| query.want != Want::Present) {
+        return cx.read_in_turn(request.token, LongRead::Feed(group.id, Box::new(request)));
+    }
     let cluster = cx.env.cluster_config().cluster.0;
     match request.op.feed_query().map(|query| group.shard.read_feed(query, cluster, &mut 0)) {
         Some(FeedProgress::Done(present)) => cx.env.output.answer(request.caller, Answer::Feed(present.into())),
@@ -214,7 +217,7 @@ fn answer_present(request: PendingRequest, group: &Group, cx: &mut Context) {
 }
 
 fn answer_read(account: Option<AccountId>, request: PendingRequest, group: &Group, cx: &mut Context) {
-    let Some(account) = account else { return answer_present(request, group, cx) };
+    let Some(account) = account else { return answer_feed(request, group, cx) };
     match group.shard.account(account) {
         Ok(_) if let Op::Data(DataOp::Search(Query::Statement { .. })) = request.op => {
             cx.read_in_turn(request.token, LongRead::Statement(group.id, Box::new(request)))

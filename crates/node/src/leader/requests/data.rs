@@ -49,9 +49,10 @@ impl Leader {
             DataOp::Search(query) => return self.read(query.account(), request),
             DataOp::Feed(ref query) => {
                 return match query.want {
-                    Want::Present => self.proposals.read(None, request),
+                    // Past events cannot change, but a leader that has been deposed may have missed the token's revocation.
+                    Want::Present | Want::Events { .. } => self.proposals.read(None, request),
                     Want::News => self.watchers.push(request, shard, &mut cx.env),
-                    _ => cx.read_in_turn(request.token, LongRead::Feed(group.id, Box::new(request))),
+                    Want::Window => cx.read_in_turn(request.token, LongRead::Feed(group.id, Box::new(request))),
                 };
             }
             DataOp::Open { account, currency } => {

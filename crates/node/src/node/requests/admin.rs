@@ -79,7 +79,7 @@ impl Node {
             AdminOp::TokensAfter(after) => return self.show_in_turn(sender, View::TokensAfter(after)),
             AdminOp::TokenAt(_, id) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
             AdminOp::PutTokenAt(_, token, nodes) => {
-                let is_news = nodes != NodesDigest::of(self.cx.hints.nodes()) && nodes != self.digest_with_rosters();
+                let is_news = nodes != NodesDigest::of(self.cx.hints.nodes()) && !self.is_still_as(nodes);
                 return self.tokens.put(sender.caller, token, is_news, &self.cx.hints, &mut self.cx.env);
             }
             AdminOp::Backup(request) => {
@@ -99,16 +99,19 @@ impl Node {
         self.cx.hints.node_records().get(node).map(|record| record.version)
     }
 
-    fn digest_with_rosters(&self) -> NodesDigest {
-        let groups = self.replicas.values().map(|replica| &replica.group);
-        NodesDigest::of(self.cx.hints.nodes()).with_rosters(groups.map(|it| (it.shard.marker(), it.consensus.roster())))
+    /// Whether the nodes and this one's replicas are as a token has seen them. The library of format 4 leaves the terms out.
+    fn is_still_as(&self, seen: NodesDigest) -> bool {
+        let groups = || self.replicas.values().map(|replica| &replica.group);
+        let rosters = groups().map(|it| (it.shard.marker(), it.consensus.roster()));
+        let digest = NodesDigest::of(self.cx.hints.nodes()).with_rosters(rosters);
+        seen == digest || seen == digest.with_terms(groups().map(|it| it.consensus.term()))
     }
 
     /// Whether a token is revoking itself, and this node has heard of that from another first. The request then changes nothing,
     /// and its answer says only that all is still as the token saw it while it was valid.
     fn only_confirms(&self, token: TokenId, op: &AdminOp) -> bool {
         op.own_revocation(token).is_some_and(|(put, seen)| {
-            self.tokens.get(put).is_some_and(|known| known.revoked) && seen == self.digest_with_rosters()
+            self.tokens.get(put).is_some_and(|known| known.revoked) && self.is_still_as(seen)
         })
     }
 
