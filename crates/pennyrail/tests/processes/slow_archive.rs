@@ -10,15 +10,19 @@ use std::{
 };
 
 use crate::{
-    backups::{archive, contents, forgetful},
+    backups::{archive, back_up, contents, forgetful},
+    harness::Bench,
     rollback::wait_until_archived,
 };
 
 /// A node first gives a listing 5 seconds.
 const LISTING_TIME: Duration = Duration::from_millis(5_500);
 
-/// Serves a folder as a bucket, in which every listing of marks is slow.
-fn answer(mut stream: TcpStream, folder: &Path) -> io::Result<()> {
+/// How long the request for this target takes, if it is slow.
+type Delay = fn(&str) -> Option<Duration>;
+
+/// Serves a folder as a bucket.
+fn answer(mut stream: TcpStream, folder: &Path, delay: Delay) -> io::Result<()> {
     let mut reader = BufReader::new(&stream);
     let head = Vec::from_iter(reader.by_ref().lines().map_while(|line| line.ok().filter(|it| !it.is_empty())));
     let mut body =
@@ -26,6 +30,7 @@ fn answer(mut stream: TcpStream, folder: &Path) -> io::Result<()> {
     reader.read_exact(&mut body)?;
     let Some(target) = head.first().and_then(|line| line.split(' ').nth(1)) else { return Ok(()) };
     let target = target.replace("%2F", "/").replace("%3D", "=");
+    thread::sleep(delay(&target).unwrap_or_default());
     let path = folder.join(target.trim_start_matches("/bucket/"));
     let (status, body) = match target.split(['?', '&']).find_map(|pair| pair.strip_prefix("prefix=")) {
         Some(prefix) => (200, list(folder, prefix).into()),
@@ -40,9 +45,6 @@ fn answer(mut stream: TcpStream, folder: &Path) -> io::Result<()> {
 }
 
 fn list(folder: &Path, prefix: &str) -> String {
-    if prefix.starts_with("marks/") {
-        thread::sleep(LISTING_TIME);
-    }
     let files = if folder.join(prefix).exists() { contents(&folder.join(prefix)) } else { Vec::new() };
     let rows = files.iter().map(|(path, bytes)| {
         let (key, size) = (path.strip_prefix(folder).unwrap().display(), bytes.len());
@@ -53,24 +55,42 @@ fn list(folder: &Path, prefix: &str) -> String {
     format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(rows))
 }
 
+fn start_on_a_bucket(bench: &mut Bench, delay: Delay) {
+    let (listener, folder) = (TcpListener::bind("127.0.0.1:0").unwrap(), archive(bench));
+    let node = &mut bench.cluster.nodes[0];
+    let flag = node.command.iter().position(|word| word == "--archive").unwrap();
+    node.command[flag + 1] = format!("http://{}/bucket", listener.local_addr().unwrap());
+    node.command.splice(..0, ["env", "AWS_ACCESS_KEY_ID=id", "AWS_SECRET_ACCESS_KEY=key"].map(String::from));
+    thread::spawn(move || {
+        thread::scope(|scope| {
+            listener.incoming().flatten().for_each(|stream| _ = scope.spawn(|| answer(stream, &folder, delay)))
+        })
+    });
+    node.start().unwrap();
+}
+
+/// The check of the owner takes a third request. It is quick here, and these two take as long as three of 11 seconds.
+#[test]
+#[ignore = "long"]
+fn a_backup_succeeds_though_the_requests_for_one_part_take_over_30_seconds() {
+    let mut bench = Bench::start(1);
+    bench.cluster.nodes[0].kill();
+    start_on_a_bucket(&mut bench, |target| {
+        (target.starts_with("/bucket/backups/") && !target.ends_with("manifest"))
+            .then_some(Duration::from_millis(16_500))
+    });
+    bench.pay(1);
+    back_up(&bench);
+}
+
 #[test]
 #[ignore = "long"]
 fn a_shard_serves_after_a_power_cut_though_its_archive_is_slower_than_a_nodes_first_timeout() {
     let mut bench = forgetful(1);
     bench.pay(1);
     wait_until_archived(&bench);
-    let (listener, folder) = (TcpListener::bind("127.0.0.1:0").unwrap(), archive(&bench));
-    let node = &mut bench.cluster.nodes[0];
-    node.lose_power().unwrap();
-    let flag = node.command.iter().position(|word| word == "--archive").unwrap();
-    node.command[flag + 1] = format!("http://{}/bucket", listener.local_addr().unwrap());
-    node.command.splice(..0, ["env", "AWS_ACCESS_KEY_ID=id", "AWS_SECRET_ACCESS_KEY=key"].map(String::from));
-    thread::spawn(move || {
-        thread::scope(|scope| {
-            listener.incoming().flatten().for_each(|stream| _ = scope.spawn(|| answer(stream, &folder)))
-        })
-    });
-    node.start().unwrap();
+    bench.cluster.nodes[0].lose_power().unwrap();
+    start_on_a_bucket(&mut bench, |target| target.contains("prefix=marks/").then_some(LISTING_TIME));
 
     bench.pay(1);
     wait_until_archived(&bench);
