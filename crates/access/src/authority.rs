@@ -8,7 +8,7 @@
 //! | `node/` | every node, and no client |
 //! | `rotation/` | nobody: it is there only during a [`Rotation`](crate::Rotation) |
 
-use std::path::PathBuf;
+use std::{fs::File, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rcgen::{
@@ -36,6 +36,20 @@ pub(crate) const KEY: &str = "node.key";
 pub struct Authority(pub PathBuf);
 
 impl Authority {
+    /// Makes the folder, unless it exists.
+    pub fn make_folder(&self) -> Result<()> {
+        make_private_folder(&self.0)
+    }
+
+    /// Waits until no other command changes the folder, and keeps them out until the result is dropped. Two would mix their keys.
+    pub fn lock(&self) -> Result<File> {
+        let missing = || format!("cannot open {}; give the folder that `pennyrail credentials` made", self.0.display());
+        let folder = File::open(&self.0).with_context(missing)?;
+        // NFS locks no folder, and the secrets must still be usable there.
+        _ = folder.lock();
+        Ok(folder)
+    }
+
     /// Makes the nodes' secret and the first token, unless they have been made.
     pub fn make_secrets(&self) -> Result<()> {
         let node = self.node();

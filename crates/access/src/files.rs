@@ -28,7 +28,10 @@ pub(crate) fn write(path: &Path, text: &str) -> Result<()> {
         fs::rename(&draft, &target)?;
         sync_parent(&target)
     };
-    write().inspect_err(|_| _ = fs::remove_file(&draft)).with_context(|| format!("cannot write {}", path.display()))
+    let advice = "so the files may not fit together; mend that, and run the same command again";
+    write()
+        .inspect_err(|_| _ = fs::remove_file(&draft))
+        .with_context(|| format!("cannot write {}, {advice}", path.display()))
 }
 
 /// Only root can give a file away, and only a member can give it to a group. The old group's rights never pass to another.

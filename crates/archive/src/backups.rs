@@ -130,12 +130,12 @@ impl Archive {
         self.store.delete_all(parts.map(part_path).collect()).await
     }
 
-    /// Deletes nothing outside the backup's own folder.
+    /// Deletes nothing outside the backup's own folder. The manifest goes last, so what a failure leaves is not taken for a backup under way.
     pub async fn delete_backup(&self, name: BackupName) -> Result<(), Error> {
         let paths = self.objects(name).await?.into_iter().map(|object| object.path);
         let (manifest, parts) = paths.partition(|path| *path == manifest_path(name));
-        self.store.delete_all(manifest).await?;
-        self.store.delete_all(parts).await
+        self.store.delete_all(parts).await?;
+        self.store.delete_all(manifest).await
     }
 
     async fn objects(&self, name: BackupName) -> Result<Vec<Object>, Error> {

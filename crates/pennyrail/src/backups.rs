@@ -172,7 +172,10 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
                 substitutes.push(written);
                 kept += 1;
             }
-        } else if state.is_ok() || name.0.max(written) < now.minus(ABANDONED_AFTER) {
+        } else if state.is_ok()
+            || archive.manifest(name).await.is_ok()
+            || name.0.max(written) < now.minus(ABANDONED_AFTER)
+        {
             archive.delete_backup(name).await?;
             writeln!(stdout(), "deleted {name}")?;
         }

@@ -17,6 +17,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let rotation = Rotation(Authority(self.dir));
+        let _lock = rotation.0.make_folder().and_then(|()| rotation.0.lock())?;
         let (last, authority) = (rotation.last_step()?, rotation.0);
         ensure!(
             last == RotationStep::Finish,

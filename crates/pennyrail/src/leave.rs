@@ -42,9 +42,10 @@ impl Args {
         }
         notice.give().with_context(unusable)?;
         let (began, mut heard_at, mut state) = (Instant::now(), Instant::now(), "the node has not answered".to_owned());
-        let mut has_marked = false;
+        let (mut has_marked, mut last_report) = (false, None);
         loop {
-            if let Some(departure) = notice.take_progress() {
+            ensure!(notice.is_given().unwrap_or(true), "the notice has been taken back, so keep the node's disk");
+            if let Some(departure) = notice.new_progress(&mut last_report) {
                 heard_at = Instant::now();
                 if departure == Departure::Complete {
                     // The node may have restarted since it said so. So it must say so again, once no restart can forget that.

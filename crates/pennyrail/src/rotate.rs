@@ -39,6 +39,7 @@ enum Progress {
 impl Args {
     pub fn run(self) -> Result<()> {
         let rotation = Rotation(Authority(self.dir.clone()));
+        let _lock = rotation.0.lock()?;
         let last = rotation.last_step()?;
         if last != RotationStep::Finish && self.step == last.next() {
             tokio::runtime::Runtime::new()?.block_on(self.check_nodes(last, rotation.probes()?))?;

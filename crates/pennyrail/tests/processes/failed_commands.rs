@@ -1,28 +1,35 @@
-//! A command that fails at any of its syncs is finished by running it again.
+//! A command that fails at any of its writes or syncs is finished by running it again.
 
 use std::{fs, path::Path, process::Command};
 
+use access::{Authority, Membership, read_text};
 use tempfile::tempdir_in;
 
 use crate::{
-    backups::{archive, back_up, cluster_of, said},
+    backups::{archive, back_up, cluster_of, contents, said},
     faulty_disk::{self, Disk},
-    harness::{Bench, PROGRAM},
+    harness::{Bench, PROGRAM, eventually},
     stale_copies::copy_live,
 };
 
-const INIT: &str = "init --data=data --witness-dir=. --archive=archive --fence=fence";
+pub const INIT: &str = "init --data=data --witness-dir=. --archive=archive --fence=fence";
 
 #[track_caller]
-fn must(dir: &Path, line: &str) -> String {
+pub fn must(dir: &Path, line: &str) -> String {
     said(Command::new(PROGRAM).current_dir(dir).args(line.split(' ')).output().unwrap())
 }
 
 /// Each attempt has a folder of its own, which `prepare` fills and `check` judges.
-fn fail_at_each_sync(line: &str, prepare: impl Fn(&Path), check: impl Fn(&Path)) {
+fn fail_at_each_write(line: &str, prepare: impl Fn(&Path), check: impl Fn(&Path)) {
+    let tried = ["FAULTY_SYNC", "FAULTY_WRITE"].map(|counter| fail_at_each(counter, line, &prepare, &check));
+    assert!(tried.iter().all(|&calls| calls >= 5), "only {tried:?} syncs and writes were tried");
+}
+
+/// Fails each call in turn that this variable of `faulty_disk.c` counts, and returns how many there are.
+fn fail_at_each(counter: &str, line: &str, prepare: impl Fn(&Path), check: impl Fn(&Path)) -> usize {
     let tools = tempfile::tempdir().unwrap();
     let library = faulty_disk::compile(tools.path());
-    for sync in 1.. {
+    let is_past_the_last = |call: &usize| {
         // A disk would take minutes over so many syncs.
         let root = tempdir_in("/dev/shm").unwrap();
         let dir = root.path().join("work");
@@ -31,23 +38,25 @@ fn fail_at_each_sync(line: &str, prepare: impl Fn(&Path), check: impl Fn(&Path))
         Disk::Sound.put_at(&dir);
         let prefix = faulty_disk::prefix(&library, &dir);
         let mut command = Command::new(&prefix[0]);
-        command.current_dir(&dir).env("FAULTY_SYNC", sync.to_string()).args(&prefix[1..]).arg(PROGRAM);
+        command.current_dir(&dir).env(counter, call.to_string()).args(&prefix[1..]).arg(PROGRAM);
         let first = command.args(line.split(' ')).output().unwrap();
-        println!("sync {sync}: {}", String::from_utf8_lossy(&first.stderr));
+        println!("{counter} {call}: {}", String::from_utf8_lossy(&first.stderr));
         if !first.status.success() {
+            assert_eq!(first.status.code(), Some(1));
             must(&dir, line);
         }
         check(&dir);
-        if dir.with_extension("orders").exists() {
-            return assert!(first.status.success() && sync > 5, "only {sync} syncs were tried");
-        }
-    }
+        let is_unharmed = dir.with_extension("orders").exists();
+        assert!(first.status.success() || !is_unharmed);
+        is_unharmed
+    };
+    (1..).find(is_past_the_last).unwrap() - 1
 }
 
 #[test]
 #[ignore = "long"]
 fn an_init_that_has_failed_is_finished_by_the_same_command() {
-    fail_at_each_sync(INIT, |_| {}, |dir| assert!(must(dir, "fence --archive=archive").contains("work/fence.")));
+    fail_at_each_write(INIT, |_| {}, |dir| assert!(must(dir, "fence --archive=archive").contains("work/fence.")));
 }
 
 #[test]
@@ -57,7 +66,7 @@ fn a_move_of_the_fence_that_has_failed_is_finished_by_the_same_command() {
         must(dir, INIT);
         fs::create_dir(dir.join("new")).unwrap();
     };
-    fail_at_each_sync("fence --archive=archive --move-to=new --lease=1h", prepare, |dir| {
+    fail_at_each_write("fence --archive=archive --move-to=new --lease=1h", prepare, |dir| {
         fs::remove_dir_all(dir.join("fence")).unwrap();
         let fence = must(dir, "fence --archive=archive");
         assert!(fence.contains("work/new.") && fence.contains("would wait 1h 6m"), "{fence}");
@@ -77,7 +86,7 @@ fn a_restore_that_has_failed_is_finished_by_the_same_command_and_still_waits_for
         fs::create_dir(dir.join("third")).unwrap();
         must(dir, "fence --archive=old --move-to=third --old-place-gone");
     };
-    fail_at_each_sync(&format!("{INIT} --restore={name} --from=old --replace={id}"), prepare, |dir| {
+    fail_at_each_write(&format!("{INIT} --restore={name} --from=old --replace={id}"), prepare, |dir| {
         let new = cluster_of(&dir.join("archive"));
         assert!(must(dir, "fence --archive=old").contains(&format!("It is closed: cluster {new}")));
         assert!(must(dir, "backups list --from=old").contains("which has been replaced"));
@@ -104,5 +113,94 @@ fn init_takes_the_usual_words_for_its_variable_about_backups() {
     for word in ["1", "yes", "true", "0", ""] {
         let (dir, mut init) = (tempfile::tempdir().unwrap(), Command::new(PROGRAM));
         said(init.current_dir(&dir).args(INIT.split(' ')).env("PENNYRAIL_NO_BACKUPS", word).output().unwrap());
+    }
+}
+
+/// A node must be able to use them, and so must the first admin.
+pub fn assert_credentials_fit(keys: &Path) {
+    let read = |file| read_text(&keys.join(file)).unwrap();
+    Membership::read(&keys.join("node")).unwrap();
+    let admin = access::fingerprint(Authority(keys.into()).admin().unwrap().secret());
+    assert!(read("node/admin.sha256").starts_with(&format!("{:016x}", admin.id())));
+    assert_eq!(read("ca.pem"), read("node/ca.pem"));
+    let verify = ["verify", "-CAfile", "ca.pem", "node/node.pem"];
+    said(Command::new("openssl").current_dir(keys).args(verify).output().unwrap());
+}
+
+#[test]
+#[ignore = "long"]
+fn credentials_that_have_failed_are_finished_by_the_same_command() {
+    let (line, check) =
+        ("credentials keys --hosts=ledger.test", |dir: &Path| assert_credentials_fit(&dir.join("keys")));
+    fail_at_each_write(line, |_| {}, check);
+    fail_at_each_write(line, |dir| drop(must(dir, "credentials keys")), check);
+}
+
+#[test]
+#[ignore = "long"]
+fn each_step_of_a_rotation_that_has_failed_is_finished_by_the_same_command() {
+    let mut bench = Bench::start_with(1, true);
+    let (keys, before) = (bench.cluster.authority.0.clone(), bench.dir.path().join("before"));
+    let files = |dir: &Path| {
+        Vec::from_iter(contents(dir).into_iter().map(|(path, text)| (path.strip_prefix(dir).unwrap().to_owned(), text)))
+    };
+    for step in ["prepare", "switch", "distrust", "retire", "finish"] {
+        copy_live(&keys, &before);
+        said(bench.run(["rotate", step, keys.to_str().unwrap()]));
+        let line = format!("rotate {step} keys --timeout=2s --node={}", bench.cluster.nodes[0].addr);
+        let check = |dir: &Path| {
+            assert_credentials_fit(&dir.join("keys"));
+            match step {
+                // It draws the new credentials.
+                "prepare" => _ = Membership::read(&dir.join("keys/rotation/new/node")).unwrap(),
+                _ => assert!(files(&dir.join("keys")) == files(&keys), "`{step}` has left other files"),
+            }
+        };
+        for counter in ["FAULTY_SYNC", "FAULTY_WRITE"] {
+            assert!(fail_at_each(counter, &line, |dir| copy_live(&before, &dir.join("keys")), check) > 1);
+        }
+        fs::remove_dir_all(&before).unwrap();
+        bench.cluster.nodes[0].kill();
+        bench.cluster.nodes[0].start().unwrap();
+        eventually(|| bench.run(["token", "list"]).status.success().then_some(()));
+    }
+}
+
+/// A stopped cluster whose archive has four backups, and the names of the last two.
+pub fn with_backups_to_prune() -> (Bench, [String; 2]) {
+    let mut bench = Bench::start(1);
+    let [_, _, kept @ ..] = [(); 4].map(|()| back_up(&bench));
+    bench.cluster.nodes[0].kill();
+    (bench, kept)
+}
+
+pub const PRUNE: &str = "backups prune --keep=2 --from=archive";
+
+pub fn assert_only_kept(dir: &Path, kept: &[String]) {
+    for (file, _) in contents(&dir.join("archive/backups")) {
+        assert!(kept.iter().any(|name| file.parent().unwrap().ends_with(name)), "{} is left", file.display());
+    }
+    kept.iter().for_each(|name| drop(must(dir, &format!("backups check {name} --from=archive"))));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_prune_that_has_failed_is_finished_by_the_same_command() {
+    let (bench, kept) = with_backups_to_prune();
+    let prepare = |dir: &Path| copy_live(&archive(&bench), &dir.join("archive"));
+    assert!(fail_at_each("FAULTY_WRITE", PRUNE, prepare, |dir| assert_only_kept(dir, &kept)) >= 4);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_leave_or_its_undoing_that_has_failed_is_finished_by_the_same_command() {
+    let bench = Bench::start(4);
+    let idle = bench.cluster.statuses().iter().position(|status| status.replicas.is_empty()).unwrap();
+    let (node, notice) = (&bench.cluster.nodes[idle], bench.cluster.nodes[idle].data.join("leaving"));
+    let [leave, undo] = ["", " --undo"].map(|more| format!("leave --data={}{more}", node.data.display()));
+    for counter in ["FAULTY_SYNC", "FAULTY_WRITE"] {
+        let has_left = |_: &Path| assert_eq!(fs::read_to_string(&notice).unwrap(), "left\n");
+        assert!(fail_at_each(counter, &leave, |dir| drop(must(dir, &undo)), has_left) > 1);
+        assert!(fail_at_each(counter, &undo, |dir| drop(must(dir, &leave)), |_| assert!(!notice.exists())) > 0);
     }
 }

@@ -37,6 +37,7 @@ mod reboots;
 mod releases;
 mod replica_counts;
 mod revocation;
+mod rival_commands;
 mod rollback;
 mod rotation;
 mod salvage;

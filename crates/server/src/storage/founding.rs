@@ -21,14 +21,11 @@ impl DataFolder {
     pub fn found_with<T>(&self, node: &Addr, wishes: &str, found: impl FnOnce(ClusterId) -> Result<T>) -> Result<T> {
         self.disk(node).check_unused().with_context(|| self.unusable())?;
         let cluster = self.intend(wishes).with_context(|| self.unusable())?;
-        let founded = found(cluster);
-        let litter = match founded {
-            Ok(_) => vec![self.path().join(NAME)],
-            Err(_) => self.files().unwrap_or_default(),
-        };
+        let forget =
+            |founded| fs::remove_file(self.path().join(NAME)).map(|()| founded).with_context(|| self.unusable());
         // Whatever stays only makes the folder count as used.
-        litter.iter().for_each(|file| _ = fs::remove_file(file));
-        founded
+        let clear = |_: &_| self.files().unwrap_or_default().iter().for_each(|file| _ = fs::remove_file(file));
+        found(cluster).and_then(forget).inspect_err(clear)
     }
 
     fn intend(&self, wishes: &str) -> io::Result<ClusterId> {

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
     sync::mpsc,
     thread,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use disk::{Directory, Disk, Sizes};
@@ -21,7 +21,7 @@ use crate::inbox::{InboxSender, Message};
 /// The node leaves for as long as it exists. It is empty until the node has left, and then holds [`LEFT`].
 const NOTICE: &str = "leaving";
 const LEFT: &[u8] = b"left\n";
-/// The node keeps writing its [`Departure`] here, and whoever reads that deletes it.
+/// The node keeps writing its [`Departure`] here. Several commands may read it at once.
 const PROGRESS: &str = "leaving.progress";
 
 /// It is a hundredth of the shortest notice that clouds give.
@@ -52,14 +52,15 @@ impl Notice {
         File::open(&self.0)?.sync_all()
     }
 
-    /// What the node has reported since the last call, if anything.
-    pub fn take_progress(&self) -> Option<Departure> {
-        let path = self.0.join(PROGRESS);
-        let departure = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
-        fs::remove_file(path).ok().and(Some(departure))
+    /// The node's latest report, if that is another than the one that was written at `last`.
+    pub fn new_progress(&self, last: &mut Option<SystemTime>) -> Option<Departure> {
+        let file = File::open(self.0.join(PROGRESS)).ok()?;
+        let departure = serde_json::from_reader(&file).ok()?;
+        let written = file.metadata().and_then(|it| it.modified()).ok()?;
+        (last.replace(written) != Some(written)).then_some(departure)
     }
 
-    pub(crate) fn is_given(&self) -> io::Result<bool> {
+    pub fn is_given(&self) -> io::Result<bool> {
         self.0.join(NOTICE).try_exists()
     }
 
