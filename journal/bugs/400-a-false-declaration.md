@@ -19,3 +19,8 @@ The tests are `a_node_that_is_cut_off_from_its_fence_and_declared_stopped_is_wai
 **What no check can find** is in the decision. `known_bug_400_*` shows one such case: the nodes are stopped as declared, and are then started without their fence.
 
 **What was tried against it.** Independent testing found that `--without-fence` tried no address. It now takes the archive's list. The test is `a_node_that_outlives_its_fence_*`.
+
+[671](671-a-stranger-keeps-a-wait-from-ending.md) and [672](672-a-late-declaration-tries-no-address.md) were in that check too.
+
+**Nothing else is left to try.** One design remained for `known_bug_400_*`: a node that starts keeps no lease. But the node sees the same after a restart during an outage of the fence, where the guide promises that a restart keeps a lease, and promise 16 that it serves.
+The restore, for its part, sees the same whether or not the node will be started. Only the wait is safe in both, and promise 23 lets the operator waive it.

@@ -15,6 +15,12 @@ Each node has the same memory, disk, clocks and packets in both, so no format or
 
 **If the fence can be read,** the cluster stops at its next look, within 30 s. The first key from after the waking now causes that look at once. A look before every payment [was tried](178-a-slow-answer-upholds-an-old-date.md#a-key-is-a-clock-too).
 
-**The fix of [bug 342](342-one-clock-ends-every-lease.md) widens it.** One wall clock that is set right no longer stops a quorum that was frozen whole.
+**A fix of [bug 342](342-one-clock-ends-every-lease.md) widened it,** and was undone. So one wall clock that is set right stops the quorum.
+
+| witness that might part the two runs | why it does not |
+| --- | --- |
+| The caller's clock | A fresh key carries it, and already counts. A read, or the retry of a key from before the freeze, carries none over HTTP, and the caller may have been frozen too. |
+| A hypervisor's generation id, or the hardware's clock | A plain pause changes no id, and a clock that has run on is not this case. |
+| A shorter lease | The same two runs exist for any length. |
 
 **Test.** `known_bug_461_*` is expected to fail.

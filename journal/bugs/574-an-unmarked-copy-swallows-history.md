@@ -14,3 +14,18 @@
 
 **What was tried against it.** Independent testing got past it with a symbolic link in `--archive`, which the test now has. It also found that a trial on a copy of `up`'s folder took the first generation from the original. So only a fence in a third place gives one. An original with no history or backup yet passes for such a place.
 There, if the first upgraded node starts on a stale copy, the true archive is refused until `fence --move-to`, which status now advises. Nothing tells the two folders apart, and a stop that one command ends is better than history in both.
+
+## The second fix
+
+That was a wrong guess: history tells them apart, since it is never deleted. A node that gives the first generation notes what that archive holds: its newest files, their day's count, and its newest backup.
+An archive with no generation that has those files, and more, takes the next generation. The copy is then refused, and status names any file that went there. An operator's move ends all such claims.
+
+| option | why not |
+| --- | --- |
+| A majority of the nodes gives the first generation | Until then the second node to be upgraded could write to a copy. |
+| Only the first write of history gives it | Under load that comes in seconds. And in an idle ledger a stale copy could be first. |
+| Whichever has more files wins | Old nodes may have written many to a copy beneath their mount point. |
+
+The tests are in `crates/archive/tests/stores/generations.rs`, and the first fails without the fix. It costs one listing of a day's history, for 10 s at most.
+
+**What is left** is a copy that lacks nothing, in a ledger whose old nodes then archive nothing more: `known_bug_574_*`. The two folders are then alike, and the same files mean an original and its copy either way round. To accept the second would let a copy take history, which is the first bug.

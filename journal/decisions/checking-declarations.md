@@ -24,3 +24,5 @@ Three of the project's own tests made that false declaration.
 
 The old nodes cannot help, since promise 16 has them serve through an outage of the archive, which they cannot tell from a restore. The wait is the default. To force it would break promise 23's "unless the operator declares them stopped", on which released scripts rely,
 and after `--old-place-gone` it would last over a week.
+
+**A stranger at an old address** looks like a paused node, so the operator names it with `--reused` ([bug 671](../bugs/671-a-stranger-keeps-a-wait-from-ending.md)).

@@ -43,6 +43,15 @@ impl Archive {
     pub(crate) async fn holders(&self) -> Result<BTreeSet<String>, Error> {
         self.read_note(HOLDERS).await
     }
+
+    /// The list in that cluster's archive, if this is it or leads to it.
+    pub(crate) async fn archived_holders(&self, cluster: u64) -> Option<BTreeSet<String>> {
+        let mut archive = if cluster == self.cluster { self.patient() } else { self.parent().await.ok()?? };
+        while archive.cluster != cluster {
+            archive = archive.successor().await.ok()??;
+        }
+        archive.holders().await.ok()
+    }
 }
 
 /// The address that shows the most life, and its sign.

@@ -11,6 +11,7 @@ mod clock;
 mod columns;
 mod completeness;
 mod error;
+mod extent;
 mod fees;
 mod fence;
 mod file;

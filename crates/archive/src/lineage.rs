@@ -29,6 +29,8 @@ const ANCESTORS: &str = "ancestors";
 const INHERITED_DAYS: &str = "inherited-days";
 const FENCE: &str = "fence";
 const REPLACED: &str = "leases/replaced";
+const REPLACED_ARCHIVES: &str = "leases/replaced-archives";
+const LIVE_ARCHIVE: &str = "leases/archive";
 const TRIAL: &str = "trial-write";
 /// Follows the owner's id in a fenced archive, so that the one read by which a node checks its archive shows the fence.
 pub(crate) const REPLACED_BY: &str = "replaced by ";
@@ -72,18 +74,43 @@ impl Archive {
         Archive::open_with(location, &self.variables).await.map(Some)
     }
 
-    /// Notes where the replaced clusters' fences are: that of `old` at `place`, and those that `old` has replaced.
-    pub async fn note_replaced(&self, old: &Archive, place: Option<&Archive>) -> Result<(), Error> {
-        let mut places: BTreeMap<u64, String> = old.read_note(REPLACED).await?;
-        if let Some(place) = place {
-            places.insert(old.cluster, place.location.absolute()?.to_string());
+    /// Notes at a fence's place which archive its cluster's nodes write, so that a restore can tell that one from its copies.
+    pub async fn note_archive(&self, archive: &Archive) -> Result<(), Error> {
+        if self.names_archive(archive).await.unwrap_or(false) {
+            return Ok(());
         }
-        self.write_note(REPLACED, &places).await
+        self.write_note(LIVE_ARCHIVE, &archive.describe().await?).await
+    }
+
+    async fn names_archive(&self, archive: &Archive) -> Result<bool, Error> {
+        Ok(Some(archive.describe().await?) == self.read_note(LIVE_ARCHIVE).await?)
+    }
+
+    /// Notes where the replaced clusters write revocations: `old`, whose fence is at `place`, and those that it has replaced.
+    pub async fn note_replaced(&self, old: &Archive, place: Option<&Archive>) -> Result<(), Error> {
+        let is_original = if let Some(place) = place { place.names_archive(old).await.unwrap_or(false) } else { false };
+        for (name, kept) in [(REPLACED, place), (REPLACED_ARCHIVES, is_original.then_some(old))] {
+            let mut places: BTreeMap<u64, String> = old.read_note(name).await?;
+            if let Some(kept) = kept {
+                places.insert(old.cluster, kept.location.absolute()?.to_string());
+            }
+            self.write_note(name, &places).await?;
+        }
+        Ok(())
     }
 
     /// The place of a replaced cluster's fence. None if it was gone, or an earlier version made the restore.
     pub async fn replaced_fence(&self, cluster: u64) -> Result<Option<Archive>, Error> {
-        let places: BTreeMap<u64, String> = self.read_note(REPLACED).await?;
+        self.noted_place(REPLACED, cluster).await
+    }
+
+    /// The archive that a replaced cluster's nodes write. None if the restore may have had only a copy of it.
+    pub(crate) async fn replaced_archive(&self, cluster: u64) -> Result<Option<Archive>, Error> {
+        self.noted_place(REPLACED_ARCHIVES, cluster).await
+    }
+
+    async fn noted_place(&self, note: &'static str, cluster: u64) -> Result<Option<Archive>, Error> {
+        let places: BTreeMap<u64, String> = self.read_note(note).await?;
         let place = places.get(&cluster).and_then(|address| address.parse().ok());
         place.map(|place| Archive::connect(place, cluster, self.variables.clone())).transpose()
     }

@@ -47,11 +47,16 @@ impl Archive {
     /// wait needs that.
     pub async fn take_late_revocations(&self, replaced: u64, fence: Option<&Fence>) -> Result<(), Error> {
         let take = async {
-            let mut revoked = BTreeSet::new();
-            if let Some(place) = self.replaced_fence(replaced).await? {
-                place.check_owner().await?;
-                revoked = place.own_revocations().await?;
-            }
+            let at_fence = async { revocations_at(self.replaced_fence(replaced).await?).await };
+            let in_archive = async { revocations_at(self.replaced_archive(replaced).await?).await };
+            let mut revoked = match timeout(LINEAGE_TIMEOUT, in_archive).await {
+                // Nodes write there first, so the new ones need no right to read the old fence.
+                Ok(Ok(Some(revoked))) => match timeout(LINEAGE_TIMEOUT, at_fence).await {
+                    Ok(Ok(Some(mirrored))) => &revoked | &mirrored,
+                    _ => revoked,
+                },
+                _ => at_fence.await?.unwrap_or_default(),
+            };
             // The old nodes may have reached their archive, and not their fence.
             _ = timeout(LINEAGE_TIMEOUT, self.gather_revocations(&mut revoked)).await;
             self.store_revocations(&Vec::from_iter(revoked)).await?;
@@ -163,4 +168,10 @@ impl Archive {
         let names = self.store.names(&FOLDER.into()).await?;
         Ok(names.iter().filter_map(|name| FromHex::from_hex(name).ok()).map(Fingerprint).collect())
     }
+}
+
+async fn revocations_at(place: Option<Archive>) -> Result<Option<BTreeSet<Fingerprint>>, Error> {
+    let Some(place) = place else { return Ok(None) };
+    place.check_owner().await?;
+    place.own_revocations().await.map(Some)
 }

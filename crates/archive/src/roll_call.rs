@@ -64,43 +64,53 @@ pub struct Doubt {
 
 impl Archive {
     /// Checks the word about each cluster, which is this archive's, with this `fence`, or one that it waits for. It fails if a node
-    /// answers.
+    /// answers. It passes over the addresses that the operator has declared `reused`.
     pub async fn check_stopped(
         &self,
         fence: Option<&Fence>,
         words: impl IntoIterator<Item = (u64, Declared)>,
+        reused: &[String],
     ) -> Result<Vec<Doubt>, Error> {
         let check = async |(cluster, word)| {
-            let sign = timeout(ROLL_CALL_TIMEOUT, self.call_roll(fence, cluster)).await;
-            let why = match (sign.unwrap_or(Err(Error::TimedOut(ROLL_CALL_TIMEOUT))), word) {
+            let roll = timeout(ROLL_CALL_TIMEOUT, self.call_roll(fence, cluster)).await;
+            let mut addresses = match (roll.unwrap_or(Err(Error::TimedOut(ROLL_CALL_TIMEOUT))), word) {
+                (Ok(Some(addresses)), _) => addresses,
                 (Err(error @ Error::StillRuns(_)), _) => return Err(error),
-                (Ok(None | Some((Sign::Refuses, _))), _) => return Ok(None),
-                (Ok(Some((Sign::Silent, _))) | Err(_), Declared::Destroyed) => return Ok(None),
-                (Ok(Some((sign, address))), _) => format!("its node's address {address} {sign}"),
-                (Err(error), _) => error.to_string(),
+                (Err(error), Declared::Stopped) => return Ok(Some(Doubt { cluster, why: error.to_string() })),
+                // With the fence gone, the archive's list is left.
+                _ => {
+                    timeout(ROLL_CALL_TIMEOUT, self.archived_holders(cluster)).await.ok().flatten().unwrap_or_default()
+                }
+            };
+            // New nodes often take the old ones' addresses.
+            if let Some(successor) = fence.filter(|_| cluster != self.cluster) {
+                addresses = &addresses - &successor.place().holders().await?;
+            }
+            addresses.retain(|address| !reused.contains(address));
+            let why = match (liveliest(addresses).await, word) {
+                (None | Some((Sign::Refuses, _)), _) | (Some((Sign::Silent, _)), Declared::Destroyed) => {
+                    return Ok(None);
+                }
+                (Some((sign @ Sign::Silent, address)), _) => format!("its node's address {address} {sign}"),
+                (Some((sign @ Sign::Listens, address)), _) => format!(
+                    "its node's address {address} {sign}. If another program has it now, give `pennyrail fence` --reused {address}"
+                ),
             };
             Ok(Some(Doubt { cluster, why }))
         };
         Ok(try_join_all(words.into_iter().map(&check)).await?.into_iter().flatten().collect())
     }
 
-    async fn call_roll(&self, fence: Option<&Fence>, cluster: u64) -> Result<Option<(Sign, String)>, Error> {
-        let (own, replaced) = (fence.map(Fence::place), self.replaced_fence(cluster).await?);
-        let (place, successor) = if cluster == self.cluster { (own, None) } else { (replaced.as_ref(), own) };
-        let Some(place) = place else {
-            // With the fence gone, the archive's list is left.
-            return Ok(if cluster == self.cluster { liveliest(self.holders().await?).await } else { None });
-        };
+    /// Gives the addresses that are listed at the cluster's fence, or none if it has no fence left.
+    async fn call_roll(&self, fence: Option<&Fence>, cluster: u64) -> Result<Option<BTreeSet<String>>, Error> {
+        let replaced = self.replaced_fence(cluster).await?;
+        let place = if cluster == self.cluster { fence.map(Fence::place) } else { replaced.as_ref() };
+        let Some(place) = place else { return Ok(None) };
         place.check_owner().await?;
         let is_answered = ask(&place.store).await;
         // The answer stays, for a rival may not have read it yet.
         _ = place.store.delete(&QUESTION.into()).await;
-        if is_answered? {
-            return Err(Error::StillRuns(cluster));
-        }
-        // New nodes often take the old ones' addresses.
-        let taken = if let Some(successor) = successor { successor.holders().await? } else { BTreeSet::new() };
-        Ok(liveliest(&place.holders().await? - &taken).await)
+        if is_answered? { Err(Error::StillRuns(cluster)) } else { place.holders().await.map(Some) }
     }
 }
 

@@ -43,6 +43,11 @@ pub struct Args {
     /// The same, for clusters whose machines or fence have been deleted, and so cannot show that
     #[arg(long, value_name = "CLUSTER_ID", value_delimiter = ',', value_parser = cluster_id)]
     destroyed: Vec<ClusterId>,
+    // This ends a wait that a stranger at an old address would draw out. It is off because a paused node looks the same. Give it once
+    // you have seen what listens there. See journal/decisions/checking-declarations.md.
+    /// Declare that other programs have taken these addresses of the old nodes
+    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', value_parser = typed::word)]
+    reused: Vec<String>,
 }
 
 impl Args {
@@ -80,7 +85,7 @@ impl Args {
     async fn check_words(&self, archive: &Archive, fence: &Fence) -> Result<()> {
         let awaited = fence.state().awaited.keys();
         let words = awaited.filter_map(|&cluster| Declared::of(cluster, &self.stopped, &self.destroyed));
-        if let Some(doubt) = archive.check_stopped(Some(fence), words.clone()).await?.first() {
+        if let Some(doubt) = archive.check_stopped(Some(fence), words.clone(), &self.reused).await?.first() {
             bail!("{doubt}. {TO_END_A_WAIT}");
         }
         for word in words {

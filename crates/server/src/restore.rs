@@ -200,7 +200,7 @@ impl Successor<'_> {
         let mut awaited = state.as_ref().map_or_else(BTreeMap::new, |state| state.leases(cluster.0));
         old.check_fenceable().await?;
         let words = awaited.keys().filter_map(|&cluster| Declared::of(cluster, self.stopped, self.destroyed));
-        let doubts = old.check_stopped(fence.as_ref(), words.clone()).await?;
+        let doubts = old.check_stopped(fence.as_ref(), words.clone(), &[]).await?;
         for earlier in words.filter(|word| word.0 != cluster.0) {
             old.take_last_revocations(earlier, None).await?;
         }

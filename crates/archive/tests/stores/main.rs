@@ -4,6 +4,7 @@ mod dataset;
 mod disasters;
 mod fences;
 mod gateways;
+mod generations;
 mod marks;
 mod memory;
 mod minio;

@@ -520,4 +520,52 @@ fn a_node_that_outlives_its_fence_and_is_declared_destroyed_is_waited_for() {
     old.cluster.nodes[0].pause().unwrap();
     said(replace_from(&archive(&old), &old, &name, &id, &new, &["--destroyed", &id, "--without-fence"]).0);
     assert!(said(fence(&new.path().join("archive"), &[])).contains("gives none"), "both serve");
+    assert_fails(&fence(&new.path().join("archive"), &["--stopped", &id]), "still takes connections");
+}
+
+#[test]
+fn a_node_whose_fence_is_lost_during_the_wait_cannot_be_declared_destroyed() {
+    let mut old = Bench::start(1);
+    move_fence_to_a_third_place(&mut old);
+    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
+    eventually(|| archive(&old).join("leases/holders").exists().then_some(()));
+    old.cluster.nodes[0].pause().unwrap();
+    said(replace_from(&archive(&old), &old, &name, &id, &new, &[]).0);
+    fs::rename(old.dir.path().join("fence"), old.dir.path().join("gone")).unwrap();
+    assert_fails(&fence(&new.path().join("archive"), &["--destroyed", &id]), "still takes connections");
+    old.cluster.nodes[0].kill();
+    assert!(!said(fence(&new.path().join("archive"), &["--destroyed", &id])).contains("gives none"));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_wait_can_be_ended_though_another_program_has_taken_an_old_address() {
+    let mut old = Bench::start(1);
+    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
+    eventually(|| archive(&old).join("leases/holders").exists().then_some(()));
+    old.cluster.nodes[0].kill();
+    let addr = old.cluster.nodes[0].addr.as_str();
+    let _other = std::net::TcpListener::bind(addr).unwrap();
+    said(replace_from(&archive(&old), &old, &name, &id, &new, &[]).0);
+    let declare = |reused| fence(&new.path().join("archive"), &["--destroyed", &id, "--reused", reused]);
+    assert_fails(&declare("elsewhere:7100"), &format!("--reused {addr}"));
+    assert!(!said(declare(addr)).contains("gives none"));
+}
+
+/// It may be the live ledger, and the original's archive all that a restore has.
+#[test]
+#[ignore = "long"]
+fn a_restore_from_the_original_revives_no_token_that_a_copy_of_a_local_cluster_has_revoked() {
+    let mut first = Bench::start(1);
+    let (stolen, token) = first.token(crate::tokens::grant(&["admin"], None));
+    let (name, dir) = (back_up(&first), tempdir().unwrap());
+    first.cluster.nodes[0].kill();
+    fs::rename(copy(first.dir.path()), dir.path()).unwrap();
+    let second = Bench::around(Cluster::start(&Plan::new(PROGRAM, dir.path().into(), 1)).unwrap(), dir);
+    second.pay(1);
+    said(second.run(["token", "revoke", &format!("{token:016x}")]));
+    let revoked = archive(&first).join("revoked");
+    eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
+    drop(second);
+    assert_eq!(crate::backups::rehearse(&first, &name, 1).http(0, &stolen, "GET /v1/tokens", "").0, 401);
 }

@@ -164,6 +164,27 @@ fn a_late_revocation_holds_after_a_second_restore_has_ended_the_wait() {
     });
 }
 
+#[test]
+#[ignore = "long"]
+fn a_replacement_from_the_original_archive_needs_no_way_to_the_old_fence() {
+    let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=3s"));
+    move_fence_to_a_third_place(&mut bench);
+    let (stolen, token) = bench.token(grant(&["admin"], None));
+    let (name, id) = (back_up(&bench), cluster_of(&archive(&bench)));
+    let [place, revoked, late] = ["fence", "archive/revoked", "late"].map(|it| bench.dir.path().join(it));
+    said(bench.run(["token", "revoke", &format!("{token:016x}")]));
+    eventually(|| fs::read_dir(place.join("revoked")).ok()?.flatten().find(|file| file.file_name().len() == 64));
+    eventually(|| place.join("leases/archive").exists().then_some(()));
+    bench.cluster.nodes[0].kill();
+    fs::rename(&revoked, &late).and_then(|()| fs::remove_dir_all(place.join("revoked"))).unwrap();
+    let (output, command) = replace_from(&archive(&bench), &bench, &name, &id, &new, &[]);
+    said(output);
+    fs::rename(&late, &revoked).and_then(|()| fs::remove_dir_all(place)).unwrap();
+    switch(&mut bench, command);
+    bench.pay(1);
+    assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
+}
+
 /// The revocation appears in `folder` after a restore from a copy. `start` is given the new node's command, and the backup's name.
 fn assert_a_late_revocation_holds(folder: &str, start: impl FnOnce(&mut Bench, Vec<String>, &str)) {
     let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=3s"));

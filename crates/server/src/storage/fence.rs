@@ -234,7 +234,7 @@ impl Lookout {
                 let listed = fence.place().update_holders(&on, &off).await;
                 let archive = archive.get_or_try_init(|| connect(place, cluster)).await?;
                 fence.reconcile(archive).await?;
-                archive.update_holders(&on, &off).await.and(listed)
+                archive.update_holders(&on, &off).await.and(listed).and(fence.place().note_archive(archive).await)
             }));
         }
     }

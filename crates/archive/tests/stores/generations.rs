@@ -1,0 +1,63 @@
+//! Which of the copies that were made under an earlier version gets an archive's first generation.
+
+use std::{collections::BTreeMap, process::Command};
+
+use archive::{Archive, Fence, FenceChange, Location};
+use tempfile::TempDir;
+
+use crate::{CLUSTER, fares, file, in_folder};
+
+async fn add(archive: &Archive, number: u64) {
+    archive.write(file(number), fares(1, number)).await.unwrap();
+}
+
+/// An archive and its exact copy, with their fence in a third place.
+async fn twins() -> (TempDir, [Archive; 2]) {
+    let dir = tempfile::tempdir().unwrap();
+    let [first, second, fence] = ["first", "second", "fence"].map(|name| dir.path().join(name));
+    let archive = in_folder(&first, CLUSTER);
+    archive.claim().await.unwrap();
+    Fence::found(&archive, Some(&Location::Folder(fence)), wire::DEFAULT_LEASE, BTreeMap::new()).await.unwrap();
+    add(&archive, 1).await;
+    assert!(Command::new("cp").arg("-a").args([&first, &second]).status().unwrap().success());
+    std::fs::remove_file(second.join("original")).unwrap();
+    (dir, [archive, in_folder(&second, CLUSTER)])
+}
+
+async fn are_left(first: &Archive, second: &Archive) -> [bool; 2] {
+    [first.is_left().await.unwrap(), second.is_left().await.unwrap()]
+}
+
+#[tokio::test]
+async fn an_archive_takes_its_place_back_from_a_stale_copy_that_a_node_saw_first() {
+    let (_dir, [archive, copy]) = twins().await;
+    add(&archive, 2).await;
+    assert_eq!(are_left(&copy, &archive).await, [false, false]);
+    assert_eq!(are_left(&copy, &archive).await, [true, false]);
+}
+
+#[tokio::test]
+async fn a_stale_copy_gains_nothing_by_what_old_nodes_write_there() {
+    let (_dir, [archive, copy]) = twins().await;
+    add(&archive, 2).await;
+    assert_eq!(are_left(&archive, &copy).await, [false, true]);
+    tokio::join!(add(&copy, 3), add(&copy, 4));
+    assert_eq!(are_left(&copy, &archive).await, [true, false]);
+}
+
+#[tokio::test]
+async fn no_history_undoes_an_operators_move() {
+    let (dir, [old, new]) = twins().await;
+    assert_eq!(are_left(&new, &old).await, [false, true]);
+    let change = FenceChange { place: Some(Location::Folder(dir.path().join("fence"))), ..Default::default() };
+    Fence::find_original(&new).await.unwrap().change(&change).await.unwrap();
+    add(&old, 2).await;
+    assert_eq!(are_left(&old, &new).await, [true, false]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the true archive is refused")]
+async fn known_bug_574_an_exact_copy_that_a_node_saw_first_displaces_no_archive() {
+    let (_dir, [archive, copy]) = twins().await;
+    assert!(!are_left(&copy, &archive).await[1], "the true archive is refused");
+}

@@ -1,0 +1,13 @@
+# 672. Without the old fence, `fence --stopped` tried no address
+
+**Found by** a reading of the code, for [671](671-a-stranger-keeps-a-wait-from-ending.md).
+
+**How it showed.** A restore with `--without-fence` saw a paused node, and waited. `fence --stopped` then ended that wait. So did `--destroyed`, once the old fence's place was lost during a wait. Both clusters could serve.
+
+**Cause.** Only a restore fell back on the archive's list of addresses.
+
+**Fix.** Every check of a declaration does.
+
+**Tests.** `a_node_that_outlives_its_fence_*` and `a_node_whose_fence_is_lost_during_the_wait_*`. Both fail without the fix.
+
+**Cost.** A few reads, and 20 s more if the old archive hangs.
