@@ -34,6 +34,8 @@ pub(crate) struct Leaseholder {
     now: Now,
     /// The wall clock less the uptime, when a node first ran in this boot of the machine.
     first_origin: Option<Timestamp>,
+    /// Whether packets say that this run has chosen that. They do until the wall clock steps, or the node has a lease of its own to lend.
+    is_origin_new: bool,
     peer_clocks: PeerClocks,
     lease: Lease,
     /// The lease of the last run. It is taken up once a look is in trouble.
@@ -58,7 +60,9 @@ impl Leaseholder {
         self.now = now;
         if self.first_origin.is_none() {
             self.recall_first_start(Lease::new(now, Duration::ZERO));
+            self.is_origin_new = now.boot.is_some();
         }
+        self.is_origin_new = self.is_origin_new && self.steps().is_none();
     }
 
     pub fn begin_turn(&mut self, now: Now) {
@@ -68,13 +72,20 @@ impl Leaseholder {
 
     /// Says in a packet how far the wall clock has stepped, so that the receiver can read this machine's uptime from it.
     pub fn with_steps(&self, mut messages: Vec<PeerMessage>) -> Vec<PeerMessage> {
-        let unstepped = self.first_origin.map_or(self.now.wall, |origin| origin.plus(self.now.uptime));
-        let (ahead, back) = (lead(self.now.wall, unstepped), lead(unstepped, self.now.wall));
-        messages.extend((ahead.max(back) > MAX_SKEW).then(|| PeerMessage::steps(ahead, back)));
+        messages.extend(if self.is_origin_new { Some(PeerMessage::new_origin()) } else { self.steps() });
         messages
     }
 
-    pub fn hear_clock(&mut self, from: &Addr, packet: &Packet) {
+    fn steps(&self) -> Option<PeerMessage> {
+        let unstepped = self.first_origin.map_or(self.now.wall, |origin| origin.plus(self.now.uptime));
+        let (ahead, back) = (lead(self.now.wall, unstepped), lead(unstepped, self.now.wall));
+        (ahead.max(back) > MAX_SKEW).then(|| PeerMessage::steps(ahead, back))
+    }
+
+    pub fn hear_clock(&mut self, from: &Addr, packet: &Packet, kept_time: Option<Timestamp>) {
+        if let Some(time) = kept_time.filter(|_| packet.has_new_origin()) {
+            self.peer_clocks.hear_new_origin(from, packet.clock, time, self.now.uptime);
+        }
         self.peer_clocks.hear(from, packet);
     }
 
@@ -167,6 +178,7 @@ impl Leaseholder {
         (self.look_began, self.look_ended, self.next_look) = (None, self.now.elapsed, self.now.elapsed + pause);
         let origins = std::mem::take(&mut self.origins_at_look);
         self.trouble = result.map(|lease| self.take(lease, origins, hints)).err();
+        self.is_origin_new &= self.trouble.is_some();
     }
 
     /// A node that can see the fence does not go by this lease, since its cluster may have been replaced while it was stopped.
@@ -175,7 +187,7 @@ impl Leaseholder {
     }
 
     pub fn recall_first_start(&mut self, clocks: Lease) {
-        self.first_origin = Some(origin_of(clocks));
+        (self.first_origin, self.is_origin_new) = (Some(origin_of(clocks)), false);
     }
 
     pub fn hear_question(&mut self, from: &Addr, question: u64) {
@@ -183,7 +195,7 @@ impl Leaseholder {
     }
 
     pub fn hear_answer(&mut self, from: &Addr, question: u64, left: Duration, length: Duration, hints: &mut Hints) {
-        if let Some((_, asked, origins)) = self.question.clone().filter(|(open, ..)| *open == question) {
+        if let Some((_, asked, origins)) = self.question.as_ref().filter(|(open, ..)| *open == question).cloned() {
             self.is_answered = true;
             let origins = self.peer_clocks.limit_to_lender(from, origins);
             self.take(Lease { length, ..Lease::new(asked, left.min(*wire::LEASES.end())) }, origins, hints);

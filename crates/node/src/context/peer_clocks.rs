@@ -5,17 +5,20 @@
 //!
 //! **Invariant:** whatever either clock of a peer gains during a lease counts as time that has passed, and only a later lease excuses it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledger::Timestamp;
 use wire::{Addr, Packet};
 
 use super::stopwatches::{self, Stopwatches};
+use crate::time::{MAX_SKEW, lead};
 
 #[derive(Default)]
 pub(super) struct PeerClocks {
     walls: Stopwatches,
     uptimes: Stopwatches,
+    /// By how much a peer's new origins have moved its unstepped clock ahead.
+    shifts: BTreeMap<Addr, Duration>,
 }
 
 #[derive(Clone, Default)]
@@ -27,7 +30,18 @@ pub(super) struct Origins {
 impl PeerClocks {
     pub fn hear(&mut self, from: &Addr, packet: &Packet) {
         self.walls.hear(from, packet.clock, packet.trusted_time);
-        self.uptimes.hear(from, packet.unstepped_clock(), packet.trusted_time.max(Some(packet.clock)));
+        let unstepped = packet.unstepped_clock().minus(self.shifts.get(from).copied().unwrap_or_default());
+        self.uptimes.hear(from, unstepped, packet.trusted_time.max(Some(packet.clock)));
+    }
+
+    /// A reboot sets a peer's unstepped clock to its wall clock, which is no gain of its uptime. But that may be the only sign of
+    /// a freeze, so it counts unless the wall clock has run on as expected, and agrees with the time that this node has kept.
+    pub fn hear_new_origin(&mut self, from: &Addr, clock: Timestamp, kept: Timestamp, uptime: Duration) {
+        if let Some((wall, unstepped)) = self.walls.expected(from, uptime).zip(self.uptimes.expected(from, uptime))
+            && [wall, kept].into_iter().all(|time| lead(time, clock).max(lead(clock, time)) <= MAX_SKEW)
+        {
+            self.shifts.insert(from.clone(), lead(wall, unstepped));
+        }
     }
 
     /// Takes an uptime that was read after the packets had come.

@@ -53,6 +53,11 @@ impl Stopwatches {
         self.uptime
     }
 
+    /// What a peer's clock shows at this uptime, if it has run on with it since it was last heard.
+    pub fn expected(&self, node: &Addr, uptime: Duration) -> Option<Timestamp> {
+        self.last.get(node).map(|last| last.clock.plus(uptime.saturating_sub(last.heard)))
+    }
+
     pub fn origins(&self) -> Origins {
         Origins(self.last.iter().map(|(node, last)| (node.clone(), last.clock.minus(last.heard))).collect())
     }

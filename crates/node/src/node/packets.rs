@@ -24,7 +24,7 @@ impl Node {
         if is_ours {
             self.cx.peers.hear(from, &packet, self.cx.env.now);
             self.cx.clock.hear(from, packet.clock, packet.trusted_time);
-            self.cx.lease.hear_clock(from, &packet);
+            self.cx.lease.hear_clock(from, &packet, self.cx.clock.vouched());
             self.cx.cut = self.cx.cut.max(packet.cut);
             self.enrolment.hear(from, packet.tokens);
             self.token_checks.hear(from, packet.tokens);

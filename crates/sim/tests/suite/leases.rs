@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use client::{Ask, Reply};
-use sim::{Fault, Parties, Party, Shape, World};
+use sim::{Fault, FaultId, Parties, Party, Shape, World};
 use wire::Formats;
 
 use crate::archive_access::{cut, leader, open_account, pay};
@@ -285,6 +285,49 @@ fn a_restart_long_after_a_step_of_the_clock_hides_no_freeze_of_the_others() {
         world.freeze_all(&[0, 1], 2 * LEASE).and_then(|()| world.heal(outage)).unwrap();
         world.run_for(SECOND).unwrap();
         assert!(!reads_within(5 * SECOND, &mut world), "{before:?} and {during} have hidden the freeze");
+    }
+}
+
+/// The machines boot with the first error of their clocks, and are then set to the second. Later the fence goes, and so does n2.
+fn lose_a_node_whose_clock_was_set(nodes: &[usize], errors_ms: [i64; 2], loses_power: bool) -> (World, FaultId) {
+    let mut world = cluster();
+    for &node in nodes {
+        let outage = world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap();
+        for skew_ms in errors_ms {
+            world.inject(Fault::Clock { node, skew_ms, rate: 100 }).and_then(|_| world.heal(outage)).unwrap();
+            world.run_for(15 * SECOND).unwrap();
+        }
+    }
+    world.inject(cut(Parties::NODES)).unwrap();
+    let outage = world.inject(Fault::Crash { node: 2, loses_power, damage: None }).unwrap();
+    (world, outage)
+}
+
+#[test]
+fn a_machine_whose_clock_was_set_right_reboots_and_neither_ends_a_lease_nor_lengthens_one() {
+    for (nodes, skew_ms) in [(&[2][..], -3_600_000), (&[2], 3_600_000), (&[0, 1, 2], -3_600_000)] {
+        let (mut world, outage) = lose_a_node_whose_clock_was_set(nodes, [skew_ms, 0], true);
+        world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
+        assert!(pays_within(SECOND, &mut world), "the reboot has ended the lease");
+        for loses_power in [false, true] {
+            let outage = world.inject(Fault::Crash { node: 2, loses_power, damage: None }).unwrap();
+            world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
+            assert!(pays_within(SECOND, &mut world), "the next start has ended the lease");
+        }
+        world.run_for(wire::time_to_outlast(LEASE) - 6 * SECOND).unwrap();
+        assert!(!reads_within(5 * SECOND, &mut world), "the lease has grown");
+    }
+}
+
+/// Its wall clock then shows just what the frozen nodes expect of it.
+#[test]
+fn a_clock_that_was_set_wrong_by_the_length_of_a_freeze_does_not_hide_it_by_starting_right() {
+    for (nodes, loses_power) in [(&[2][..], false), (&[2], true), (&[0, 1, 2], false), (&[0, 1, 2], true)] {
+        let (mut world, outage) = lose_a_node_whose_clock_was_set(nodes, [0, 20_000], loses_power);
+        world.inject(Fault::Clock { node: 2, skew_ms: 0, rate: 100 }).unwrap();
+        world.freeze_all(&[0, 1], 2 * LEASE).and_then(|()| world.heal(outage)).unwrap();
+        world.run_for(SECOND).unwrap();
+        assert!(!reads_within(5 * SECOND, &mut world), "{nodes:?} have hidden the freeze");
     }
 }
 

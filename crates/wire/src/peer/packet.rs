@@ -185,6 +185,11 @@ impl Packet {
             _ => self.clock,
         }
     }
+
+    /// Whether the sender has begun to count that afresh, as after a reboot.
+    pub fn has_new_origin(&self) -> bool {
+        self.messages.last() == Some(&PeerMessage::new_origin())
+    }
 }
 
 impl PeerMessage {
@@ -192,6 +197,11 @@ impl PeerMessage {
     /// nobody asked for, so that format 4 can carry it.
     pub fn steps(ahead: Duration, back: Duration) -> PeerMessage {
         PeerMessage::ThisLease { question: 0, left: ahead, length: back }
+    }
+
+    /// See [`Packet::has_new_origin`].
+    pub fn new_origin() -> PeerMessage {
+        PeerMessage::steps(Duration::ZERO, Duration::ZERO)
     }
 
     /// Whether it keeps a replica's log or state up to date.
