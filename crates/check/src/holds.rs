@@ -89,10 +89,11 @@ impl<'a> Life<'a> {
         let fate = opening(at.by)?;
         let id = fate.payment.transfer.id;
         let lifetime = Duration::from_secs(fate.payment.terms().opens_hold()?.seconds());
-        let expires = run.start_date.map_or(Time(0), |start_date| {
+        let date = run.start_date.map_or(Time(0), |start_date| {
             let stated = if let Some(Outcome::Held { expires }) = fate.outcome() { expires } else { start_date };
-            at.start.plus(lifetime).max(Time(stated.0.saturating_sub(start_date.0).saturating_mul(1000)))
+            Time(stated.0.saturating_sub(start_date.0).saturating_mul(1000))
         });
+        let expires = if run.owes_lifetimes { date.max(at.start.plus(lifetime)) } else { date };
         let closers = moments.iter().filter_map(|&at| match at.by {
             Mention::Release(release) if release.id == id => {
                 Some(Closer { at, is_proven: matches!(release.answer, Some((_, true))) })

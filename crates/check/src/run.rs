@@ -14,8 +14,10 @@ pub struct Run<'a> {
     /// How far apart two clients' clocks may be. Zero on one machine.
     pub clock_error: Duration,
     /// The date at time zero, if most nodes' clocks were always right and none of those was ahead of it.
-    /// Without it, a hold may expire at any time.
+    /// Without it, a hold may expire before the date in its answer.
     pub start_date: Option<Timestamp>,
+    /// Whether each hold must last as long as it was asked to.
+    pub owes_lifetimes: bool,
     /// When the clients stopped waiting.
     pub end: Time,
     /// The shards at the start.

@@ -88,7 +88,7 @@ impl World {
         self.lift_restrictions(&accounts)?;
         self.check_all_can_pay(&accounts, healed)?;
         // No hold is open any more, so the date may jump.
-        let start_date = self.start_date();
+        let (start_date, owes_lifetimes) = (self.start_date(), self.owes_lifetimes());
         self.retry_early_keys()?;
         self.settle()?;
         let mut history = self.history();
@@ -99,6 +99,7 @@ impl World {
             supplies,
             clock_error: Duration::ZERO,
             start_date,
+            owes_lifetimes,
             end: self.now().into(),
             shards: vec![Prefix::ROOT],
             handoffs: self.handoffs().to_vec(),

@@ -74,6 +74,7 @@ pub fn judge(
         opening: &book.opening(),
         supplies: vec![(book.currency, SUPPLY.get())],
         clock_error,
+        owes_lifetimes: has_true_clocks,
         start_date: has_true_clocks.then(|| clock::date(start).plus(CLOCK_TOLERANCE)),
         end,
         shards: watched.markers.iter().map(|marker| marker.prefix).collect(),

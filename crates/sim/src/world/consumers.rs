@@ -7,7 +7,7 @@ use client::{Error, FeedCursor, FeedError, Reading, Reply};
 use ledger::{FeedAnswer, Prefix};
 
 use super::World;
-use crate::{Failure, Path};
+use crate::{Failure, Path, calm::OPERATOR_WAITS};
 
 /// A consumer's asks have tags from here on, apart from the calls. Below it are the consumer's number, and a count of its asks.
 const FIRST_TAG: usize = 1 << 60;
@@ -116,7 +116,7 @@ impl World {
 
     /// The same, but those before this number that rest go on resting.
     pub(crate) fn drain_feed_from(&mut self, first: usize, within: Duration) -> Result<(), Failure> {
-        let began = self.now;
+        let (began, mut operator_due) = (self.now, Some(self.now + OPERATOR_WAITS));
         for consumer in self.consumers[first..].iter_mut().filter(|consumer| !consumer.is_lost) {
             (consumer.due, consumer.habits.wait, consumer.habits.pause) =
                 (began, Duration::ZERO, Duration::from_nanos(1));
@@ -131,6 +131,9 @@ impl World {
             let Some(behind) = self.consumers.iter().find(|it| it.due < Duration::MAX) else { return Ok(()) };
             if self.now >= began + within {
                 return Err(Failure::Stuck(format!("a consumer never catches up: {:?}", behind.habits)));
+            }
+            if operator_due.take_if(|due| self.now >= *due).is_some() {
+                self.set_tied_clocks()?;
             }
             self.step(self.consumers_due().min(began + within))?;
         }

@@ -156,6 +156,8 @@ pub struct World {
     wrong_clocks: BTreeSet<usize>,
     /// Whether the clock of the fence's store has been wrong.
     has_wrong_store: bool,
+    /// Whether most machines have been without power at once since then.
+    has_rebooted_beside_it: bool,
     /// When time was first skipped.
     first_skip: Duration,
     /// Whether a zone may hold too many voters, until the world next settles.
@@ -234,6 +236,7 @@ impl World {
             judges_breakers: true,
             wrong_clocks: BTreeSet::new(),
             has_wrong_store: false,
+            has_rebooted_beside_it: false,
             first_skip: Duration::MAX,
             excuses_zones: false,
             fewest_replicas: None,

@@ -195,6 +195,7 @@ fn check(
         opening: &|id| reserves.iter().copied().find(|reserve| reserve.id == id),
         supplies: reserves.iter().map(|reserve| (reserve.currency, reserve.balance)).collect(),
         clock_error: Duration::ZERO,
+        owes_lifetimes: old.start_date().is_some(),
         start_date: old.start_date(),
         end: (old.now() + new.now()).into(),
         shards: vec![Prefix::ROOT],
