@@ -32,3 +32,12 @@ A timer is slow if its leader's monotonic clock is. And if the clocks that are l
 **Fixed by [the store's clock](../decisions/the-stores-clock.md).** A pause or an outage counts as far as that and the nodes' clocks both show it. The tests are `a_hold_from_before_a_restart_expires_on_time_though_most_nodes_are_gone` and `a_hold_is_on_time_after_a_pause_of_every_node`.
 
 **Open again in part, as the price of [bug 464](464-a-shared-leap-shortens-holds.md).** A pause of all nodes that no signal tells of is the same run as a leap of every clock. A minority that reboots alone sees what it would with clocks as wrong as the store's. Both now make holds late, as in `158f405f`. `known_bug_55_*` is expected to fail.
+
+**So does every other pause of all nodes,** since bug 464's second fix. No rule ends either part. In each pair every clock, signal, packet and file is the same. Promise 25 wants the hold closed in the first run, and open in its twin.
+
+| history | its twin |
+| --- | --- |
+| All nodes are stopped for 30 s. | All are stopped for 0.1 s, in which every clock leaps by the rest. |
+| Three nodes of seven boot after an hour. | They boot after a second, an hour ahead as the store is, and the four right ones are cut off. |
+
+Late is a wait that a release ends, and early is a wrong answer, so the nodes wait. The two tests `known_bug_55_*` play the first column.

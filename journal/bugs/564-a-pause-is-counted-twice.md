@@ -4,6 +4,8 @@
 
 **How it shows.** While the archive is away, all nodes are paused for 12 s, and restarted 3 s later. New transfers get 503 until it is back.
 
-**Cause,** by reading. `Clock::record` adds the step under way to gaps that already hold it.
+**Cause.** `Clock::record` added the step under way to gaps that already held it.
 
-**It is open,** and only its script shows it. To log the greater of the two is left to try.
+**Fix.** A pause is no stop any more ([bug 464](464-a-shared-leap-shortens-holds.md)), so the least that the next run expects holds it once. For the most, the record has the greater of the gaps and the step, and not their sum. It costs nothing.
+
+**Test.** `right_clocks_are_not_tied_by_a_pause_and_a_restart_*` failed without the fix.

@@ -38,3 +38,15 @@ A machine that was frozen with all its clocks learns that only by asking. A key 
 - An uptime may be a tenth slow, so an error of up to a tenth of a stop, shared by the store, still passes for time. So do 250 ms at a restart.
 - A request with such a key waits for a look, 200 ms at most. A node makes one look at a time, 10 ms apart at least.
 - The record of the time is about 25 bytes longer.
+
+## A signal does not measure a stop
+
+The first two rows of the rule were a wrong guess, and are gone. The uptime leaps with the other clocks, so it bounded nothing: a SIGSTOP of 0.1 s let a leap of 30 s pass for time ([bug 464](../bugs/464-a-shared-leap-shortens-holds.md)).
+The option that had lost now wins: no pause of all nodes counts. A hold of 60 s lasts 90 through a pause of 30, where it lasted 60 to 62.
+
+| option | why it lost, on paper |
+| --- | --- |
+| The payer's key must show the pause too. | Callers on the same machine leap too. |
+| Ask `CLOCK_MONOTONIC_RAW`. | It would pass the script, which does not move that clock. But it reads the same counter, so a true leap moves it. |
+| A second process counts while the node is stopped. | It is a true witness of SIGSTOP alone, which is the rarest pause in service. Any node that runs on is one already. |
+| Count no restart of a minority either. | It would make holds late after a plain fault. It would help only if the uptimes and the store leap while every node is down, which promise 25 has always excepted. |

@@ -2169,3 +2169,13 @@ No bug was planted to see the tightened tests fail.
 Each narrower promise is the cost of a fix of lost data or a wrong answer, except the end of format 3. None was reworded to excuse a run, but tests were eased to agree with 16 and 30.
 **Two scenes of the outside check, for format 5.** `terms_in_batches` took the archive's new `breakdown` rows for rejections. It now demands one for each payee of a payment with fees, and no other.
 `feed_from_before_the_upgrade` demanded 409 before any upgrade, though format 4 has a feed. From that format it now demands 200, and excuses no repeated or missing event. No second reader has checked either.
+## Pauses of all nodes, and the lifetimes of holds
+
+No second reader has checked these yet.
+
+- **Less strict, as the price of bug 464.** `a_hold_is_on_time_after_a_pause_of_every_node` is an expected failure of bug 55, with the same body. The same story must give a hold that is whole, and late by no more than the pause.
+- **Stricter.** `leap_all` moves the uptimes too. `leap_uptimes` leaves the monotonic clock alone, which changes nothing for its callers, whose nodes were down.
+- **Stricter.** The simulator's judge let a hold expire at any time once half of the clocks had been wrong. It now wants the whole lifetime (bug 396).
+- `skip_to` no longer signals a stop, since nodes take no such signal.
+- The operator of the seeds also sets tied clocks once a last payment, or a consumer of the feed, has waited for 5 s (bug 650). The seeds, the faults and the limits are as they were.
+- `a_leader_asks_six_nodes_a_second_while_holds_expire_*` has the old limit of 24 questions in 3 s, for all but openings. [Bug 396](../bugs/396-checks-ask-less-than-the-promises.md) says why openings cannot meet it.

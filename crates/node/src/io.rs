@@ -23,8 +23,6 @@ pub struct Now {
     pub uptime: Duration,
     /// Names the boot of the machine from which that is counted, if the system tells.
     pub boot: Option<u64>,
-    /// Whether the system has said, since the last reading, that it had stopped this process and lets it go on.
-    pub was_continued: bool,
 }
 
 /// The right to answer about money until either of the machine's clocks reaches its end. A clock can stand still or be set

@@ -2,10 +2,7 @@
 
 use std::{
     fs,
-    sync::{
-        LazyLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::LazyLock,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -30,12 +27,11 @@ pub fn last_multiple_of(period: Duration) -> Instant {
 }
 
 /// Reads the clocks of one moment. A pause between two of them would look like a step of the wall clock.
-/// SIGCONT sets `continued`.
-pub fn read(start: Instant, skew_ms: i64, continued: &AtomicBool) -> Now {
+pub fn read(start: Instant, skew_ms: i64) -> Now {
     loop {
         let now = now(start.elapsed(), skew_ms);
         if start.elapsed().saturating_sub(now.elapsed).as_millis() == 0 {
-            return Now { was_continued: continued.swap(false, Relaxed), ..now };
+            return now;
         }
     }
 }
@@ -43,5 +39,5 @@ pub fn read(start: Instant, skew_ms: i64, continued: &AtomicBool) -> Now {
 pub fn now(elapsed: Duration, skew_ms: i64) -> Now {
     let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default();
     let wall = Timestamp((since_1970().as_millis() as u64).saturating_add_signed(skew_ms));
-    Now { elapsed, wall, uptime, boot: *MACHINE_BOOT, was_continued: false }
+    Now { elapsed, wall, uptime, boot: *MACHINE_BOOT }
 }

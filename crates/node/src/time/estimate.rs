@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** the *kept time* runs on only while the node sees time pass, by the slower of its two clocks. It crosses a
 //! gap or a step forward in three ways alone. Another node has kept the time meanwhile, and so *vouches* for it. Or the wall
-//! clocks and the [store's](super::store) agree that the gap or outage has passed. Or the step has lasted, and then it is added to the [`Jumps`],
+//! clocks and the [store's](super::store) agree that an outage has passed. Or the step has lasted, and then it is added to the [`Jumps`],
 //! which go wherever the kept time does, so that no hold from before the step expires by it.
 
 use std::time::Duration;
@@ -126,9 +126,7 @@ impl Estimate {
             self.gaps.get_or_insert(Gaps { all: lead(walls, kept), stops: lead(walls, kept) });
         }
         let Some(gaps) = self.gaps.filter(|it| !it.stops.is_zero()) else { return };
-        // A count that stopped at the store's time, short of the wall clocks, would bear out the store's clock against them.
-        let is_disputed = self.keeps_time && lead(walls, store.time.high) > MAX_SKEW;
-        let shown = if is_disputed { Duration::ZERO } else { lead(store.time.low.minus(store.lead).min(walls), kept) };
+        let shown = lead(store.time.low.minus(store.lead).min(walls), kept);
         let origin = kept.plus(if shown > gaps.stops { gaps.measured() } else { shown });
         self.keep(origin, own);
         // Of two clocks that differ, either may yet be set right.

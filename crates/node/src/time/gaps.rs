@@ -1,8 +1,7 @@
 //! Time that the node has not seen pass, between two of its turns or between two of its runs.
 //!
-//! **Invariant:** no wall clock decides how long a gap was. A gap is a *stop* only if the system says that the process was
-//! stopped, suspended or restarted, and then it is no longer than the machine's uptime shows. Any other may be a leap of every
-//! clock. Only after a reboot is there no uptime to ask.
+//! **Invariant:** no gap within a run passes for time, since every clock may have leapt in it, even during a true pause.
+//! The gap between two runs is a *stop*, and is no longer than the machine's uptime shows. Only after a reboot is there no uptime to ask.
 
 use std::time::Duration;
 
@@ -21,6 +20,12 @@ impl Gaps {
 
     pub(super) fn plus(self, stop: Duration) -> Gaps {
         Gaps { all: self.all.saturating_add(stop), stops: self.stops.saturating_add(stop) }
+    }
+
+    /// Makes a stop of a step of the wall clocks, which the other gaps may explain already.
+    pub(super) fn with_step(self, step: Duration) -> Gaps {
+        let stops = self.stops.saturating_add(step);
+        Gaps { all: self.all.max(stops), stops }
     }
 
     pub(super) fn to_log(self, now: Now) -> Option<LoggedUptime> {

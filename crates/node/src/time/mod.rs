@@ -50,9 +50,8 @@ pub(crate) struct Clock {
     own: Timestamp,
     read_at: Duration,
     last: Now,
-    /// When the last gap ended, and its length by the uptime until it is known to be a [stop](gaps).
+    /// When the last gap ended.
     resumed_at: Duration,
-    last_gap: Option<Duration>,
     /// Whether no check has ended yet. Any gap until then is part of the outage.
     is_starting: bool,
     /// The count of time. Nothing ever corrects it, so only its differences mean anything.
@@ -112,7 +111,6 @@ impl Clock {
             own,
             read_at: now.elapsed,
             last: now,
-            last_gap: None,
             is_starting: true,
             resumed_at: now.elapsed,
             // Gaps lower an origin, so this one leaves room below it.
@@ -148,27 +146,22 @@ impl Clock {
         // The monotonic clock stands still while the machine is suspended. The wall clock seems to step, or stood still too.
         let uptime = now.uptime.saturating_sub(self.last.uptime);
         if uptime > span + MAX_GAP {
-            self.note_stop(uptime - span);
+            self.estimate.gaps.iter_mut().for_each(|it| it.all += gaps::at_most(uptime - span));
             self.store.forget(now.elapsed);
             self.begin_afresh();
         }
         if own != self.own || span > MAX_GAP {
             self.follow_own_clocks(own, span);
         }
-        if span > MAX_GAP {
-            self.last_gap = Some(uptime.min(span));
-        }
-        // The signal may reach another thread, and so come just after the gap.
-        if (now.was_continued || self.is_starting)
-            && let Some(gap) = self.last_gap.take().filter(|_| now.elapsed < self.resumed_at + MAX_GAP)
-        {
-            self.note_stop(gap);
+        if span.max(uptime) > MAX_GAP {
+            if self.is_starting && !self.estimate.keeps_time {
+                self.estimate.gaps.iter_mut().for_each(|it| it.stops += gaps::at_most(uptime));
+            } else {
+                // The next run takes all uptime since the last record for its outage.
+                self.next_record = now.elapsed;
+            }
         }
         (self.own, self.last) = (own, now);
-    }
-
-    fn note_stop(&mut self, uptime: Duration) {
-        self.estimate.gaps.iter_mut().for_each(|it| it.stops += gaps::at_most(uptime));
     }
 
     fn follow_own_clocks(&mut self, own: Timestamp, span: Duration) {
@@ -508,7 +501,7 @@ impl Clock {
         // The next run follows a step that is under way at once, since the log has its jump.
         let next = if self.standing() == Standing::SteppedForward { self.latest() } else { self.kept() };
         let rest = lead(next.unwrap_or(time), time);
-        let uptime = self.estimate.gaps.and_then(|it| it.plus(rest).to_log(self.last));
+        let uptime = self.estimate.gaps.and_then(|it| it.with_step(rest).to_log(self.last));
         Some(Record::Clocks(LoggedTime { time, store_lead: self.store.lead(), uptime }))
     }
 

@@ -20,7 +20,7 @@ pub struct Clock {
     missed: Duration,
     /// What freezes have taken from the uptime, and what leaps have added. Unlike the rest, these outlast the process.
     uptime_lost: Duration,
-    uptime_gained: Duration,
+    pub uptime_gained: Duration,
     pub boot: u64,
 }
 
@@ -51,7 +51,7 @@ impl Clock {
         // The machine's own clock is as slow as a lease allows.
         let uptime = (now - self.uptime_lost) * 10 / 11 + self.uptime_gained;
         let wall = Timestamp(DAWN.plus(now - self.missed).0.saturating_add_signed(self.skew_ms));
-        Now { elapsed, wall, uptime, boot: Some(self.boot), was_continued: false }
+        Now { elapsed, wall, uptime, boot: Some(self.boot) }
     }
 
     /// The true time by which it will read `elapsed`. It must be running.

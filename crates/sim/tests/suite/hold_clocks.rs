@@ -863,6 +863,23 @@ fn a_leader_asks_six_nodes_for_each_batch_of_holds_however_many_nodes_there_are(
     }
 }
 
+/// Only an opening needs a check of its own.
+#[test]
+fn a_leader_asks_six_nodes_a_second_while_holds_expire_however_many_nodes_there_are() {
+    for nodes in [12, 80] {
+        let mut world = cluster(0, nodes);
+        for serial in 10..18 {
+            open_briefly(&mut world, serial);
+            world.run_for(350 * MS).unwrap();
+        }
+        assert_eq!(held(&mut world), 8);
+        world.count_traffic();
+        keep_paying(&mut world, 30, 100 * MS);
+        assert!(questions(&world) <= 24, "it asked {} times among {nodes} nodes", questions(&world));
+        assert_eq!(held(&mut world), 0);
+    }
+}
+
 /// Beside its panel of seven, it asks only nodes that have written to it, and so have a link to it already.
 #[test]
 fn a_node_with_few_links_confirms_the_time_by_a_small_panel() {
@@ -1157,6 +1174,7 @@ fn leap_all(world: &mut World, skew_ms: i64) {
     let pauses =
         Vec::from_iter(nodes.iter().map(|&node| world.inject(Fault::Pause { node, suspended: false }).unwrap()));
     nodes.into_iter().for_each(|node| leap_ahead(world, node, skew_ms));
+    world.leap_uptimes(skew_ms as u32 * MS);
     pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
 }
 

@@ -11,14 +11,71 @@ fn restart_these(world: &mut World, nodes: &[usize], loses_power: bool, meanwhil
     outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
 }
 
+fn leap_with_the_store(world: &mut World, span: Duration) {
+    let leap = world.inject(Fault::Leap { first: Parties::NODES, span, store: true });
+    leap.and_then(|leap| world.heal(leap)).unwrap();
+}
+
+fn pause_all(world: &mut World, suspended: bool, span: Duration, meanwhile: impl FnOnce(&mut World)) {
+    let pauses = [0, 1, 2].map(|node| world.inject(Fault::Pause { node, suspended }).unwrap());
+    world.run_for(span).unwrap();
+    meanwhile(world);
+    pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
+}
+
 #[test]
 fn a_hold_is_whole_though_the_uptimes_and_the_store_share_a_leap() {
     for (seed, span) in [(0, 600 * MS), (0, 30 * SECOND), (1, 30 * SECOND)] {
-        let story = |world: &mut World| {
-            let leap = world.inject(Fault::Leap { first: Parties::NODES, span, store: true });
-            leap.and_then(|leap| world.heal(leap)).unwrap();
-        };
+        let story = |world: &mut World| leap_with_the_store(world, span);
         assert_lasted(time_a_hold(&mut cluster(seed, 3), Duration::ZERO, story), 60..=62);
+    }
+}
+
+#[test]
+fn a_hold_is_whole_though_that_leap_comes_while_all_nodes_are_stopped() {
+    for seed in 0..2 {
+        let story = |world: &mut World| pause_all(world, false, 100 * MS, |it| leap_with_the_store(it, 30 * SECOND));
+        assert_lasted(time_a_hold(&mut cluster(seed, 3), Duration::ZERO, story), 60..=62);
+    }
+}
+
+/// A machine takes the length of its suspension from a clock that may be set meanwhile.
+#[test]
+fn a_hold_is_whole_though_all_machines_overstate_their_suspension() {
+    let overstate = |world: &mut World| {
+        set_clocks(world, &[0, 1, 2], 30_000);
+        world.leap_uptimes(30 * SECOND);
+    };
+    let story = |world: &mut World| pause_all(world, true, 100 * MS, overstate);
+    assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=62);
+}
+
+#[test]
+fn a_hold_is_whole_though_a_minority_restarts_just_after_a_shared_leap() {
+    for phase in 0..3 {
+        let story = |world: &mut World| {
+            destroy_most_nodes(world);
+            world.run_for((5 + phase * 3) * SECOND).unwrap();
+            leap_with_the_store(world, 4 * SECOND);
+            world.run_for(100 * MS).unwrap();
+            bounce(world);
+        };
+        assert_lasted(time_a_hold(&mut cluster(0, 7), Duration::ZERO, story), 60..=62);
+    }
+}
+
+#[test]
+fn right_clocks_are_not_tied_by_a_pause_and_a_restart_while_the_store_is_away() {
+    for (suspended, seconds) in [(false, 12), (true, 12), (false, 60), (true, 60)] {
+        let mut world = cluster(0, 3);
+        cut_off_the_store(&mut world);
+        pause_all(&mut world, suspended, seconds * SECOND, |_| ());
+        for _ in 0..2 {
+            keep_paying(&mut world, 3, SECOND);
+            bounce(&mut world);
+            keep_paying(&mut world, 1, 5 * SECOND);
+            assert!(is_paid(&world, world.calls().len() - 1), "right clocks are tied");
+        }
     }
 }
 
@@ -34,6 +91,17 @@ fn a_hold_is_whole_though_the_store_shares_an_error_with_which_nodes_restart() {
 #[should_panic(expected = "the hold is short")]
 fn known_bug_446_a_hold_is_whole_though_the_store_shares_an_error_with_which_most_machines_boot() {
     assert_whole_after_a_shared_error(3, true);
+}
+
+/// And this is just like a restart that took three hours. Only the judge of the seeds looks at the hold.
+#[test]
+#[should_panic(expected = "did not find a hold that was open")]
+fn known_bug_446_a_hold_is_whole_though_every_clock_and_uptime_leaps_while_all_nodes_are_down() {
+    let mut world = cluster(0, 3);
+    let hold = tap_in(&mut world);
+    restart_these(&mut world, &[0, 1, 2], false, |world| leap_with_the_store(world, 3 * 3600 * SECOND));
+    tap_out(&mut world, hold);
+    world.finish(Vec::new()).unwrap();
 }
 
 fn assert_whole_after_a_shared_error(nodes: usize, loses_power: bool) {
