@@ -14,6 +14,8 @@ const LEASE: Duration = Duration::from_secs(10);
 fn cluster_of(nodes: u8, formats: Formats) -> World {
     let mut world = World::of_build(formats, Shape { replicas: nodes, ..Shape::plain(nodes.into()) }, 1, 0).unwrap();
     world.keep_fence_in_the_archive();
+    // Otherwise a shard that lacks a voter would wait for the archive, and so hide a lease that lasts too long.
+    world.discard_log_marks();
     world.set_lease(LEASE);
     open_account(world)
 }
@@ -155,7 +157,6 @@ fn known_bug_342_one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_wh
     for (node, dies_after) in (0..3).flat_map(|node| [None, Some(SECOND / 20), Some(SECOND)].map(|it| (node, it))) {
         let mut world = cluster();
         let began = world.now();
-        world.discard_log_marks();
         world.inject(cut(Parties::NODES)).unwrap();
         world.inject(Fault::Clock { node, skew_ms: 3_600_000, rate: 100 }).unwrap();
         if let Some(span) = dies_after {
@@ -305,17 +306,19 @@ fn lose_a_node_whose_clock_was_set(nodes: &[usize], errors_ms: [i64; 2], loses_p
 
 #[test]
 fn a_machine_whose_clock_was_set_right_reboots_and_neither_ends_a_lease_nor_lengthens_one() {
+    let has_lease = |world: &World, node| !world.status(node).unwrap().facts.lease.unwrap().left.is_zero();
+    let holders = |world: &World| (0..3).filter(|&node| has_lease(world, node)).count();
     for (nodes, skew_ms) in [(&[2][..], -3_600_000), (&[2], 3_600_000), (&[0, 1, 2], -3_600_000)] {
         let (mut world, outage) = lose_a_node_whose_clock_was_set(nodes, [skew_ms, 0], true);
-        world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
-        assert!(pays_within(SECOND, &mut world), "the reboot has ended the lease");
+        world.heal(outage).and_then(|()| world.run_for(2 * SECOND)).unwrap();
+        assert_eq!(holders(&world), 3, "the reboot has ended the lease: {nodes:?} {skew_ms}");
         for loses_power in [false, true] {
             let outage = world.inject(Fault::Crash { node: 2, loses_power, damage: None }).unwrap();
-            world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
-            assert!(pays_within(SECOND, &mut world), "the next start has ended the lease");
+            world.heal(outage).and_then(|()| world.run_for(2 * SECOND)).unwrap();
+            assert_eq!(holders(&world), 3, "the next start has ended the lease");
         }
         world.run_for(wire::time_to_outlast(LEASE) - 6 * SECOND).unwrap();
-        assert!(!reads_within(5 * SECOND, &mut world), "the lease has grown");
+        assert_eq!(holders(&world), 0, "the lease has grown");
     }
 }
 
