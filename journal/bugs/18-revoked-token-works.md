@@ -95,5 +95,5 @@ A page of events now rides in an entry, as a statement does. That costs each pag
 
 **What no check can reach.** A node that is cut off still tells any token that it knows the routes, as each redirect does. They are from before the revocation, since any packet from a node that knows brings that along.
 The node sees the same whether the token is valid or was revoked during the cut. A valid one must be told, or a caller whose seed is cut off cannot pay, though one node has failed (promise 8).
-To check the token before the routes was tried, and taken out. It mends `known_bug_18_*`, but an audit or a backup then fails if its seed is cut off, and each redirect still names a shard's nodes.
+To check the token before the routes was tried in `e39760f4`, and taken out. It mends `known_bug_18_*`, but an audit or a backup then fails if its seed is cut off, and each redirect still names a shard's nodes.
 And if most of a shard's folders are put back and the archive never had the revocation, nothing in reach has it. A payment is lost in the same way.

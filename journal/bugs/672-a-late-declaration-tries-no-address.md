@@ -1,6 +1,6 @@
 # 672. Without the old fence, `fence --stopped` tried no address
 
-**Found by** a reading of the code, for [671](671-a-stranger-keeps-a-wait-from-ending.md).
+**Found by** a reading of the code, for [671](671-a-stranger-keeps-a-wait-from-ending.md), and by independent testing of restores.
 
 **How it showed.** A restore with `--without-fence` saw a paused node, and waited. `fence --stopped` then ended that wait. So did `--destroyed`, once the old fence's place was lost during a wait. Both clusters could serve.
 

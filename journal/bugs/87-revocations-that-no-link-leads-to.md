@@ -37,3 +37,5 @@ The test is `a_cluster_that_an_early_version_restored_takes_no_token_*`, which f
 
 **Still open.** Such nodes take the token meanwhile. A second reading of the changed tests found that this case had lost its expected failure, and restored `known_bug_87_*`.
 Left to try: note in the archive that its ancestors have been read, and give no lease without that note, whoever founded the fence.
+
+**That rest has no fix.** It needs an ancestor that no node has read since a restore which missed it. The node sees the same whether or not that archive has a revocation. If it has none, the tokens are valid, and a cluster that served them must go on doing so through its upgrade (promises 16 and 27).

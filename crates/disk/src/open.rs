@@ -134,6 +134,11 @@ impl<F: Folder> Disk<F> {
         Ok(())
     }
 
+    /// Whether a founding, or the start of a run, has ever got to its end here.
+    pub fn has_head(&self) -> io::Result<bool> {
+        Ok(Name::list(&self.folder)?.iter().any(|name| matches!(name, Name::Head)))
+    }
+
     /// Fails if a cluster could not be founded in the folder.
     pub fn check_unused(&self) -> Result<(), Error> {
         let is_used = self.folder.list()?.iter().any(|name| is_own_file(name));

@@ -1,4 +1,4 @@
-//! A command that fails at any of its writes or syncs is finished by running it again.
+//! A command that fails at any of its writes or syncs, or is killed, is finished by running it again.
 
 use std::{fs, path::Path, process::Command};
 
@@ -13,6 +13,8 @@ use crate::{
 };
 
 pub const INIT: &str = "init --data=data --witness-dir=. --archive=archive --fence=fence";
+/// The variables of `faulty_disk.c` that fail a sync, fail a write, and kill the command at a sync.
+const COUNTERS: [&str; 3] = ["FAULTY_SYNC", "FAULTY_WRITE", "FAULTY_KILL"];
 
 #[track_caller]
 pub fn must(dir: &Path, line: &str) -> String {
@@ -21,7 +23,7 @@ pub fn must(dir: &Path, line: &str) -> String {
 
 /// Each attempt has a folder of its own, which `prepare` fills and `check` judges.
 fn fail_at_each_write(line: &str, prepare: impl Fn(&Path), check: impl Fn(&Path)) {
-    let tried = ["FAULTY_SYNC", "FAULTY_WRITE"].map(|counter| fail_at_each(counter, line, &prepare, &check));
+    let tried = COUNTERS.map(|counter| fail_at_each(counter, line, &prepare, &check));
     assert!(tried.iter().all(|&calls| calls >= 5), "only {tried:?} syncs and writes were tried");
 }
 
@@ -41,9 +43,16 @@ fn fail_at_each(counter: &str, line: &str, prepare: impl Fn(&Path), check: impl 
         command.current_dir(&dir).env(counter, call.to_string()).args(&prefix[1..]).arg(PROGRAM);
         let first = command.args(line.split(' ')).output().unwrap();
         println!("{counter} {call}: {}", String::from_utf8_lossy(&first.stderr));
-        if !first.status.success() {
-            assert_eq!(first.status.code(), Some(1));
-            must(&dir, line);
+        match first.status.code() {
+            Some(0) => {}
+            // The cluster is founded, and a second `init` says to start it.
+            None if line.starts_with("init") && dir.join("data/head").exists() => {
+                fs::remove_file(dir.join("data/founding")).unwrap()
+            }
+            code => {
+                assert_eq!(code, (counter != "FAULTY_KILL").then_some(1));
+                must(&dir, line);
+            }
         }
         check(&dir);
         let is_unharmed = dir.with_extension("orders").exists();
@@ -156,7 +165,7 @@ fn each_step_of_a_rotation_that_has_failed_is_finished_by_the_same_command() {
                 _ => assert!(files(&dir.join("keys")) == files(&keys), "`{step}` has left other files"),
             }
         };
-        for counter in ["FAULTY_SYNC", "FAULTY_WRITE"] {
+        for counter in COUNTERS {
             assert!(fail_at_each(counter, &line, |dir| copy_live(&before, &dir.join("keys")), check) > 1);
         }
         fs::remove_dir_all(&before).unwrap();
@@ -198,7 +207,7 @@ fn a_leave_or_its_undoing_that_has_failed_is_finished_by_the_same_command() {
     let idle = bench.cluster.statuses().iter().position(|status| status.replicas.is_empty()).unwrap();
     let (node, notice) = (&bench.cluster.nodes[idle], bench.cluster.nodes[idle].data.join("leaving"));
     let [leave, undo] = ["", " --undo"].map(|more| format!("leave --data={}{more}", node.data.display()));
-    for counter in ["FAULTY_SYNC", "FAULTY_WRITE"] {
+    for counter in COUNTERS {
         let has_left = |_: &Path| assert_eq!(fs::read_to_string(&notice).unwrap(), "left\n");
         assert!(fail_at_each(counter, &leave, |dir| drop(must(dir, &undo)), has_left) > 1);
         assert!(fail_at_each(counter, &undo, |dir| drop(must(dir, &leave)), |_| assert!(!notice.exists())) > 0);

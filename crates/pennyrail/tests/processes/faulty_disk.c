@@ -7,6 +7,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -41,6 +42,7 @@ static int is_counted_by(const char *variable) {
 }
 
 static int is_doomed(void) {
+    if (is_counted_by("FAULTY_KILL")) raise(SIGKILL);
     return is_counted_by("FAULTY_SYNC");
 }
 

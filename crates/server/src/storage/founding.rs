@@ -19,21 +19,28 @@ const NAME: &str = "founding";
 impl DataFolder {
     /// Gives `found` the new cluster's id. `wishes` is one line, which must differ for any two commands that would found different clusters.
     pub fn found_with<T>(&self, node: &Addr, wishes: &str, found: impl FnOnce(ClusterId) -> Result<T>) -> Result<T> {
+        // Whatever stays only makes the folder count as used.
+        let clear = || self.files().unwrap_or_default().iter().for_each(|file| _ = fs::remove_file(file));
+        if self.intended(wishes).is_some() && !self.disk(node).has_head().with_context(|| self.unusable())? {
+            // The same command was killed as it wrote them.
+            clear();
+        }
         self.disk(node).check_unused().with_context(|| self.unusable())?;
         let cluster = self.intend(wishes).with_context(|| self.unusable())?;
         let forget =
             |founded| fs::remove_file(self.path().join(NAME)).map(|()| founded).with_context(|| self.unusable());
-        // Whatever stays only makes the folder count as used.
-        let clear = |_: &_| self.files().unwrap_or_default().iter().for_each(|file| _ = fs::remove_file(file));
-        found(cluster).and_then(forget).inspect_err(clear)
+        found(cluster).and_then(forget).inspect_err(|_| clear())
+    }
+
+    fn intended(&self, wishes: &str) -> Option<u64> {
+        let noted = fs::read_to_string(self.path().join(NAME)).ok()?;
+        u64::from_str_radix(noted.lines().find_map(|line| line.strip_suffix(wishes)?.strip_suffix(' '))?, 16).ok()
     }
 
     fn intend(&self, wishes: &str) -> io::Result<ClusterId> {
         let path = self.path().join(NAME);
-        let noted = fs::read_to_string(&path).unwrap_or_default();
         // The notes of other wishes stay, since this attempt may be refused for a claim that one of them has made.
-        let own = noted.lines().find_map(|line| line.strip_suffix(wishes)?.strip_suffix(' '));
-        let cluster = match own.and_then(|id| u64::from_str_radix(id, 16).ok()) {
+        let cluster = match self.intended(wishes) {
             Some(cluster) => cluster,
             None => {
                 let (cluster, mut file) = (rand::random(), File::options().create(true).append(true).open(&path)?);
