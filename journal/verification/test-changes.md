@@ -2181,3 +2181,8 @@ No second reader has checked these yet.
 - `a_leader_asks_six_nodes_a_second_while_holds_expire_*` has the old limit of 24 questions in 3 s, for all but openings. [Bug 396](../bugs/396-checks-ask-less-than-the-promises.md) says why openings cannot meet it.
 - The four scenes `replacement_beside_*` meant to shut the old nodes out of the old fence, and shut out the new ones too. Those read its last revocations, as [bug 453](../bugs/453-a-revocation-after-the-close-is-lost.md)'s cost, so they never served. Only the old nodes are shut out now. The claims and the times are the same.
 - **Stricter.** The simulator's tests of leases discard log marks. A shard without a voter and the archive now waits for those, which would have passed for the end of its lease.
+## The feed across an upgrade from format 4
+
+`feed_from_before_the_upgrade` wanted a 409 until the upgrade, which holds only for format 3. Its consumers now follow from before the first restart, and the judge excuses no refusal, repeat or missing event. No second reader has checked that.
+
+`a_revoked_token_cannot_trust_one_old_folder_*` sent the `Trust` of format 3, which every caller is now refused. It sends `MayTrust`, which passes the same guard as a real `trust`, and succeeds if that lets it in.

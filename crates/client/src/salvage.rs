@@ -202,9 +202,7 @@ impl Client {
             if survivors.has_halted() { BTreeMap::new() } else { self.prompt_statuses(Vec::from_iter(nodes)).await };
         if let Some(node) = silent.iter().find_map(|node| answering.get(node)) {
             let name = &node.name;
-            return Err(refusal(&format!(
-                "{name} is running, but it has an earlier version, or cannot be reached from here"
-            )));
+            return Err(refusal(&format!("{name} is running, but cannot be reached from here")));
         }
         survivors.check_names(lost, &records, &routes).map_err(|why| refusal(&why))?;
         // A round takes a moment, so it may meet neither the giver nor the receiver of some keys. Two rounds will not.

@@ -52,7 +52,7 @@ pub enum Ask {
     ReleaseHold(AccountId, TransferId),
     /// Ends in [`Reply::Statement`] or [`Reply::LookedUp`].
     Search(Query),
-    /// Ends in [`Reply::Feed`]. A [`Reading`](crate::Reading) makes these. The cluster must write [`Format::V4`].
+    /// Ends in [`Reply::Feed`]. A [`Reading`](crate::Reading) makes these.
     Feed(Box<FeedQuery>),
     /// Ends in [`Reply::Opened`]. A [probe](DataOp::ProbeOpen) goes first, and the opening is sent only if that finds no
     /// account. So the call never takes its own earlier attempt for somebody else's.
@@ -74,7 +74,7 @@ pub enum Ask {
     EditPolicy(Box<PolicyEdit>),
     /// `EditPolicy` of this version alone. [`Error::OtherVersion`] may follow an attempt of this very call that was carried out.
     EditPolicyIf(Box<PolicyEdit>, u64),
-    /// `EditPolicyIf`, which also sets the number of replicas. The cluster must write [`Format::V4`].
+    /// `EditPolicyIf`, which also sets the number of replicas.
     SetReplicasIf(Box<PolicyEdit>, u8, u64),
     /// `EditPolicy` of every field, which is refused if the cluster's policy is no longer this one's basis.
     ReplacePolicy(Policy),
@@ -95,12 +95,8 @@ pub enum Ask {
     /// Ends in [`Reply::Done`], from any node, if the latest record of that one says that it is released.
     ConfirmRelease(Addr),
     /// Ends in [`Reply::Trusted`].
-    Trust(Addr, Prefix),
-    /// Ends in [`Reply::Trusted`].
     TrustWithoutArchive(Addr, Prefix),
     /// Ends in [`Reply::Trusted`].
-    TrustBrokenLogs(Addr, Prefix),
-    /// Ends in [`Reply::Trusted`]. A node that supports format 4 takes this in place of `Trust` and `TrustBrokenLogs`.
     TrustWithout(Addr, Box<wire::Trust>),
     /// Ends in [`Reply::Trusted`]. It trusts nothing, but is refused to a caller who may not.
     MayTrust,
@@ -108,9 +104,9 @@ pub enum Ask {
     ReceiverRoster(Addr, Box<Handoff>),
     /// Ends in [`Reply::Reached`]. The first node calls the second.
     Reach(Addr, Addr),
-    /// Ends in [`Reply::Status`] of the second node. The first passes it on, and must support [`Format::V4`].
+    /// Ends in [`Reply::Status`] of the second node. The first passes it on.
     StatusThrough(Addr, Addr),
-    /// Ends in [`Reply::Whole`], from that node or from any. It must support [`Format::V4`].
+    /// Ends in [`Reply::Whole`], from that node or from any.
     Census(Option<Addr>),
     /// Ends in [`Reply::Audited`].
     Audit,
@@ -182,8 +178,7 @@ impl Ask {
             | Ask::EditPolicyIf(..)
             | Ask::SetReplicasIf(..)
             | Ask::AssignIf(..) => Kind::Done,
-            Ask::Trust(..) | Ask::TrustWithoutArchive(..) | Ask::TrustBrokenLogs(..) => Kind::Trusted,
-            Ask::TrustWithout(..) | Ask::MayTrust => Kind::Trusted,
+            Ask::TrustWithout(..) | Ask::TrustWithoutArchive(..) | Ask::MayTrust => Kind::Trusted,
             Ask::ReceiverRoster(..) => Kind::ReceiverRoster,
             Ask::Reach(..) => Kind::Reached,
             Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
@@ -236,10 +231,8 @@ impl Ask {
                 (intent == Intent::Released).then_some(node),
             ),
             Ask::ConfirmRelease(node) => (Op::Admin(AdminOp::ProbeAssign(node, Intent::Released)), None),
-            Ask::Trust(node, prefix) => (Op::Admin(AdminOp::Trust(prefix)), Some(node)),
             Ask::TrustWithout(node, trust) => (Op::Admin(AdminOp::TrustWithout(trust)), Some(node)),
             Ask::MayTrust => (Op::Admin(AdminOp::MayTrust), None),
-            Ask::TrustBrokenLogs(node, prefix) => (Op::Admin(AdminOp::TrustBrokenLogs(prefix)), Some(node)),
             Ask::TrustWithoutArchive(node, prefix) => (Op::Admin(AdminOp::TrustWithoutArchive(prefix)), Some(node)),
             Ask::ReceiverRoster(node, split) => (Op::Admin(AdminOp::ReceiverRoster(split)), Some(node)),
             Ask::Reach(node, other) => (Op::Admin(AdminOp::Reach(other)), Some(node)),

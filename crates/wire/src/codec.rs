@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** a row of a table never changes, and a new one goes at the end. The samples of each format pin the rows.
 //!
-//! Some operations have no row of their own, because version 0.1.0 sends each as a special case of another: with a version that
+//! Some operations have no row of their own, because format 4 sends each as a special case of another: with a version that
 //! nothing reaches, or with a *tag* in the request's id. A new operation takes a row.
 
 use std::sync::Arc;

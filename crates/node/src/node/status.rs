@@ -77,8 +77,7 @@ impl Node {
             format: cx.env.format,
             formats: cx.env.config.formats,
             policy: cx.hints.policy(),
-            // The tools of version 0.1.0 could not read that condition, and the facts show the disk's room.
-            condition: if cx.condition() == Condition::ShortOfDisk { Condition::Fit } else { cx.condition() },
+            condition: cx.condition(),
             busy: cx.load.busy.max(self.http.busy),
             http: self.http.clone(),
             pressure: cx.load.pressure(&cx.hints.policy()),

@@ -42,7 +42,7 @@ impl Bench {
         Bench::start_as(&plan, dir)
     }
 
-    /// A cluster that version 0.1.0 has founded. Its nodes run this one, and still write the older format.
+    /// A cluster that the last release has founded. Its nodes run this one, and still write the older format.
     pub fn start_before_the_upgrade(nodes: usize) -> Bench {
         Bench::start_founded_with(nodes, &format!("--formats={0}-{0}", wire::Formats::OF_THIS_BUILD.oldest))
     }

@@ -513,8 +513,7 @@ fn a_node_that_outlives_the_others_tells_its_operator_to_use_the_nodes_secret() 
 #[test]
 fn a_revoked_token_cannot_trust_one_old_folder_of_three_though_the_archive_never_had_the_revocation() {
     let (mut bench, stolen) = roll_one_voter_back_past_a_revocation();
-    let trust =
-        |bench: &Bench| ask(&bench.cluster.nodes[0].addr, &stolen, Op::Admin(AdminOp::Trust(ledger::Prefix::ROOT)));
+    let trust = |bench: &Bench| ask(&bench.cluster.nodes[0].addr, &stolen, Op::Admin(AdminOp::MayTrust));
     for _ in 0..3 {
         let answer = trust(&bench);
         assert!(!matches!(answer, Ok(Answer::Trusted(_))), "a revoked token ran trust");

@@ -12,7 +12,7 @@ use crate::{Addr, Fingerprint, Format, Intent, NodesDigest, Policy, PolicyDigest
 pub enum AdminOp {
     /// `Status` of this node.
     Status,
-    /// `StatusAndFacts`, or `Status` from a node that does not support [`Format::V4`].
+    /// `StatusAndFacts`.
     StatusAndFacts,
     /// What this other node answers to `StatusAndFacts`, passed on by the node that is asked. It is sent like `Census`.
     StatusOf(Addr),
@@ -22,13 +22,13 @@ pub enum AdminOp {
     ReceiverRoster(Box<Handoff>),
     /// `Reached`, once the node that is asked has called this one. It calls only a node of which it has a record.
     Reach(Addr),
-    /// `Whole`, from a census that begins after this request has arrived. It is sent only to a node that supports [`Format::V4`].
+    /// `Whole`, from a census that begins after this request has arrived.
     Census,
     /// `Audited` or `Unaudited`. Any node gathers it.
     Audit,
     /// `Backup`, at once. The first request with this number starts a backup at this node, and repeats ask after it.
     Backup(u64),
-    /// `Salvage`, as the step says. Only a node that supports [`Format::V4`] can read it.
+    /// `Salvage`, as the step says.
     Salvage(Box<crate::SalvageStep>),
     /// `Salvage`, with `Resumed`. It ends a salvage's pause of this key's shard. Since [`Format::V5`].
     Resume(Key),
@@ -70,16 +70,11 @@ pub enum AdminOp {
     /// [with the rosters](NodesDigest::with_rosters) and [the terms](NodesDigest::with_terms) that it has read at this node.
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
 
-    /// `Trusted`. It is sent only to a node that supports [`Format::V4`].
-    TrustWithout(Box<Trust>),
-    /// `Trusted`: this node's leaders that wait for the archive after a reboot may serve without it. The prefix is as in `Trust`.
-    TrustWithoutArchive(Prefix),
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
+    TrustWithout(Box<Trust>),
+    /// `Trusted`: this node's leaders that wait for the archive after a reboot may serve without it.
     /// Only those of shards whose lowest key is under the prefix.
-    /// It names no lost disk, so a node that supports `TrustWithout` refuses it unless it would change nothing.
-    Trust(Prefix),
-    /// `Trust`, also for the replicas whose log ended in a broken record, which that passes over.
-    TrustBrokenLogs(Prefix),
+    TrustWithoutArchive(Prefix),
     /// `Trusted`. It trusts nothing, but is refused to a caller who may not.
     MayTrust,
 
@@ -89,6 +84,10 @@ pub enum AdminOp {
     SetPolicy(Box<Policy>),
     /// `Invalid`, since it names no version.
     EditPolicy(Box<PolicyEdit>),
+    /// `Invalid`, since it names no lost disk.
+    Trust(Prefix),
+    /// `Invalid`, since it names no lost disk.
+    TrustBrokenLogs(Prefix),
     /// `Invalid`. See `TokensAfter`.
     Tokens,
     /// `Invalid`. See `PutTokenAt`.
@@ -120,6 +119,6 @@ impl AdminOp {
     /// Whether it is a form of `trust`, which takes the nodes' own secret.
     pub fn is_trust(&self) -> bool {
         use AdminOp::*;
-        matches!(self, TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust)
+        matches!(self, TrustWithout(_) | TrustWithoutArchive(_) | MayTrust)
     }
 }

@@ -60,8 +60,7 @@ impl NodeStatus {
     }
 }
 
-/// What [`Format::V4`] adds to a node's status. A node that does not support that format is taken to have said the default,
-/// so no field's default may cause a finding.
+/// What [`Format::V4`] adds to a node's status. A plain status has the default, so no field's default may cause a finding.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Facts {
     /// None if it has not joined a cluster.

@@ -96,7 +96,7 @@ pub enum PeerMessage {
     /// "The group that your split has made now has this roster." From its replicas to the giver's voters, while it has been
     /// repaired and is not activated. Since [`Format::V3`].
     ReceiverMoved(Box<Handoff>, Box<Roster>),
-    /// "How much is left of your lease on the fence?" It is sent only to a node that supports [`Format::V4`].
+    /// "How much is left of your lease on the fence?"
     WhatLease(u64),
     /// So much was left at some moment after that question had come. A node that has no lease does not answer.
     ThisLease {

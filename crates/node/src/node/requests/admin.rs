@@ -40,9 +40,6 @@ impl Node {
             }
             AdminOp::Salvage(step) => self.take_salvage_step(token, *step),
             AdminOp::MayTrust => Answer::Trusted(0),
-            AdminOp::Trust(prefix) | AdminOp::TrustBrokenLogs(prefix) => {
-                self.replicas.refuse_trust_without_names(prefix, &self.cx.env)
-            }
             AdminOp::TrustWithout(trust) => {
                 Answer::Trusted(self.replicas.trust(&trust, &mut self.lost_disks, &mut self.cx.env))
             }
@@ -188,6 +185,7 @@ fn problem(op: &AdminOp) -> Option<&'static str> {
         AdminOp::Assign(..) | AdminOp::AssignIf(.., None) => Some(NEEDS_VERSION),
         AdminOp::SetPolicy(_) | AdminOp::EditPolicy(_) | AdminOp::EditPolicyIf(.., None) => Some(NEEDS_VERSION),
         AdminOp::Tokens | AdminOp::PutToken(..) => Some("this program is too old to manage tokens; upgrade it"),
+        AdminOp::Trust(_) | AdminOp::TrustBrokenLogs(_) => Some("this program is too old to run `trust`; upgrade it"),
         AdminOp::SetReplicasIf(_, count, _) if !(1..=wire::ClusterConfig::MAX_REPLICAS).contains(count) => {
             Some("a shard can have from 1 to 9 replicas")
         }

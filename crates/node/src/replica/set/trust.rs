@@ -24,9 +24,6 @@ use crate::{
     replica::Replica,
 };
 
-const NEEDS_NAMES: &str =
-    "`trust` must name the disks that it gives up; run this node's version of `pennyrail trust --lost`";
-
 impl Replicas {
     /// Vouches for the stranded replicas that are meant, and says how many there were.
     pub fn trust(&mut self, trust: &Trust, lost_disks: &mut LostDisks, env: &mut Env) -> u32 {
@@ -39,14 +36,6 @@ impl Replicas {
             self.get_mut(id).expect("a replica vanished while it was being looked at").group.consensus.vouch();
         }
         trusted.len() as u32
-    }
-
-    pub fn refuse_trust_without_names(&self, prefix: Prefix, env: &Env) -> Answer {
-        if self.trustable(prefix, true, env).is_empty() {
-            Answer::Trusted(0)
-        } else {
-            Answer::Conflict(NEEDS_NAMES.into())
-        }
     }
 
     fn trustable(&self, prefix: Prefix, broken_logs: bool, env: &Env) -> Vec<ReplicaId> {
