@@ -6,6 +6,10 @@
 
 **Fix.** An exposed account's refund of a payment with an undecided date is undecided too. It must pay those back by plain transfers.
 
-**Still open.** The look-up of an undecided key gets `transfer_not_found`, and a refund of it `unknown_payment`. Left to try: the payer's leader answers such a look-up as it does the retry.
+**Second fix.** The look-up of an undecided key still got `transfer_not_found`, and its refund `unknown_payment`. A look-up now ends in "absent" only with an `Unused`, which only the check of the undecided date can make.
+The compiler then showed two more readers: a second salvage took the first one's undecided keys for unused, and their payments for unrefunded. Those two have no test of their own.
+A refund learns that its payment is undecided as a finding, so one that has been paid is still replayed. All these callers are [told at once](../decisions/gaps-in-history.md).
 
-**The tests** are `a_payment_that_an_undecided_key_may_have_refunded_is_not_refunded_again`, and `known_bug_555_*` for the rest.
+**Cost.** A key from before that date that was never used cannot be looked up either. A refill's logbook is exempt, or no refill could begin.
+
+**The tests** are `a_payment_that_an_undecided_key_may_have_refunded_is_not_refunded_again`, `a_look_up_calls_neither_*`, and `an_undecided_key_its_look_up_and_its_refund_*` on real processes. The random ledgers with missing files now look every credited key up. The script is `undecided.py` in [scripts/salvage](scripts/salvage).

@@ -16,7 +16,10 @@
 | from Rust, slower than 1 s of 12,000 | 348 | 0 |
 | the same with the library of `158f405f` | 555, with all but the refund | 0 in two runs |
 
-**Cost.** Each frame of responses is looked through twice more at the node and once at the client, which was not timed. A paused request reaches the log, and the refund lets a token make up to 100,000 of those a second, whatever its rate.
+**Cost.** Each frame of responses is looked through twice more at the node and once at the client, which was not timed.
 The library of `158f405f` still says that the node is crowded. So do the metrics, since that library must decode a node's counters.
+
+**What the fix brought.** A paused request reached the log, so with the refund a token could make every replica write up to 100,000 a second, whatever its rate.
+The leader now refuses it before the log, and it counts against the token's refusals, as a dead shard's does. The test is `the_payments_that_a_pause_refuses_take_no_entries`. An old key is still looked up first, within the token's share of searches.
 
 **What was tried.** The find's failures in the Python and TypeScript packages had gone with the fix of bug 475, and stay gone. To end the library's call at once lost on paper: the loop in the first guide would then spin.

@@ -14,7 +14,12 @@ Bugs 421, 422, 424, 550 and 552 each guessed what an unreadable file held, by a 
 | Refuse the salvage | A file that is lost for good would leave none. |
 | Leave the keys undecided | **Chosen.** A cursor keeps a date for each exposed range. An older key that the history lacks is never judged afresh. |
 
-The answer is "the archive cannot be read", as for any key in a missing file. A conflict would be final, but says that the key was used for something else.
+| the answer | verdict |
+| --- | --- |
+| "the archive cannot be read" | Chosen at first. It held an HTTP call for 5 s, and told its caller to try again, for ever. |
+| `idempotency_conflict` | It would end every caller's loop. But a 422 says that these contents have not paid, and they may have. |
+| a new reason, code and `PayError` | A released library cannot decode it, and a `match` that follows the guide would no longer compile. |
+| `Invalid` with a fixed text, which HTTP gives as 409 `conflict` | **Chosen.** Every released client returns it at once, with the text, and takes it for no outcome. A caller's own endless loop still needs a person. |
 
 Keys stay undecided even if the money adds up, since a missed credit and a missed debit of one fare cancel out.
 

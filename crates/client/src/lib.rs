@@ -57,7 +57,7 @@ pub use holds::Release;
 pub use ids::{new_transfer_id, transfer_id_for};
 pub use nodes::{Node, NodeState};
 pub use policy::Ordered;
-pub use reply::{Closed, Commit, Error, Held, Opened, PayError, Reply, Unknown};
+pub use reply::{Closed, Commit, Error, Held, Opened, PayError, Reply, Unknown, is_of_salvage};
 pub use routing::{Dialling, Routes};
 pub use salvage::{LatestReplica, Survivors};
 pub use session::{Ask, Session, Wait};

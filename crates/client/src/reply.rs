@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use types::{
     Account, Amount, FeedAnswer, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Ruling,
-    Timestamp, Total,
+    Timestamp, Total, Transfer,
 };
 use wire::{Addr, Answer, BackupProgress, Denial, NodeRecord, NodeStatus, Roster, Route, Token, Unavailable};
 
@@ -160,11 +160,19 @@ pub enum PayError {
     #[error("{}", Rejection::IdempotencyConflict)]
     Conflict,
     /// This attempt was malformed, which says nothing about earlier ones. Fix it, and send it **with the same id**.
-    #[error("{0}; an earlier attempt may have been paid, so mend this one and send it with the same key")]
+    /// After a salvage the text may be [`Transfer::UNDECIDED`], and then no attempt will ever get an outcome.
+    #[error("{0}{advice}", advice = if is_of_salvage(.0) { "" } else { MEND_IT })]
     Invalid(String),
     /// It may have moved money, or may yet. Send it again **with the same id** to find out.
     #[error("the transfer may or may not have been made, because {0}; send it again with the same key")]
     Unknown(Unknown),
+}
+
+const MEND_IT: &str = "; an earlier attempt may have been paid, so mend this one and send it with the same key";
+
+/// Whether the text of an `Invalid` error blames a salvage, and not the request.
+pub fn is_of_salvage(why: &str) -> bool {
+    why == Transfer::UNDECIDED || why.starts_with(Transfer::OUT_OF_TURN)
 }
 
 impl PayError {

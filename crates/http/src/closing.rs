@@ -44,7 +44,7 @@ struct AccountClosing<'a> {
         (status = 201, description = "Closed", body = Sweep,
             headers(("Idempotent-Replayed" = bool, description = "An earlier attempt had this outcome"))),
         (status = 400, description = "Malformed; an earlier attempt may have closed it", body = Problem, content_type = MEDIA_TYPE),
-        (status = 409, description = "The key is dated in the future", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "The key is dated in the future, or a salvage keeps it from an outcome", body = Problem, content_type = MEDIA_TYPE),
         (status = 422, description = "This key is rejected for good", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "The outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
     )

@@ -185,7 +185,7 @@ impl Reading {
         (status = 201, description = "Paid", body = view::Transfer,
             headers(("Idempotent-Replayed" = bool, description = "An earlier attempt had this outcome"))),
         (status = 400, description = "Malformed; an earlier attempt may have paid", body = Problem, content_type = MEDIA_TYPE),
-        (status = 409, description = "The key is dated in the future", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "The key is dated in the future, or a salvage keeps it from an outcome", body = Problem, content_type = MEDIA_TYPE),
         (status = 422, description = "These contents are rejected for good", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "The outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
     )

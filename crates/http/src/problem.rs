@@ -195,6 +195,7 @@ impl Problem {
 impl From<PayError> for Problem {
     fn from(error: PayError) -> Problem {
         let reason = match error {
+            PayError::Invalid(why) if client::is_of_salvage(&why) => return Problem::new(Code::Conflict, why),
             PayError::Invalid(_) => return Problem::invalid(error),
             // No fault of the server's, but not final either: the key's time will come.
             PayError::Unknown(Unknown::Unavailable(Unavailable::FutureId)) => {
@@ -256,6 +257,7 @@ pub(crate) fn code_of(reason: Rejection) -> Code {
 impl From<Error> for Problem {
     fn from(error: Error) -> Problem {
         match error {
+            Error::Invalid(why) if client::is_of_salvage(&why) => Problem::new(Code::Conflict, why),
             Error::Invalid(_) => Problem::invalid(error),
             Error::Denied(denial) => denial.into(),
             Error::Conflict(_) => Problem::new(Code::Conflict, error),

@@ -82,7 +82,7 @@ pub enum Command {
 pub struct Manner {
     /// Each of its credits gets its [`Breakdown`](crate::Breakdown).
     pub keeps_breakdown: bool,
-    /// An operator has let its key through a salvage's pause.
+    /// An operator has let its key through a salvage's pause, as one that had been confirmed.
     pub passes_pause: bool,
     /// It is applied as [`Command::OpenTimedHold`] is.
     pub is_timed_hold: bool,
@@ -300,8 +300,11 @@ pub enum Refusal {
     OpenerForgotten,
     #[error("a salvage has paused the payer")]
     Paused,
-    #[error("a salvage has lacked the history that could tell whether the key has paid")]
+    #[error("{}", Transfer::UNDECIDED)]
     Undecided,
     #[error("{}", Transfer::NEEDS_COURIER)]
     PayeeElsewhere,
+    /// An admitted key would have had this rejection.
+    #[error("{}. Just now {}", Transfer::OUT_OF_TURN, crate::pause::obstacle(*.0))]
+    OutOfTurn(crate::Rejection),
 }

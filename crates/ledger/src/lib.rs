@@ -51,6 +51,7 @@ pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};
 pub use store::{Garbage, MAX_OPENERS, OpenHold, max_records_of};
 pub use types::*;
+pub use undecided::Unused;
 
 /// The most that a shard's `max_depth` can be. It keeps a slot for each prefix of that depth.
 pub const MAX_DEPTH: u8 = 24;

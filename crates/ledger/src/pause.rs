@@ -2,13 +2,55 @@
 //!
 //! **Invariant:** a paused account gets no new outcome but a closing's or an admitted key's, until an operator resumes it.
 //! The pause moves with its keys, as a cursor does.
+//!
+//! An *admitted* key is one that had been confirmed, by the operator's word. Rebuilt debits have overtaken it, so it is never rejected,
+//! and is not held to what only its first place among the payer's requests could give it: a sequence number, or an open hold.
 
-use crate::{Applied, Key, Refusal, Shard, Stream, books::Books};
+use std::borrow::Cow;
+
+use crate::{
+    Applied, Cursors, HoldTerm, Key, Manner, Refusal, Rejection, Shard, Stream, Terms,
+    books::Books,
+    store::{Found, Restrictions},
+};
 
 /// The cursor of this stream is odd at the keys that are paused. Since format 5.
 const PAUSES: Stream = Stream(Key(u64::MAX - 16));
 
+#[inline(always)]
+fn is_paused(cursors: &Cursors, key: Key) -> bool {
+    !cursors.get(PAUSES, key).is_multiple_of(2)
+}
+
+/// Whether the pause keeps a new transfer of this payer from its outcome.
+#[inline(always)]
+pub(crate) fn defers(cursors: &Cursors, payer: Key, terms: &Terms, manner: Manner) -> bool {
+    is_paused(cursors, payer) && !terms.rules().closes && !manner.passes_pause
+}
+
+/// What is in an admitted key's way. It names no balance, since any token may hear it.
+pub(crate) fn obstacle(rejection: Rejection) -> &'static str {
+    use Rejection::*;
+    match rejection {
+        InsufficientFunds { .. } | FundsHeld { .. } | InsufficientFundsConcealed => {
+            "the payer has too little beside its holds"
+        }
+        UnknownPayer | UnknownPayee | UnknownFeePayee | CurrencyMismatch => "an account is not open in this currency",
+        UnknownPayment => "the payment that it refunds is missing",
+        RefundExceedsPayment | AlreadyRefunded | TooManyRefunds => "other refunds leave no room for it",
+        AccountFrozen | AccountClosed => "the payer is frozen or closed",
+        HoldNotOpen | TooManyHolds | HoldsOpen => "the payer's holds are in its way",
+        CapExceeded | CapPeriodOver | TooManyCaps | SequenceMismatch | IdempotencyConflict => "its rules refuse it",
+    }
+}
+
 impl Shard {
+    /// Whether a new transfer of this payer would be refused as [`Refusal::Paused`].
+    #[inline]
+    pub fn pause_defers(&self, payer: Key, terms: &Terms, manner: Manner) -> bool {
+        defers(&self.cursors, payer, terms, manner)
+    }
+
     /// Whether any key that it serves is paused.
     pub fn has_paused_keys(&self) -> bool {
         self.served().is_some_and(|served| self.cursors.under(PAUSES, served).any(|it| !it.is_multiple_of(2)))
@@ -18,7 +60,25 @@ impl Shard {
 impl Books<'_> {
     #[inline(always)]
     pub(crate) fn is_paused(&self, key: Key) -> bool {
-        !self.cursors.get(PAUSES, key).is_multiple_of(2)
+        is_paused(self.cursors, key)
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_admitted(&self, payer: Key) -> bool {
+        self.manner.passes_pause && self.is_paused(payer)
+    }
+
+    /// The restrictions and the hold by which a transfer's spending is judged. An admitted capture whose hold is gone is judged as a
+    /// plain payment, but for the freeze that its hold had let it pass.
+    #[inline(always)]
+    pub(crate) fn standing(&self, payer: &Found, terms: &Terms) -> (Cow<'_, Restrictions>, Option<HoldTerm>) {
+        let current = self.store.restrictions(payer);
+        match terms.captures_hold() {
+            Some(id) if self.is_admitted(payer.key) && current.hold(id).is_none() => {
+                (Cow::Owned(Restrictions { frozen: false, ..current.clone() }), None)
+            }
+            _ => (Cow::Borrowed(current), terms.hold),
+        }
     }
 
     pub(crate) fn pause(&mut self) {

@@ -28,6 +28,8 @@ pub enum Original {
     Missing,
     /// Nobody answered, which is enough for a replay.
     Unchecked,
+    /// A salvage has left its key undecided, which is enough for a replay too. Since format 5.
+    Undecided,
 }
 
 /// What look-ups in the archive have shown of a payment's mark. It stays true, and the greater of two says more.
@@ -101,6 +103,7 @@ impl Books<'_> {
         let paid = match findings.original {
             Some(Original::Paid(amount)) => amount,
             Some(Original::Missing) => return Ok(Err(Rejection::UnknownPayment)),
+            Some(Original::Undecided) => return Err(Refusal::Undecided),
             Some(Original::Unchecked) | None => return Err(Refusal::PayeeUnchecked),
         };
         let is_stale = |absence| self.store.needs_look_up(refunder.key, Some(refunder.account), payment, absence);
@@ -118,7 +121,7 @@ impl Books<'_> {
             Mark::Partial { .. } | Mark::Found => return Ok(Err(Rejection::AlreadyRefunded)),
         };
         // An undecided key may have been a refund of this payment.
-        if self.is_undecided_date(refunder.key, payment.date()) {
+        if self.may_lack(refund.from, refunder.key, payment) {
             return Err(Refusal::Undecided);
         }
         Ok(if refund.amount.get() > refundable {

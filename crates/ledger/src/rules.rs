@@ -26,7 +26,7 @@ impl Books<'_> {
         let refunded = self.judge_refund(payer, transfer, terms, findings)?;
         let judged = refunded.and_then(|before| Ok((before, self.amount_to_pay(payer, transfer.amount, terms)?)));
         let (outcome, ruling) = match judged {
-            Err(rejection) => (self.reject(transfer, terms, rejection), Ruling::NONE),
+            Err(rejection) => (self.reject(transfer, terms, rejection)?, Ruling::NONE),
             Ok((_, None)) => (self.sweep_nothing(payer, transfer, terms), Ruling::NONE),
             Ok((before, Some(amount))) => {
                 let mut ruling = Ruling { unpaid: transfer.amount.get() - amount.get(), ..Ruling::NONE };
@@ -41,7 +41,7 @@ impl Books<'_> {
 
     /// None for the closing of an empty account.
     fn amount_to_pay(&self, found: &Found, asked: Amount, terms: &Terms) -> Result<Option<Amount>, Rejection> {
-        let (payer, restrictions) = (&found.account, self.store.restrictions(found));
+        let (payer, (ref restrictions, hold)) = (&found.account, self.standing(found, terms));
         let Rules { if_sequence, ref cap, closes, .. } = *terms.rules();
         if closes {
             return if restrictions.holds.is_empty() {
@@ -51,12 +51,12 @@ impl Books<'_> {
             };
         } else if restrictions.closed {
             return Err(Rejection::AccountClosed);
-        } else if if_sequence.is_some_and(|sequence| sequence != payer.sequence) {
+        } else if if_sequence.is_some_and(|sequence| sequence != payer.sequence) && !self.is_admitted(found.key) {
             return Err(Rejection::SequenceMismatch);
         }
         let least = terms.least_total(asked);
         // A gate may take `CapExceeded` for a free ride. That is due to a rider with no money, but not to a frozen card.
-        let funds = match judge_spending(payer, restrictions, least, terms.hold) {
+        let funds = match judge_spending(payer, restrictions, least, hold) {
             Err(rejection @ (Rejection::AccountFrozen | Rejection::HoldNotOpen)) => return Err(rejection),
             funds => funds,
         };

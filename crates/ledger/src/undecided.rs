@@ -3,22 +3,56 @@
 //! **Invariant:** an undecided key gets the outcome that its payer's history has, or none. That is for good, since a file that comes
 //! back after the restore may hold only the key's credit, which no look-up reads.
 
-use crate::{Key, Stream, Timestamp, Transfer, books::Books};
+use crate::{Absence, AccountId, Cursors, Key, Mark, Progress, Stream, Timestamp, Transfer, TransferId, books::Books};
 
 /// This stream's cursor is the date before which a payer's keys are undecided. Since format 5.
 const UNDECIDED: Stream = Stream(Key(u64::MAX - 18));
+
+/// Whether a history that lacks a key proves that the key is unused. No look-up can end without it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Certainty {
+    is_undecided: bool,
+}
+
+/// Proof that a key has had no outcome, or a payment no refund. Only a `Certainty` makes one.
+#[derive(Clone, Copy, Debug)]
+pub struct Unused(Absence);
+
+impl Unused {
+    pub fn absence(self) -> Absence {
+        self.0
+    }
+}
+
+impl Certainty {
+    /// A logbook's keys are only notes, whose dates are all long past.
+    #[inline(always)]
+    pub fn of(cursors: &Cursors, account: AccountId, key: Key, id: TransferId) -> Certainty {
+        Certainty { is_undecided: id.date().0 < cursors.get(UNDECIDED, key) && !account.is_logbook() }
+    }
+
+    /// Ends a look-up that has found no final record.
+    pub fn conclude(self, proof: Mark) -> Progress {
+        match proof {
+            _ if self.is_undecided => Progress::Undecided(proof),
+            Mark::Absent(absence) => Progress::Absent(Unused(absence)),
+            _ => Progress::PartlyRefunded(proof),
+        }
+    }
+}
 
 impl Books<'_> {
     /// Loads and refills derive their keys, so they could never go on with others. They go by the balances that they find.
     #[inline(always)]
     pub(crate) fn is_undecided(&self, payer: Key, transfer: &Transfer) -> bool {
-        self.is_undecided_date(payer, transfer.id.date())
+        self.may_lack(transfer.from, payer, transfer.id)
             && !(transfer.is_first_funding() || transfer.from.serves_reserve() && transfer.to.serves_reserve())
     }
 
+    /// Whether the history of the account, which has this key, may have lost a record under this id.
     #[inline(always)]
-    pub(crate) fn is_undecided_date(&self, payer: Key, date: Timestamp) -> bool {
-        date.0 < self.cursors.get(UNDECIDED, payer)
+    pub(crate) fn may_lack(&self, account: AccountId, key: Key, id: TransferId) -> bool {
+        Certainty::of(self.cursors, account, key, id).is_undecided
     }
 
     pub(crate) fn leave_undecided(&mut self, before: Timestamp) {

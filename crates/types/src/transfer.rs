@@ -163,6 +163,15 @@ impl Transfer {
         self.from.is_distributor() && !self.to.serves_reserve() && self.id.date() == self.to.date_of_loads()
     }
 
+    /// Why a request about a key that a salvage has left undecided can never be answered.
+    pub const UNDECIDED: &str = "a salvage has lacked the history that could tell whether this key has paid, or how the payment \
+        that it refunds stands, so it will never have an outcome. Do not send it again: ask the payee, and pay what is still \
+        owed by a plain transfer with a new key";
+
+    /// How the reason begins for which a lost request, that is sent again during a salvage's pause, cannot be made yet.
+    pub const OUT_OF_TURN: &str = "a salvage has changed the order of this payer's requests, and this one does not fit yet. Its key \
+        is still unused, so send it again after the other payers' requests";
+
     /// What the types alone cannot rule out.
     pub fn validate(&self) -> Result<(), Invalid> {
         if self.from == self.to { Err(Invalid("the payer and the payee must be different accounts")) } else { Ok(()) }

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     AccountId, Bookmark, FileId, Invalid, Key, Mark, Page, Period, Place, Query, QueryResult, Record, Refusal, Shard,
-    Stamp, Timestamp, TransferId,
+    Stamp, Timestamp, TransferId, Unused, undecided::Certainty,
 };
 
 /// Files of rows that a page may read. Each but the first gives it an entry at least, so only a long page ends short.
@@ -25,16 +25,12 @@ const ENTRY_COST: u32 = 4;
 pub enum Progress {
     Found(QueryResult),
     /// The id had no outcome when the search began. It may have been given one since.
-    Absent(Absence),
+    Absent(Unused),
+    /// The history has no more than this, but a salvage may have lost some of it. Only the shard's own rules may go on from here.
+    Undecided(Mark),
     /// The payment has had partial refunds, and stood like this when the search began. It may have had more since.
     PartlyRefunded(Mark),
     Unfinished(Search),
-}
-
-impl Progress {
-    fn proving(proof: Mark) -> Progress {
-        if let Mark::Absent(absence) = proof { Progress::Absent(absence) } else { Progress::PartlyRefunded(proof) }
-    }
 }
 
 /// A search that needs the archive.
@@ -58,7 +54,7 @@ enum Goal {
     Cursor(Draft, FileId),
     /// A page, while it looks in the catalogue for an entry with that one's time and this sequence number.
     CursorsEntry(Draft, u64, Box<Seek>),
-    Outcome(LookUp),
+    Outcome(LookUp, Certainty),
 }
 
 /// A page that is being filled.
@@ -185,17 +181,18 @@ impl Shard {
 
     fn look_up(&self, query: Query, remembered: Option<Record>, id: TransferId, known: Mark) -> Progress {
         let key = query.account().key();
+        let certainty = Certainty::of(&self.cursors, query.account(), key, id);
         if let Some(remembered) = remembered {
             if remembered.outcome().is_none() && remembered.terms().rules().partial {
-                return Progress::PartlyRefunded(Mark::of(&remembered, Absence::as_of(&self.store, key)));
+                return certainty.conclude(Mark::of(&remembered, Absence::as_of(&self.store, key)));
             }
             return Progress::Found(QueryResult::Outcome(Some(Box::new(remembered))));
         }
         if !self.store.needs_look_up(key, self.store.account(query.account()), id, known.absence()) {
-            return Progress::proving(known.as_of(Absence::as_of(&self.store, key)));
+            return certainty.conclude(known.as_of(Absence::as_of(&self.store, key)));
         }
         let bucket = self.store.prefix_of(key).first();
-        pursue(query, bucket, Goal::Outcome(LookUp::new(&self.store, key, id, known)))
+        pursue(query, bucket, Goal::Outcome(LookUp::new(&self.store, key, id, known), certainty))
     }
 }
 
@@ -222,7 +219,7 @@ impl Search {
     pub fn wants(&self) -> Vec<(FileId, Wanted)> {
         let (rows, fork) = (|which| Wanted::Rows(self.query.account(), which), Wanted::Fork(self.bucket));
         match &self.goal {
-            Goal::Outcome(look_up) => {
+            Goal::Outcome(look_up, _) => {
                 let outcome = rows(match self.query {
                     Query::RefundMark { payer, .. } => Rows::RefundMark(payer, look_up.id),
                     _ => Rows::Outcome(look_up.id),
@@ -249,19 +246,19 @@ impl Search {
 
     /// Lets a salvage's look-up go on without a file that cannot be read. It may still find its record, but proves no absence.
     pub(crate) fn pass_over(self, file: FileId) -> Result<Progress, Invalid> {
-        let Search { query, bucket, goal: Goal::Outcome(mut look_up) } = self else { return Err(BROKEN) };
+        let Search { query, bucket, goal: Goal::Outcome(mut look_up, certainty) } = self else { return Err(BROKEN) };
         look_up.pass_over(file);
-        Ok(pursue(query, bucket, Goal::Outcome(look_up)))
+        Ok(pursue(query, bucket, Goal::Outcome(look_up, certainty)))
     }
 
     /// Takes an excerpt for each part that it wanted, in order. Fails if one is not what its link promised.
     pub fn absorb(self, excerpts: Vec<Excerpt>) -> Result<Progress, Invalid> {
         let Search { query, bucket, goal } = self;
         let goal = match (goal, &excerpts[..]) {
-            (Goal::Outcome(mut look_up), _) => {
+            (Goal::Outcome(mut look_up, certainty), _) => {
                 return Ok(match look_up.absorb(excerpts).map_err(|BrokenLink| BROKEN)? {
                     Some(record) => Progress::Found(QueryResult::Outcome(Some(Box::new(record)))),
-                    None => pursue(query, bucket, Goal::Outcome(look_up)),
+                    None => pursue(query, bucket, Goal::Outcome(look_up, certainty)),
                 });
             }
             (Goal::Period(draft, mut seek), _) => {
@@ -318,7 +315,7 @@ fn seek_cursors_entry(draft: Draft, sequence: u64, seek: Box<Seek>) -> Result<Go
 /// Moves on from a goal that has no link left to follow.
 fn pursue(query: Query, bucket: Key, goal: Goal) -> Progress {
     let goal = match goal {
-        Goal::Outcome(look_up) if look_up.round().len() == 0 => return Progress::proving(look_up.proof),
+        Goal::Outcome(look_up, certainty) if look_up.round().len() == 0 => return certainty.conclude(look_up.proof),
         Goal::Period(draft, seek) if seek.round().is_empty() => match seek.found {
             Some((file, sequence)) => Goal::Entries(Draft { sequence, outside: None, ..draft }, file),
             None => return Progress::Found(QueryResult::Statement(Some(Page { entries: draft.found, next: None }))),

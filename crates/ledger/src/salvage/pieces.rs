@@ -256,8 +256,10 @@ impl Pieces {
     ) -> Result<Recorded, Setback<E::Error>> {
         Ok(match self.search(Query::Outcome { payer, id }, evidence)? {
             Some(Progress::Found(QueryResult::Outcome(Some(record)))) => Recorded::Yes(*record),
-            Some(_) => Recorded::No,
-            None => Recorded::Unknown,
+            Some(Progress::Absent(_)) => Recorded::No,
+            // Loads and refills go on paying under such keys, so their lost debits must be rebuilt.
+            Some(Progress::Undecided(_)) if payer.serves_reserve() => Recorded::No,
+            _ => Recorded::Unknown,
         })
     }
 

@@ -23,7 +23,10 @@ pub(super) fn rules_of_mark<E: Evidence>(
     let (refunds, left) = match pieces
         .search(Query::RefundMark { refunder: refund.from, payer: refund.to, id }, evidence)?
     {
-        None | Some(Progress::PartlyRefunded(Mark::Partial { refunds: Mark::UNCOUNTED, .. })) => return Ok(uncounted),
+        None
+        | Some(Progress::Undecided(_) | Progress::PartlyRefunded(Mark::Partial { refunds: Mark::UNCOUNTED, .. })) => {
+            return Ok(uncounted);
+        }
         Some(Progress::PartlyRefunded(Mark::Partial { refunds, refundable, .. })) => (refunds, refundable),
         Some(Progress::Absent(_)) => {
             let mut lost = orphans.iter().map(|orphan| orphan.instruction.transfer);

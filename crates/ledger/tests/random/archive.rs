@@ -15,7 +15,7 @@ impl Archive {
     pub fn look_up(&self, shard: &Shard, transfer: Transfer, known: Absence) -> Result<Record, Absence> {
         match self.search(shard, Query::Outcome { payer: transfer.from, id: transfer.id }, known).0 {
             Progress::Found(QueryResult::Outcome(Some(record))) => Ok(*record),
-            Progress::Absent(absence) => Err(absence),
+            Progress::Absent(unused) => Err(unused.absence()),
             other => panic!("{other:?}"),
         }
     }

@@ -69,7 +69,7 @@ fn find(shard: &Shard, files: &[Contents], query: Query) -> (QueryResult, u32) {
 /// The proof that the transfer's id is unused, or None if it has been used; and the number of reads.
 fn prove(shard: &Shard, files: &[Contents], transfer: Transfer, known: Absence) -> (Option<Absence>, u32) {
     match search(shard, files, Query::Outcome { payer: transfer.from, id: transfer.id }, known) {
-        (Progress::Absent(absence), reads) => (Some(absence), reads),
+        (Progress::Absent(unused), reads) => (Some(unused.absence()), reads),
         (_, reads) => (None, reads),
     }
 }

@@ -148,6 +148,7 @@ impl World {
         let mut progress = self.owner.search(query, known).unwrap().unwrap();
         loop {
             progress = match progress {
+                Progress::Undecided(_) => unreachable!("nothing was salvaged"),
                 Progress::PartlyRefunded(_) => unreachable!("no refund was looked up"),
                 Progress::Unfinished(search) => {
                     let read = |(file, wanted): (FileId, Wanted)| self.files[file.0.get() as usize - 1].excerpt(wanted);
@@ -155,7 +156,7 @@ impl World {
                     search.absorb(excerpts).unwrap()
                 }
                 Progress::Found(QueryResult::Outcome(Some(record))) => return Ok(record.outcome().unwrap()),
-                Progress::Absent(absence) => return Err(absence),
+                Progress::Absent(unused) => return Err(unused.absence()),
                 Progress::Found(other) => panic!("a look-up found {other:?}"),
             };
         }

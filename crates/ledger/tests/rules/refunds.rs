@@ -47,7 +47,7 @@ fn unproved() -> Mark {
 fn look_up_mark(shard: &Shard, files: &[Contents], payment: Transfer) -> Mark {
     let query = Query::RefundMark { refunder: payment.to, payer: payment.from, id: payment.id };
     match search(shard, files, query, Absence::default()).0 {
-        Progress::Absent(absence) => Mark::Absent(absence),
+        Progress::Absent(unused) => Mark::Absent(unused.absence()),
         _ => Mark::Found,
     }
 }

@@ -674,6 +674,11 @@ fn a_salvage_finishes_without_some_files_and_no_key_pays_twice() {
                 legs.remove(place.unwrap_or_else(|| panic!("seed {seed}: {sent:?} was credited twice")));
             }
             let owner = shards.iter_mut().find(|it| it.serves(sent.transfer.from.key())).unwrap();
+            let found = cluster.search(owner, Query::Outcome { payer: sent.transfer.from, id: sent.transfer.id });
+            assert!(
+                credits.is_empty() || !matches!(found, Progress::Absent(_)),
+                "seed {seed}: {sent:?} is called unused"
+            );
             let is_judged_afresh =
                 matches!(retry(&mut cluster, owner, &sent), Ok(Some((outcome, false))) if outcome != CONFLICT);
             assert!(credits.is_empty() || !is_judged_afresh, "seed {seed}: {sent:?} can pay again");
@@ -843,11 +848,15 @@ fn retry(cluster: &mut Cluster, shard: &mut Shard, request: &Instruction) -> Res
     shard.run(Command::Resume(payer.key())).unwrap();
     match cluster.search(shard, Query::Outcome { payer, id }) {
         Progress::Found(QueryResult::Outcome(Some(first))) => Ok(Some(first.answer(&transfer, terms))),
-        Progress::Absent(absence) => {
+        lacking => {
+            let absence = match lacking {
+                Progress::Absent(unused) => unused.absence(),
+                Progress::Undecided(Mark::Absent(absence)) => absence,
+                other => panic!("{other:?}"),
+            };
             let Command::PayWith { instruction, payee, findings, .. } = payment(request) else { unreachable!() };
             shard.run(Command::PayWith { instruction, payee, absence, findings }).map(|it| it.outcome())
         }
-        other => panic!("{other:?}"),
     }
 }
 
@@ -966,7 +975,8 @@ fn a_missing_file_gives_a_surviving_payment_no_second_outcome_and_a_lost_one_no_
         cluster.keep(0, Provenance::Minority);
         let (survivor, transfer) = (cluster.copies().next().unwrap().shard, lost.transfer);
         let found = cluster.search(&survivor, Query::Outcome { payer: card, id: transfer.id });
-        let Progress::Absent(absence) = found else { panic!("{found:?}") };
+        let Progress::Absent(unused) = found else { panic!("{found:?}") };
+        let absence = unused.absence();
         cluster.commit(0, Command::Pay { transfer, payee: Payee::Holds(pny()), absence }).unwrap();
         cluster.deliver(0, 1);
         cluster.keep(1, Provenance::Majority);
@@ -1116,20 +1126,43 @@ fn a_payment_that_an_undecided_key_may_have_refunded_is_not_refunded_again() {
 }
 
 #[test]
-#[should_panic(expected = "it is called unused")]
-fn known_bug_555_a_look_up_does_not_call_an_undecided_key_unused() {
+fn a_look_up_calls_neither_an_undecided_key_unused_nor_its_payment_unrefunded() {
     let (mut cluster, shard, sale) = with_an_undecided_refund();
-    let query = Query::Outcome { payer: sale.to, id: transfer(101, sale.to, sale.from, 5).id };
-    assert!(!matches!(cluster.search(&shard, query), Progress::Absent(_)), "it is called unused");
+    let key = Query::Outcome { payer: sale.to, id: transfer(101, sale.to, sale.from, 5).id };
+    for query in [key, Query::RefundMark { refunder: sale.to, payer: sale.from, id: sale.id }] {
+        assert!(matches!(cluster.search(&shard, query), Progress::Undecided(_)), "{query:?}");
+    }
+}
+
+/// The card pays a neighbour in its shard, under a key that an operator has admitted.
+fn admitted(id: u64, amount: u64, terms: Terms) -> Command {
+    let instruction = Instruction { transfer: transfer(id, under("0", 0), under("0", 1), amount), terms };
+    payment_as(&instruction, Manner { passes_pause: true, ..Manner::default() })
 }
 
 #[test]
-#[should_panic(expected = "it is rejected for good")]
-fn known_bug_556_a_lost_payment_is_paid_again_though_a_later_one_was_rebuilt() {
+fn an_admitted_payment_needs_neither_the_sequence_number_nor_the_hold_that_it_first_had() {
     let sequence = paused_with_rebuilt(vec![], vec![]).account(under("0", 0)).unwrap().unwrap().sequence;
-    let terms = Terms::default().with(Rules { if_sequence: Some(sequence), ..Rules::default() });
-    let first = payment(&Instruction { transfer: transfer(2, under("0", 0), under("0", 1), 1), terms });
-    send(&mut with_rebuilt(vec![], vec![first.clone()]), first.clone()).unwrap();
-    let shard = &mut with_rebuilt(vec![], vec![first.clone(), from_the_card(3, 1, false, Rules::default())]);
-    assert!(send(shard, first).is_ok(), "it is rejected for good");
+    let conditional = Terms::default().with(Rules { if_sequence: Some(sequence), ..Rules::default() });
+    let capture = Terms { hold: Some(HoldTerm::Capture(TransferId::new(NOW, 9))), ..Terms::default() };
+    let ruled_capture = capture.clone().with(Rules { up_to: true, ..Rules::default() });
+    let freeze = Command::SetFrozen(SetFrozen { account: under("0", 0), frozen: true, version: 0, nonce: 1 });
+    for terms in [conditional, capture, ruled_capture] {
+        let shard = &mut paused_with_rebuilt(vec![], vec![from_the_card(3, 1, false, Rules::default())]);
+        terms.hold.iter().for_each(|_| _ = shard.run(freeze.clone()).unwrap());
+        assert_eq!(send(shard, admitted(2, 5, terms.clone())), Ok((false, 0, 0)));
+        shard.run(Command::Resume(Key(0))).unwrap();
+        assert!(send(shard, admitted(4, 5, terms)).is_err(), "an admission has outlasted the pause");
+    }
+}
+
+#[test]
+fn an_admitted_payment_whose_money_a_rebuilt_one_has_taken_is_paid_after_the_lost_top_up() {
+    let top_up = Instruction::from(transfer(3, under("0", 1), under("0", 0), 10));
+    let first = admitted(2, 10, Terms::default());
+    let lost = vec![first.clone(), payment(&top_up), from_the_card(4, 20, false, Rules::default())];
+    let shard = &mut paused_with_rebuilt(vec![], lost);
+    assert!(matches!(shard.run(first.clone()), Err(Refusal::OutOfTurn(Rejection::InsufficientFunds { .. }))));
+    send(shard, payment_as(&top_up, Manner { passes_pause: true, ..Manner::default() })).unwrap();
+    assert_eq!((send(shard, first), shard.balance(under("0", 0))), (Ok((false, 0, 0)), 0));
 }

@@ -102,6 +102,7 @@ impl Refunds {
         self.asked -= 1;
         let original = match answer {
             Answer::Found(QueryResult::Outcome(outcome)) => Original::of(refund, outcome.as_deref()),
+            Answer::Invalid(why) if why == Transfer::UNDECIDED => Original::Undecided,
             // The payer's shard is up, so the caller must not take it for dead.
             Answer::Retry(reason @ (Unavailable::Searching | Unavailable::ArchiveUnreadable)) => {
                 env.output.answer(request.caller, Answer::Retry(reason));

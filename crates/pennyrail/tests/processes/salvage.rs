@@ -317,6 +317,57 @@ fn http_names_a_pause_at_once() {
 
 #[test]
 #[ignore = "long"]
+fn the_payments_that_a_pause_refuses_take_no_entries() {
+    let (_old, new) = paused(1);
+    let applied = || new.cluster.statuses()[0].replicas[0].applied;
+    let (before, began) = (applied(), Instant::now());
+    for _ in 0..1000 {
+        assert_eq!(over_http(&new, top_up(), "").0, 503);
+    }
+    // An idle shard makes a few entries of its own.
+    assert!(applied() - before < 100 + 10 * began.elapsed().as_secs(), "{} entries", applied() - before);
+}
+
+/// The status and the body of a batch of one transfer, which has these further fields.
+fn over_http(bench: &Bench, Transfer { id, from, to, .. }: Transfer, fields: &str) -> (u16, Value) {
+    let batch = format!(r#"{{"transfers": [{{"id": "{id}", "from": "{from}", "to": "{to}", "amount": 1{fields}}}]}}"#);
+    bench.http(0, &bench.cluster.admin, "POST /v1/transfers/batch", &batch)
+}
+
+#[test]
+#[ignore = "long"]
+fn an_undecided_key_its_look_up_and_its_refund_are_each_told_so_and_refills_go_on() {
+    let old = Bench::start(1);
+    let paid @ Transfer { id, from, to, .. } = top_up();
+    old.runtime.block_on(old.client.transfer(paid, Wait::Settled)).unwrap();
+    let mut bench = rehearse(&old, &back_up(&old), 4);
+    let voters = eventually(|| {
+        Some(bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0).roster.voters).filter(|it| it.len() == 3)
+    });
+    let lost = Vec::from_iter(voters.iter().map(|voter| voter.name.to_string()));
+    bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.wipe().unwrap());
+    fs::remove_dir_all(archive(&old).join("backups")).unwrap();
+    let output = bench.run_as_nodes(words(&bench, &lost.join(",")).into_iter().chain(["--without-backup".into()]));
+    let new = rehearse(&bench, report(&bench, output)["name"].as_str().unwrap(), 1);
+    said(new.run(["resume"]));
+    new.runtime.block_on(new.client.issue(currency(), FUNDS.try_into().unwrap())).unwrap();
+    new.runtime.block_on(new.client.open(to, currency())).unwrap();
+
+    let assert_undecided = |problem: &Value| {
+        assert_eq!((&problem["code"], &problem["detail"]), (&"conflict".into(), &Transfer::UNDECIDED.into()));
+    };
+    assert_undecided(&over_http(&new, paid, "").1["outcomes"][0]["problem"]);
+    assert_undecided(&new.http(0, &new.cluster.admin, &format!("GET /v1/accounts/{from}/transfers/{id}"), "").1);
+    // The keys of the next few seconds are undecided too.
+    eventually(|| new.runtime.block_on(new.client.transfer(top_up(), Wait::Settled)).ok());
+    let (_, refunded) =
+        over_http(&new, Transfer { from: to, to: from, ..top_up() }, &format!(r#", "refund_of": "{id}""#));
+    assert_undecided(&refunded["outcomes"][0]["problem"]);
+    said(new.run(["cashiers", &currency().to_string(), "1"]));
+}
+
+#[test]
+#[ignore = "long"]
 fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
     let (_old, mut new) = paused(1);
     new.cluster.split_to(4, TEST_TIMEOUT).unwrap();

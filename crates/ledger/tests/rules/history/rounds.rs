@@ -85,11 +85,12 @@ impl World {
 
     fn hear(&mut self, progress: Progress, was_paid: bool) {
         match progress {
+            Progress::Undecided(_) => unreachable!("nothing was salvaged"),
             Progress::PartlyRefunded(_) => unreachable!("no refund was looked up"),
             Progress::Found(_) => assert!(self.is_paid),
             Progress::Absent(proof) => {
                 assert!(!was_paid, "a used id was proved absent");
-                self.proofs.insert(proof);
+                self.proofs.insert(proof.absence());
             }
             Progress::Unfinished(search) => self.look_up = Some((search, was_paid)),
         }

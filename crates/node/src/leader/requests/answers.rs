@@ -180,8 +180,9 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         }
         (Err(Refusal::OpenerForgotten), _) => Answer::OpenerForgotten,
         (Err(Refusal::Paused), _) => Answer::Retry(Unavailable::Paused),
-        (Err(Refusal::Undecided), _) => Answer::Retry(Unavailable::ArchiveUnreadable),
-        (Err(refusal @ Refusal::PayeeElsewhere), _) => Answer::Invalid(refusal.to_string()),
+        (Err(refusal @ (Refusal::PayeeElsewhere | Refusal::Undecided | Refusal::OutOfTurn(_))), _) => {
+            Answer::Invalid(refusal.to_string())
+        }
         (Err(Refusal::Outdated), _) => Answer::Retry(Unavailable::Outdated),
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
         (Err(Refusal::PayeeUnchecked), _) if request.is_unanswered() => Answer::Retry(Unavailable::Unreachable),

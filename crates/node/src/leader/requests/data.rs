@@ -142,7 +142,9 @@ impl Leader {
                     && !is_ahead(transfer.id, &cx.clock)
                     && !transfer.is_first_funding()
                     && self.admitted.is_empty()
-                    && self.reason_to_defer(transfer, Terms::NONE, Absence::default(), group, cx).is_none()
+                    && self
+                        .reason_to_defer(transfer, Terms::NONE, Absence::default(), Manner::default(), group, cx)
+                        .is_none()
             }
             Write::Open { .. } => *has_memory && self.archiving.admits(1, group, &cx.archive, &cx.quotas, &cx.env),
         });
@@ -176,14 +178,14 @@ impl Leader {
         if request.is_unanswered() && is_new() {
             return Err(Answer::Retry(Unavailable::Unreachable));
         }
-        if let Some(reason) = self.reason_to_defer(transfer, terms, absence, group, cx) {
-            return Err(Answer::Retry(reason));
-        }
         let manner = Manner {
             keeps_breakdown: !terms.fees.is_empty() && cx.env.format >= Format::V5,
             passes_pause: self.admitted.contains(&(transfer.from, transfer.id)),
             ..Manner::default()
         };
+        if let Some(reason) = self.reason_to_defer(transfer, terms, absence, manner, group, cx) {
+            return Err(Answer::Retry(reason));
+        }
         if matches!(request.op, Op::Data(DataOp::Pay(_))) && manner == Manner::default() {
             return Ok(match transfer.is_first_funding() && cx.env.format >= Format::V5 {
                 true => Command::Fund { transfer: transfer.into(), payee, absence },
@@ -210,6 +212,7 @@ impl Leader {
         transfer: Transfer,
         terms: &Terms,
         absence: Absence,
+        manner: Manner,
         group: &Group,
         cx: &Context,
     ) -> Option<Unavailable> {
@@ -218,6 +221,9 @@ impl Leader {
         let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
         let reason = if latest.is_some_and(|latest| date > latest) {
             Unavailable::FutureId
+        } else if shard.pause_defers(transfer.from.key(), terms, manner) {
+            // Its token is not charged for this refusal, so it must cost no entry.
+            Unavailable::Paused
         } else if cx.clock.is_tied() {
             Unavailable::Crowded
         } else if Some(date) > cx.clock.latest().or_else(|| cx.clock.kept()) {
