@@ -132,12 +132,7 @@ impl Records {
                 Fact::Credited(_) => {
                     let debit = records.outcomes.get(&(record.transfer.from, record.transfer.id));
                     let kept = &record.terms().breakdown;
-                    if kept.is_some()
-                        && *kept
-                            != debit.and_then(|it| {
-                                it.terms().breakdown_of(it.transfer, matches!(it.fact, Fact::Debited(_, None)))
-                            })
-                    {
+                    if kept.is_some() && *kept != debit.and_then(|it| it.terms().breakdown_of(it.transfer)) {
                         return Err(format!("{record:?} has another breakdown than {debit:?}"));
                     }
                     credited.push((record.transfer, record.clone().without_breakdown().terms().clone()))

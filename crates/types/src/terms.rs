@@ -29,7 +29,6 @@ pub struct Terms {
 pub struct Breakdown {
     /// The payment's own payee, and what that was paid.
     pub own: Fee,
-    /// Empty if the credit was made in the debit's own step. Those are seldom parted, and eight lists would double what a shard copies.
     pub fees: Vec<Fee>,
     pub refund_of: Option<TransferId>,
 }
@@ -94,9 +93,8 @@ impl Terms {
     }
 
     /// None if there are no fees, since the one credit then shows all.
-    pub fn breakdown_of(&self, Transfer { to, amount, .. }: Transfer, is_local: bool) -> Option<Box<Breakdown>> {
-        let fees = if is_local { Vec::new() } else { self.fees.clone() };
-        let whole = || Breakdown { own: Fee { to, amount }, fees, refund_of: self.refund_of };
+    pub fn breakdown_of(&self, Transfer { to, amount, .. }: Transfer) -> Option<Box<Breakdown>> {
+        let whole = || Breakdown { own: Fee { to, amount }, fees: self.fees.clone(), refund_of: self.refund_of };
         (!self.fees.is_empty()).then(|| whole().into())
     }
 

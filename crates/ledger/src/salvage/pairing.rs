@@ -227,11 +227,7 @@ impl Payments {
 /// so it is the least of that one's credits which covers the refunds. With no refund, the largest is taken for the payment. The others are its fees.
 fn orphan(mut legs: Vec<Leg>, at: Timestamp, refunded: Option<&Refunded>) -> Option<Orphan> {
     if let Some((leg, whole)) = legs.iter().find_map(|leg| Some((leg, leg.terms.breakdown.clone()?))) {
-        let Breakdown { own: own @ Fee { to, amount }, mut fees, refund_of } = *whole;
-        if fees.is_empty() {
-            fees.extend(legs.iter().map(|it| Fee { to: it.transfer.to, amount: it.transfer.amount }));
-            fees.iter().position(|fee| *fee == own).into_iter().for_each(|at| _ = fees.remove(at));
-        }
+        let Breakdown { own: Fee { to, amount }, fees, refund_of } = *whole;
         let terms = Terms { reference: leg.terms.reference.clone(), fees, refund_of, ..Terms::default() };
         let instruction = Instruction { transfer: Transfer { to, amount, ..leg.transfer }, terms };
         return Some(Orphan { at, instruction, currency: leg.currency });

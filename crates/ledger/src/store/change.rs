@@ -41,6 +41,8 @@ pub(super) enum Change {
     DelayedRestrictions(AccountId, Box<Restrictions>, Box<(Vec<Timer>, Vec<Delay>)>),
     /// `DelayedRestrictions`, with the account's caps and whether it is closed. Since format 4.
     RuledRestrictions(AccountId, Box<Restrictions>, Box<Additions>),
+    /// `Terms`, with those of the record at the second key and position. Since format 5.
+    SameTerms(Key, u64, Key, u64),
 }
 
 impl Change {
@@ -63,7 +65,7 @@ impl Change {
             | Change::RuledRestrictions(id, ..)
             | Change::DelayedRestrictions(id, ..) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
-            Change::Terms(key, ..) | Change::Openers(key, _) => key,
+            Change::Terms(key, ..) | Change::SameTerms(key, ..) | Change::Openers(key, _) => key,
             Change::Stream(stream, _) | Change::Receipt(stream, ..) | Change::Acknowledged(stream, _) => stream.0,
             Change::Clear(prefix) => prefix.first(),
         }
@@ -116,6 +118,11 @@ impl Store {
                 _ = self.edit(key).append_for(sought.map_or(Guess::NONE, |it| it.guess), record, Terms::NONE)
             }
             Change::Terms(_, position, ref terms) => self.edit(key).set_terms(position, terms.clone()),
+            Change::SameTerms(_, position, source, at) => {
+                let terms = self.bucket(source).and_then(|bucket| bucket.history.terms.get(at));
+                self.edit(key)
+                    .set_terms(position, terms.ok_or(Invalid("terms are copied from a record that has none"))?)
+            }
             Change::Restrictions(id, ref restrictions) => self.copy_restrictions(id, restrictions, &[], &[])?,
             Change::TimedRestrictions(id, ref restrictions, ref timers) => {
                 self.copy_restrictions(id, restrictions, timers, &[])?
@@ -186,7 +193,9 @@ impl Store {
             }
             Change::Openers(_, ref openers) if !openers.is_possible() => "a number is larger than any ledger makes",
             Change::Record(position, _) if position != held().end => "a history has no gaps",
-            Change::Terms(_, position, _) if !held().contains(&position) => "terms belong to no record",
+            Change::Terms(_, position, _) | Change::SameTerms(_, position, ..) if !held().contains(&position) => {
+                "terms belong to no record"
+            }
             Change::Receipt(_, Receipt { number: 0, .. }, _) => "receipts are numbered from 1",
             Change::Receipt(stream, ..) | Change::Acknowledged(stream, _) if self.outbox(stream).is_none() => {
                 "a receipt was added to a stream that has no outbox"

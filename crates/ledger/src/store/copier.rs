@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Bucket, Change, PREFETCHED, Part, Place, Store, accounts::Base, combine};
-use crate::{Invalid, Key, Prefix};
+use crate::{Invalid, Key, Prefix, Terms};
 
 /// The backlog is cut at this size, so that a copier that was left waiting makes many batches, not a huge one.
 const BACKLOG_BYTES: usize = 2 << 20;
@@ -60,6 +60,26 @@ impl Batch {
 struct Check {
     buckets: usize,
     digest: u64,
+}
+
+/// The last terms with a breakdown that one command has put in a backlog, after their key and position. All the credits of a
+/// payment have the same, and eight copies would double the backlog.
+#[derive(Default)]
+struct Repeats<'a>(Option<(Key, u64, &'a Terms)>);
+
+impl<'a> Repeats<'a> {
+    fn shorten(&mut self, change: &'a Change) -> Change {
+        match *change {
+            Change::Terms(key, position, ref terms) if terms.breakdown.is_some() => match self.0 {
+                Some((source, at, last)) if *last == **terms => return Change::SameTerms(key, position, source, at),
+                _ => self.0 = Some((key, position, terms)),
+            },
+            // They may drop that record.
+            Change::Header(..) | Change::Clear(_) => self.0 = None,
+            _ => {}
+        }
+        change.clone()
+    }
 }
 
 impl Copier {
@@ -167,7 +187,7 @@ impl Copier {
         ControlFlow::Continue(())
     }
 
-    fn observe(&mut self, store: &Store, place: Place, change: &Change) {
+    fn observe<'a>(&mut self, store: &Store, place: Place, change: &'a Change, repeats: &mut Repeats<'a>) {
         if !store.numbers(self.prefix).contains(&place.bucket) {
             return;
         }
@@ -183,7 +203,7 @@ impl Copier {
             (_, Some(next)) => place < *next,
         };
         if is_walked {
-            self.write(&Piece::Change(change.clone()));
+            self.write(&Piece::Change(repeats.shorten(change)));
             self.changes += 1;
             if self.backlog.len() >= BACKLOG_BYTES {
                 self.close_piece();
@@ -215,7 +235,8 @@ impl Store {
     pub fn publish<'a>(&mut self, copiers: impl IntoIterator<Item = &'a mut Copier>) {
         if !self.changed.is_empty() {
             for copier in copiers {
-                self.changed.iter().for_each(|(place, change)| copier.observe(self, *place, change));
+                let repeats = &mut Repeats::default();
+                self.changed.iter().for_each(|(place, change)| copier.observe(self, *place, change, repeats));
             }
             self.changed.clear();
         }

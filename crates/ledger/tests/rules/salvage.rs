@@ -343,9 +343,7 @@ fn salvage_and_check(seed: u64, supply: u64, manner: Manner) -> SalvageReport {
             *balances.entry(leg.from).or_default() -= leg.amount.get() as i64;
             *balances.entry(leg.to).or_default() += leg.amount.get() as i64;
         }
-        let was_local = matches!(answer, Some((Outcome::Committed { receipt: None, .. }, _)));
-        let is_whole = debit.request() == sent || was_local && debit.transfer == sent.transfer;
-        assert!(!manner.keeps_breakdown || is_whole, "seed {seed}: {debit:?}");
+        assert!(!manner.keeps_breakdown || debit.request() == sent, "seed {seed}: {debit:?}");
         let capture = Terms { hold: Some(HoldTerm::Capture(sent.transfer.id)), ..sent.terms.clone() };
         let are_replays = [&sent.terms, &capture].map(|terms| debit.answer(&sent.transfer, terms).1);
         assert_eq!(are_replays, [unpaid.is_empty(), unpaid.is_empty() && debit.is_rebuilt()], "seed {seed}: {debit:?}");
