@@ -292,10 +292,17 @@ export interface components {
         RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open";
         /** @description What a consumer of the change feed must undo after a restore, and where it goes on. */
         Rewind: {
+            by_range: components["schemas"]["RewindByRange"];
             /** @description It gives what this ledger has in their place. */
             cursor: string;
             /** @description In RFC 3339. Drop or undo every event of the chain whose `time` is this or later. */
             since: string;
+        };
+        /** @description A rewind that withdraws less. Use it in place of the other if a salvage has lacked a file, whose events cannot be read again. */
+        RewindByRange: {
+            /** @description It gives what this ledger has in their place. */
+            cursor: string;
+            ranges: components["schemas"]["WithdrawnRange"][];
         };
         /** @description The rules that a transfer had, and what they made of it. A payee's entry does not show them. */
         Rules: {
@@ -439,6 +446,12 @@ export interface components {
          * @enum {string}
          */
         Wait: "committed" | "settled";
+        /** @description Drop or undo the events from `since` on of each account whose `key` is from `first` to `last`. */
+        WithdrawnRange: {
+            first: string;
+            last: string;
+            since: string;
+        };
     };
     responses: never;
     parameters: never;
@@ -480,6 +493,7 @@ export type Problem = components['schemas']['Problem'];
 export type Reference = components['schemas']['Reference'];
 export type RejectionCode = components['schemas']['RejectionCode'];
 export type Rewind = components['schemas']['Rewind'];
+export type RewindByRange = components['schemas']['RewindByRange'];
 export type Rules = components['schemas']['Rules'];
 export type Scope = components['schemas']['Scope'];
 export type Statement = components['schemas']['Statement'];
@@ -495,6 +509,7 @@ export type NewTransfer = components['schemas']['NewTransfer'];
 export type TransferStatus = components['schemas']['TransferStatus'];
 export type UsedKey = components['schemas']['UsedKey'];
 export type Wait = components['schemas']['Wait'];
+export type WithdrawnRange = components['schemas']['WithdrawnRange'];
 export type $defs = Record<string, never>;
 export type operations = Record<string, never>;
 export const STATUSES: Record<Code, number> = {

@@ -51,7 +51,7 @@ pub use bulk::{Bulk, BulkError};
 pub use cashiers::Refill;
 pub use client::{Client, ConnectError};
 pub use contact::Contact;
-pub use feed::{Changes, FeedCursor, FeedError, Follower, Reading, Rewind};
+pub use feed::{Changes, FeedCursor, FeedError, Follower, Reading, Rewind, RewindByRange};
 pub use history::PastTransfer;
 pub use holds::Release;
 pub use ids::{new_transfer_id, transfer_id_for};

@@ -204,10 +204,57 @@ impl From<&client::Changes> for Changes {
     }
 }
 
-impl From<client::Rewind> for Problem {
-    fn from(rewind: client::Rewind) -> Problem {
-        Problem::cursor_lost(view::rfc3339(rewind.since), rewind.cursor.to_string())
-    }
+/// What a consumer of the change feed must undo after a restore, and where it goes on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub(crate) struct Rewind {
+    /// In RFC 3339. Drop or undo every event of the chain whose `time` is this or later.
+    since: String,
+    /// It gives what this ledger has in their place.
+    cursor: String,
+    by_range: RewindByRange,
+}
+
+/// A rewind that withdraws less. Use it in place of the other if a salvage has lacked a file, whose events cannot be read again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+struct RewindByRange {
+    ranges: Vec<WithdrawnRange>,
+    /// It gives what this ledger has in their place.
+    cursor: String,
+}
+
+/// Drop or undo the events from `since` on of each account whose `key` is from `first` to `last`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+struct WithdrawnRange {
+    first: String,
+    last: String,
+    since: String,
+}
+
+/// The problem that offers this rewind. Its text gives the `advised` form.
+pub fn cursor_lost(rewind: &client::Rewind, advised: &client::RewindByRange) -> Problem {
+    let client::Rewind { since, cursor, by_range } = rewind;
+    let ranges = by_range.ranges.iter().map(|&(keys, since)| WithdrawnRange {
+        first: keys.first.to_string(),
+        last: keys.last.to_string(),
+        since: view::rfc3339(since),
+    });
+    let by_range = RewindByRange { ranges: ranges.collect(), cursor: by_range.cursor.to_string() };
+    let detail = format!(
+        "the feed was read beyond the backup that this ledger was restored from. Unless this is a rehearsal, drop or undo \
+         every event that you have {}, or lost and repeated payments will be counted. Then go on from the cursor {}",
+        withdrawn_by(advised),
+        advised.cursor
+    );
+    Problem::cursor_lost(Rewind { since: view::rfc3339(*since), cursor: cursor.to_string(), by_range }, detail)
+}
+
+/// Which events a rewind withdraws, in words.
+pub fn withdrawn_by(rewind: &client::RewindByRange) -> String {
+    let ranges = rewind.ranges.iter().map(|&(keys, since)| match rewind.ranges.len() {
+        1 => format!("from {} on", view::rfc3339(since)),
+        _ => format!("from {} on for the keys {} to {}", view::rfc3339(since), keys.first, keys.last),
+    });
+    Vec::from_iter(ranges).join(", and ")
 }
 
 /// Read the change feed
@@ -242,7 +289,7 @@ pub(crate) async fn get_changes(
     if page == Err(FeedError::CursorLost)
         && let Some(rewind) = client.rewind(&cursor).await?
     {
-        return Err(rewind.into());
+        return Err(cursor_lost(&rewind, &client::RewindByRange::to(rewind.cursor.clone())));
     }
     Ok(([(CONTENT_TYPE, "application/json")], page_json(page?).expect("a page is not JSON")))
 }

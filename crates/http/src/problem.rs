@@ -15,7 +15,7 @@ use types::{AccountId, Rejection, TransferId};
 use utoipa::ToSchema;
 use wire::{Denial, Unavailable};
 
-use crate::{Code, MAX_BODY_BYTES, limits::MAX_BATCH_BYTES};
+use crate::{Code, MAX_BODY_BYTES, changes::Rewind, limits::MAX_BATCH_BYTES};
 
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -48,15 +48,6 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     rewind: Option<Box<Rewind>>,
-}
-
-/// What a consumer of the change feed must undo after a restore, and where it goes on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
-struct Rewind {
-    /// In RFC 3339. Drop or undo every event of the chain whose `time` is this or later.
-    since: String,
-    /// It gives what this ledger has in their place.
-    cursor: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -148,12 +139,8 @@ impl Problem {
         if let Error::OtherVersion(_) = error { Problem::new(Code::VersionMismatch, detail) } else { error.into() }
     }
 
-    pub(crate) fn cursor_lost(since: String, cursor: String) -> Problem {
-        let detail = format!(
-            "the feed was read beyond the backup that this ledger was restored from. Unless this is a rehearsal, drop or undo \
-             every event that you have from {since} on, or lost and repeated payments will be counted. Then go on from the cursor {cursor}"
-        );
-        Problem { rewind: Some(Box::new(Rewind { since, cursor })), ..Problem::new(Code::CursorLost, detail) }
+    pub(crate) fn cursor_lost(rewind: Rewind, detail: String) -> Problem {
+        Problem { rewind: Some(rewind.into()), ..Problem::new(Code::CursorLost, detail) }
     }
 
     pub fn unavailable(detail: impl ToString) -> Problem {

@@ -290,21 +290,6 @@ The codes after which a key has not moved money, and never will.
 """
 
 
-class Rewind(TypedDict):
-    """
-    What a consumer of the change feed must undo after a restore, and where it goes on.
-    """
-
-    cursor: str
-    """
-    It gives what this ledger has in their place.
-    """
-    since: str
-    """
-    In RFC 3339. Drop or undo every event of the chain whose `time` is this or later.
-    """
-
-
 class Rules(TypedDict):
     """
     The rules that a transfer had, and what they made of it. A payee's entry does not show them.
@@ -432,6 +417,16 @@ Wait: TypeAlias = Literal["committed", "settled"]
 """
 `committed` answers once the payer is debited. `settled`, the default, waits up to 1 s more for the credit.
 """
+
+
+class WithdrawnRange(TypedDict):
+    """
+    Drop or undo the events from `since` on of each account whose `key` is from `first` to `last`.
+    """
+
+    first: str
+    last: str
+    since: str
 
 
 class AccountClosing(TypedDict):
@@ -583,39 +578,16 @@ PastTransfer = TypedDict(
 )
 
 
-class Problem(TypedDict):
+class RewindByRange(TypedDict):
     """
-    An RFC 9457 problem.
+    A rewind that withdraws less. Use it in place of the other if a salvage has lacked a file, whose events cannot be read again.
     """
 
-    balance: NotRequired[int]
+    cursor: str
     """
-    With `insufficient_funds`, if the token has `read`: the payer's balance at the rejection, with what was held.
+    It gives what this ledger has in their place.
     """
-    code: Code
-    detail: str
-    """
-    For people: what is wrong, and what to do.
-    """
-    field: NotRequired[Literal["from", "to", "fees"]]
-    """
-    With `unknown_account`: which of the transfer's accounts does not exist.
-    """
-    places: NotRequired[list[int]]
-    """
-    If a batch of transfers is malformed or forbidden for the sake of some of them: their places in it, from 0.
-    """
-    rewind: NotRequired[Rewind]
-    """
-    With `cursor_lost`, if this ledger was restored from the cursor's.
-    """
-    sequence: NotRequired[int]
-    """
-    With `balance`: the payer's sequence number at that balance.
-    """
-    status: int
-    title: str
-    type: str
+    ranges: list[WithdrawnRange]
 
 
 class Statement(TypedDict):
@@ -688,6 +660,57 @@ NewTransfer = TypedDict(
         "wait": NotRequired[Wait | None],
     },
 )
+
+
+class Rewind(TypedDict):
+    """
+    What a consumer of the change feed must undo after a restore, and where it goes on.
+    """
+
+    by_range: RewindByRange
+    cursor: str
+    """
+    It gives what this ledger has in their place.
+    """
+    since: str
+    """
+    In RFC 3339. Drop or undo every event of the chain whose `time` is this or later.
+    """
+
+
+class Problem(TypedDict):
+    """
+    An RFC 9457 problem.
+    """
+
+    balance: NotRequired[int]
+    """
+    With `insufficient_funds`, if the token has `read`: the payer's balance at the rejection, with what was held.
+    """
+    code: Code
+    detail: str
+    """
+    For people: what is wrong, and what to do.
+    """
+    field: NotRequired[Literal["from", "to", "fees"]]
+    """
+    With `unknown_account`: which of the transfer's accounts does not exist.
+    """
+    places: NotRequired[list[int]]
+    """
+    If a batch of transfers is malformed or forbidden for the sake of some of them: their places in it, from 0.
+    """
+    rewind: NotRequired[Rewind]
+    """
+    With `cursor_lost`, if this ledger was restored from the cursor's.
+    """
+    sequence: NotRequired[int]
+    """
+    With `balance`: the payer's sequence number at that balance.
+    """
+    status: int
+    title: str
+    type: str
 
 
 class OpeningFailure(TypedDict):

@@ -16,7 +16,7 @@ use types::{FeedAnswer, Want};
 pub use self::{
     cursor::FeedCursor,
     reading::{Changes, FeedError, Reading},
-    rewind::Rewind,
+    rewind::{Rewind, RewindByRange},
 };
 use crate::{Ask, Client, Error, Reply, Unknown, ids};
 

@@ -17,7 +17,7 @@ use crate::{Ask, Error, Reply, Unknown};
 /// The shards that are read at once. Each may leave two stretches in the cursor, and the quiet shards before it a third.
 const MAX_PARALLEL_READS: usize = 16;
 /// The separate ranges of keys that a window may leave out because they do not answer. Each leaves two stretches too.
-const MAX_GAPS: usize = 16;
+pub(super) const MAX_GAPS: usize = 16;
 /// A longer window may reach into the archive, so a shard is asked where it should end.
 const MAX_UNMEASURED_WINDOW_MS: u64 = 30_000;
 /// A page with no event ends after this long, or after its wait, if its cursor has moved. A caller that gave up on it would
@@ -380,7 +380,7 @@ impl Reading {
 }
 
 /// Extends a stretch over the next if that is at the same place, and says whether it did.
-fn join(one: &mut Stretch, next: Stretch) -> bool {
+pub(super) fn join(one: &mut Stretch, next: Stretch) -> bool {
     let joins = (next.since, next.until, next.head) == (one.since, one.until, None);
     one.keys.last = if joins { next.keys.last } else { one.keys.last };
     joins

@@ -4,10 +4,14 @@
 //! balance. No id can make up for either, so the consumer goes back to a time that both ledgers share.
 //!
 //! **Invariant:** of the events that the old chain gave, those dated before `since` are exactly the events before the new cursor.
+//! The same holds for each range of a [`RewindByRange`].
 
-use types::{FeedAnswer, FeedQuery, FeedTime, Prefix, Stretch, Timestamp, Want};
+use types::{FeedAnswer, FeedQuery, FeedTime, Key, KeyRange, Prefix, Stretch, Timestamp, Want};
 
-use super::cursor::{FeedCursor, Source};
+use super::{
+    cursor::{FeedCursor, Source},
+    reading::{MAX_GAPS, join},
+};
 use crate::{Error, Unknown};
 
 /// Takes a consumer from the feed of an ended cluster to that of the one that was restored from it.
@@ -17,6 +21,29 @@ pub struct Rewind {
     pub since: Timestamp,
     /// It gives what this ledger has in their place, and no event that is kept. The old cluster takes it too.
     pub cursor: FeedCursor,
+    /// Use it in place of both if a salvage has lacked a file, since this ledger cannot give that file's events again.
+    pub by_range: RewindByRange,
+}
+
+/// A rewind that takes back only the keys which were read beyond their own cut.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RewindByRange {
+    /// They cover the prefix in key order, each with the date from which its accounts' events are withdrawn.
+    pub ranges: Vec<(KeyRange, Timestamp)>,
+    /// It gives what this ledger has in their place, and no event that is kept.
+    pub cursor: FeedCursor,
+}
+
+impl RewindByRange {
+    /// Whether it withdraws the events of this date of the account with this key.
+    pub fn withdraws(&self, key: Key, date: Timestamp) -> bool {
+        self.ranges.iter().any(|&(keys, since)| keys.contains(key) && date >= since)
+    }
+
+    /// The one that goes back to a [`Rewind`]'s cursor.
+    pub fn to(cursor: FeedCursor) -> RewindByRange {
+        RewindByRange { ranges: cursor.stretches.iter().map(|it| (it.keys, it.since.date())).collect(), cursor }
+    }
 }
 
 impl Rewind {
@@ -26,7 +53,7 @@ impl Rewind {
         mut ask: impl FnMut(FeedQuery) -> F,
     ) -> Result<Option<Rewind>, Error> {
         let (prefix, Source::Cluster(ancestor)) = (old.prefix, old.source) else { return Ok(None) };
-        let (mut cluster, mut shared) = (ancestor, FeedTime(u64::MAX));
+        let (mut cluster, mut cuts) = (ancestor, Vec::new());
         let mut unasked = Some(whole(prefix, FeedTime::START, FeedTime::START));
         while let Some(stretch) = unasked {
             let query = FeedQuery { cluster: ancestor, stretch, want: Want::Present };
@@ -34,13 +61,16 @@ impl Rewind {
             if present.shared == FeedTime::START {
                 return Ok(None);
             }
-            (cluster, shared) = (present.cluster, shared.min(present.shared));
+            cluster = present.cluster;
+            cuts.push((present.last, present.shared));
             unasked = stretch.split_after(present.last).1;
         }
-        let time = old.stretches.iter().map(|stretch| stretch.since).fold(shared, FeedTime::min);
+        let places = places(&old.stretches, &cuts);
+        let time = places.iter().map(|it| it.since).min().expect("a cursor has no stretch");
 
         // An event shows its date and not its era. If some date is on the wrong side of this one, only the beginning is safe.
-        let to_the_beginning = Ok(Some(Rewind { since: Timestamp(0), cursor: FeedCursor::beginning(prefix) }));
+        let by_range = RewindByRange::to(FeedCursor::beginning(prefix));
+        let to_the_beginning = Ok(Some(Rewind { since: Timestamp(0), cursor: by_range.cursor.clone(), by_range }));
         if time.era() == 0 || old.stretches.iter().any(|stretch| stretch.reach().era() > time.era()) {
             return to_the_beginning;
         }
@@ -55,9 +85,33 @@ impl Rewind {
                 };
             }
         }
-        let (source, stretches) = (old.source, vec![whole(prefix, time, time)]);
-        Ok(Some(Rewind { since: time.date(), cursor: FeedCursor { prefix, source, era: time.era(), stretches } }))
+        let at = |stretches| FeedCursor { prefix, source: old.source, era: time.era(), stretches };
+        let cursor = at(vec![whole(prefix, time, time)]);
+        // A cursor has room for as many ranges that are behind as for those that are down.
+        let by_range = RewindByRange::to(if places.len() <= 2 * MAX_GAPS + 1 { at(places) } else { cursor.clone() });
+        Ok(Some(Rewind { since: time.date(), cursor, by_range }))
     }
+}
+
+/// Where each range of keys goes on. `cuts` has each shard's last key, and up to when it shares the old ledger's records.
+/// All that were read beyond that go back to one time, so that neighbours take one stretch.
+fn places(read: &[Stretch], cuts: &[(Key, FeedTime)]) -> Vec<Stretch> {
+    let mut parts = Vec::new();
+    for mut rest in read.iter().copied().map(Some) {
+        while let Some(stretch) = rest {
+            let (last, cut) = cuts[cuts.partition_point(|&(last, _)| last < stretch.keys.first)];
+            let part;
+            (part, rest) = stretch.split_after(last);
+            parts.push((part, Some(cut).filter(|&cut| cut < part.since)));
+        }
+    }
+    let earliest = parts.iter().filter_map(|&(_, passed)| passed).min();
+    let mut places = Vec::from_iter(parts.into_iter().map(|(part, passed)| {
+        let time = passed.and(earliest).unwrap_or(part.since);
+        Stretch { keys: part.keys, since: time, until: time, head: None }
+    }));
+    places.dedup_by(|next, one| join(one, *next));
+    places
 }
 
 fn whole(prefix: Prefix, since: FeedTime, until: FeedTime) -> Stretch {

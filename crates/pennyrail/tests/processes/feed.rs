@@ -178,3 +178,18 @@ fn the_feed_reads_the_archive_of_every_earlier_format() {
         assert_entries_are_the_statements(&ledger, &catch_up(&ledger, "limit=10", "").0);
     }
 }
+
+#[test]
+#[should_panic(expected = "one payment is counted twice")]
+fn known_bug_590_a_consumer_that_only_skips_ids_counts_a_payment_once_across_a_restore() {
+    let (old, payment) = (forgetful(1), crate::harness::top_up());
+    let name = back_up(&old);
+    let (new, mut ids) = (rehearse(&old, &name, 1), std::collections::BTreeSet::new());
+    for bench in [&old, &new] {
+        bench.runtime.block_on(bench.client.transfer(payment, client::Wait::Settled)).unwrap();
+        let events = catch_up(bench, "limit=100", "").0;
+        let credits = events.iter().filter(|it| it["transfer"] == payment.id.to_string() && it["amount"] == 1);
+        ids.extend(credits.map(|it| it["id"].to_string()));
+    }
+    assert!(ids.len() <= 1, "one payment is counted twice");
+}

@@ -11,8 +11,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use client::RewindByRange;
 use http::parse;
-use ledger::{AccountId, Prefix, Timestamp};
+use ledger::AccountId;
 use serde::{Deserialize, de::IgnoredAny};
 
 use super::durable;
@@ -53,19 +54,19 @@ impl EventFile {
         self.rewrite(start, |kept| self.lines(start)?.try_for_each(|line| keep_intact(&line?, kept)))
     }
 
-    /// Where the first line starts that is an event of the prefix from this time on.
-    pub fn find(&self, prefix: Prefix, since: Timestamp) -> io::Result<Option<u64>> {
-        self.find_line(0, |line| time_under(prefix, line) >= Some(since))
+    /// Where the first line starts that is an event which the rewind withdraws.
+    pub fn find(&self, rewind: &RewindByRange) -> io::Result<Option<u64>> {
+        self.find_line(0, |line| is_withdrawn(line, rewind))
     }
 
-    /// Moves the prefix's events from this time on to [`withdrawn_path`](Self::withdrawn_path), and counts them.
-    pub fn withdraw(&self, prefix: Prefix, since: Timestamp) -> io::Result<u64> {
-        let (Some(start), mut count) = (self.find(prefix, since)?, 0) else { return Ok(0) };
+    /// Moves those events to [`withdrawn_path`](Self::withdrawn_path), and counts them.
+    pub fn withdraw(&self, rewind: &RewindByRange) -> io::Result<u64> {
+        let (Some(start), mut count) = (self.find(rewind)?, 0) else { return Ok(0) };
         self.rewrite(start, |kept| {
             let mut withdrawn = BufWriter::new(self.open_withdrawn()?);
             for line in self.lines(start)? {
                 let line = line?;
-                let is_withdrawn = time_under(prefix, &line) >= Some(since);
+                let is_withdrawn = is_withdrawn(&line, rewind);
                 count += u64::from(is_withdrawn);
                 write_line(&line, if is_withdrawn { &mut withdrawn } else { kept })?;
             }
@@ -189,14 +190,13 @@ fn is_half_an_event(line: &[u8]) -> bool {
     line.iter().zip(EVENT_START).all(|(one, other)| one == other) && serde_json::from_slice::<IgnoredAny>(line).is_err()
 }
 
-/// None unless the line is an event of an account under the prefix.
-fn time_under(prefix: Prefix, line: &[u8]) -> Option<Timestamp> {
+fn is_withdrawn(line: &[u8], rewind: &RewindByRange) -> bool {
     #[derive(Deserialize)]
     struct Event<'a> {
         account: &'a str,
         time: &'a str,
     }
-    let Event { account, time } = serde_json::from_slice(line).ok()?;
-    let account: AccountId = account.parse().ok()?;
-    parse::time("time", time).ok().filter(|_| prefix.contains(account.key()))
+    let Ok(Event { account, time }) = serde_json::from_slice(line) else { return false };
+    let event = account.parse::<AccountId>().ok().zip(parse::time("time", time).ok());
+    event.is_some_and(|(account, date)| rewind.withdraws(account.key(), date))
 }

@@ -8,7 +8,7 @@ mod output;
 use std::{io, path::PathBuf, time::Duration};
 
 use clap::Args;
-use client::{Client, Error, FeedCursor, FeedError, Reading, Rewind, Unknown};
+use client::{Client, Error, FeedCursor, FeedError, Reading, Rewind, RewindByRange, Unknown};
 use http::{Problem, changes, parse};
 use ledger::Prefix;
 
@@ -74,20 +74,20 @@ impl Action for Changes {
             let is_foreign = page.as_ref().is_ok_and(|page| page.cursor.is_of_other_cluster_than(&cursor));
             if (is_lost || is_foreign)
                 && let Some(rewind) = rewind(client, &cursor, !stops_when_caught_up).await?
-                && (is_lost
-                    || rewind.since.0 > 0 && output.has_events(self.prefix, rewind.since).map_err(cannot_print)?)
+                && let chosen = choose(&rewind, &output)
+                && (is_lost || rewind.since.0 > 0 && output.has_events(&chosen).map_err(cannot_print)?)
             {
                 if !self.rewind {
-                    let mut problem = Problem::from(rewind);
+                    let mut problem = changes::cursor_lost(&rewind, &chosen);
                     problem.detail += ". Or run this once with --rewind, which does so for the file that it appends to";
                     return Err(problem);
                 }
-                cursor = rewind.cursor;
+                cursor = chosen.cursor.clone();
                 // No stored cursor may be beyond events that have left. The beginning would not show a rerun that a rewind is due.
                 if let Some(file) = file.as_ref().filter(|_| cursor.complete_until().is_some()) {
                     file.store(&cursor)?;
                 }
-                output.withdraw(self.prefix, rewind.since).map_err(cannot_print)?;
+                output.withdraw(&chosen).map_err(cannot_print)?;
                 follower = client.follow(cursor.clone(), Reading::MAX_LIMIT);
                 continue;
             }
@@ -107,6 +107,11 @@ impl Action for Changes {
             }
         }
     }
+}
+
+/// A file loses only what it must. Any other reader drops the events itself, and may not know their accounts' keys.
+fn choose(rewind: &Rewind, output: &Output) -> RewindByRange {
+    if output.can_withdraw() { rewind.by_range.clone() } else { RewindByRange::to(rewind.cursor.clone()) }
 }
 
 async fn rewind(client: &Client, cursor: &FeedCursor, outlasts_outages: bool) -> Result<Option<Rewind>, Error> {

@@ -12,8 +12,8 @@ use std::{
     },
 };
 
-use http::view;
-use ledger::{Prefix, Timestamp};
+use client::RewindByRange;
+use http::changes;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{FlockOperation, fcntl_lock},
@@ -71,19 +71,23 @@ impl Output {
         written.map_or_else(|| self.write(events), Ok)
     }
 
-    /// Whether it is a file with events of the prefix from this time on.
-    pub fn has_events(&self, prefix: Prefix, since: Timestamp) -> io::Result<bool> {
-        Ok(self.with_mended_file(|file| file.find(prefix, since))?.flatten().is_some())
+    pub fn can_withdraw(&self) -> bool {
+        matches!(self.kind, Kind::File(Some(_)))
+    }
+
+    /// Whether it is a file with events that the rewind withdraws.
+    pub fn has_events(&self, rewind: &RewindByRange) -> io::Result<bool> {
+        Ok(self.with_mended_file(|file| file.find(rewind))?.flatten().is_some())
     }
 
     /// Takes back those events, if it is a file.
-    pub fn withdraw(&self, prefix: Prefix, since: Timestamp) -> io::Result<()> {
+    pub fn withdraw(&self, rewind: &RewindByRange) -> io::Result<()> {
         eprintln!(
-            "the events from {} on are withdrawn. Drop them from earlier files and wherever else they went, and close their days again",
-            view::rfc3339(since)
+            "the events {} are withdrawn. Drop them from earlier files and wherever else they went, and close their days again",
+            changes::withdrawn_by(rewind)
         );
         self.with_mended_file(|file| {
-            let count = file.withdraw(prefix, since)?;
+            let count = file.withdraw(rewind)?;
             eprintln!("{count} have moved to {}", file.withdrawn_path().display());
             Ok(())
         })

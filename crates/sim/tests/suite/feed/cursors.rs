@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use client::{Ask, Changes, FeedCursor, FeedError, Reading, Reply, Rewind, Routes, Unknown};
+use client::{Ask, Changes, FeedCursor, FeedError, Reading, Reply, Rewind, RewindByRange, Routes, Unknown};
 use ledger::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Roster, Route};
@@ -306,11 +306,45 @@ fn a_rewind_gives_again_exactly_what_it_withdraws_whatever_the_clocks_did() {
         events.extend(in_a_window.events);
 
         ledger.cluster += 2;
-        let Rewind { since, mut cursor } = ledger.rewind(&in_a_window.cursor);
+        let Rewind { since, mut cursor, by_range } = ledger.rewind(&in_a_window.cursor);
+        assert!(rewound(&mut ledger, events.clone(), by_range) == ledger.truth(), "round {wrong_round}");
         events.retain(|event| event.at < since);
         assert_eq!(!events.is_empty(), keeps_some, "round {wrong_round}");
         events.extend(ledger.catch_up(&mut cursor, 1000));
         assert!(by_account(events) == ledger.truth(), "round {wrong_round}");
+    }
+}
+
+/// The events that a consumer has, by account, once it has rewound and caught up.
+fn rewound(ledger: &mut Ledger, mut events: Vec<Record>, mut rewind: RewindByRange) -> Vec<Record> {
+    events.retain(|event| !rewind.withdraws(event.account().key(), event.at));
+    events.extend(ledger.catch_up(&mut rewind.cursor, 1000));
+    by_account(events)
+}
+
+#[test]
+fn a_rewind_by_range_reads_no_file_of_a_healthy_shard_again() {
+    // Each bit is a shard whose surviving copy is old.
+    for lost in 1..15 {
+        let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::beginning(Prefix::ROOT));
+        (0..2).for_each(|_| ledger.split_all());
+        let (cluster, is_lost) = (ledger.cluster, |place: usize| lost >> place & 1 == 1);
+        ledger.shards.values_mut().enumerate().filter(|it| is_lost(it.0)).for_each(|it| it.1.end_feed(cluster));
+        ledger.pay_some(300);
+        ledger.archive(true);
+        let mut events = ledger.catch_up(&mut cursor, 1000);
+        ledger.pay_some(100);
+        let in_a_window = ledger.page(&cursor, 10).unwrap();
+        events.extend(in_a_window.events);
+        ledger.shards.values_mut().for_each(|shard| shard.end_feed(cluster));
+
+        ledger.cluster += 2;
+        let files =
+            Vec::from_iter((0..4).filter(|&it| !is_lost(it)).map(|it| (it, std::mem::take(&mut ledger.files[it]))));
+        let rewind = ledger.rewind(&in_a_window.cursor);
+        let events = rewound(&mut ledger, events, rewind.by_range);
+        files.into_iter().for_each(|(place, file)| ledger.files[place] = file);
+        assert!(events == ledger.truth(), "lost shards: {lost:b}");
     }
 }
 
