@@ -9,3 +9,5 @@
 **Fix.** That answer means that the key is used, as a conflict does. It costs nothing.
 
 **The test** is `a_refill_shuts_out_a_run_whose_payment_of_1_a_salvage_has_rebuilt`.
+
+The first script later seemed to show it again. It is older than the pause, and never runs `pennyrail resume`, so it stops while it waits for a status without findings. With that step it passes.

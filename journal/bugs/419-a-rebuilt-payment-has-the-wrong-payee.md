@@ -13,4 +13,4 @@ For a like reason, the retry of a rebuilt closing, or of a payment that has lost
 
 **The tests** are `a_payment_with_fees_is_rebuilt_whole_from_any_one_credit`, on 1,500 random ledgers, `the_payee_of_a_rebuilt_payment_can_refund_it_*`, and the two `the_retry_of_a_rebuilt_c*`. `known_bug_419_*` is the second with credits of format 4.
 
-**Still open in format 5:** a payment within one shard can lose a fee in the same way, though never its payee. The decision says why.
+**Second fix.** At first a payment within one shard could still lose a fee in format 5, and the first test excused that. Its credits now keep every leg too. Without that, seed 2 fails the test.

@@ -8,6 +8,9 @@
 
 **Fix.** `--without-backup` saves the healthy shards. The lost range starts from nothing with a window from 1970, its money goes to the loss account, and its keys are [undecided](../decisions/gaps-in-history.md), so none pays twice as in bug 410. It is not the default, because a backup that can be put back loses nothing.
 
+**Second fix.** The argument below did not excuse `prune`, which deleted that backup by the guide's own daily advice. It now deletes nothing in a replaced cluster's archive until the replacement has an intact backup.
+So this takes damage to the archive as well as the loss of every replica. It costs one more audit of a backup, and a rehearsal's backup is not kept. The test is `prune_keeps_the_backup_of_a_replacement_*`.
+
 **What cannot be fixed** is that range's balances. Let a rider there pay a neighbour just before the backup's cut, and the old cluster end before it has archived that. Once the backup and all replicas are destroyed, nothing tells this history from one without the payment.
 Noting the cut elsewhere would bring back the archived part, but that note would be one more partial backup. A restored cluster takes a whole one as soon as it serves.
 

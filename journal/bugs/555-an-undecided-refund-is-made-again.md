@@ -7,7 +7,7 @@
 **Fix.** An exposed account's refund of a payment with an undecided date is undecided too. It must pay those back by plain transfers.
 
 **Second fix.** The look-up of an undecided key still got `transfer_not_found`, and its refund `unknown_payment`. A look-up now ends in "absent" only with an `Unused`, which only the check of the undecided date can make.
-The compiler then showed two more readers: a second salvage took the first one's undecided keys for unused, and their payments for unrefunded. Those two have no test of their own.
+Two more readers had the mistake: a second salvage took the first one's undecided keys for unused ([bug 630](630-a-second-salvage-credits-again.md)), and their payments for unrefunded, which has no test.
 A refund learns that its payment is undecided as a finding, so one that has been paid is still replayed. All these callers are [told at once](../decisions/gaps-in-history.md).
 
 **Cost.** A key from before that date that was never used cannot be looked up either. A refill's logbook is exempt, or no refill could begin.

@@ -1,9 +1,16 @@
 # 557. After a salvage with a missing file, the feed's rewind stops at that file
 
-**Found by** independent testing of the fix of bug 590. **It is open,** and has no test.
+**Found by** independent testing of the fix of bug 590. **It is partly open.**
 
 **How it showed.** A consumer had read the file's events. `changes` withdrew them, could not read them again, and got none of that healthy shard's later events.
 
 **Cause.** `Rewind::find` goes back to the earliest cut under the prefix, for healthy ranges too.
 
-**Left to try.** Rewind each range only to its own cut.
+**Fix.** A rewind by range takes back only the keys that were read beyond their own cut. `changes` uses it for a file, and the 410 offers it beside the rewind to one time.
+
+**Cost.** To take the withdrawn events out of earlier files after a salvage, an operator needs their accounts' keys.
+
+**What is left.** A consumer that never read the file, or has dropped its events, cannot be given them. To pass over them would break the promise of every event, so it waits.
+The rewind to one time stays, since events do not show their keys, and it is right whenever the archive is whole. A cursor has room for 33 ranges, and with more, or with none to spare, both rewinds are the same.
+
+**The tests** are `a_rewind_by_range_reads_no_file_of_a_healthy_shard_again`, and `known_bug_557_*`, which is the same with the old rewind. The script is `undecided.py` in [scripts/salvage](scripts/salvage).

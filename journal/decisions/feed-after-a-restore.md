@@ -21,10 +21,12 @@ Those that name no commit lost by argument.
 | | an event that cancels each lost one | A salvage does not know what was lost, and a consumer that never read it would undo it too. |
 | | advise going back to an old cursor, with the results of that time | It is right, and the guide has it. But few consumers keep old results, and `changes` would need offsets that rotation spoils. |
 | | name a time, and a cursor for it | **Chosen.** It is one `DELETE`, needs no state and no new format, and works with the nodes of `158f405f`. |
-| The time | one for each range of keys | It withdraws less. But events do not show their keys. |
+| The time | one for each range of keys | It withdraws less. But events do not show their keys. It was added later, for [a missing file](../bugs/557-a-rewind-into-a-missing-file.md). |
 | | the earliest under the prefix | **Chosen.** What the ledger still has comes again. |
 | Who decides | `changes`, by itself | Built in `13ff8b11`. It cannot tell a rehearsal, nor whether earlier files have such events ([bug 594](../bugs/594-changes-rewound-on-a-guess.md)). |
 | | the operator, with `--rewind` | **Chosen.** Until then the command fails, and changes nothing. |
+| A rehearsal | offers no rewind | Nobody could then rehearse one. And it would guard little: a consumer with a cursor from before the cut reads a rehearsal with no 410 at all. |
+| | offers it, and says so | **Chosen.** The live ledger takes the rewind's cursor too, and gives the dropped events again. |
 | The file of `changes` | append a line that withdraws | Queries that exist would pass over it. |
 | | write a new file, and rename it | The shell and the other prefixes' consumers would go on writing to the old one. |
 | | set the tail aside, cut, and append what stays | **Chosen.** It also removes [zeros](../bugs/591-changes-keeps-zeros.md). |

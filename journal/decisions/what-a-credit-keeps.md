@@ -23,4 +23,5 @@ Counting the new field in the weight of all terms changed what a shard says of i
 
 - A payment without fees is stored as before. One with a fee weighs 14 records in place of 6, so an outage of the archive fills a shard with them that much sooner. Each of its credits takes one more row, and has up to 220 more bytes in its receipt. That was not timed.
 - `Terms` has one more field, which a Rust caller that names every field must allow for.
-- At first every credit kept all the legs. With seven fees a giver's backlog then missed the 15 s of `a_givers_backlog_*`. So a credit without a receipt keeps only the payment's own leg. If it outlives its debit and one of the fees, that fee is lost. Writing each list once in a parcel or a snapshot is left to try.
+- At first every credit kept all the legs. With seven fees a giver's backlog then missed the 15 s of `a_givers_backlog_*`. So a credit without a receipt kept only the payment's own leg (d3db6b97), and a fee could be lost.
+  Now each keeps all again, and a backlog has one command's equal terms once, with references for the others. That test passes unchanged. Memory and the walk of a snapshot still have every list, which with seven fees is about 170 more bytes for each credit.

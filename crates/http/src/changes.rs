@@ -23,6 +23,7 @@ use crate::{
     load::OVERLOADED,
     parse,
     problem::MEDIA_TYPE,
+    problem::{Rewind, RewindByRange, WithdrawnRange},
     schema,
     timeouts::MAX_WAIT,
     view::{self, as_text},
@@ -204,35 +205,9 @@ impl From<&client::Changes> for Changes {
     }
 }
 
-/// What a consumer of the change feed must undo after a restore, and where it goes on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
-pub(crate) struct Rewind {
-    /// In RFC 3339. Drop or undo every event of the chain whose `time` is this or later.
-    since: String,
-    /// It gives what this ledger has in their place.
-    cursor: String,
-    by_range: RewindByRange,
-}
-
-/// A rewind that withdraws less. Use it in place of the other if a salvage has lacked a file, whose events cannot be read again.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
-struct RewindByRange {
-    ranges: Vec<WithdrawnRange>,
-    /// It gives what this ledger has in their place.
-    cursor: String,
-}
-
-/// Drop or undo the events from `since` on of each account whose `key` is from `first` to `last`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
-struct WithdrawnRange {
-    first: String,
-    last: String,
-    since: String,
-}
-
 /// The problem that offers this rewind. Its text gives the `advised` form.
 pub fn cursor_lost(rewind: &client::Rewind, advised: &client::RewindByRange) -> Problem {
-    let client::Rewind { since, cursor, by_range } = rewind;
+    let client::Rewind { since, cursor, by_range, .. } = rewind;
     let ranges = by_range.ranges.iter().map(|&(keys, since)| WithdrawnRange {
         first: keys.first.to_string(),
         last: keys.last.to_string(),

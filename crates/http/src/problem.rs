@@ -15,7 +15,7 @@ use types::{AccountId, Rejection, TransferId};
 use utoipa::ToSchema;
 use wire::{Denial, Unavailable};
 
-use crate::{Code, MAX_BODY_BYTES, changes::Rewind, limits::MAX_BATCH_BYTES};
+use crate::{Code, MAX_BODY_BYTES, limits::MAX_BATCH_BYTES};
 
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -48,6 +48,32 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     rewind: Option<Box<Rewind>>,
+}
+
+/// What a consumer of the change feed must undo after a restore, and where it goes on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub(crate) struct Rewind {
+    /// In RFC 3339. Drop or undo every event of the chain whose `time` is this or later.
+    pub since: String,
+    /// It gives what this ledger has in their place.
+    pub cursor: String,
+    pub by_range: RewindByRange,
+}
+
+/// A rewind that withdraws less. Use it in place of the other if a salvage has lacked a file, whose events cannot be read again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub(crate) struct RewindByRange {
+    pub ranges: Vec<WithdrawnRange>,
+    /// It gives what this ledger has in their place.
+    pub cursor: String,
+}
+
+/// Drop or undo the events from `since` on of each account whose `key` is from `first` to `last`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub(crate) struct WithdrawnRange {
+    pub first: String,
+    pub last: String,
+    pub since: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction, Key,
-    Mark, Marker, Opener, Original, Outcome, Parcel, Portion, Prefix, Record, Ruled, Ruling, SetFrozen, Span, Stream,
-    Timestamp, Transfer, TransferId, Watermark,
+    Mark, Marker, Opener, Original, Outcome, Parcel, Portion, Prefix, Record, Rejection, Ruled, Ruling, SetFrozen,
+    Span, Stream, Timestamp, Transfer, TransferId, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -305,6 +305,22 @@ pub enum Refusal {
     #[error("{}", Transfer::NEEDS_COURIER)]
     PayeeElsewhere,
     /// An admitted key would have had this rejection.
-    #[error("{}. Just now {}", Transfer::OUT_OF_TURN, crate::pause::obstacle(*.0))]
-    OutOfTurn(crate::Rejection),
+    #[error("{}. Just now {}", Transfer::OUT_OF_TURN, obstacle(*.0))]
+    OutOfTurn(Rejection),
+}
+
+/// What is in an admitted key's way. It names no balance, since any token may hear it.
+fn obstacle(rejection: Rejection) -> &'static str {
+    use Rejection::*;
+    match rejection {
+        InsufficientFunds { .. } | FundsHeld { .. } | InsufficientFundsConcealed => {
+            "the payer has too little beside its holds"
+        }
+        UnknownPayer | UnknownPayee | UnknownFeePayee | CurrencyMismatch => "an account is not open in this currency",
+        UnknownPayment => "the payment that it refunds is missing",
+        RefundExceedsPayment | AlreadyRefunded | TooManyRefunds => "other refunds leave no room for it",
+        AccountFrozen | AccountClosed => "the payer is frozen or closed",
+        HoldNotOpen | TooManyHolds | HoldsOpen => "the payer's holds are in its way",
+        CapExceeded | CapPeriodOver | TooManyCaps | SequenceMismatch | IdempotencyConflict => "its rules refuse it",
+    }
 }

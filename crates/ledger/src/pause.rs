@@ -9,7 +9,7 @@
 use std::borrow::Cow;
 
 use crate::{
-    Applied, Cursors, HoldTerm, Key, Manner, Refusal, Rejection, Shard, Stream, Terms,
+    Applied, Cursors, HoldTerm, Key, Manner, Refusal, Shard, Stream, Terms,
     books::Books,
     store::{Found, Restrictions},
 };
@@ -24,24 +24,8 @@ fn is_paused(cursors: &Cursors, key: Key) -> bool {
 
 /// Whether the pause keeps a new transfer of this payer from its outcome.
 #[inline(always)]
-pub(crate) fn defers(cursors: &Cursors, payer: Key, terms: &Terms, manner: Manner) -> bool {
+fn defers(cursors: &Cursors, payer: Key, terms: &Terms, manner: Manner) -> bool {
     is_paused(cursors, payer) && !terms.rules().closes && !manner.passes_pause
-}
-
-/// What is in an admitted key's way. It names no balance, since any token may hear it.
-pub(crate) fn obstacle(rejection: Rejection) -> &'static str {
-    use Rejection::*;
-    match rejection {
-        InsufficientFunds { .. } | FundsHeld { .. } | InsufficientFundsConcealed => {
-            "the payer has too little beside its holds"
-        }
-        UnknownPayer | UnknownPayee | UnknownFeePayee | CurrencyMismatch => "an account is not open in this currency",
-        UnknownPayment => "the payment that it refunds is missing",
-        RefundExceedsPayment | AlreadyRefunded | TooManyRefunds => "other refunds leave no room for it",
-        AccountFrozen | AccountClosed => "the payer is frozen or closed",
-        HoldNotOpen | TooManyHolds | HoldsOpen => "the payer's holds are in its way",
-        CapExceeded | CapPeriodOver | TooManyCaps | SequenceMismatch | IdempotencyConflict => "its rules refuse it",
-    }
 }
 
 impl Shard {
@@ -61,6 +45,11 @@ impl Books<'_> {
     #[inline(always)]
     pub(crate) fn is_paused(&self, key: Key) -> bool {
         is_paused(self.cursors, key)
+    }
+
+    #[inline(always)]
+    pub(crate) fn pause_defers(&self, payer: Key, terms: &Terms) -> bool {
+        defers(self.cursors, payer, terms, self.manner)
     }
 
     #[inline(always)]

@@ -55,6 +55,11 @@ impl Books<'_> {
         Certainty::of(self.cursors, account, key, id).is_undecided
     }
 
+    /// The latest such date of any key, whichever salvage has set it.
+    pub(crate) fn undecided_before(&self) -> Option<Timestamp> {
+        Some(Timestamp(self.cursors.highest(UNDECIDED, self.served))).filter(|date| date.0 > 0)
+    }
+
     pub(crate) fn leave_undecided(&mut self, before: Timestamp) {
         self.cursors.raise(UNDECIDED, self.served, before.0);
     }

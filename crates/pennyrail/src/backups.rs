@@ -149,6 +149,11 @@ async fn list(archive: &Archive) -> Result<()> {
 /// not lack too. Its name may come from a wrong clock, and is no reason to delete it. Cuts alone would do, but for a cluster that
 /// has gone on from old folders.
 async fn prune(archive: &Archive, keep: u32) -> Result<()> {
+    if let Some(reason) =
+        replacements_need(archive).await.unwrap_or_else(|error| Some(format!("cannot be read: {error:#}")))
+    {
+        return Ok(writeln!(stdout(), "Nothing is deleted, since the cluster that has replaced this one {reason}.")?);
+    }
     let now = Timestamp(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
     // When each of the kept backups was written that can stand in for the next.
     let mut substitutes: Vec<Timestamp> = Vec::new();
@@ -182,6 +187,20 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
         later = intact.or(later);
     }
     Ok(writeln!(stdout(), "Complete backups kept: {kept}.")?)
+}
+
+/// Why a replacement may still need one of these backups, from which it loads, and which its salvage starts from.
+async fn replacements_need(archive: &Archive) -> Result<Option<String>> {
+    let holder = archive.current().await?;
+    if holder.cluster() == archive.cluster() {
+        return Ok(None);
+    }
+    for (name, state) in inspect_all(&holder).await?.into_iter().rev() {
+        if state.is_ok() && !holder.is_salvaged(name).await? && read_if_intact(&holder, name).await?.is_some() {
+            return Ok(None);
+        }
+    }
+    Ok(Some("has no intact backup of its own".into()))
 }
 
 /// If a backup fails a checksum or its audit, this says what is wrong.

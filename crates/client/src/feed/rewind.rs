@@ -23,7 +23,11 @@ pub struct Rewind {
     pub cursor: FeedCursor,
     /// Use it in place of both if a salvage has lacked a file, since this ledger cannot give that file's events again.
     pub by_range: RewindByRange,
+    cuts: Vec<Cut>,
 }
+
+/// One shard's keys, and up to when it has the old ledger's records.
+type Cut = (KeyRange, FeedTime);
 
 /// A rewind that takes back only the keys which were read beyond their own cut.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +51,11 @@ impl RewindByRange {
 }
 
 impl Rewind {
+    /// Whether this ledger may lack the old one's events of this date of the account with this key. It withdraws some others too.
+    pub fn is_beyond_cut(&self, key: Key, date: Timestamp) -> bool {
+        self.cuts.iter().any(|&(keys, cut)| keys.contains(key) && date >= cut.date())
+    }
+
     /// [`Client::rewind`](crate::Client::rewind), with no sockets. `ask` has each query answered by its shard.
     pub async fn find<F: Future<Output = Result<FeedAnswer, Error>>>(
         old: &FeedCursor,
@@ -62,7 +71,7 @@ impl Rewind {
                 return Ok(None);
             }
             cluster = present.cluster;
-            cuts.push((present.last, present.shared));
+            cuts.push((KeyRange { last: present.last, ..stretch.keys }, present.shared));
             unasked = stretch.split_after(present.last).1;
         }
         let places = places(&old.stretches, &cuts);
@@ -70,7 +79,8 @@ impl Rewind {
 
         // An event shows its date and not its era. If some date is on the wrong side of this one, only the beginning is safe.
         let by_range = RewindByRange::to(FeedCursor::beginning(prefix));
-        let to_the_beginning = Ok(Some(Rewind { since: Timestamp(0), cursor: by_range.cursor.clone(), by_range }));
+        let to_the_beginning =
+            Ok(Some(Rewind { since: Timestamp(0), cursor: by_range.cursor.clone(), by_range, cuts: cuts.clone() }));
         if time.era() == 0 || old.stretches.iter().any(|stretch| stretch.reach().era() > time.era()) {
             return to_the_beginning;
         }
@@ -89,25 +99,25 @@ impl Rewind {
         let cursor = at(vec![whole(prefix, time, time)]);
         // A cursor has room for as many ranges that are behind as for those that are down.
         let by_range = RewindByRange::to(if places.len() <= 2 * MAX_GAPS + 1 { at(places) } else { cursor.clone() });
-        Ok(Some(Rewind { since: time.date(), cursor, by_range }))
+        Ok(Some(Rewind { since: time.date(), cursor, by_range, cuts }))
     }
 }
 
-/// Where each range of keys goes on. `cuts` has each shard's last key, and up to when it shares the old ledger's records.
-/// All that were read beyond that go back to one time, so that neighbours take one stretch.
-fn places(read: &[Stretch], cuts: &[(Key, FeedTime)]) -> Vec<Stretch> {
+/// Where each range of keys goes on. If all were read beyond their cuts, as after a plain restore, they go back to one time, which
+/// is simpler to undo.
+fn places(read: &[Stretch], cuts: &[Cut]) -> Vec<Stretch> {
     let mut parts = Vec::new();
     for mut rest in read.iter().copied().map(Some) {
         while let Some(stretch) = rest {
-            let (last, cut) = cuts[cuts.partition_point(|&(last, _)| last < stretch.keys.first)];
+            let (keys, cut) = cuts[cuts.partition_point(|(keys, _)| keys.last < stretch.keys.first)];
             let part;
-            (part, rest) = stretch.split_after(last);
+            (part, rest) = stretch.split_after(keys.last);
             parts.push((part, Some(cut).filter(|&cut| cut < part.since)));
         }
     }
-    let earliest = parts.iter().filter_map(|&(_, passed)| passed).min();
+    let common = parts.iter().map(|&(_, passed)| passed).min().flatten();
     let mut places = Vec::from_iter(parts.into_iter().map(|(part, passed)| {
-        let time = passed.and(earliest).unwrap_or(part.since);
+        let time = common.or(passed).unwrap_or(part.since);
         Stretch { keys: part.keys, since: time, until: time, head: None }
     }));
     places.dedup_by(|next, one| join(one, *next));

@@ -160,7 +160,7 @@ pub fn salvage<E: Evidence>(
     loop {
         let mut remnants = evidence.remnants()?;
         demoted.iter().for_each(|(&place, &provenance): (&usize, _)| remnants[place].provenance = provenance);
-        let cut = remnants.iter().map(|it| it.shard.cut_number()).max().unwrap_or(0);
+        let cut = remnants.iter().map(|it| it.shard.cut_number()).fold(baseline.cut, u64::max);
         let unproven = remnants.iter().position(|it| it.provenance == Provenance::Minority && !it.tail.is_empty());
         match attempt(remnants, evidence, ending, &mut baseline) {
             Ok((pieces, report)) => {
@@ -193,10 +193,11 @@ fn attempt<E: Evidence>(
     report.exposed = pieces.all.iter().filter_map(|piece| piece.exposure).collect();
     report.unexplained = losses::unexplained(&pieces, &orphans);
     losses::book(&mut pieces, &orphans, now, evidence, &mut report)?;
-    for exposure in &report.exposed {
+    for exposure in &mut report.exposed {
         let mut books = pieces.books(exposure.keys.first(), now);
         books.pause();
         exposure.undecided_before.into_iter().for_each(|date| books.leave_undecided(date));
+        exposure.undecided_before = books.undecided_before();
     }
     report.unreadable.extend(pieces.unreadable.take());
     Ok((pieces, report))

@@ -129,7 +129,7 @@ pub(super) fn replay<E: Evidence>(
     evidence: &mut E,
 ) -> Result<BTreeSet<EntryName>, Setback<E::Error>> {
     let has_feed = pieces.all.iter().any(|piece| piece.shard.present().era() > 0)
-        || archived.iter().any(|(_, record)| matches!(record.fact, Fact::Opened(_)));
+        || archived.iter().any(|(time, _)| time.era() > 0);
     for piece in pieces.all.iter_mut().filter(|_| has_feed) {
         _ = piece.shard.begin_era(1, Timestamp::default());
     }

@@ -31,6 +31,8 @@ struct Cluster {
     sent: Vec<(Instruction, Option<(Outcome, Timestamp)>)>,
     /// For each remnant: its group, how much of the log it has applied, and its tail.
     remnants: Vec<(usize, usize, Tail, Provenance)>,
+    /// Further remnants, which can be read only once.
+    restored: Vec<Remnant>,
 }
 
 type Tail = Vec<(Timestamp, Command)>;
@@ -73,6 +75,7 @@ impl Cluster {
             manner: Manner::default(),
             sent: vec![],
             remnants: vec![],
+            restored: vec![],
         };
         cluster.commit(0, Command::Issue { currency: pny(), supply: supply.try_into().unwrap() }).unwrap();
         for account in (1..=ACCOUNTS).map(AccountId::from) {
@@ -181,8 +184,14 @@ impl Cluster {
         let sibling = free
             .filter_map(Shard::marker)
             .find(|it| giver.prefix.is_upper() && Some(it.prefix) == giver.prefix.sibling());
-        let new = Receiver::New(GroupId(self.groups.len() as u64));
-        let handoff = Handoff { giver, receiver: sibling.filter(|_| self.rng.random()).map_or(new, Receiver::Sibling) };
+        let sibling = sibling.filter(|_| self.rng.random());
+        self.begin_with(group, sibling);
+    }
+
+    /// With no sibling it is a split.
+    fn begin_with(&mut self, group: usize, sibling: Option<Marker>) {
+        let (giver, new) = (self.groups[group].shard.marker().unwrap(), GroupId(self.groups.len() as u64));
+        let handoff = Handoff { giver, receiver: sibling.map_or(Receiver::New(new), Receiver::Sibling) };
         if !handoff.is_split() {
             self.commit(handoff.receiving_group().0 as usize, Step::Expect(handoff)).unwrap();
         } else if giver.prefix.depth() < 2 {
@@ -277,7 +286,8 @@ impl Evidence for Cluster {
     type Error = Invalid;
 
     fn remnants(&mut self) -> Result<Vec<Remnant>, Invalid> {
-        Ok(self.copies().filter(|it| it.provenance != Provenance::Past).collect())
+        let restored = std::mem::take(&mut self.restored);
+        Ok(self.copies().filter(|it| it.provenance != Provenance::Past).chain(restored).collect())
     }
 
     fn began_empty(&self) -> bool {
@@ -1163,4 +1173,51 @@ fn an_admitted_payment_whose_money_a_rebuilt_one_has_taken_is_paid_after_the_los
     assert!(matches!(shard.run(first.clone()), Err(Refusal::OutOfTurn(Rejection::InsufficientFunds { .. }))));
     send(shard, payment_as(&top_up, Manner { passes_pause: true, ..Manner::default() })).unwrap();
     assert_eq!((send(shard, first), shard.balance(under("0", 0))), (Ok((false, 0, 0)), 0));
+}
+
+#[test]
+fn a_second_salvage_leaves_the_first_ones_keys_undecided_and_credits_none_again() {
+    let (mut cluster, [card, ..]) = card_shop_and_bank(SUPPLY);
+    let [shop, bank] = [under("10", 30), under("11", 30)];
+    [shop, bank].into_iter().for_each(|account| _ = cluster.commit(0, Command::Open { account, currency: pny() }));
+    cluster.split();
+    cluster.begin_with(1, None);
+    while cluster.groups[1].shard.giving().is_some() {
+        cluster.hand_off(1);
+    }
+    cluster.keep(0, Provenance::Minority);
+    let terms = Terms { fees: vec![Fee { to: bank, amount: Amount::MIN }], ..Terms::default() };
+    cluster.manner = manners()[1];
+    cluster.pay(0, Instruction { transfer: transfer(100, card, shop, 7), terms });
+    (1..3).for_each(|group| cluster.deliver(0, group));
+    cluster.archive_all(1);
+    (1..3).for_each(|group| cluster.keep(group, Provenance::Majority));
+    let files = std::mem::take(&mut cluster.files);
+    let first = cluster.salvage().unwrap();
+
+    // The file is back, in what is now the ancestor's archive.
+    (cluster.inherited, cluster.files) = (files.keys().copied().collect(), files);
+    cluster.remnants.retain(|it| it.3 == Provenance::Past);
+    let survivors =
+        first.ledger.into_shards().into_iter().zip([Provenance::Minority, Provenance::Majority, Provenance::Majority]);
+    cluster.restored = survivors.map(|(shard, provenance)| Remnant { shard, tail: vec![], provenance }).collect();
+    let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+    assert_eq!(ledger.shards()[1].balance(shop), 7);
+    assert_eq!(report.exposed[0].undecided_before, first.report.exposed[0].undecided_before);
+}
+
+#[test]
+fn a_salvages_cut_is_after_the_backups_though_no_replica_is_left() {
+    let mut cluster = Cluster::new(0, SUPPLY);
+    cluster.commit(0, Command::Cut(3 * BACKUP_CUT_STRIDE)).unwrap();
+    cluster.remnants.clear();
+    cluster.keep(0, Provenance::Past);
+    assert!(cluster.salvage().unwrap().cut > 3 * BACKUP_CUT_STRIDE);
+}
+
+#[test]
+fn a_replayed_freeze_is_an_event_though_every_surviving_state_is_from_before_the_feed() {
+    let Salvaged { ledger, .. } = salvaged_from_era_0(vec![], vec![Command::BeginEra(1), set_frozen(true)]);
+    let unfrozen = salvaged_from_era_0(vec![], vec![Command::BeginEra(1)]).ledger;
+    assert_eq!(ledger.shards()[0].records(), unfrozen.shards()[0].records() + 1);
 }

@@ -59,10 +59,15 @@ impl Node {
         let group = self.cx.hints.owner(account.key())?;
         self.replicas.of(group)?.leader.as_ref()?;
         let (leader, group) = self.replicas.leading(group);
+        let is_rebuilt = |key| {
+            request.rebuilt.is_some() || group.shard.remembered_outcome(account, key).is_some_and(|it| it.is_rebuilt())
+        };
+        let is_plain_repeat = |key| !group.shard.is_new(account, key, absence) && !is_rebuilt(key);
         match (group.shard.open_holds(account).iter().find(|hold| hold.id == id), self.tokens.max_amount(token)) {
             (_, Some(Amount::MAX)) => None,
-            // A repeat closes nothing, and is owed its first outcome. A key that must be looked up comes here again.
-            _ if op.payment().is_some_and(|(it, _)| !group.shard.is_new(it.from, it.id, absence)) => None,
+            // A repeat is owed its first outcome, and closes nothing unless its debit was rebuilt. A key that must be looked up
+            // comes here again.
+            _ if op.payment().is_some_and(|(it, _)| is_plain_repeat(it.id)) => None,
             (Some(hold), Some(most)) => (hold.amount > most).then_some(Answer::Denied(Denial::Forbidden)),
             (Some(_), None) => Some(AGAIN),
             (None, _) => leader.is_opening_hold(account).then_some(AGAIN),

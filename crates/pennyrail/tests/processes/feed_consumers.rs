@@ -198,3 +198,26 @@ fn a_follower_from_now_gives_events_though_every_wait_is_dropped() {
     }
     assert_eq!(events, 10);
 }
+
+#[test]
+fn events_between_the_cursor_and_the_cut_need_no_rewind() {
+    let old = with_history();
+    said(shell(&old, &format!("{APPEND}; cp cursor older")));
+    old.pay(1);
+    said(shell(&old, &format!("{APPEND}; cp older cursor")));
+    let new = rehearse(&old, &back_up(&old), 1);
+    said(shell(&new, &format!("cd {}; {APPEND}", old.dir.path().display())));
+}
+
+#[test]
+#[ignore = "needs setpriv"]
+fn a_rewind_of_a_file_that_cannot_be_read_fails_and_keeps_its_cursor() {
+    let old = with_history();
+    let name = back_up(&old);
+    old.pay(1);
+    said(shell(&old, &format!("{APPEND}; cp cursor before; chmod 200 events.jsonl")));
+    let unprivileged = "$([ $(id -u) = 0 ] && echo setpriv --bounding-set=-all --inh-caps=-all)";
+    let line = format!("cd {}; {unprivileged} {APPEND} --rewind", old.dir.path().display());
+    crate::harness::assert_fails(&shell(&rehearse(&old, &name, 1), &line), "let this user read the file");
+    said(shell(&old, "cmp cursor before"));
+}

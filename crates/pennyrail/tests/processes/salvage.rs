@@ -10,13 +10,13 @@ use std::{
 };
 
 use client::{Bulk, Commit, Wait};
-use ledger::{AccountId, Cap, Instruction, Prefix, Rules, Terms, Transfer};
+use ledger::{AccountId, Cap, Hold, HoldTerm, Instruction, Lifetime, Prefix, Rules, Terms, Transfer};
 use serde_json::Value;
-use tempfile::tempdir;
+use tempfile::{TempDir, tempdir};
 use wire::PolicyEdit;
 
 use crate::{
-    backups::{archive, back_up, cluster_of, forget_at_once, forgetful, rehearse, replace_from, said},
+    backups::{archive, back_up, backups, cluster_of, forget_at_once, forgetful, rehearse, replace_from, said},
     harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up},
     rollback::wait_until_archived,
     tokens::grant,
@@ -113,16 +113,9 @@ fn a_salvage_under_load_keeps_what_healthy_shards_confirm_and_its_lost_nodes_can
         Vec::from_iter((0..RIDERS).map(|payer| Transfer { from: rider(payer), to: rider(payer + 1), ..top_up() }));
     let hasty = bench.client_with(&bench.nodes_secret()).with_timeout(Duration::from_secs(3));
     assert!(runtime.block_on(hasty.transfer_batch(&late, Wait::Committed)).iter().all(Result::is_err));
-    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
 
-    let (id, new) = (cluster_of(&archive(&bench)), tempdir().unwrap());
-    let (output, command) =
-        replace_from(&archive(&bench), &bench, report["name"].as_str().unwrap(), &id, &new, &["--stopped", &id]);
-    said(output);
-    bench.cluster.nodes[0].command = command;
-    bench.cluster.nodes[0].start().unwrap();
+    let _folder = replace_and_resume(&mut bench, &report);
     let (client, mut balances) = (bench.client_with(&bench.cluster.admin), BTreeMap::new());
-    runtime.block_on(client.resume()).unwrap();
     for sent in sent.chunks(500) {
         let transfers = Vec::from_iter(sent.iter().map(|(transfer, _)| *transfer));
         for ((transfer, first), retry) in
@@ -458,4 +451,56 @@ fn two_shards_apart(bench: &mut Bench) -> (Vec<String>, [AccountId; 2]) {
     });
     let lost = Vec::from_iter(routes[0].roster.voters.iter().map(|voter| voter.name.to_string()));
     (lost, routes.map(|route| (0..RIDERS).map(rider).find(|it| route.marker.prefix.contains(it.key())).unwrap()))
+}
+
+#[test]
+fn prune_keeps_the_backup_of_a_replacement_until_that_has_one_of_its_own() {
+    let mut bench = Bench::start(1);
+    let ([origin, _], old, new) = ([(); 2].map(|()| back_up(&bench)), archive(&bench), tempdir().unwrap());
+    let id = cluster_of(&old);
+    bench.cluster.nodes[0].kill();
+    let (output, command) = replace_from(&old, &bench, &origin, &id, &new, &["--stopped", &id]);
+    said(output);
+    let prune = || said(backups(&old, &["prune", "--keep", "1"])).contains(&format!("deleted {origin}"));
+    assert!(!prune());
+    bench.cluster.nodes[0].command = command;
+    bench.cluster.nodes[0].start().unwrap();
+    eventually(|| bench.run(["backup"]).status.success().then_some(()));
+    assert!(prune());
+}
+
+#[test]
+#[ignore = "long"]
+fn a_narrow_token_releases_no_large_hold_by_repeating_a_rebuilt_payment() {
+    let mut bench = six_nodes_with_riders(true);
+    let (gate, _) = bench.token(wire::Grant { max_amount: 10.try_into().ok(), ..grant(&["pay"], None) });
+    let (lost, [from, to]) = two_shards_apart(&mut bench);
+    let hold = Hold { id: top_up().id, account: from, amount: 11.try_into().unwrap(), expires_in: Lifetime::MAX };
+    bench.runtime.block_on(bench.client.hold(hold)).unwrap();
+    back_up(&bench);
+    // An idle shard archives its first payment at once.
+    let fares = [(); 3].map(|()| Transfer { from, to, ..top_up() });
+    fares.iter().for_each(|&fare| _ = bench.runtime.block_on(bench.client.transfer(fare, Wait::Settled)).unwrap());
+    bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.kill());
+
+    let report = report(&bench, salvage(&bench, &lost.join(",")));
+    let _folder = replace_and_resume(&mut bench, &report);
+    let terms = Terms { hold: Some(HoldTerm::Capture(hold.id)), ..Terms::default() };
+    let repeat = Instruction { transfer: fares[2], terms };
+    assert!(bench.runtime.block_on(bench.client_with(&gate).transfer(repeat, Wait::Settled)).is_err());
+    let payer = bench.runtime.block_on(bench.client_with(&bench.cluster.admin).account(from));
+    assert_eq!(payer.unwrap().unwrap().held, 11);
+}
+
+/// Makes the first node a cluster that replaces the salvaged one, and returns its folder.
+fn replace_and_resume(bench: &mut Bench, report: &Value) -> TempDir {
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    let (id, new) = (cluster_of(&archive(bench)), tempdir().unwrap());
+    let (output, command) =
+        replace_from(&archive(bench), bench, report["name"].as_str().unwrap(), &id, &new, &["--stopped", &id]);
+    said(output);
+    bench.cluster.nodes[0].command = command;
+    bench.cluster.nodes[0].start().unwrap();
+    bench.runtime.block_on(bench.client_with(&bench.cluster.admin).resume()).unwrap();
+    new
 }

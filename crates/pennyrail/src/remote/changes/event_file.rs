@@ -11,9 +11,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use client::RewindByRange;
 use http::parse;
-use ledger::AccountId;
+use ledger::{AccountId, Key, Timestamp};
 use serde::{Deserialize, de::IgnoredAny};
 
 use super::durable;
@@ -54,19 +53,19 @@ impl EventFile {
         self.rewrite(start, |kept| self.lines(start)?.try_for_each(|line| keep_intact(&line?, kept)))
     }
 
-    /// Where the first line starts that is an event which the rewind withdraws.
-    pub fn find(&self, rewind: &RewindByRange) -> io::Result<Option<u64>> {
-        self.find_line(0, |line| is_withdrawn(line, rewind))
+    /// Where the first line starts that is an event whose account's key and date fit.
+    pub fn find(&self, fits: impl Fn(Key, Timestamp) -> bool) -> io::Result<Option<u64>> {
+        self.find_line(0, |line| is_event(line, &fits))
     }
 
     /// Moves those events to [`withdrawn_path`](Self::withdrawn_path), and counts them.
-    pub fn withdraw(&self, rewind: &RewindByRange) -> io::Result<u64> {
-        let (Some(start), mut count) = (self.find(rewind)?, 0) else { return Ok(0) };
+    pub fn withdraw(&self, fits: impl Fn(Key, Timestamp) -> bool) -> io::Result<u64> {
+        let (Some(start), mut count) = (self.find(&fits)?, 0) else { return Ok(0) };
         self.rewrite(start, |kept| {
             let mut withdrawn = BufWriter::new(self.open_withdrawn()?);
             for line in self.lines(start)? {
                 let line = line?;
-                let is_withdrawn = is_withdrawn(&line, rewind);
+                let is_withdrawn = is_event(&line, &fits);
                 count += u64::from(is_withdrawn);
                 write_line(&line, if is_withdrawn { &mut withdrawn } else { kept })?;
             }
@@ -190,7 +189,7 @@ fn is_half_an_event(line: &[u8]) -> bool {
     line.iter().zip(EVENT_START).all(|(one, other)| one == other) && serde_json::from_slice::<IgnoredAny>(line).is_err()
 }
 
-fn is_withdrawn(line: &[u8], rewind: &RewindByRange) -> bool {
+fn is_event(line: &[u8], fits: impl Fn(Key, Timestamp) -> bool) -> bool {
     #[derive(Deserialize)]
     struct Event<'a> {
         account: &'a str,
@@ -198,5 +197,5 @@ fn is_withdrawn(line: &[u8], rewind: &RewindByRange) -> bool {
     }
     let Ok(Event { account, time }) = serde_json::from_slice(line) else { return false };
     let event = account.parse::<AccountId>().ok().zip(parse::time("time", time).ok());
-    event.is_some_and(|(account, date)| rewind.withdraws(account.key(), date))
+    event.is_some_and(|(account, date)| fits(account.key(), date))
 }

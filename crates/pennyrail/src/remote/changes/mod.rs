@@ -75,11 +75,14 @@ impl Action for Changes {
             if (is_lost || is_foreign)
                 && let Some(rewind) = rewind(client, &cursor, !stops_when_caught_up).await?
                 && let chosen = choose(&rewind, &output)
-                && (is_lost || rewind.since.0 > 0 && output.has_events(&chosen).map_err(cannot_print)?)
+                && (is_lost || rewind.since.0 > 0 && output.has_events(&rewind).map_err(cannot_print)?)
             {
-                if !self.rewind {
+                if !self.rewind || output.is_unreadable_file() {
                     let mut problem = changes::cursor_lost(&rewind, &chosen);
-                    problem.detail += ". Or run this once with --rewind, which does so for the file that it appends to";
+                    problem.detail += match output.is_unreadable_file() {
+                        true => ". Or let this user read the file that it appends to, and run this once with --rewind",
+                        false => ". Or run this once with --rewind, which does so for the file that it appends to",
+                    };
                     return Err(problem);
                 }
                 cursor = chosen.cursor.clone();

@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use client::RewindByRange;
+use client::{Rewind, RewindByRange};
 use http::changes;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -71,23 +71,27 @@ impl Output {
         written.map_or_else(|| self.write(events), Ok)
     }
 
+    pub fn is_unreadable_file(&self) -> bool {
+        matches!(self.kind, Kind::File(None))
+    }
+
     pub fn can_withdraw(&self) -> bool {
         matches!(self.kind, Kind::File(Some(_)))
     }
 
-    /// Whether it is a file with events that the rewind withdraws.
-    pub fn has_events(&self, rewind: &RewindByRange) -> io::Result<bool> {
-        Ok(self.with_mended_file(|file| file.find(rewind))?.flatten().is_some())
+    /// Whether it is a file with events that the restored ledger may lack.
+    pub fn has_events(&self, rewind: &Rewind) -> io::Result<bool> {
+        Ok(self.with_mended_file(|file| file.find(|key, date| rewind.is_beyond_cut(key, date)))?.flatten().is_some())
     }
 
-    /// Takes back those events, if it is a file.
+    /// Takes back the events that it withdraws, if it is a file.
     pub fn withdraw(&self, rewind: &RewindByRange) -> io::Result<()> {
         eprintln!(
             "the events {} are withdrawn. Drop them from earlier files and wherever else they went, and close their days again",
             changes::withdrawn_by(rewind)
         );
         self.with_mended_file(|file| {
-            let count = file.withdraw(rewind)?;
+            let count = file.withdraw(|key, date| rewind.withdraws(key, date))?;
             eprintln!("{count} have moved to {}", file.withdrawn_path().display());
             Ok(())
         })

@@ -306,7 +306,7 @@ fn a_rewind_gives_again_exactly_what_it_withdraws_whatever_the_clocks_did() {
         events.extend(in_a_window.events);
 
         ledger.cluster += 2;
-        let Rewind { since, mut cursor, by_range } = ledger.rewind(&in_a_window.cursor);
+        let Rewind { since, mut cursor, by_range, .. } = ledger.rewind(&in_a_window.cursor);
         assert!(rewound(&mut ledger, events.clone(), by_range) == ledger.truth(), "round {wrong_round}");
         events.retain(|event| event.at < since);
         assert_eq!(!events.is_empty(), keeps_some, "round {wrong_round}");
@@ -324,6 +324,29 @@ fn rewound(ledger: &mut Ledger, mut events: Vec<Record>, mut rewind: RewindByRan
 
 #[test]
 fn a_rewind_by_range_reads_no_file_of_a_healthy_shard_again() {
+    rewind_without_the_healthy_shards_files(|rewind| rewind.by_range);
+}
+
+#[test]
+#[should_panic(expected = "withdrawn events have not come again")]
+fn known_bug_557_a_rewind_to_one_time_needs_no_file_of_a_healthy_shard() {
+    rewind_without_the_healthy_shards_files(|rewind| RewindByRange::to(rewind.cursor));
+}
+
+#[test]
+fn no_event_of_a_half_read_window_from_before_the_backup_is_beyond_the_cut() {
+    let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::beginning(Prefix::ROOT));
+    ledger.catch_up(&mut cursor, 1000);
+    ledger.pay_some(100);
+    let Changes { events, cursor, .. } = ledger.page(&cursor, 10).unwrap();
+    ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
+    ledger.cluster += 2;
+    let rewind = ledger.rewind(&cursor);
+    assert!(events.iter().all(|it| it.at >= rewind.since && !rewind.is_beyond_cut(it.account().key(), it.at)));
+    assert!(rewind.is_beyond_cut(events[0].account().key(), ledger.now));
+}
+
+fn rewind_without_the_healthy_shards_files(choose: fn(Rewind) -> RewindByRange) {
     // Each bit is a shard whose surviving copy is old.
     for lost in 1..15 {
         let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::beginning(Prefix::ROOT));
@@ -342,9 +365,9 @@ fn a_rewind_by_range_reads_no_file_of_a_healthy_shard_again() {
         let files =
             Vec::from_iter((0..4).filter(|&it| !is_lost(it)).map(|it| (it, std::mem::take(&mut ledger.files[it]))));
         let rewind = ledger.rewind(&in_a_window.cursor);
-        let events = rewound(&mut ledger, events, rewind.by_range);
+        let events = rewound(&mut ledger, events, choose(rewind));
         files.into_iter().for_each(|(place, file)| ledger.files[place] = file);
-        assert!(events == ledger.truth(), "lost shards: {lost:b}");
+        assert!(events == ledger.truth(), "withdrawn events have not come again, with these shards lost: {lost:b}");
     }
 }
 
