@@ -9,3 +9,5 @@
 **Cost.** A true closing that is first sent again after the pause gets a conflict if the account has been credited since.
 
 **The test** is `after_the_pause_a_rebuilt_key_closes_no_account_with_money_and_ends_no_later_hold`.
+
+**Second fix.** Independent testing of two salvages in a row suspected that the second's pause allowed it again, and `a_second_salvages_pause_*` showed that. The pause's cursor now keeps the date at which it began.

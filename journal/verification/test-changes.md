@@ -2186,3 +2186,9 @@ No second reader has checked these yet.
 `feed_from_before_the_upgrade` wanted a 409 until the upgrade, which holds only for format 3. Its consumers now follow from before the first restart, and the judge excuses no refusal, repeat or missing event. No second reader has checked that.
 
 `a_revoked_token_cannot_trust_one_old_folder_*` sent the `Trust` of format 3, which every caller is now refused. It sends `MayTrust`, which passes the same guard as a real `trust`, and succeeds if that lets it in.
+
+## Undecided and admitted keys
+
+- The test of whole payments no longer excuses a lost fee within one shard.
+- `known_bug_555_*` is an ordinary test. `known_bug_556_*` sent its payment after the pause, with no admission, where `if_sequence` must still reject it. Its two successors send it as the guide says. No second reader has checked that.
+- The salvage's judge keeps its rules for a rebuilt capture and a rebuilt fare, since a retry still ends the hold and counts the cap. Seeds 0 to 1299 of `salvage` passed without both, so the four seeds that showed them no longer do.

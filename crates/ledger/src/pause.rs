@@ -9,12 +9,12 @@
 use std::borrow::Cow;
 
 use crate::{
-    Applied, Cursors, HoldTerm, Key, Manner, Refusal, Shard, Stream, Terms,
+    Applied, Cursors, HoldTerm, Key, Manner, Refusal, Shard, Stream, Terms, Timestamp,
     books::Books,
     store::{Found, Restrictions},
 };
 
-/// The cursor of this stream is odd at the keys that are paused. Since format 5.
+/// The cursor of this stream is odd at the keys that are paused, and half of it is then the date at which that began. Since format 5.
 const PAUSES: Stream = Stream(Key(u64::MAX - 16));
 
 #[inline(always)]
@@ -70,8 +70,15 @@ impl Books<'_> {
         }
     }
 
-    pub(crate) fn pause(&mut self) {
-        self.cursors.raise(PAUSES, self.served, self.cursors.highest(PAUSES, self.served) | 1);
+    pub(crate) fn pause(&mut self, now: Timestamp) {
+        let highest = self.cursors.highest(PAUSES, self.served);
+        let began = if highest.is_multiple_of(2) { highest.max(2 * now.0) } else { highest };
+        self.cursors.raise(PAUSES, self.served, began | 1);
+    }
+
+    /// Whether the key has been paused ever since this date.
+    pub(crate) fn is_paused_since(&self, key: Key, date: Timestamp) -> bool {
+        self.is_paused(key) && self.cursors.get(PAUSES, key) / 2 <= date.0
     }
 
     pub(crate) fn resume(&mut self, key: Key) -> Result<Applied, Refusal> {

@@ -117,7 +117,7 @@ impl Books<'_> {
     pub(crate) fn complete_rebuilt(&mut self, retry: &Instruction, debit: &Record) -> Result<Applied, Refusal> {
         let Instruction { transfer, terms } = retry;
         self.check_owner(transfer.from.key())?;
-        let is_paused = self.is_paused(transfer.from.key());
+        let is_paused = self.is_paused_since(transfer.from.key(), debit.at);
         // After the pause, a key that is used again must not close an account with money in it, or end a later hold.
         let may_close = |it: &Found| is_paused || it.account.balance == 0 || self.store.restrictions(it).closed;
         let payer = self.store.find(transfer.from).filter(|it| !terms.rules().closes || may_close(it));

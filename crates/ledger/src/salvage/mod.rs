@@ -195,7 +195,7 @@ fn attempt<E: Evidence>(
     losses::book(&mut pieces, &orphans, now, evidence, &mut report)?;
     for exposure in &mut report.exposed {
         let mut books = pieces.books(exposure.keys.first(), now);
-        books.pause();
+        books.pause(now);
         exposure.undecided_before.into_iter().for_each(|date| books.leave_undecided(date));
         exposure.undecided_before = books.undecided_before();
     }

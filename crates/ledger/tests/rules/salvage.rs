@@ -276,6 +276,16 @@ impl Cluster {
         self.remnants.insert(0, (group, self.groups[group].log.len(), vec![], provenance));
     }
 
+    /// A minute later, the first of these salvaged shards loses its majority.
+    fn salvage_again(&mut self, shards: Vec<Shard>) -> Salvaged {
+        self.remnants.retain(|it| it.3 == Provenance::Past);
+        self.restored =
+            shards.into_iter().map(|shard| Remnant { shard, tail: vec![], provenance: Provenance::Majority }).collect();
+        self.restored[0].provenance = Provenance::Minority;
+        self.now.0 += 60_000;
+        self.salvage().unwrap()
+    }
+
     fn salvage(&mut self) -> Result<Salvaged, Invalid> {
         let ending = Ending { cluster: 1, max_depth: DEPTH, now: self.now };
         salvage(self, ending, || GroupId(1))
@@ -1197,11 +1207,7 @@ fn a_second_salvage_leaves_the_first_ones_keys_undecided_and_credits_none_again(
 
     // The file is back, in what is now the ancestor's archive.
     (cluster.inherited, cluster.files) = (files.keys().copied().collect(), files);
-    cluster.remnants.retain(|it| it.3 == Provenance::Past);
-    let survivors =
-        first.ledger.into_shards().into_iter().zip([Provenance::Minority, Provenance::Majority, Provenance::Majority]);
-    cluster.restored = survivors.map(|(shard, provenance)| Remnant { shard, tail: vec![], provenance }).collect();
-    let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+    let Salvaged { ledger, report, .. } = cluster.salvage_again(first.ledger.into_shards());
     assert_eq!(ledger.shards()[1].balance(shop), 7);
     assert_eq!(report.exposed[0].undecided_before, first.report.exposed[0].undecided_before);
 }
@@ -1220,4 +1226,24 @@ fn a_replayed_freeze_is_an_event_though_every_surviving_state_is_from_before_the
     let Salvaged { ledger, .. } = salvaged_from_era_0(vec![], vec![Command::BeginEra(1), set_frozen(true)]);
     let unfrozen = salvaged_from_era_0(vec![], vec![Command::BeginEra(1)]).ledger;
     assert_eq!(ledger.shards()[0].records(), unfrozen.shards()[0].records() + 1);
+}
+
+#[test]
+fn a_second_salvages_pause_lets_no_key_that_the_first_has_rebuilt_close_an_account_with_money() {
+    for is_resumed in [false, true] {
+        let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+        cluster.split();
+        cluster.keep(0, Provenance::Minority);
+        let fare = transfer(100, card, shop, 7);
+        cluster.pay(0, fare.into());
+        cluster.deliver(0, 1);
+        cluster.keep(1, Provenance::Majority);
+        let mut shards = cluster.salvage().unwrap().ledger.into_shards();
+        if is_resumed {
+            shards[0].apply(cluster.now, Command::Resume(card.key())).unwrap();
+        }
+        let shard = &mut cluster.salvage_again(shards).ledger.into_shards().remove(0);
+        let closing = payment(&Closing { id: fare.id, account: card, sweep_to: shop }.into());
+        assert_eq!(complete(shard, closing).is_err(), is_resumed);
+    }
 }

@@ -229,6 +229,8 @@ impl<A: Action> Remote<A> {
             Ok(_) if A::PRINTS_AS_IT_GOES => {}
             Ok(report) if json => writeln!(out, "{}", report.json)?,
             Ok(report) => writeln!(out, "{}", report.text)?,
+            // A file that is appended to would keep it among the results.
+            Err(_) if A::PRINTS_AS_IT_GOES && std::fs::metadata("/dev/stdout").is_ok_and(|it| it.is_file()) => {}
             Err(problem) if json => writeln!(out, "{}", serde_json::json!(problem))?,
             Err(_) => {}
         }

@@ -48,7 +48,8 @@ fn parse(text: &str) -> anyhow::Result<Requests> {
         }
     };
     let numbered = |(line, number)| request(line).with_context(|| format!("line {number}")).transpose();
-    text.lines().zip(1..).filter_map(numbered).collect()
+    let is_header = |&(line, number): &(&str, _)| number == 1 && !line.contains(|it: char| it.is_ascii_digit());
+    text.lines().flat_map(|line| line.split('\r')).zip(1..).filter(|it| !is_header(it)).filter_map(numbered).collect()
 }
 
 #[cfg(test)]
@@ -59,6 +60,7 @@ mod tests {
     fn a_list_is_read_as_people_save_it_and_a_bad_line_is_named() {
         let key = "01a3185e-49e9-7647-92b2-a7440350d777";
         let requests = parse(&format!("\u{feff}7 {key}\r\n\r\n\"7\",\"{key}\"\r\n 7\t{key}")).unwrap();
+        assert_eq!(parse(&format!("payer,key\r7,{key}\r7,{key}\r7,{key}")).unwrap(), requests);
         assert_eq!(*requests, [(7.into(), key.parse().unwrap()); 3]);
         for bad in ["7", "payer,key", &format!("7 {key} 5")] {
             assert_eq!(parse(&format!("\n{bad}")).unwrap_err().to_string(), "line 2");

@@ -119,7 +119,12 @@ fn after_a_restore_a_file_has_the_restored_ledgers_events_and_no_others() {
 
     // It may be a rehearsal, and earlier files may have such events too. Nothing is taken back for another ledger's sake.
     let lost = "0 --cursor-file cursor0";
-    let refusals = [(&new, lost), (&new, "1 --cursor-file older"), (&with_history(), &format!("{lost} --rewind"))];
+    let refusals = [
+        (&new, lost),
+        (&new, &format!("{lost} --json")),
+        (&new, "1 --cursor-file older"),
+        (&with_history(), &format!("{lost} --rewind")),
+    ];
     for (bench, options) in refusals {
         let refused = run(bench, &format!(r#""$0" changes --prefix {options} >> events.jsonl"#));
         assert!(!refused.status.success() && lines("events.jsonl") == before);

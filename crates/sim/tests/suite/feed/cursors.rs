@@ -346,6 +346,18 @@ fn no_event_of_a_half_read_window_from_before_the_backup_is_beyond_the_cut() {
     assert!(rewind.is_beyond_cut(events[0].account().key(), ledger.now));
 }
 
+#[test]
+#[should_panic(expected = "events from before its start")]
+fn known_bug_636_a_consumer_from_now_rewinds_no_further_than_its_start() {
+    let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::now(Prefix::ROOT));
+    ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
+    ledger.pay_some(100);
+    assert_eq!(ledger.catch_up(&mut cursor, 1000), []);
+    ledger.cluster += 2;
+    let rewind = ledger.rewind(&cursor).by_range;
+    assert!(rewound(&mut ledger, Vec::new(), rewind).is_empty(), "it has events from before its start");
+}
+
 fn rewind_without_the_healthy_shards_files(choose: fn(Rewind) -> RewindByRange) {
     // Each bit is a shard whose surviving copy is old.
     for lost in 1..15 {
