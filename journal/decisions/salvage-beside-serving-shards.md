@@ -61,6 +61,25 @@ A wrong guess: that no state from before one salvage may be a source for the nex
 
 Nor has it Raft, nodes or disks. It was removed because each row is a new way to lose money, and none has been tried. The stop that it would end loses none.
 
+## A third design: closed streams
+
+Commit `03f8c34c` has it, in an abstract model of handoffs and receipts whose every state is searched. **It is unfinished too, and has not failed.**
+The lost groups' partners end their handoffs. Each healthy key then raises its cursors of the lost streams beyond every old number, and reports its own stream, and in a second round its history. No message needs a generation.
+
+With up to two lost groups it held in three whole searches of two keys, with 6.9, 1.4 and 11.5 million states. Two more ran out of 8 GB, and those of four keys were not finished. With one lost group, 2,000 random walks over four keys held.
+
+| left out | the shortest history, in steps |
+| --- | --- |
+| the lease | two owners, in 6 |
+| one salvage at a time | two owners, in 7 |
+| the second round | money changes, in 7 |
+| the raised cursors | a credit without a debit, in 8 |
+| the end of handoffs, or the receiver's new epoch | two owners, in 10 and 12 |
+| a survey of all groups at one moment | two owners, in 14 |
+| the healthy outboxes | money changes, in 15 |
+
+The model takes the lease and that survey as given. Every row of the table before this one but the first still applies.
+
 ## Shortening the stop
 
 | option | verdict |
