@@ -62,6 +62,8 @@ pub(super) struct Suspicion {
     witnesses: BTreeMap<Addr, Duration>,
     /// Whether the last node that answered had not heard from the leader either, and expected an election.
     is_seconded: bool,
+    /// Until then a node's word on the leader's queue explains its silence, which is then no failure.
+    pub excused_until: Duration,
     rounds: usize,
     last_round: Duration,
     pub next_round: Duration,
@@ -145,6 +147,7 @@ impl<T> Calls<T> {
                 asked,
                 witnesses: BTreeMap::new(),
                 is_seconded: false,
+                excused_until: now,
                 rounds: 0,
                 last_round: now,
                 next_round: now,
@@ -273,7 +276,8 @@ impl<T> Calls<T> {
         if 2 * queueing < SILENCE {
             self.return_early_inquiry(now, &self.suspicions[&which].leader().clone());
         }
-        let suspicion = &self.suspicions[&which];
+        let Some(suspicion) = self.suspicions.get_mut(&which) else { return };
+        suspicion.excused_until = now + pause;
         let (leader, is_broken) = (suspicion.leader().clone(), suspicion.path == Path::Broken);
         let quiet_since = suspicion.quiet_since.filter(|&since| self.health.of(suspicion.next_hop()).heard <= since);
         let is_unexplained = quiet_since.is_some_and(|since| now >= since + SILENCE + 2 * queueing.max(jitter));
