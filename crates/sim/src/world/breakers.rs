@@ -32,13 +32,8 @@ impl Call {
 }
 
 impl World {
-    /// For a story that another test plays as an expected failure of this invariant.
-    pub fn leave_breakers_unjudged(&mut self) {
-        self.judges_breakers = false;
-    }
-
     pub(super) fn check_breakers(&self, client: usize) -> Result<(), Failure> {
-        for (span, failures) in self.clients[client].open_breakers().filter(|_| self.judges_breakers) {
+        for (span, failures) in self.clients[client].open_breakers() {
             let (since, until) = (failures.start.max(self.last_upheaval), failures.end);
             let mut shards = self.groups().values().filter_map(|group| group.serving);
             if until < since + DOWN_AFTER

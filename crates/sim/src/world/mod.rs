@@ -151,7 +151,6 @@ pub struct World {
     faults_injected: u64,
     /// When a leader or an owner last changed, or a fault was healed that could hide a shard.
     last_upheaval: Duration,
-    judges_breakers: bool,
     /// The nodes whose clocks have ever been wrong.
     wrong_clocks: BTreeSet<usize>,
     /// Whether the clock of the fence's store has been wrong.
@@ -233,7 +232,6 @@ impl World {
             faults: Vec::new(),
             faults_injected: 0,
             last_upheaval: Duration::ZERO,
-            judges_breakers: true,
             wrong_clocks: BTreeSet::new(),
             has_wrong_store: false,
             has_rebooted_beside_it: false,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sim::{Fault, World};
+use sim::Fault;
 
 use crate::fixtures::crowd::{assert_prompt, cluster, offer, shape, shards};
 
@@ -10,7 +10,8 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// The leader and one follower are paused, and then go on. Promise 12 gives the cluster 10 seconds to be normal again,
 /// and flow-control.md says that no pause is longer than 2 s.
-fn serve_after_a_pause_of(seconds: u32, mut world: World) {
+fn serve_after_a_pause_of(seconds: u32) {
+    let mut world = cluster(shape(3), 1, &[]);
     offer(&mut world, 2000, 1, |_| true);
     let (_, nodes) = shards(&world).remove(0);
     let pause = |&node| world.inject(Fault::Pause { node, suspended: false }).unwrap();
@@ -27,20 +28,11 @@ fn serve_after_a_pause_of(seconds: u32, mut world: World) {
 
 #[test]
 fn service_is_normal_ten_seconds_after_a_short_pause() {
-    serve_after_a_pause_of(3, cluster(shape(3), 1, &[]));
+    serve_after_a_pause_of(3);
 }
 
 #[test]
 #[ignore = "long"]
 fn service_is_normal_ten_seconds_after_a_long_pause() {
-    let mut world = cluster(shape(3), 1, &[]);
-    world.leave_breakers_unjudged();
-    serve_after_a_pause_of(20, world);
-}
-
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "FalseOutage")]
-fn known_bug_587_no_breaker_stays_open_once_its_shard_is_back() {
-    serve_after_a_pause_of(20, cluster(shape(3), 1, &[]));
+    serve_after_a_pause_of(20);
 }
