@@ -34,7 +34,7 @@ A node also says at once that a shard is lost, before its caller asks a second n
 the routes of its own shards with its first answer: see `a_crowd_that_asks_about_one_shard_in_an_outage_learns_the_new_leaders_of_others`. Neither answer is a new message, and the last release's library takes both.
 
 `the_other_shards_serve_while_the_dead_ones_are_called_too`, which allows 2 s, had failed under 3 seeds of 11. It now fails under 1 of 35, where one payment took 2.1 s, and under 25 of them none takes a second.
-`known_bug_24_saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards` asserts the promise, and may pass.
+[The last section](#the-former-leader) ends that.
 
 Attempts that failed: resting a witness for all of its shards at once kept a healthy shard's callers from its new leader, for up to 9 s. Asking no outsider in the first round left 17 and 614 late, and asking the former leader at once 3 and 1,193.
 Speaking up only under congestion was worse, since the nodes then stayed congested.
@@ -53,3 +53,30 @@ waited 2.9 s after the cut had healed. A caller now never spares a majority of t
 
 The rest held. A payee's shard was killed, paused, isolated, or kept away after a power cut of every node, for 50 lengths from 0.1 to 5 s, under transfers to uncached accounts. One second after its return a new payee was confirmed
 within a second, and every held call ended. A shard whose syncs took up to 3 s went on confirming payees. These runs were in the simulator, where only nodes fail fast: the HTTP server's path was read, not attacked.
+
+## The former leader
+
+We had put the rest down to the crowd's first questions. A count of each survivor's messages by kind showed that this was only half of it. In the worst seed a survivor had *led* two of the dead shards.
+It refused their payments as it would in an election, so callers sent them again within 100 ms: 7,400 a second in the sixth second, and rising. Only an inquiry is told that a shard is lost, and the leader's turn for one comes last.
+The congestion then made callers suspect its healthy shards, and the other survivor answered 2,600 such inquiries a second.
+
+**Fix**, all in the caller:
+
+1. A retry to a leader that has denied leading carries an inquiry in its frame, so it costs no frame of its own.
+2. A pause that comes with an inquiry's answer makes the caller as patient as a leader's reported queue does.
+3. After `NoOwner` from a node that paces it, a call waits longer, unless a later route comes.
+
+| healthy payments over 0.5 s in the first 6 s, and the longest | seed 2 | 3 | 5 | 10 |
+| --- | --- | --- | --- | --- |
+| before | 406, 1.1 s | 1,023, 1.1 s | 2,853, 2.9 s | 1,686, 1.4 s |
+| 1 alone | 19, 0.6 s | 513, 1.0 s | 2,199, 2.4 s | 1,049, 1.1 s |
+| 2 alone | 22, 0.7 s | 293, 0.8 s | 1,277, 2.2 s | 468, 1.0 s |
+| 3 alone | none | none | 381, 1.3 s | 1, 0.5 s |
+| 1 and 3 | none | none | 162, 1.1 s | none |
+| all | none | none | 2, 0.6 s | none |
+
+These were the worst four of twelve seeds. In those runs the third part's pause grew to 1 s. It is now 250 to 500 ms, since a slow seal gives the same refusal.
+
+**Cost.** On a congested node, a call may be up to 0.5 s late for the end of a seal or an election. More callers are patient after an overload, and so first inquire after 600 ms. A library of `158f405f` behaves as before.
+
+**Test.** `saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards`, which was the expected failure.

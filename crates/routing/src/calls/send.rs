@@ -89,6 +89,7 @@ impl<T> Calls<T> {
             call.attempt = None;
             return self.park(call.deadline, call);
         }
+        self.inquire_beside(&node, &call);
         // A leader that is suspected for a hiccup must not be sent a frame for each new call.
         let is_first = call.attempts == 0 && call.may_gather() && matches!(call.target, Target::Owner);
         if is_first && relay == Relay::No && !self.is_throttled(&node, &call) {

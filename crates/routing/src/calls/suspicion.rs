@@ -64,6 +64,8 @@ pub(super) struct Suspicion {
     is_seconded: bool,
     /// Until then a node's word on the leader's queue explains its silence, which is then no failure.
     pub excused_until: Duration,
+    /// Whether the leader has yet to answer an inquiry that went with a retry.
+    has_asked_leader: bool,
     rounds: usize,
     last_round: Duration,
     pub next_round: Duration,
@@ -148,6 +150,7 @@ impl<T> Calls<T> {
                 witnesses: BTreeMap::new(),
                 is_seconded: false,
                 excused_until: now,
+                has_asked_leader: false,
                 rounds: 0,
                 last_round: now,
                 next_round: now,
@@ -232,11 +235,25 @@ impl<T> Calls<T> {
         }
     }
 
+    /// A leader that has lost its majority refuses each retry as it would during an election, and only an inquiry makes it say that
+    /// the shard is lost. So one shares the frame of a client's retry.
+    pub(super) fn inquire_beside(&mut self, node: &Addr, call: &Call<T>) {
+        if self.refresh.is_some()
+            && call.reason == Some(Unavailable::NoOwner)
+            && call.is_for(node)
+            && let Some(suspicion) = call.route_id().and_then(|which| self.suspicions.get_mut(&which))
+            && !std::mem::replace(&mut suspicion.has_asked_leader, true)
+        {
+            self.outgoing.push((node.clone(), suspicion.question()));
+        }
+    }
+
     /// Takes a response that is for no open call, and so may be for an inquiry.
     pub(super) fn hear_testimony(&mut self, now: Duration, routes: &Routes, from: &Addr, id: u64, answer: &Answer) {
         let inquiry =
             self.suspicions.iter_mut().find(|(_, suspicion)| suspicion.id == id).map(|(&which, suspicion)| {
                 suspicion.is_seconded = *answer == Answer::Retry(Unavailable::NoOwner);
+                suspicion.has_asked_leader &= from != suspicion.leader();
                 (which, suspicion.last_round)
             });
         if let Some((which, sent)) = inquiry {

@@ -44,12 +44,11 @@ fn the_other_shards_serve_while_the_dead_ones_are_called_too() {
     serve_beside_dead_shards(1, true, 5, 2 * SECOND);
 }
 
-/// The survivors have little time to spare, and each of the crowd must find out that each shard is lost. Whether that is too
-/// much depends on which of them lead the other shards, so seeds are tried until one shows it.
+/// The survivors have little time to spare, and each of the crowd must find out that each shard is lost. What that costs
+/// depends on which of them lead which shards. In seed 5 one of them has led two of the lost ones.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "payments waited over 1s")]
-fn known_bug_24_saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards() {
+fn saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards() {
     (1..=10).for_each(|seed| serve_beside_dead_shards(seed, true, 10, SECOND));
 }
 
