@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use wire::{Addr, Condition, NodeCapacity};
 
-use crate::{Need, View, params::DISK_MOVE_PAUSES};
+use crate::{
+    Need, View,
+    params::{DISK_MOVE_PAUSES, OWN_DISK_MOVE_PAUSE},
+};
 
 /// A group's moves off nodes that were short of disk. A node says that it is fit once it holds less, so only these show that it has
 /// no room for this shard.
@@ -27,11 +30,18 @@ impl DiskMoves {
 
     /// A sound node that has been tried least. It may be strained, since only a split may relieve that.
     /// Each further try waits longer, so that full disks do not pass a shard around.
-    pub fn target(&self, need: &Need, mut others: Vec<NodeCapacity>, view: &View) -> Option<NodeCapacity> {
+    ///
+    /// The leader's own move ends its term, and these counts with it. So that waits until the other moves have come to rest, and then
+    /// takes only a node that has not been tried, or outwaits the longest pause of any other.
+    pub fn target(&self, from: &Addr, need: &Need, mut others: Vec<NodeCapacity>, view: &View) -> Option<NodeCapacity> {
         others.retain(|node| matches!(node.condition, Condition::Fit | Condition::Strained) && need.allows(node));
         let least = others.iter().map(|node| self.count(&node.addr)).min()?;
         others.retain(|node| self.count(&node.addr) == least);
-        let pause = DISK_MOVE_PAUSES[least.min(DISK_MOVE_PAUSES.len() - 1)];
+        let pause = match least {
+            _ if from != view.addr || self.counts.is_empty() => DISK_MOVE_PAUSES[least.min(DISK_MOVE_PAUSES.len() - 1)],
+            0 => OWN_DISK_MOVE_PAUSE,
+            _ => 2 * DISK_MOVE_PAUSES[DISK_MOVE_PAUSES.len() - 1],
+        };
         need.choose(&others).cloned().filter(|_| view.now >= self.last + pause)
     }
 }

@@ -55,7 +55,7 @@ impl MoveProposal {
             MoveReason::Drain | MoveReason::SharedMachine | MoveReason::SharedZone => need.choose(&others).cloned(),
             MoveReason::Overfilled => zones::emptier_node(source.first()?, need, others),
             MoveReason::Degraded => need.choose(&others).cloned().filter(|it| it.condition == Condition::Fit),
-            MoveReason::ShortOfDisk => self.disk_moves.target(need, others, view),
+            MoveReason::ShortOfDisk => self.disk_moves.target(&self.from.addr, need, others, view),
             MoveReason::Strain => relief_target(source.first()?, need, others),
             MoveReason::Headroom => consolidate::headroom_target(source.first()?, need, others, view),
             MoveReason::Consolidate(consolidation) => consolidation.target(source.first()?, need, &others),

@@ -139,6 +139,31 @@ fn two_full_disks_do_not_keep_passing_a_shard_between_them() {
     assert!(copies <= 3, "{copies}");
 }
 
+/// A disk is short only once it has held the shard for a second or two.
+#[test]
+fn a_shard_does_not_circle_among_disks_that_are_all_too_small_for_it() {
+    let mut cluster = Cluster::of(shape(7), 1, 1).with_accounts();
+    let mut holders = cluster.nodes_in_use();
+    let [_, copies] = [70, 50].map(|seconds| {
+        for _ in 0..seconds {
+            let mut full = std::mem::replace(&mut holders, cluster.nodes_in_use());
+            full.retain(|node| holders.contains(node));
+            (0..7).for_each(|node| _ = cluster.world.measure_disk(node, 1 << 40));
+            cluster.run_with_full_disks(&full, 1);
+        }
+        cluster.world.take_notes().iter().filter(|(_, it)| matches!(it, wire::Note::Created { .. })).count()
+    });
+    assert!(copies <= 1, "the shard was still copied {copies} times in 50 s");
+}
+
+#[test]
+fn a_shard_leaves_its_leaders_full_disk_too() {
+    let mut cluster = Cluster::of(shape(6), 1, 1).with_accounts();
+    let full = cluster.nodes_in_use();
+    cluster.run_with_full_disks(&full, 30);
+    assert!(cluster.nodes_in_use().iter().all(|node| !full.contains(node)));
+}
+
 #[test]
 fn no_split_chooses_an_idle_node_whose_disk_hangs() {
     let mut cluster = Cluster::of(shape(9), 1, 1).with_accounts();
