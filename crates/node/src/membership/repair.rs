@@ -30,7 +30,7 @@
 //!
 //! A repair waits for a node that has the memory. A node whose room other groups have taken since it answered refuses its learner.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use placement::{
     Need, View, ZoneReturn,
@@ -366,9 +366,13 @@ impl Repair {
 
     fn remove_learner(&mut self, goal: &Goal, group: &Group, cx: &Placing) -> Option<(Roster, String)> {
         let (roster, env) = (group.consensus.roster(), &*cx.net.env);
-        roster.learners.iter().enumerate().find_map(|(place, learner)| {
+        // If some must go, those that are furthest on stay.
+        let mut learners = Vec::from_iter(&roster.learners);
+        learners
+            .sort_by_key(|it| Reverse((group.is_responsive(it, env), group.consensus.progress(it.replica).matched)));
+        learners.iter().enumerate().find_map(|(place, &learner)| {
             let purpose = self.purpose(learner, goal, roster, cx.net.hints).filter(|it| {
-                let others = Vec::from_iter(it.staying.iter().copied().chain(&roster.learners[..place]));
+                let others = Vec::from_iter(it.staying.iter().chain(&learners[..place]).copied());
                 place < goal.vacancies && goal.admits(learner, &others, cx.net.hints)
             });
             let Some(purpose) = purpose else { return Some(remove(learner, "it is replaced or not needed", roster)) };

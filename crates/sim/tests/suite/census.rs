@@ -125,3 +125,14 @@ fn every_census_passes_while_shards_keep_splitting_and_merging() {
     let begun = world.calls()[first_call..].iter().filter(|it| matches!(it.reply, Some((_, Reply::Begun(Ok(_))))));
     assert!(begun.count() > handoffs * 9 / 10);
 }
+
+#[test]
+fn every_census_of_seven_replicas_passes_though_some_are_distant() {
+    for (seed, delay_ms) in (0..).zip([2, 5, 10, 20, 40, 80]) {
+        let mut world = cluster_of(Shape { replicas: 7, zones: 3, ..Shape::plain(9) }, 2, seed);
+        (3..9).for_each(|node| _ = world.inject(Fault::Distant { node, delay: delay_ms * MS / 2 }).unwrap());
+        world.run_for(5 * SECOND).unwrap();
+        let failed = Vec::from_iter((0..90).filter(|turn| !is_whole(&mut world, turn % 9)));
+        assert!(failed.is_empty(), "with a delay of {delay_ms} ms, these failed: {failed:?}");
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::{Ask, Error, Reply};
 use rayon::prelude::*;
 use sim::{
-    Damage, Fault, Shape, World,
+    Damage, Fault, Party, Shape, World,
     seeded::{self, Faults},
 };
 use wire::{Format, Formats, Roster};
@@ -191,6 +191,23 @@ fn a_learner_is_given_up_if_the_other_dies_and_has_no_successor() {
     cluster.run(cluster.world.shape().limits.replace_after + 5 * SECOND);
     assert_eq!(cluster.latest_roster().members().count(), 3);
     cluster.settle_at(5);
+}
+
+#[test]
+fn a_voter_that_is_lost_while_its_shard_grows_is_replaced_by_the_learner_that_is_further_on() {
+    for slow in 0..2 {
+        let mut cluster = Cluster::of(shape(5), 1, 1).with_accounts();
+        cluster.order_replicas(5);
+        cluster.flood_until(10_000, SECOND, |it| it.latest_roster().learners.len() == 2);
+        let Roster { voters, learners, .. } = cluster.latest_roster();
+        cluster.world.inject(Fault::Pause { node: Party::node_at(&learners[slow].addr), suspended: false }).unwrap();
+        cluster.run(SECOND / 2);
+        let node = voters.iter().map(|it| Party::node_at(&it.addr)).find(|&node| cluster.leads(node) == 0).unwrap();
+        let wipe = cluster.world.inject(Fault::Crash { node, loses_power: true, damage: Some(Damage::Wipe) }).unwrap();
+        cluster.world.heal(wipe).unwrap();
+        cluster.run(2 * SECOND);
+        assert!(cluster.latest_roster().voters.contains(&learners[1 - slow]), "learner {slow} was waited for");
+    }
 }
 
 #[test]
