@@ -12,5 +12,6 @@ Or the clients could send each payer's keys in order, which needs no look-up at 
 
 **A lead on memory.** With month-old keys, independent testing saw nodes reach 320 MiB under `--memory 256MiB`, where `158f405f` reached 260. It was not reproduced. By reading, such keys make a shard remember up to its limit,
 whose least value of a million records is a third of so small a node. A lower limit would bring this bug on sooner.
+Keys that are over an hour old now count as fresh, so they lengthen nothing: see `keys_that_are_older_than_any_backlog_keep_nothing_in_memory`. The memory was not measured again. The archive's cache of up to 128 MiB does not follow `--memory` either.
 
 **Test.** `known_bug_510_nor_do_they_at_a_shard_that_has_no_room_to_remember`.

@@ -15,6 +15,8 @@ const HARMLESS_KEYS: u64 = 1024;
 const HARMLESS_SHARE: u64 = 10;
 /// Retries succeed by chance, so the longest waits are up to this many times the 90th percentile.
 const TAIL_FACTOR: u32 = 4;
+/// An older key has waited in no backlog. It counts as fresh, or such keys would keep the memory full at any load.
+const MAX_WAIT_MS: u64 = 3_600_000;
 /// A key counts in its own period, and in the next.
 const PERIODS_PER_RETRY_WINDOW: u32 = 2;
 /// A new leader of a shard with more records than this forgets none by age until it has seen as many keys, or led for a period.
@@ -38,7 +40,7 @@ impl KeyAges {
     /// A key has had its first outcome at this time.
     #[inline]
     pub fn note(&mut self, id: TransferId, time: Timestamp) {
-        let age = u32::try_from(time.0.saturating_sub(id.date().0)).unwrap_or(u32::MAX);
+        let age = Some(time.0.saturating_sub(id.date().0)).filter(|&age| age <= MAX_WAIT_MS).unwrap_or(0) as u32;
         self.periods[0][(u32::BITS - age.leading_zeros()) as usize] += 1;
     }
 
@@ -68,6 +70,13 @@ mod tests {
     use super::*;
 
     const WINDOW: Duration = Duration::from_secs(60);
+
+    #[test]
+    fn keys_that_are_older_than_any_backlog_keep_nothing_in_memory() {
+        let (mut ages, time) = (KeyAges::new(Duration::ZERO), Timestamp(1 << 40));
+        (0..100_000).for_each(|n| ages.note(TransferId::new(time.minus(Duration::from_hours(720)), n), time));
+        assert_eq!(ages.window(WINDOW, u64::MAX, WINDOW), WINDOW);
+    }
 
     #[test]
     fn a_few_old_keys_keep_nothing_in_memory_and_many_do_until_they_stop() {
