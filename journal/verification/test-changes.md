@@ -2192,3 +2192,7 @@ No second reader has checked these yet.
 - The test of whole payments no longer excuses a lost fee within one shard.
 - `known_bug_555_*` is an ordinary test. `known_bug_556_*` sent its payment after the pause, with no admission, where `if_sequence` must still reject it. Its two successors send it as the guide says. No second reader has checked that.
 - The salvage's judge keeps its rules for a rebuilt capture and a rebuilt fare, since a retry still ends the hold and counts the cap. Seeds 0 to 1299 of `salvage` passed without both, so the four seeds that showed them no longer do.
+## The drills' HTTP callers retry as the packages do
+
+A retry used to avoid only its last node, and opened a connection of its own if none was idle. It now asks every node before it asks one again, and takes whichever connection is free first ([bug 352](../bugs/352-a-long-wait-after-a-zones-loss.md)).
+Rates, timeouts, backoffs and the judge are as they were, but nodes get fewer handshakes after a fault. No second reader has checked that.

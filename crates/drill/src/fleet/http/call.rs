@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use client::{Ask, Commit, Error, PayError, Reply, Unknown, Wait};
 use ledger::{Amount, Query};
 use serde::Deserialize;
+use smallvec::SmallVec;
 
 use crate::fleet::recorder::Ticket;
 
@@ -19,7 +20,8 @@ pub struct Call {
     pub client: usize,
     pub ask: Ask,
     pub ticket: Ticket,
-    pub last_node: Option<usize>,
+    /// The nodes that it has asked in this round over them.
+    pub asked: SmallVec<[usize; 2]>,
     pub failures: u32,
     /// What it was told before its credit had arrived.
     commit: Option<Commit>,
@@ -37,7 +39,16 @@ struct RefusedFreeze {
 
 impl Call {
     pub fn new(client: usize, ask: Ask, ticket: Ticket) -> Call {
-        Call { client, ask, ticket, last_node: None, failures: 0, commit: None, refused: None, sweep: None }
+        Call { client, ask, ticket, asked: SmallVec::new(), failures: 0, commit: None, refused: None, sweep: None }
+    }
+
+    /// The last of so many `nodes` begins the next round.
+    pub fn note_attempt(&mut self, node: usize, nodes: usize) {
+        self.asked.retain(|other| *other != node);
+        if self.asked.len() + 1 >= nodes {
+            self.asked.clear();
+        }
+        self.asked.push(node);
     }
 
     /// The recorder leaves a call of any kind unanswered after this.

@@ -2,7 +2,7 @@
 //!
 //! Each has its own pool of connections, spread over the nodes. As in the packages in `clients/`, a call takes the one that was
 //! used last. If all are busy the client opens another, and the call takes whichever is free first. After a timeout, a broken connection or an answer that is not
-//! final, the same request goes to another node.
+//! final, the same request goes to a node that it has not asked yet. It too takes whichever such connection is free first.
 //!
 //! A client that gathers does so as the packages in `clients/` do. A transfer leaves at once, unless a request has only
 //! just left. It then waits for the next moment, and goes in one batch with those that have come by then.
@@ -11,6 +11,8 @@ mod call;
 mod exchange;
 mod requests;
 mod responses;
+#[cfg(test)]
+mod tests;
 
 use std::{
     cmp::Reverse,
@@ -124,7 +126,7 @@ const KINDS: [Kind; 3] = [None, Some(Wait::Committed), Some(Wait::Settled)];
 struct Pool {
     /// The connections that are idle, and since when. The latest is last.
     idle: VecDeque<(usize, Duration)>,
-    open: usize,
+    open: Vec<usize>,
     spares: usize,
     /// When its last request of gathered transfers left.
     last_left: Duration,
@@ -190,7 +192,7 @@ impl HttpClients {
                 .send(key, |bytes| self.writer.single(&read, addr, bytes))
                 .with_context(|| turned_away(addr))?;
             self.pools[client].idle.push_back((key, Duration::ZERO));
-            self.pools[client].open += 1;
+            self.pools[client].open.push(key);
             keys.push((key, node));
         }
         for (key, node) in keys {
@@ -201,10 +203,13 @@ impl HttpClients {
         Ok(())
     }
 
-    /// Chooses the node for a client's next connection.
-    fn next_purpose(&mut self, client: usize, to_avoid: Option<usize>) -> Purpose {
+    /// Chooses the node for a client's next connection, which is to suit `call`.
+    fn next_purpose(&mut self, client: usize, call: Option<usize>) -> Purpose {
         let (next, count) = (&mut self.pools[client].next_node, self.nodes.len());
-        let node = if Some(*next) == to_avoid { (*next + 1) % count } else { *next };
+        let node = (*next..count)
+            .chain(0..*next)
+            .find(|node| call.is_none_or(|id| !self.calls[id].asked.contains(node)))
+            .unwrap_or(*next);
         *next = (node + 1) % count;
         Purpose { client, node, request: None, is_spare: false }
     }
@@ -242,8 +247,8 @@ impl HttpClients {
                 self.replies.push((self.calls.remove(id).ticket, Call::silence()));
             } else if self.must_wait(now, id) {
                 self.pools[client].lane(kind).queue.push_front(id);
-                return self.open_spare(now, client, kind);
-            } else if let Some(key) = self.take_connection(client, self.calls[id].last_node) {
+                return self.open_spare(now, id, kind);
+            } else if let Some(key) = self.take_connection(id) {
                 self.send(now, key, kind, id);
             } else {
                 self.retry(now, id, None);
@@ -251,27 +256,33 @@ impl HttpClients {
         }
     }
 
-    /// Whether a first attempt finds connections, but none that is idle. It closes those that have been idle too long.
+    fn suits(&self, key: usize, id: usize) -> bool {
+        !self.calls[id].asked.contains(&self.sockets[key].purpose.node)
+    }
+
+    /// Whether a call finds connections that suit it, but none that is idle. It closes those that have been idle too long.
     fn must_wait(&mut self, now: Duration, id: usize) -> bool {
-        let Call { client, last_node, .. } = self.calls[id];
+        let client = self.calls[id].client;
         while let Some(&(key, _)) =
             self.pools[client].idle.front().filter(|it| now.saturating_sub(it.1) > self.keep_alive)
         {
             self.close(now, key);
         }
-        let Pool { idle, open, spares, .. } = &self.pools[client];
-        last_node.is_none() && idle.is_empty() && open > spares
+        let Pool { idle, open, .. } = &self.pools[client];
+        !idle.iter().rev().any(|&(key, _)| self.suits(key, id))
+            && open.iter().any(|&key| !self.sockets[key].purpose.is_spare && self.suits(key, id))
     }
 
-    fn open_spare(&mut self, now: Duration, client: usize, kind: Kind) {
+    fn open_spare(&mut self, now: Duration, id: usize, kind: Kind) {
+        let client = self.calls[id].client;
         let pool = &mut self.pools[client];
         let waiting = if kind.is_some() { 1 } else { pool.lane(kind).queue.len() };
-        if pool.spares * CALLS_PER_DIAL >= waiting || pool.open >= connections(self.gathers) {
+        if pool.spares * CALLS_PER_DIAL >= waiting || pool.open.len() >= connections(self.gathers) {
             return;
         }
-        let purpose = Purpose { is_spare: true, ..self.next_purpose(client, None) };
+        let purpose = Purpose { is_spare: true, ..self.next_purpose(client, Some(id)) };
         if let Ok(key) = self.sockets.connect(client, &self.nodes[purpose.node], purpose) {
-            self.pools[client].open += 1;
+            self.pools[client].open.push(key);
             self.pools[client].spares += 1;
             self.timeouts.set(key, Some(now + 2 * TIMEOUT));
         }
@@ -281,16 +292,17 @@ impl HttpClients {
         KINDS.into_iter().for_each(|kind| self.serve_queue(now, client, kind));
     }
 
-    fn take_connection(&mut self, client: usize, to_avoid: Option<usize>) -> Option<usize> {
+    fn take_connection(&mut self, id: usize) -> Option<usize> {
+        let client = self.calls[id].client;
+        let elsewhere = self.pools[client].idle.iter().rposition(|&(key, _)| self.suits(key, id));
         let Pool { idle, open, .. } = &mut self.pools[client];
-        let elsewhere = idle.iter().rposition(|&(key, _)| Some(self.sockets[key].purpose.node) != to_avoid);
-        let place = elsewhere.or((*open >= connections(self.gathers)).then_some(0));
+        let place = elsewhere.or((open.len() >= connections(self.gathers)).then_some(0));
         place.and_then(|place| idle.remove(place)).map(|(key, _)| key).or_else(|| {
-            let purpose = self.next_purpose(client, to_avoid);
+            let purpose = self.next_purpose(client, Some(id));
             self.sockets
                 .connect(client, &self.nodes[purpose.node], purpose)
                 .ok()
-                .inspect(|_| self.pools[client].open += 1)
+                .inspect(|&key| self.pools[client].open.push(key))
         })
     }
 
@@ -305,7 +317,7 @@ impl HttpClients {
             exchange = gather(first, &mut pool.lane(kind).queue, &self.calls);
         }
         let ids = exchange.calls();
-        ids.iter().for_each(|&id| self.calls[id].last_node = Some(node));
+        ids.iter().for_each(|&id| self.calls[id].note_attempt(node, self.nodes.len()));
 
         let (addr, Call { ask, failures, .. }) = (&self.nodes[node], &self.calls[first]);
         let sent = self.sockets.send(key, |bytes| match kind.filter(|_| ids.len() > 1) {
@@ -337,7 +349,7 @@ impl HttpClients {
     fn close(&mut self, now: Duration, key: usize) {
         let Purpose { client, request, is_spare, .. } = self.sockets.close(key);
         self.timeouts.set(key, None);
-        self.pools[client].open -= 1;
+        self.pools[client].open.retain(|&open| open != key);
         self.pools[client].idle.retain(|&(idle, _)| idle != key);
         self.pools[client].spares -= usize::from(is_spare);
         let Some(UnderWay { kind, exchange }) = request else { return };
