@@ -17,8 +17,8 @@ which cuts links by chance and in either direction at the seals of 120 splits an
 **A damaged parcel.** One that was damaged after the seal cost a whole copy, which for a large shard outlasts 2 s. From format 3 each parcel travels with a checksum, and the receiver's node refuses one that fails it before anything is logged,
 so only that parcel is sent again. The test is `a_large_range_whose_closing_parcel_is_damaged_is_served_within_two_seconds`, in `crates/sim/tests/scripts/many_seeds.rs`. It costs a new operation, and a hash of each parcel at either end.
 
-**Still open.** A parcel that is damaged in memory, before its checksum is made or after it is checked, still costs a whole copy: `known_bug_28_*` in the same file. Keeping the copy as it was before the closing parcel would not mend that.
-The giver would send the same bad bytes again, or the bad record may have come in any earlier parcel.
+**Damage in memory.** A parcel that was damaged before its checksum was made, or after it was checked, still cost a whole copy. From format 5 [only the buckets that differ](../decisions/patching-a-spoiled-copy.md) are copied again.
+The tests are the former `known_bug_28_*`, and `a_patch_mends_any_damage_to_a_closing_parcel_*`, which flips each bit in turn and first sends a patch that mends nothing.
 
 **It once seemed fixed.** `known_bug_28_*` stopped panicking, and we guessed that forgetting archived records had made its range small. A trace showed that the first copy had come to outlast the 11 s
 that the script gave it, so the damage and the payment both came before the seal. The test of the checksum shares that script, and so tested nothing either. Both wait for the seal and assert it, and the bug shows again.

@@ -2,6 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -212,6 +214,11 @@ pub enum Step {
     /// Either side: this marker shows that the handoff has ended. A sealed giver drops its frozen records,
     /// and a receiver that was never activated drops its staging.
     Discard(Marker),
+    /// Giver, once sealed: `Pack`, for a receiver that keeps what it has staged. It passes over the buckets whose numbers are
+    /// in `sound`, and has each other one emptied before it is copied. Since format 5.
+    PackPatch { handoff: Handoff, imported: u64, records: u32, sound: BTreeSet<u32> },
+    /// Receiver: `Import`, but a parcel that opens a copy leaves the staged records in place. Since format 5.
+    Patch { handoff: Handoff, parcel: Parcel },
 }
 
 impl From<Step> for Command {

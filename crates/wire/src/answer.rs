@@ -139,6 +139,11 @@ pub enum Answer {
     Ruled(Box<Ruled>),
     /// `Account`, for one that is closed. Since format 4.
     ClosedAccount(Account),
+    /// `Spoiled`, for a giver that has sealed, with the digest of each bucket that is staged. Since format 5.
+    SpoiledInPart {
+        parcel: u64,
+        digests: Vec<u64>,
+    },
 }
 
 impl Answer {
@@ -196,7 +201,11 @@ pub enum Unavailable {
     #[error("the archive is still being searched")]
     Searching,
     /// Unlike `Overloaded`, it says nothing about the caller's other requests, which must not wait behind this one.
-    #[error("the node has as many requests of this kind as it can take")]
+    /// So it also stands for each later reason of that kind, which an earlier client could not decode.
+    #[error(
+        "the request waits for room among those of its kind, for the nodes' clocks to agree, for an overdue hold's expiry, or for \
+         `pennyrail resume` after a salvage; see `pennyrail status`"
+    )]
     Crowded,
     #[error("{}", Denial::TooFast)]
     TooFast,

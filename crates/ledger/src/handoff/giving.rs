@@ -1,6 +1,6 @@
 //! The giver's side. All of it is replicated, so any replica that comes to lead has the same parcels to send.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -63,11 +63,18 @@ impl Giving {
         self.copier.as_ref().map_or(0, Copier::changes)
     }
 
-    pub(super) fn pack(&mut self, store: &Store, cursors: &Cursors, imported: u64, records: u32) {
+    pub(super) fn pack(
+        &mut self,
+        store: &Store,
+        cursors: &Cursors,
+        imported: u64,
+        records: u32,
+        sound: Option<&BTreeSet<u32>>,
+    ) {
         self.parcels.retain(|parcel| parcel.number >= imported);
         while let Some(copier) = &mut self.copier {
             let is_last = !copier.is_behind();
-            let batch = copier.step(store, records);
+            let batch = copier.step_over(store, records, sound);
             let closes = is_last && self.sealed && copier.has_walked_all();
             let cursors = closes.then(|| {
                 self.copier = None;
@@ -89,7 +96,7 @@ impl Giving {
             return Err(Refusal::Stale);
         }
         self.sealed = true;
-        self.pack(store, cursors, 0, 0);
+        self.pack(store, cursors, 0, 0, None);
         Ok(())
     }
 

@@ -11,6 +11,8 @@
 mod giving;
 mod taking;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -56,14 +58,31 @@ impl Shard {
         };
     }
 
+    /// The digest of each bucket that a receiver has staged.
+    pub fn staged_digests(&self) -> Vec<u64> {
+        let staged = self.taking().into_iter().flat_map(|taking| self.store.bucket_digests(taking.handoff().moving()));
+        staged.map(|(_, digest)| digest).collect()
+    }
+
+    /// The moving buckets that a giver need not copy again, given its receiver's [digests](Shard::staged_digests).
+    pub fn sound_buckets(&self, staged: &[u64]) -> BTreeSet<u32> {
+        let own = self.giving().into_iter().flat_map(|giving| self.store.bucket_digests(giving.handoff().moving()));
+        own.zip(staged).filter(|((_, own), staged)| own == *staged).map(|((number, _), _)| number).collect()
+    }
+
     fn take_step(&mut self, step: Step) -> Result<Applied, Refusal> {
         match step {
             Step::Begin { handoff, address } => self.begin(handoff, address)?,
             Step::Expect(handoff) => return self.expect(handoff),
             Step::Pack { handoff, imported, records } => {
-                self.state.giving_of(handoff)?.pack(&self.store, &self.cursors, imported, records)
+                self.state.giving_of(handoff)?.pack(&self.store, &self.cursors, imported, records, None)
             }
-            Step::Import { handoff, parcel } => return self.import(handoff, &parcel),
+            Step::PackPatch { handoff, imported, records, sound } => {
+                let giving = Some(self.state.giving_of(handoff)?).filter(|it| it.is_sealed()).ok_or(Refusal::Stale)?;
+                giving.pack(&self.store, &self.cursors, imported, records, Some(&sound))
+            }
+            Step::Import { handoff, parcel } => return self.import(handoff, &parcel, false),
+            Step::Patch { handoff, parcel } => return self.import(handoff, &parcel, true),
             Step::Seal(handoff) => self.seal(handoff)?,
             Step::Repack { handoff, spoiled } => self.state.giving_of(handoff)?.repack(&self.store, spoiled)?,
             Step::Abort(handoff) => self.abort(handoff)?,
@@ -105,9 +124,9 @@ impl Shard {
         Ok(Applied::Staged { next: self.state.taking_of(handoff)?.next() })
     }
 
-    fn import(&mut self, handoff: Handoff, parcel: &Parcel) -> Result<Applied, Refusal> {
+    fn import(&mut self, handoff: Handoff, parcel: &Parcel, is_patch: bool) -> Result<Applied, Refusal> {
         let taking = self.state.taking_of(handoff)?;
-        let Some(cursors) = taking.import(&mut self.store, parcel)? else {
+        let Some(cursors) = taking.import(&mut self.store, parcel, is_patch)? else {
             return Ok(Applied::Staged { next: taking.next() });
         };
         self.cursors.adopt(&cursors);

@@ -29,10 +29,15 @@ impl Taking {
     }
 
     /// Stages the parcel, unless it is a repeat or leaves a gap. Gives the moving keys' cursors if it closed the copy.
-    pub(super) fn import(&mut self, store: &mut Store, parcel: &Parcel) -> Result<Option<Cursors>, Refusal> {
+    pub(super) fn import(
+        &mut self,
+        store: &mut Store,
+        parcel: &Parcel,
+        is_patch: bool,
+    ) -> Result<Option<Cursors>, Refusal> {
         let fits = (parcel.number == self.next && !self.spoiled) || (parcel.number > self.next && parcel.opens);
         if fits {
-            if parcel.opens {
+            if parcel.opens && !is_patch {
                 store.clear(self.handoff.moving());
             }
             let staged = self.stage(store, parcel);

@@ -4,7 +4,10 @@
 //! the copier's place. Each step extends that by walking on. Each change before the place, deletions included,
 //! joins the backlog; a change at or after it needs nothing, as the walk will find its result.
 
-use std::{collections::VecDeque, ops::ControlFlow};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::ControlFlow,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -125,13 +128,22 @@ impl Copier {
     }
 
     /// The backlog, and then up to `records` more of the walk.
-    pub fn step(&mut self, store: &Store, mut records: u32) -> Batch {
+    pub fn step(&mut self, store: &Store, records: u32) -> Batch {
+        self.step_over(store, records, None)
+    }
+
+    /// With `sound`, the step patches an earlier copy of a frozen prefix: it replaces every bucket but those.
+    pub fn step_over(&mut self, store: &Store, mut records: u32, sound: Option<&BTreeSet<u32>>) -> Batch {
         if let Some((changes, _)) = self.overflow.pop_front() {
             return Batch { changes, check: None };
         }
         let numbers = store.numbers(self.prefix);
         while let Some(Place { bucket, part }) = self.next {
-            if let Some(contents) = store.shelves[bucket].bucket()
+            let is_sound = sound.is_some_and(|sound| sound.contains(&(bucket as u32)));
+            if sound.is_some() && !is_sound && part == Part::Header {
+                self.write(&Piece::Change(Change::Clear(store.prefix_of(store.key(bucket)))));
+            }
+            if let Some(contents) = store.shelves[bucket].bucket().filter(|_| !is_sound)
                 && let ControlFlow::Break(part) = self.walk(contents, store.key(bucket), part, &mut records)
             {
                 self.next = Some(Place { bucket, part });
@@ -264,6 +276,11 @@ impl Store {
             return Err(Invalid("copy digest mismatch"));
         }
         Ok(check.buckets == self.numbers(prefix).len())
+    }
+
+    /// The number and the digest of each of the prefix's buckets.
+    pub fn bucket_digests(&self, prefix: Prefix) -> impl Iterator<Item = (u32, u64)> {
+        self.numbers(prefix).map(|number| (number as u32, self.shelves[number].digest.0))
     }
 
     fn check(&self, prefix: Prefix, buckets: usize) -> Option<Check> {

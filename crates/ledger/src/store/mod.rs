@@ -266,9 +266,12 @@ impl Store {
         assert!(prefix.depth() <= self.depth, "a prefix is deeper than the store's buckets");
         let numbers = self.numbers(prefix);
         self.streams.retain(|stream| !prefix.contains(stream.0));
-        self.expiries.retain(|(_, number)| !numbers.contains(number));
         self.timed.retain(|&(key, _)| !prefix.contains(key));
-        for bucket in self.shelves[numbers.clone()].iter_mut().filter_map(|shelf| std::mem::take(shelf).bucket) {
+        for number in numbers.clone() {
+            let Some(bucket) = std::mem::take(&mut self.shelves[number]).bucket else { continue };
+            if let Some(expiry) = bucket.restricted.first_expiry() {
+                self.expiries.remove(&(expiry, number));
+            }
             self.counts.accounts -= bucket.accounts.len() as u64;
             self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();
             self.counts.restrictions -= bucket.restricted.weight;

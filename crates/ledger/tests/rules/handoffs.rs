@@ -148,6 +148,53 @@ fn no_damage_to_a_parcel_gets_into_service_and_a_repack_recovers_even_after_the_
 }
 
 #[test]
+fn a_patch_mends_any_damage_to_a_closing_parcel_and_carries_only_the_buckets_that_differ() {
+    let accounts = Vec::from_iter((0..20).map(|nth| under("1", nth)));
+    let (a, b) = (under("0", 0), accounts[0]);
+    let sealed = || {
+        let mut low = funded(&[&accounts[..], &[a]].concat());
+        let (handoff, mut high) = begin_split(&mut low, 2);
+        high.import(handoff, [low.pack(u32::MAX)]).unwrap();
+        low.pay(transfer(100, b, a, 40)).unwrap();
+        let early = Step::PackPatch { handoff, imported: 0, records: 1, sound: Default::default() };
+        assert_eq!(low.step(early), Err(Refusal::Stale));
+        low.step(Step::Seal(handoff)).unwrap();
+        (low, handoff, high)
+    };
+    let (low, handoff, mut whole) = sealed();
+    whole.import(handoff, low.parcels()).unwrap();
+    let (closing, mut patches) = (low.parcels().pop().unwrap(), 0);
+
+    for bit in 0..closing.contents.len() * 8 {
+        let ((mut low, handoff, mut high), mut contents) = (sealed(), closing.contents.to_vec());
+        contents[bit / 8] ^= 1 << (bit % 8);
+        let mut result = high.import(handoff, [Parcel { contents: contents.into(), ..closing }]);
+        // The first patch wrongly takes every bucket for sound.
+        for is_mistaken in [true, false] {
+            let Err(Refusal::Spoiled { parcel: spoiled }) = result else { break };
+            let staged = high.staged_digests();
+            let sound = if is_mistaken { (0..1 << DEPTH).collect() } else { low.sound_buckets(&staged) };
+            assert!(sound.len() + 2 >= staged.len(), "bit {bit} spoiled over two buckets");
+            low.step(Step::Repack { handoff, spoiled }).unwrap();
+            while !low.giving().unwrap().is_packed() {
+                low.step(Step::PackPatch { handoff, imported: 0, records: 3, sound: sound.clone() }).unwrap();
+            }
+            for parcel in low.parcels() {
+                result = high.step(Step::Patch { handoff, parcel });
+            }
+            patches += usize::from(!is_mistaken);
+        }
+        assert_eq!((result, high.digest()), (Ok(Applied::Done), whole.digest()), "bit {bit}");
+        assert_eq!(
+            (high.size(), high.records(), high.unarchived()),
+            (whole.size(), whole.records(), whole.unarchived())
+        );
+        assert!(accounts.iter().all(|&id| high.account(id) == whole.account(id)), "bit {bit}");
+    }
+    assert!(patches > 300);
+}
+
+#[test]
 fn parcels_stay_small_however_big_the_bucket_or_the_backlog() {
     let (till, a) = (under("1", 0), under("0", 0));
     let mut low = funded(&[till, a]);

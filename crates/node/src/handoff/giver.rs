@@ -8,12 +8,16 @@
 //! only straight after a full round trip through both logs, with little left to send. If its leader then loses its links to the
 //! receiver, other nodes pass the last parcels on, and gossip brings the news of the activation.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use ledger::{Giving, Handoff, Parcel, Receiver, Step};
 use rand::seq::IteratorRandom;
 use routing::{Routes, Target};
-use wire::{Addr, Answer, Birth, Create, Intent, Member, Note, Op, PeerOp, ReplicaId, Roster, Stage};
+use wire::{Addr, Answer, Birth, Create, Format, Intent, Member, Note, Op, PeerOp, ReplicaId, Roster, Stage};
 
 use super::{
     lightening::Lightening,
@@ -80,6 +84,8 @@ pub(crate) struct Giver {
     imported: u64,
     sent: u64,
     calls: usize,
+    /// The buckets that were right in a copy that was spoiled after the seal. A mistake here only spoils the next copy too.
+    sound: BTreeSet<u32>,
     rounds: u32,
     /// When every record had been packed, so that only changes were left to send.
     packed_at: Option<Duration>,
@@ -146,6 +152,7 @@ impl Giver {
             imported: 0,
             sent: 0,
             calls: 0,
+            sound: BTreeSet::new(),
             rounds: 0,
             packed_at: None,
             copy: CopyJob::frugal(group.inflow()),
@@ -316,7 +323,12 @@ impl Giver {
                 }
                 return;
             }
-            &Answer::Spoiled { parcel } => self.receiver = ReceiverState::Spoiled { parcel },
+            &Answer::Spoiled { parcel } => {
+                (self.receiver, self.sound) = (ReceiverState::Spoiled { parcel }, BTreeSet::new())
+            }
+            &Answer::SpoiledInPart { parcel, ref digests } => {
+                (self.receiver, self.sound) = (ReceiverState::Spoiled { parcel }, group.shard.sound_buckets(digests))
+            }
             // Nothing undoes a seal, so a refusal that comes after it must not stop the packing.
             Answer::Conflict(reason) if self.stage < Stage::Sealed => {
                 self.receiver = ReceiverState::Refused(reason.clone())
@@ -426,6 +438,9 @@ impl Giver {
             let least = net.env.config.limits.slice_records * slices.min(MAX_MERGED_SLICES) as u32;
             slots.next_step(&mut self.copy, priority, group.inflow(), net.env)?.max(least)
         };
+        if giving.is_sealed() && net.env.format >= Format::V5 {
+            return Some(Step::PackPatch { handoff: self.handoff, imported, records, sound: self.sound.clone() });
+        }
         // Meanwhile, empty parcels show each side that the other is still there.
         let is_lightening = !giving.is_packed() && !giving.is_sealed() && self.lightening.step(&group.shard, records);
         let records = if is_lightening { 0 } else { records };

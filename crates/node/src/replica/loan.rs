@@ -68,7 +68,7 @@ impl Tally {
             if let Command::Handoff(step) = command {
                 self.steps += 1;
                 self.imports += usize::from(
-                    matches!(&**step, Step::Import { parcel, .. } if parcel.contents.len() > EMPTY_PARCEL_BYTES),
+                    matches!(&**step, Step::Import { parcel, .. } | Step::Patch { parcel, .. } if parcel.contents.len() > EMPTY_PARCEL_BYTES),
                 );
             }
         }

@@ -1,12 +1,15 @@
 //! Checks that nothing is sent that an earlier version could not read. Every simulated version is this code, and could.
 
-use ledger::{Command, Timestamp};
+use ledger::{Command, Step, Timestamp};
 use wire::{Format, Formats, Joint, Packet, PeerMessage, Roster};
 
 use crate::Failure;
 
 /// The oldest format in service that has a message, and all that it carries.
 fn since(message: &PeerMessage) -> Format {
+    if matches!(message, PeerMessage::Response(it) if matches!(it.answer, wire::Answer::SpoiledInPart { .. })) {
+        return Format::V5;
+    }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
     let rosters = entries.clone().filter(|entry| entry.changes_roster).map(|entry| {
         match postcard::from_bytes::<Roster>(&entry.data).expect("a roster could not be decoded").joint {
@@ -20,6 +23,7 @@ fn since(message: &PeerMessage) -> Format {
     });
     let since = |command| match command {
         Command::ClearCap(_) => Format::V5,
+        Command::Handoff(step) if matches!(*step, Step::PackPatch { .. } | Step::Patch { .. }) => Format::V5,
         Command::Resume(_) | Command::CompleteRebuilt { .. } | Command::PayAs { .. } | Command::Fund { .. } => {
             Format::V5
         }

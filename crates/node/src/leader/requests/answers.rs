@@ -1,7 +1,7 @@
 //! Answers the requests of an entry when it is applied.
 
 use ledger::{AccountId, Applied, Cut, FeedProgress, Giving, Outcome, Prefix, Query, Refusal, Transfer, Want};
-use wire::{Answer, DataOp, Note, Op, PeerOp, RaftEntry, SalvageAnswer, Stage, Unavailable};
+use wire::{Answer, DataOp, Format, Note, Op, PeerOp, RaftEntry, SalvageAnswer, Stage, Unavailable};
 
 use crate::{
     context::{Context, LongRead, PendingRequest},
@@ -184,6 +184,11 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             Answer::Invalid(refusal.to_string())
         }
         (Err(Refusal::Outdated), _) => Answer::Retry(Unavailable::Outdated),
+        (Err(Refusal::Spoiled { parcel }), Op::Peer(PeerOp::Import { is_sealed: true, .. }))
+            if cx.env.format >= Format::V5 =>
+        {
+            Answer::SpoiledInPart { parcel, digests: group.shard.staged_digests() }
+        }
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
         (Err(Refusal::PayeeUnchecked), _) if request.is_unanswered() => Answer::Retry(Unavailable::Unreachable),
         // A seal was applied first, and the payer or the payee has moved to another shard.

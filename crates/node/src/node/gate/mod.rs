@@ -95,7 +95,8 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
         Status(_) | StatusAndFacts(..) | ReceiverRoster(_) | Reached(_) | Whole(_) | Capacity(_) => false,
         Trusted(_) | Backup(_) | Salvage(_) => false,
         // Only nodes get these, and what they conclude passes their own gates.
-        Holds(_) | Currencies { .. } | Delivered(_) | Staged { .. } | Spoiled { .. } | Load { .. } => false,
+        Holds(_) | Currencies { .. } | Delivered(_) | Load { .. } => false,
+        Staged { .. } | Spoiled { .. } | SpoiledInPart { .. } => false,
         Cut { .. } | Copy { .. } | Cursors(_) | Backlog { .. } | InFlight(_) => false,
     }
 }

@@ -132,11 +132,10 @@ fn a_large_range_whose_closing_parcel_is_damaged_is_served_within_two_seconds() 
     assert_served_despite("garble");
 }
 
-/// This damage costs a whole copy, which `hard-cases/spoiled-after-the-seal` makes in time only because its shard is small.
+/// No checksum shows this damage, and a whole copy would take too long.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "a damaged parcel closed the range for over 2 seconds")]
-fn known_bug_28_a_large_range_whose_closing_parcel_is_damaged_in_memory_is_served_within_two_seconds() {
+fn a_large_range_whose_closing_parcel_is_damaged_in_memory_is_served_within_two_seconds() {
     assert_served_despite("garble in_memory=true");
 }
 
