@@ -550,6 +550,6 @@ mod tests {
         assert!(group.shard.giving().unwrap().parcels().is_empty());
         giver.answered(&Answer::Conflict("a node of the new shard has been wiped".into()), group, net.env);
         let step = giver.next_step(&proposals, group, slots, net);
-        assert!(matches!(step, Some(Step::Pack { .. })), "the sealed range waits for ever, after {step:?}");
+        assert!(matches!(step, Some(Step::PackPatch { .. })), "the sealed range waits for ever, after {step:?}");
     }
 }

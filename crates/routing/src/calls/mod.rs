@@ -258,8 +258,10 @@ impl<T> Calls<T> {
             if let Answer::Routes(fetched) = &response.answer {
                 fetched.iter().for_each(|route| _ = routes.learn(route.clone()));
             }
-            // An informant that is congested itself shows that more inquiries would do harm.
-            self.health.note_lag(now, Duration::from_millis(response.pause_ms.into()).min(Response::MAX_PAUSE));
+            // An outage has congested its survivors, and inquiries about their other shards would keep them so.
+            if response.answer == Answer::Retry(Unavailable::Unreachable) {
+                self.health.note_lag(now, Duration::from_millis(response.pause_ms.into()).min(Response::MAX_PAUSE));
+            }
             self.review_suspicions(now, routes);
             self.hear_testimony(now, routes, from, response.id, &response.answer);
             return None;

@@ -242,6 +242,7 @@ impl<T> Calls<T> {
             && call.reason == Some(Unavailable::NoOwner)
             && call.is_for(node)
             && let Some(suspicion) = call.route_id().and_then(|which| self.suspicions.get_mut(&which))
+            && suspicion.route.roster.voters.len() > 1
             && !std::mem::replace(&mut suspicion.has_asked_leader, true)
         {
             self.outgoing.push((node.clone(), suspicion.question()));
