@@ -6,7 +6,9 @@
 
 **Cause.** Only the leader remembers which nodes it has tried. It moved off its own disk too, so nearly every move made a new leader, which paused for nothing.
 
-**Fix.** Once it has moved another voter, a leader moves its own replica only after 10 s without such a move, and only to a node that it has not tried. For any other it waits twice as long as the longest pause of the others' moves.
+**Fix.** A leader moves its own replica only once it has led for 10 s without moving another, and only to a node that it has not tried. For any other it waits twice as long as the longest pause of the others' moves.
+
+The first version let a leader that had moved nobody go at once. Its test passed by chance, until another change shifted the run: each new leader then moved itself first, 73 times in 50 s.
 
 A node could instead report less room for accounts after it has been short. We did not build that: it would also keep repairs and splits from a disk that has since been mended.
 

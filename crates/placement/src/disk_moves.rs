@@ -15,13 +15,18 @@ use crate::{
 pub(crate) struct DiskMoves {
     /// How many of them each node has been the source or the target of.
     counts: BTreeMap<Addr, usize>,
-    last: Duration,
+    /// When the last of them began, or else when this leader first looked for a move.
+    last: Option<Duration>,
 }
 
 impl DiskMoves {
+    pub fn note_look(&mut self, now: Duration) {
+        self.last.get_or_insert(now);
+    }
+
     pub fn note(&mut self, nodes: [&Addr; 2], now: Duration) {
         nodes.into_iter().for_each(|node| *self.counts.entry(node.clone()).or_default() += 1);
-        self.last = now;
+        self.last = Some(now);
     }
 
     fn count(&self, node: &Addr) -> usize {
@@ -38,10 +43,10 @@ impl DiskMoves {
         let least = others.iter().map(|node| self.count(&node.addr)).min()?;
         others.retain(|node| self.count(&node.addr) == least);
         let pause = match least {
-            _ if from != view.addr || self.counts.is_empty() => DISK_MOVE_PAUSES[least.min(DISK_MOVE_PAUSES.len() - 1)],
+            _ if from != view.addr => DISK_MOVE_PAUSES[least.min(DISK_MOVE_PAUSES.len() - 1)],
             0 => OWN_DISK_MOVE_PAUSE,
             _ => 2 * DISK_MOVE_PAUSES[DISK_MOVE_PAUSES.len() - 1],
         };
-        need.choose(&others).cloned().filter(|_| view.now >= self.last + pause)
+        need.choose(&others).cloned().filter(|_| view.now >= self.last.unwrap_or(view.now) + pause)
     }
 }

@@ -184,7 +184,7 @@ pub const STALE_CHANGE: Duration = Duration::from_secs(20);
 /// given way to a repair. After that the node probably lacks the room.
 pub const DISK_MOVE_PAUSES: [Duration; 4] =
     [Duration::ZERO, Duration::from_secs(5), Duration::from_secs(60), Duration::from_secs(900)];
-/// The pause after another voter's move before a leader moves off a full disk of its own. By then the other has shown whether it has room.
+/// The pause after its election, or another voter's move, before a leader moves off a full disk of its own. By then the other has shown whether it has room.
 pub const OWN_DISK_MOVE_PAUSE: Duration = Duration::from_secs(10);
 /// Among more shards than this, only so many look after each pause, at random, unless a node must be vacated. At a peak or after
 /// one every shard has a reason to look, and each look may open a dozen connections.

@@ -105,6 +105,7 @@ impl Rebalancer {
             return None;
         }
         self.next_look = view.now + Duration::from_millis(rng.random_range(MOVE_PAUSE_MS));
+        self.disk_moves.note_look(view.now);
 
         let voters = &shard.roster.voters;
         // They take turns, since one may have no place to go to.
