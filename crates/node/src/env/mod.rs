@@ -32,6 +32,8 @@ pub(crate) struct Env {
     pub cluster_config: Option<ClusterConfig>,
     /// The number of replicas, if the policy has one.
     pub chosen_replicas: Option<u8>,
+    /// Whether any policy has ever named a number of replicas.
+    pub may_have_resized: bool,
     /// The latest that the cluster is known to write. Nothing may be written that a build with only this one cannot read.
     pub format: Format,
     /// Monotonic time, as of the present event or turn.
@@ -78,6 +80,7 @@ impl Env {
             identity,
             cluster_config,
             chosen_replicas: None,
+            may_have_resized: false,
             now,
             wal,
             kept_log: Share::default(),
@@ -114,7 +117,7 @@ impl Env {
     /// A group with fewer voters is still growing from its founder. It serves nothing, and is never unanimous.
     pub fn min_voters(&self) -> u8 {
         let founded = self.cluster_config();
-        if self.chosen_replicas.is_some() { founded.min_replicas() } else { founded.replicas }
+        if self.may_have_resized { founded.min_replicas() } else { founded.replicas }
     }
 
     /// Makes sure that there is a turn no later than `time`.

@@ -333,7 +333,7 @@ impl Repair {
         let (env, wanted) = (&*cx.net.env, spread.replicas);
         let mut sound = Vec::from_iter(roster.voters.iter().filter(|voter| !self.is_lost(voter, group, env)));
         if roster.voters.len() > wanted {
-            sound = voters_to_keep(sound, spread, group, cx);
+            sound = voters_to_keep(sound, spread, self, group, cx);
         }
         let is_short = sound.len() < wanted;
         // While the first group grows, a newcomer takes nobody's place, and so not a lost voter's machine either.
@@ -569,10 +569,17 @@ impl Repair {
 }
 
 /// Those of its `sound` voters that a group keeps when it has too many. Groups on the same nodes tend to keep the same ones.
-fn voters_to_keep<'a>(mut sound: Vec<&'a Member>, spread: Spread, group: &Group, cx: &Placing) -> Vec<&'a Member> {
+fn voters_to_keep<'a>(
+    mut sound: Vec<&'a Member>,
+    spread: Spread,
+    repair: &Repair,
+    group: &Group,
+    cx: &Placing,
+) -> Vec<&'a Member> {
     let (hints, env) = (cx.net.hints, &*cx.net.env);
     sound.sort_by_key(|&it| {
-        let (follows, must_go) = (it.replica != group.consensus.id(), hints.intent(&it.addr) != Intent::Serve);
+        let (follows, must_go) =
+            (it.replica != group.consensus.id(), hints.intent(&it.addr) != Intent::Serve || repair.must_go(it, hints));
         (follows, !group.is_responsive(it, env), must_go, &it.addr)
     });
     let picked = spread.pick(sound.into_iter().map(|voter| (voter, hints.domain_of(voter))), |(_, domain)| domain);

@@ -26,6 +26,8 @@ pub struct Recovery {
     /// Oldest first.
     pub(crate) node_records: Vec<NodeRecord>,
     pub(crate) policy: Option<(u64, Policy)>,
+    /// The first policy that named a number of replicas.
+    pub(crate) resizing: Option<(u64, Policy)>,
     pub(crate) time: Option<LoggedTime>,
     pub(crate) jumps: wire::Jumps,
     pub(crate) tokens: Tokens,
@@ -82,7 +84,10 @@ impl Recovery {
             Record::Joined(cluster_config) => self.cluster_config = Some(cluster_config),
             Record::Met(nodes) => self.nodes.extend(nodes),
             Record::Node(node_record) => self.node_records.push(node_record),
-            Record::Policy(version, policy) => self.policy = Some((version, policy)),
+            Record::Policy(version, policy) => {
+                self.policy = Some((version, policy));
+                self.resizing = self.resizing.or(wire::PolicyVersion(version).replicas().and(self.policy));
+            }
             Record::Token(token) => _ = self.tokens.merge(&token),
             Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Time(time) => self.time = Some(LoggedTime { time, ..LoggedTime::default() }),

@@ -44,15 +44,30 @@ fn a_shard_splits_while_a_zone_is_leaving_on_notice_and_after_it_has_gone() {
     }
 }
 
-#[test]
-fn a_voter_that_has_no_room_for_its_snapshot_is_replaced() {
-    let limits = Limits { tail_bytes: 10_000, slice_records: 16, ..shape(4).limits };
+/// One of the followers has missed so much that it needs a copy. Gives its node too.
+fn with_a_voter_far_behind(shape: Shape) -> (Cluster, usize) {
+    let limits = Limits { tail_bytes: 10_000, slice_records: 16, ..shape.limits };
     let capacity = Capacity { link_bandwidth: Some(5_000_000), ..Capacity::default() };
-    let mut cluster = Cluster::of(Shape { limits, capacity, ..shape(4) }, 1, 1).with_accounts();
+    let mut cluster = Cluster::of(Shape { limits, capacity, ..shape }, 1, 1).with_accounts();
     let full = cluster.nodes_in_use().into_iter().find(|&node| cluster.leads(node) == 0).unwrap();
     let outage = cluster.world.inject(kill(full)).unwrap();
     cluster.flood_until(2000, 5 * SECOND, |_| false);
     cluster.world.heal(outage).unwrap();
+    (cluster, full)
+}
+
+#[test]
+fn a_shard_that_shrinks_does_not_keep_a_voter_that_has_no_room_for_its_snapshot() {
+    let (mut cluster, full) = with_a_voter_far_behind(Shape { replicas: 5, ..shape(5) });
+    cluster.run_with_full_disks(&[full], 5);
+    cluster.order_replicas(3);
+    cluster.run_with_full_disks(&[full], 15);
+    assert_eq!((cluster.held(full), cluster.nodes_in_use().len()), (0, 3));
+}
+
+#[test]
+fn a_voter_that_has_no_room_for_its_snapshot_is_replaced() {
+    let (mut cluster, full) = with_a_voter_far_behind(shape(4));
     cluster.run_with_full_disks(&[full], 15);
     assert_eq!(cluster.world.replicas(full), []);
     assert_eq!(cluster.nodes_in_use().len(), 3);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::{Ask, Error, Reply};
 use rayon::prelude::*;
 use sim::{
-    Damage, Fault, Party, Shape, World,
+    Damage, Fault, Parties, Party, Shape, World,
     seeded::{self, Faults},
 };
 use wire::{Format, Formats, Roster};
@@ -20,7 +20,7 @@ impl Cluster {
         self.world.calls()[call].reply.clone().unwrap().1
     }
 
-    fn order_replicas(&mut self, count: u8) -> usize {
+    pub fn order_replicas(&mut self, count: u8) -> usize {
         let call = self.world.ask(0, Ask::PolicyVersion).unwrap();
         let Reply::Done(Err(Error::OtherVersion(version))) = self.answer(call) else { panic!() };
         let present = self.world.shape().replicas;
@@ -207,6 +207,43 @@ fn a_voter_that_is_lost_while_its_shard_grows_is_replaced_by_the_learner_that_is
         cluster.world.heal(wipe).unwrap();
         cluster.run(2 * SECOND);
         assert!(cluster.latest_roster().voters.contains(&learners[1 - slow]), "learner {slow} was waited for");
+    }
+}
+
+/// The first shard's leader takes the order, and is cut off with the second shard, which obeys it.
+#[test]
+fn a_shard_that_has_shrunk_for_an_order_that_is_then_outbid_still_counts_as_formed() {
+    let mut cluster = Cluster::of(Shape { replicas: 5, clients: 2, ..shape(10) }, 2, 1).with_accounts();
+    let mut shards = crate::fixtures::crowd::shards(&cluster.world);
+    shards.sort();
+    let (first, second) = (&shards[0].1, &shards[1].1);
+    let small = second.iter().filter(|node| !first.contains(node)).chain(&first[..1]);
+    let large = small.fold(Parties::NODES, |rest, &node| rest.without(Parties::node(node)));
+    let small = Parties::NODES.without(large);
+    let wanted = |world: &World| world.status(first[0]).unwrap().cluster_config.unwrap().replicas;
+    let cut = |world: &mut World, from, to| world.inject(Fault::Cut { from, to, both_ways: true }).unwrap();
+
+    let order = cluster.order_replicas(3);
+    let world = &mut cluster.world;
+    let Ask::SetReplicasIf(_, _, version) = world.calls()[order].ask else { panic!() };
+    while wanted(world) == 5 {
+        world.step(Duration::MAX).unwrap();
+    }
+    cut(world, Party::Client(0).into(), Parties::NODES);
+    let cuts = [cut(world, small, large), cut(world, small, Party::Client(1).into())];
+    world.ask(1, Ask::SetReplicasIf(Box::default(), 5, version)).unwrap();
+    world.run_for(5 * SECOND).unwrap();
+    assert!(world.nodes().flat_map(|node| world.replicas(node)).any(|it| it.roster.voters.len() == 3));
+    cuts.into_iter().for_each(|cut| world.heal(cut).unwrap());
+
+    for _ in 0..2 {
+        world.run_for(5 * SECOND).unwrap();
+        assert_eq!(wanted(world), 5);
+        for node in 0..10 {
+            assert_eq!(world.status(node).unwrap().min_voters(), Some(3), "node {node} takes three for too few");
+        }
+        let crashes = Vec::from_iter((0..10).map(|node| world.inject(crash(node)).unwrap()));
+        crashes.into_iter().for_each(|crash| world.heal(crash).unwrap());
     }
 }
 
