@@ -63,7 +63,7 @@ The congestion then made callers suspect its healthy shards, and the other survi
 **Fix**, all in the caller:
 
 1. A retry to a leader that has denied leading carries an inquiry in its frame, so it costs no frame of its own.
-2. A pause that comes with the word that a shard seems lost makes the caller as patient as a leader's reported queue does.
+2. A pause that comes with an inquiry's answer makes the caller more patient, as a leader's reported queue does.
 3. After `NoOwner` from a node that paces it, a call waits longer, unless a later route comes.
 
 | healthy payments over 0.5 s in the first 6 s, and the longest | seed 2 | 3 | 5 | 10 |
@@ -75,9 +75,22 @@ The congestion then made callers suspect its healthy shards, and the other survi
 | 1 and 3 | none | none | 162, 1.1 s | none |
 | all | none | none | 2, 0.6 s | none |
 
-These were the worst four of twelve seeds. In those runs the third part's pause grew to 1 s. It is now 250 to 500 ms, since a slow seal gives the same refusal.
-The second part then took the pause of *any* inquiry's answer. That made a caller which was cut from its leader too slow to go round the cut, as `so_do_calls_that_wait_for_a_follower_on_their_way_round_a_cut` showed.
+These were the worst four of twelve seeds. With all three parts, the longest wait in 40 other runs was 0.72 s.
 
-**Cost.** On a congested node, a call may be up to 0.5 s late for the end of a seal or an election. More callers are patient in such an outage, and so first inquire after 600 ms. A library of `158f405f` behaves as before.
+The second part then had no bound of its own. That made a caller which was cut from its leader too slow to go round the cut, as `so_do_calls_that_wait_for_a_follower_on_their_way_round_a_cut` showed.
+We also wanted a shorter third pause, since a slow seal gives the same refusal. On later code, whose worst seed of twelve was 7:
+
+| patience | longest pause, s | payments over 0.5 s, and the longest |
+| --- | --- | --- |
+| none | 0.5 | 767, 1.4 s |
+| only with the word that a shard is lost | 0.5 | 447, 1.3 s |
+| the same | 1 | 43, 0.85 s |
+| with any answer, and no bound | 0.5 | 61, 0.82 s |
+| with any answer, up to 240 ms | 0.5 | 47, 0.75 s |
+| with any answer, up to 360 ms | 1 | 20, 0.74 s |
+
+So the bound costs nothing. We took 240 ms, and for the margin a pause of up to 1 s.
+
+**Cost.** On a congested node, a call may be up to 1 s late for the end of a long seal or election. After an overload, more callers first inquire at 240 ms. A library of `158f405f` behaves as before.
 
 **Test.** `saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards`, which was the expected failure.

@@ -258,10 +258,8 @@ impl<T> Calls<T> {
             if let Answer::Routes(fetched) = &response.answer {
                 fetched.iter().for_each(|route| _ = routes.learn(route.clone()));
             }
-            // An outage has congested its survivors, and inquiries about their other shards would keep them so.
-            if response.answer == Answer::Retry(Unavailable::Unreachable) {
-                self.health.note_lag(now, Duration::from_millis(response.pause_ms.into()).min(Response::MAX_PAUSE));
-            }
+            // A congested informant is asked up to half as often. More patience would delay a caller's way round a cut.
+            self.health.note_lag(now, Duration::from_millis(response.pause_ms.into()).min(timeouts::SILENCE));
             self.review_suspicions(now, routes);
             self.hear_testimony(now, routes, from, response.id, &response.answer);
             return None;

@@ -26,7 +26,7 @@ pub(super) const OVERLOAD_BACKOFF: [Duration; 2] = [Duration::from_millis(50), D
 
 /// The same after a congested node has had no leader to offer. A crowd's quick retries would starve its other shards.
 /// A later route ends the pause.
-pub(super) const CONGESTED_BACKOFF: [Duration; 2] = [Duration::from_millis(500); 2];
+pub(super) const CONGESTED_BACKOFF: [Duration; 2] = [Duration::from_millis(500), OVERLOAD_BACKOFF[1]];
 
 pub(super) fn backoff([first, longest]: [Duration; 2], pauses: u8, rng: &mut SmallRng) -> Duration {
     (first * (1 << pauses.min(8))).min(longest) * rng.random_range(50..=100) / 100

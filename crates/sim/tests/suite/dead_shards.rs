@@ -45,7 +45,7 @@ fn the_other_shards_serve_while_the_dead_ones_are_called_too() {
 }
 
 /// The survivors have little time to spare, and each of the crowd must find out that each shard is lost. What that costs
-/// depends on which of them lead which shards. In seed 5 one of them has led two of the lost ones.
+/// depends on which of them lead which shards. It is most if they have led the lost ones.
 #[test]
 #[ignore = "long"]
 fn saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards() {

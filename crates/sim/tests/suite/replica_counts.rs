@@ -226,11 +226,14 @@ fn a_shard_that_has_shrunk_for_an_order_that_is_then_outbid_still_counts_as_form
     let order = cluster.order_replicas(3);
     let world = &mut cluster.world;
     let Ask::SetReplicasIf(_, _, version) = world.calls()[order].ask else { panic!() };
-    while wanted(world) == 5 {
-        world.step(Duration::MAX).unwrap();
-    }
+    // The order's first round is answered, and its second is lost.
+    let stall = world.inject(Fault::Stall { from: large, to: small }).unwrap();
+    world.run_for(SECOND / 25).unwrap();
+    let mute = world.inject(Fault::Cut { from: small, to: large, both_ways: false }).unwrap();
+    world.heal(stall).and_then(|()| world.run_for(SECOND / 25)).unwrap();
+    assert_eq!(wanted(world), 3);
     cut(world, Party::Client(0).into(), Parties::NODES);
-    let cuts = [cut(world, small, large), cut(world, small, Party::Client(1).into())];
+    let cuts = [mute, cut(world, small, large), cut(world, small, Party::Client(1).into())];
     world.ask(1, Ask::SetReplicasIf(Box::default(), 5, version)).unwrap();
     world.run_for(5 * SECOND).unwrap();
     assert!(world.nodes().flat_map(|node| world.replicas(node)).any(|it| it.roster.voters.len() == 3));

@@ -1,10 +1,22 @@
 """A cluster founded with 5 replicas is partitioned during `policy --replicas 3`. A later change of another field outbids that order.
 Imports journal/bugs/scripts/core/harness.py (put that folder in PYTHONPATH). With --control the later change names 3 replicas again."""
+
+import os
+import shutil
+import sys
 import threading
-from harness import *
+import time
+from collections.abc import Iterable
+
+from harness import CONTROL, Cluster, key, need, say, until, verdict
 
 c = Cluster(10).up("--replicas", "5")
-shards = lambda node: c.api(node, "GET", "/v1/shards")[1].get("shards", [])
+
+
+def shards(node: int) -> list:
+    return c.api(node, "GET", "/v1/shards")[1].get("shards", [])
+
+
 until(lambda: c.cli("split", "")[0] == 0, 30, "no split")
 until(lambda: len(shards(0)) == 2 and c.api(0, "GET", "/readyz")[0] == 200, 90, "no split")
 need(c.cli("load", "1000000", "PNY", "--first", "1000", "--balance", "100000")[0] == 0, "no load")
@@ -16,7 +28,7 @@ large = sorted(set(range(10)) - small)
 need(len(first_voters - small) >= 3, "no such partition")
 
 
-def mix(w):
+def mix(w: int) -> int:
     w = (w + 0x9E3779B97F4A7C15) % 2**64
     w = (w ^ w >> 30) * 0xBF58476D1CE4E5B9 % 2**64
     w = (w ^ w >> 27) * 0x94D049BB133111EB % 2**64
@@ -24,11 +36,17 @@ def mix(w):
 
 
 pair = [a for a in range(1000, 1040) if mix(mix(0) ^ a) >> 63][:2]
-these = lambda nodes: {"These": [c.addr(n) for n in nodes]}
-version = lambda node: c.api(node, "GET", "/v1/policy/version")[1].get("version")
 
 
-def set_faults(nodes, **faults):
+def these(nodes: Iterable[int]) -> dict:
+    return {"These": [c.addr(n) for n in nodes]}
+
+
+def version(node: int) -> int:
+    return c.api(node, "GET", "/v1/policy/version")[1].get("version")
+
+
+def set_faults(nodes: Iterable[int], **faults: object) -> None:
     threads = [threading.Thread(target=c.faults, args=[n], kwargs=faults) for n in nodes]
     [it.start() for it in threads], [it.join() for it in threads]
 

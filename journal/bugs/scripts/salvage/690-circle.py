@@ -5,10 +5,8 @@ import atexit
 import os
 import shutil
 import subprocess
-import sys
 import time
 
-sys.argv.insert(1, os.environ["PENNYRAIL"])
 from harness import CONTROL, Cluster, say, verdict
 
 c, NODES = Cluster(7, ["--retry-window", "2s"]), range(7)
