@@ -25,6 +25,13 @@ That is an inference, since no call was traced at full size.
 
 **Fix.** The drill's retry takes whichever suitable connection is free first, and asks every node before it asks one again. The nodes are unchanged.
 
+| the first 50 s at `--scale 0.1`, on six nodes and four busy cores | late writes | longest commit, s |
+| --- | --- | --- |
+| before | 1,517 and 369 | 4.6 and 4.2 |
+| after | none, twice | 1.9 and 2.2 |
+
+The runs alternated, and the builds differ by other fixes too. The generator lagged by up to 1.2 s in each first run, and 0.7 in each second.
+
 **What is left.** A drill's caller has eight requests under way at most, and makes about 18 a second at the peak. So its own queue grows whenever a saturated machine takes over 0.44 s to answer.
 
 **Tests.** `a_retry_takes_a_connection_that_is_free_before_a_new_one_is_open` and `a_call_asks_every_node_before_it_asks_any_again`.
