@@ -89,7 +89,7 @@ We also wanted a shorter third pause, since a slow seal gives the same refusal. 
 | with any answer, up to 240 ms | 0.5 | 47, 0.75 s |
 | with any answer, up to 360 ms | 1 | 20, 0.74 s |
 
-So the bound costs nothing. We took 240 ms, and for the margin a pause of up to 1 s.
+So the bound costs nothing. We took 240 ms, and for the margin a pause of up to 1 s. The way round a cut was still 0.4 s too slow, so a pause that comes with `StillLeads` counts for nothing.
 
 **Cost.** On a congested node, a call may be up to 1 s late for the end of a long seal or election. After an overload, more callers first inquire at 240 ms. A library of `158f405f` behaves as before.
 

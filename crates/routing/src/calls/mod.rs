@@ -258,8 +258,10 @@ impl<T> Calls<T> {
             if let Answer::Routes(fetched) = &response.answer {
                 fetched.iter().for_each(|route| _ = routes.learn(route.clone()));
             }
-            // A congested informant is asked up to half as often. More patience would delay a caller's way round a cut.
-            self.health.note_lag(now, Duration::from_millis(response.pause_ms.into()).min(timeouts::SILENCE));
+            // Where leaders have failed and informants are congested, inquiries come up to half as often.
+            if matches!(response.answer, Answer::Redirect(_) | Answer::Routes(_) | Answer::Retry(_)) {
+                self.health.note_lag(now, Duration::from_millis(response.pause_ms.into()).min(timeouts::SILENCE));
+            }
             self.review_suspicions(now, routes);
             self.hear_testimony(now, routes, from, response.id, &response.answer);
             return None;
