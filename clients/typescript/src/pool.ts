@@ -56,6 +56,8 @@ export class Pool {
   readonly #lanes: Pool[];
   #inUse = 0;
   #dials = 0;
+  /** It takes no connection that has been idle since this time. */
+  #doubtsUntil = 0;
 
   /** It joins the node's other lanes. */
   constructor(lanes: Pool[]) {
@@ -67,7 +69,7 @@ export class Pool {
     const isAlone = this.#inUse + this.#waiters.size === 0;
     this.#waiters.add(waiter);
     for (const lane of [this, ...this.#lanes]) {
-      const takeIdle = () => (lane === this || isAlone ? lane.#idle.pop() : lane.#takeFree());
+      const takeIdle = () => lane.#takeIdle(this.#doubtsUntil, lane !== this && !isAlone);
       for (let connection; this.#waiters.size > 0 && (connection = takeIdle()); ) this.#offer(connection);
     }
     this.#dialIfShort();
@@ -84,6 +86,7 @@ export class Pool {
 
   /** A request that began then has lost its connection. Those that have carried no answer since may be as dead. */
   closeIdleSince(began: number): void {
+    this.#doubtsUntil = Math.max(this.#doubtsUntil, began);
     for (const { socket, idleSince } of this.#idle) if (idleSince <= began) socket.destroy();
   }
 
@@ -96,8 +99,10 @@ export class Pool {
     waiter.use(connection);
   }
 
-  #takeFree(): Connection | undefined {
-    return this.#idle[0]?.idleSince + RESERVED_FOR_MS <= performance.now() ? this.#idle.shift() : undefined;
+  #takeIdle(usedAfter: number, onlyIfFree: boolean): Connection | undefined {
+    const [end, usedBy] = onlyIfFree ? [0, performance.now() - RESERVED_FOR_MS] : [-1, Infinity];
+    const used = this.#idle.at(end)?.idleSince ?? 0;
+    return usedAfter < used && used <= usedBy ? this.#idle.splice(end, 1)[0] : undefined;
   }
 
   #nextWaiter(): Waiter | undefined {

@@ -208,3 +208,15 @@ test("the connections that one kind of call has left idle serve another", async 
   await Promise.allSettled(Array.from({ length: 5 }, () => releaseAt(url)));
   assert.equal(ports.size, 5);
 });
+
+test("a lane that has lost a connection borrows none that may be as dead", async (context) => {
+  const [forgotten, held] = [new Set(), []];
+  const url = await serve(context, (request, response) => {
+    if (request.method === "DELETE") return forgotten.has(request.socket) || released(request, response);
+    forgotten.add(request.socket);
+    request.socket.server.keepAliveTimeout = 60_000;
+    if (held.push(response) === 5) held.forEach((it) => notFound(null, it));
+  });
+  await Promise.allSettled(Array.from({ length: 5 }, () => new Client([url], "token").lookUp("1", "old")));
+  await releaseAt(url);
+});

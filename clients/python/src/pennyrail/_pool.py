@@ -59,6 +59,8 @@ class Pool(Generic[C]):
         # The requests that have a connection or want one.
         self._users = 0
         self._dials = 0
+        # It takes no connection that has been idle since this time.
+        self._doubts_until = 0.0
         self._is_closed = False
 
     async def take(self, deadline: float) -> C:
@@ -68,7 +70,7 @@ class Pool(Generic[C]):
             self._is_closed = False
             is_alone = self._users == 1
             for lane in self, *self._lanes:
-                if connection := lane._take_idle(only_if_free=lane is not self and not is_alone):
+                if connection := lane._take_idle(self._doubts_until, only_if_free=lane is not self and not is_alone):
                     return connection
             if not is_alone:
                 wake, woken = self._runtime.promise(deadline)
@@ -86,6 +88,7 @@ class Pool(Generic[C]):
     def close_idle_since(self, began: float) -> None:
         """A request that began then has lost its connection. Those that have carried no answer since may be as dead."""
         with self._lock:
+            self._doubts_until = max(self._doubts_until, began)
             while self._idle and self._idle[0][1] <= began:
                 self._idle.popleft()[0].stream.close()
 
@@ -149,12 +152,14 @@ class Pool(Generic[C]):
         else:
             self._idle.append((result, now := time.monotonic(), now + keep_alive))
 
-    def _take_idle(self, *, only_if_free: bool) -> C | None:
+    def _take_idle(self, used_after: float, *, only_if_free: bool) -> C | None:
         now = time.monotonic()
         while self._idle and self._idle[0][2] <= now:
             self._idle.popleft()[0].stream.close()
-        while self._idle and not (only_if_free and now < self._idle[0][1] + _RESERVED_FOR):
-            connection, _, until = self._idle.popleft() if only_if_free else self._idle.pop()
+        end, used_by = (0, now - _RESERVED_FOR) if only_if_free else (-1, now)
+        while self._idle and used_after < self._idle[end][1] <= used_by:
+            connection, _, until = self._idle[end]
+            del self._idle[end]
             if now < until and not connection.stream.has_ended():
                 return connection
             connection.stream.close()
