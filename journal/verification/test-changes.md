@@ -2196,3 +2196,8 @@ No second reader has checked these yet.
 
 A retry used to avoid only its last node, and opened a connection of its own if none was idle. It now asks every node before it asks one again, and takes whichever connection is free first ([bug 352](../bugs/352-a-long-wait-after-a-zones-loss.md)).
 Rates, timeouts, backoffs and the judge are as they were, but nodes get fewer handshakes after a fault. No second reader has checked that.
+
+## Batches that would only queue
+
+`batches_that_would_only_queue_are_refused_at_once` sent its 64 batches at once, and failed 6 times of 6 with six copies on one busy core. A node also refuses a batch that has waited 750 ms to be read, which probably took the count over 32.
+The test now makes a round trip after each batch. Its bounds are as they were, and it passed 54 times of 54 with six copies on a core. No second reader has checked that.

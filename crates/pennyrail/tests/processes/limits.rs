@@ -152,12 +152,16 @@ fn batches_that_would_only_queue_are_refused_at_once() {
     };
     let body = json!({ "transfers": Vec::from_iter((0..1000).map(transfer)) }).to_string();
     let send = |mut web: Web| web.send("POST /v1/transfers/batch", &body).unwrap();
-    let webs = Vec::from_iter((0..64).map(|_| bench.web(0, &bench.cluster.admin)));
-    let answers = thread::scope(|scope| {
-        let callers = Vec::from_iter(webs.into_iter().map(|web| scope.spawn(|| send(web))));
-        Vec::from_iter(callers.into_iter().map(|caller| caller.join().unwrap()))
-    });
+    let mut webs = Vec::from_iter((0..=64).map(|_| bench.web(0, &bench.cluster.admin)));
+    let mut pacer = webs.pop().unwrap();
+    // A node also refuses a batch that has waited long to be read. A round trip after each keeps a slow machine from that.
+    for web in &mut webs {
+        web.ask("POST /v1/transfers/batch", &body).unwrap();
+        pacer.send("POST /v1/transfers", "{}").unwrap();
+    }
+    let answers = Vec::from_iter(webs.iter_mut().map(|web| web.answer().unwrap()));
     let refused = answers.iter().filter(|(status, problem)| *status == 503 && problem["code"] == "outcome_unknown");
-    assert!((1..=32).contains(&refused.count()));
+    let refused = refused.count();
+    assert!((1..=32).contains(&refused), "{refused} were refused");
     assert_eq!(send(bench.web(0, &bench.cluster.admin)).0, 200, "the room has come back");
 }

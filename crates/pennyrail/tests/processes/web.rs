@@ -33,13 +33,20 @@ impl Web {
 
     /// `request` is a method and a path. Gives the status and any JSON, or None if the connection has closed.
     pub fn send(&mut self, request: &str, body: &str) -> Option<(u16, Value)> {
+        self.ask(request, body)?;
+        self.answer()
+    }
+
+    pub fn ask(&mut self, request: &str, body: &str) -> Option<()> {
         let bearer =
             if self.token.is_empty() { String::new() } else { format!("Authorization: Bearer {}\r\n", self.token) };
         let (key, length) = (client::new_transfer_id(), body.len());
         let text =
             format!("{request} HTTP/1.1\r\n{bearer}Idempotency-Key: {key}\r\nContent-Length: {length}\r\n\r\n{body}");
-        self.stream.get_mut().write_all(text.as_bytes()).ok()?;
+        self.stream.get_mut().write_all(text.as_bytes()).ok()
+    }
 
+    pub fn answer(&mut self) -> Option<(u16, Value)> {
         let lines = self.stream.by_ref().lines().map_while(Result::ok);
         let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
         self.is_ended = head.iter().any(|line| line == "connection: close");
