@@ -6,7 +6,10 @@
 
 **Cause.** Rebuilt debits come before the earlier lost requests, and an admitted key's rejection is recorded like any other.
 
-**Fix.** An admitted key is never rejected. It is refused with the reason, and can be sent again after the others. It passes `if_sequence`, and a capture needs no open hold, so a hold that has ended need not be opened again.
+**Fix.** An admitted key is never rejected. It is refused with the reason, and can be sent again after the others. It passes `if_sequence`, and a capture's hold may have ended.
+
+**What the fix brought,** by independent testing of it. At first a capture needed no hold at all, and the guide left ended holds out. A late duplicate then opened the hold, and it was captured twice.
+Now the shard must remember the hold's opening, and the guide sends every hold again. It also holds back a waiting payment's payees' closings, which swept nothing.
 
 **What lost,** by argument:
 

@@ -8,6 +8,8 @@
 
 **Fix.** A rewind by range takes back only the keys that were read beyond their own cut. `changes` uses it for a file, and the 410 offers it beside the rewind to one time.
 
+Independent testing of that found that a merge undid it, since a shard told only its earliest cut. It now tells each range's own, which `a_merged_shard_tells_each_halfs_own_cut` checks.
+
 **Cost.** To take the withdrawn events out of earlier files after a salvage, an operator needs their accounts' keys.
 
 **What is left.** A consumer that never read the file, or has dropped its events, cannot be given them. To pass over them would break the promise of every event, so it waits.

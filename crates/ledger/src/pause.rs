@@ -9,7 +9,7 @@
 use std::borrow::Cow;
 
 use crate::{
-    Applied, Cursors, HoldTerm, Key, Manner, Refusal, Shard, Stream, Terms, Timestamp,
+    Applied, Cursors, Fact, HoldTerm, Key, Manner, Refusal, Shard, Stream, Terms, Timestamp,
     books::Books,
     store::{Found, Restrictions},
 };
@@ -57,13 +57,15 @@ impl Books<'_> {
         self.manner.passes_pause && self.is_paused(payer)
     }
 
-    /// The restrictions and the hold by which a transfer's spending is judged. An admitted capture whose hold is gone is judged as a
+    /// The restrictions and the hold by which a transfer's spending is judged. An admitted capture whose hold has ended is judged as a
     /// plain payment, but for the freeze that its hold had let it pass.
     #[inline(always)]
     pub(crate) fn standing(&self, payer: &Found, terms: &Terms) -> (Cow<'_, Restrictions>, Option<HoldTerm>) {
         let current = self.store.restrictions(payer);
+        // A hold whose key is still unused could be opened later, and captured again.
+        let was_opened = |id| self.store.outcome(payer.account.id, id).is_some_and(|it| it.fact == Fact::Held);
         match terms.captures_hold() {
-            Some(id) if self.is_admitted(payer.key) && current.hold(id).is_none() => {
+            Some(id) if self.is_admitted(payer.key) && current.hold(id).is_none() && was_opened(id) => {
                 (Cow::Owned(Restrictions { frozen: false, ..current.clone() }), None)
             }
             _ => (Cow::Borrowed(current), terms.hold),

@@ -121,7 +121,7 @@ impl Books<'_> {
             Mark::Partial { .. } | Mark::Found => return Ok(Err(Rejection::AlreadyRefunded)),
         };
         // An undecided key may have been a refund of this payment.
-        if self.may_lack(refund.from, refunder.key, payment) {
+        if self.may_lack(refunder.key, payment) {
             return Err(Refusal::Undecided);
         }
         Ok(if refund.amount.get() > refundable {

@@ -8,6 +8,15 @@ use crate::{Absence, AccountId, Cursors, Key, Mark, Progress, Stream, Timestamp,
 /// This stream's cursor is the date before which a payer's keys are undecided. Since format 5.
 const UNDECIDED: Stream = Stream(Key(u64::MAX - 18));
 
+/// Every key of a load is dated before this, in 2004.
+const END_OF_LOAD_DATES: Timestamp = Timestamp(1 << 40);
+
+/// Whether this key's history may have lost a record under this id.
+#[inline(always)]
+fn may_lack(cursors: &Cursors, key: Key, id: TransferId) -> bool {
+    id.date().0 < cursors.get(UNDECIDED, key)
+}
+
 /// Whether a history that lacks a key proves that the key is unused. No look-up can end without it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Certainty {
@@ -25,10 +34,10 @@ impl Unused {
 }
 
 impl Certainty {
-    /// A logbook's keys are only notes, whose dates are all long past.
-    #[inline(always)]
+    /// Loads and refills look their derived keys up before they use them.
     pub fn of(cursors: &Cursors, account: AccountId, key: Key, id: TransferId) -> Certainty {
-        Certainty { is_undecided: id.date().0 < cursors.get(UNDECIDED, key) && !account.is_logbook() }
+        let is_of_load = (account.is_distributor() || account.is_reserve()) && id.date() < END_OF_LOAD_DATES;
+        Certainty { is_undecided: may_lack(cursors, key, id) && !is_of_load && !account.is_logbook() }
     }
 
     /// Ends a look-up that has found no final record.
@@ -45,14 +54,13 @@ impl Books<'_> {
     /// Loads and refills derive their keys, so they could never go on with others. They go by the balances that they find.
     #[inline(always)]
     pub(crate) fn is_undecided(&self, payer: Key, transfer: &Transfer) -> bool {
-        self.may_lack(transfer.from, payer, transfer.id)
+        self.may_lack(payer, transfer.id)
             && !(transfer.is_first_funding() || transfer.from.serves_reserve() && transfer.to.serves_reserve())
     }
 
-    /// Whether the history of the account, which has this key, may have lost a record under this id.
     #[inline(always)]
-    pub(crate) fn may_lack(&self, account: AccountId, key: Key, id: TransferId) -> bool {
-        Certainty::of(self.cursors, account, key, id).is_undecided
+    pub(crate) fn may_lack(&self, key: Key, id: TransferId) -> bool {
+        may_lack(self.cursors, key, id)
     }
 
     /// The latest such date of any key, whichever salvage has set it.

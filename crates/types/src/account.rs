@@ -113,7 +113,7 @@ impl AccountId {
     }
 
     /// It tests 80 bits, since some wallet's random id may well start with the same 32.
-    pub(crate) fn is_distributor(self) -> bool {
+    pub fn is_distributor(self) -> bool {
         self.0 == COURIERS || self.0 >> 32 == DISTRIBUTORS && u16::try_from(self.1 ^ DISTRIBUTOR_SALT).is_ok()
     }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::{Applied, FeedTime, Key, Prefix, Refusal, Shard, Stream, Timestamp};
+use crate::{Applied, FeedTime, Key, KeyRange, Prefix, Refusal, Shard, Stream, Timestamp};
 
 /// The present is kept as this stream's cursor.
 const PRESENT: Stream = Stream(Key(u64::MAX - 2));
@@ -94,6 +94,14 @@ impl Shard {
         if let Some(served) = self.served() {
             self.cursors.raise(ending(cluster), served, committed.lowest(PRESENT, served).max(1));
         }
+    }
+
+    /// The first of these keys, as far as they left that cluster at one time. A merge may have joined ranges that did not.
+    pub(crate) fn with_one_ending(&self, cluster: u64, mut keys: KeyRange) -> KeyRange {
+        while self.shared_with(cluster, keys.cover()).0 != self.cursors.highest(ending(cluster), keys.cover()) {
+            keys.last = Prefix::of(keys.first, keys.cover().depth() + 1).last();
+        }
+        keys
     }
 
     /// Up to when these keys have the same records as they had in another cluster.

@@ -50,6 +50,7 @@ impl Shard {
             }
             _ if self.present.era() == 0 => return FeedProgress::NotYet,
             Want::Present => {
+                let keys = self.with_one_ending(query.cluster, keys);
                 let (latest, shared) = (self.store.latest(keys), self.shared_with(query.cluster, keys.cover()));
                 let present = Present { last: keys.last, cluster, time: self.present, latest, shared };
                 return FeedProgress::Done(FeedAnswer::Present(present));

@@ -1159,15 +1159,23 @@ fn admitted(id: u64, amount: u64, terms: Terms) -> Command {
 }
 
 #[test]
-fn an_admitted_payment_needs_neither_the_sequence_number_nor_the_hold_that_it_first_had() {
+fn an_admitted_payment_passes_its_sequence_number_and_a_hold_that_has_ended_but_none_that_is_yet_to_open() {
     let sequence = paused_with_rebuilt(vec![], vec![]).account(under("0", 0)).unwrap().unwrap().sequence;
     let conditional = Terms::default().with(Rules { if_sequence: Some(sequence), ..Rules::default() });
-    let capture = Terms { hold: Some(HoldTerm::Capture(TransferId::new(NOW, 9))), ..Terms::default() };
+    let (id, account) = (TransferId::new(NOW, 9), under("0", 0));
+    let hold = Hold { id, account, amount: 5.try_into().unwrap(), expires_in: Lifetime::MAX };
+    let open = payment_as(&hold.into(), Manner { passes_pause: true, ..Manner::default() });
+    let capture = Terms { hold: Some(HoldTerm::Capture(id)), ..Terms::default() };
     let ruled_capture = capture.clone().with(Rules { up_to: true, ..Rules::default() });
     let freeze = Command::SetFrozen(SetFrozen { account: under("0", 0), frozen: true, version: 0, nonce: 1 });
     for terms in [conditional, capture, ruled_capture] {
         let shard = &mut paused_with_rebuilt(vec![], vec![from_the_card(3, 1, false, Rules::default())]);
-        terms.hold.iter().for_each(|_| _ = shard.run(freeze.clone()).unwrap());
+        if terms.hold.is_some() {
+            assert_eq!(shard.run(admitted(2, 5, terms.clone())), Err(Refusal::OutOfTurn(Rejection::HoldNotOpen)));
+            for command in [open.clone(), Command::ReleaseHold { account, id }, freeze.clone()] {
+                shard.run(command).unwrap();
+            }
+        }
         assert_eq!(send(shard, admitted(2, 5, terms.clone())), Ok((false, 0, 0)));
         shard.run(Command::Resume(Key(0))).unwrap();
         assert!(send(shard, admitted(4, 5, terms)).is_err(), "an admission has outlasted the pause");
@@ -1246,4 +1254,29 @@ fn a_second_salvages_pause_lets_no_key_that_the_first_has_rebuilt_close_an_accou
         let closing = payment(&Closing { id: fare.id, account: card, sweep_to: shop }.into());
         assert_eq!(complete(shard, closing).is_err(), is_resumed);
     }
+}
+
+#[test]
+fn a_merged_shard_tells_each_halfs_own_cut() {
+    let (mut cluster, _) = card_shop_and_bank(SUPPLY);
+    cluster.split();
+    cluster.commit(1, Command::Open { account: under("1", 40), currency: pny() }).unwrap();
+    let cuts = [0, 1].map(|group| {
+        let shard = &mut cluster.groups[group].shard;
+        shard.end_feed(7);
+        (shard.served().unwrap().last(), shard.present())
+    });
+    cluster.begin_with(1, cluster.groups[0].shard.marker());
+    while cluster.groups[0].shard.served() != Some(Prefix::ROOT) {
+        cluster.hand_off(1);
+    }
+    let told = [Key(0), Key(1 << 63)].map(|first| {
+        let keys = KeyRange { first, last: Key(u64::MAX) };
+        let stretch = Stretch { keys, since: FeedTime::START, until: FeedTime::START, head: None };
+        let answer =
+            cluster.groups[0].shard.read_feed(FeedQuery { cluster: 7, stretch, want: Want::Present }, 9, &mut 0);
+        let FeedProgress::Done(FeedAnswer::Present(present)) = answer else { panic!("no present") };
+        (present.last, present.shared)
+    });
+    assert_eq!(told, cuts);
 }

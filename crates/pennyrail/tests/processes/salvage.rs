@@ -330,33 +330,46 @@ fn over_http(bench: &Bench, Transfer { id, from, to, .. }: Transfer, fields: &st
 #[test]
 #[ignore = "long"]
 fn an_undecided_key_its_look_up_and_its_refund_are_each_told_so_and_refills_go_on() {
-    let old = Bench::start(1);
+    let old = forgetful(1);
     let paid @ Transfer { id, from, to, .. } = top_up();
     old.runtime.block_on(old.client.transfer(paid, Wait::Settled)).unwrap();
+    // Otherwise the restored cluster might archive the credit, and the salvage would rebuild the payment from that.
+    wait_until_archived(&old);
     let mut bench = rehearse(&old, &back_up(&old), 4);
     let voters = eventually(|| {
-        Some(bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0).roster.voters).filter(|it| it.len() == 3)
+        // The first node has a replica until it has handed the shard on.
+        let holders = bench.cluster.statuses().iter().filter(|node| !node.replicas.is_empty()).count();
+        let roster = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0).roster;
+        ((holders, roster.members().count(), roster.voters.len()) == (3, 3, 3)).then_some(roster.voters)
     });
     let lost = Vec::from_iter(voters.iter().map(|voter| voter.name.to_string()));
     bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.wipe().unwrap());
     fs::remove_dir_all(archive(&old).join("backups")).unwrap();
     let output = bench.run_as_nodes(words(&bench, &lost.join(",")).into_iter().chain(["--without-backup".into()]));
-    let new = rehearse(&bench, report(&bench, output)["name"].as_str().unwrap(), 1);
+    let report = report(&bench, output);
+    assert!(report["exposed"][0]["undecided_before"].is_string(), "a replica has survived: {report}");
+    let new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
     said(new.run(["resume"]));
     new.runtime.block_on(new.client.issue(currency(), FUNDS.try_into().unwrap())).unwrap();
     new.runtime.block_on(new.client.open(to, currency())).unwrap();
 
-    let assert_undecided = |problem: &Value| {
-        assert_eq!((&problem["code"], &problem["detail"]), (&"conflict".into(), &Transfer::UNDECIDED.into()));
+    let assert_undecided = |answer: &Value| {
+        let problem = answer.pointer("/outcomes/0/problem").unwrap_or(answer);
+        assert_eq!(
+            (&problem["code"], &problem["detail"]),
+            (&"conflict".into(), &Transfer::UNDECIDED.into()),
+            "{answer}"
+        );
     };
-    assert_undecided(&over_http(&new, paid, "").1["outcomes"][0]["problem"]);
+    assert_undecided(&over_http(&new, paid, "").1);
     assert_undecided(&new.http(0, &new.cluster.admin, &format!("GET /v1/accounts/{from}/transfers/{id}"), "").1);
     // The keys of the next few seconds are undecided too.
     eventually(|| new.runtime.block_on(new.client.transfer(top_up(), Wait::Settled)).ok());
     let (_, refunded) =
         over_http(&new, Transfer { from: to, to: from, ..top_up() }, &format!(r#", "refund_of": "{id}""#));
-    assert_undecided(&refunded["outcomes"][0]["problem"]);
+    assert_undecided(&refunded);
     said(new.run(["cashiers", &currency().to_string(), "1"]));
+    said(new.run(["load", "100", &currency().to_string(), "--first", "5000", "--balance", "1"]));
 }
 
 #[test]

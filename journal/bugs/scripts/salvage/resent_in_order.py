@@ -6,7 +6,7 @@ import time
 from harness import CONTROL, DIR, Cluster, accounts_under, key, need, salvaged, say, two_shards, verdict
 
 a, ids = two_shards(), accounts_under("1")
-card, parent, seq, capped, holder, closer, brief = (a.open(next(ids), it) for it in (100, 100, 500, 1000, 500, 500, 100))
+card, parent, seq, capped, holder, closer, brief = (a.open(next(ids), it) for it in (100, 100, 500, 1000, 800, 500, 100))
 near, far = a.open(next(ids)), a.open(next(ids if CONTROL else accounts_under("0")))
 a.backup()
 lost, steps = a.nodes_of("1"), []
@@ -34,7 +34,8 @@ pay(seq, near, 10, if_sequence=1), pay(seq, far, 10, if_sequence=2)
 cap = {"name": "fares", "period": 1, "max": 400}
 pay(capped, near, 280, cap=cap, up_to=True)
 pay(capped, far, 280, cap=cap, up_to=True, fees=[{"to": str(near), "amount": 70}])
-send(a, "/v1/holds", {"account": str(holder), "amount": 400, "expires_in_s": 9999}, hold := key())
+confirm(holder, "/v1/holds", {"account": str(holder), "amount": 400, "expires_in_s": 9999})
+hold = steps[-1][1][2]
 pay(holder, near, 100, hold=hold), pay(holder, far, 400)
 pay(closer, near, 400), confirm(closer, f"/v1/accounts/{closer}/close", {"sweep_to": str(far)})
 need(all(first[0] == 201 for *_, first in steps), steps)
