@@ -10,4 +10,7 @@
 
 **Tests.** `a_node_that_outlives_its_fence_*` and `a_node_whose_fence_is_lost_during_the_wait_*`. Both fail without the fix.
 
-**Cost.** A few reads, and 20 s more if the old archive hangs.
+**Cost.** One more small object for each restore.
+
+**What was tried against it.** The first fix read that list in the old archive, and took an error for an empty list. Independent testing then ended the wait from a machine without that archive: `old_archive_unread.py` in [scripts/fence](scripts/fence).
+A restore now copies the list to the new archive, and an error refuses the declaration. The first test has the old archive away.

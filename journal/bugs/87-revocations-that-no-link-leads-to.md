@@ -39,3 +39,4 @@ The test is `a_cluster_that_an_early_version_restored_takes_no_token_*`, which f
 Left to try: note in the archive that its ancestors have been read, and give no lease without that note, whoever founded the fence.
 
 **That rest has no fix.** It needs an ancestor that no node has read since a restore which missed it. The node sees the same whether or not that archive has a revocation. If it has none, the tokens are valid, and a cluster that served them must go on doing so through its upgrade (promises 16 and 27).
+So a note that the ancestors have been read, without which there is no lease, lost on paper. It would stop for good a ledger whose ancestor is lost, and every restore that needs `--skip-history-check` for that reason. Restores by format 4 and later copy all revocations forwards, so only one by 0.1.0 can have missed any.

@@ -1,7 +1,12 @@
 //! The addresses of a cluster's nodes, which they keep at their fence's place and in their archive. A node that is paused, or cut off from its fence, answers
 //! no [roll call](crate::roll_call). But only a machine on which it does not run *refuses* a connection to its address.
 
-use std::{collections::BTreeSet, io::ErrorKind, net::Ipv6Addr, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
+    net::Ipv6Addr,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream};
 use tokio::{
@@ -12,6 +17,7 @@ use tokio::{
 use crate::{Archive, Error};
 
 const HOLDERS: &str = "leases/holders";
+const REPLACED_HOLDERS: &str = "leases/replaced-holders";
 /// It allows for one lost packet.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Well within the usual limit on open files.
@@ -44,13 +50,19 @@ impl Archive {
         self.read_note(HOLDERS).await
     }
 
-    /// The list in that cluster's archive, if this is it or leads to it.
-    pub(crate) async fn archived_holders(&self, cluster: u64) -> Option<BTreeSet<String>> {
-        let mut archive = if cluster == self.cluster { self.patient() } else { self.parent().await.ok()?? };
-        while archive.cluster != cluster {
-            archive = archive.successor().await.ok()??;
+    /// Keeps the list in a replaced cluster's archive, and those that it has kept.
+    pub(crate) async fn inherit_holders(&self, old: &Archive) -> Result<(), Error> {
+        let mut lists: BTreeMap<u64, _> = old.read_note(REPLACED_HOLDERS).await?;
+        lists.insert(old.cluster, old.holders().await?);
+        self.write_note(REPLACED_HOLDERS, &lists).await
+    }
+
+    /// This archive's list for its own cluster, or for one that it has replaced.
+    pub(crate) async fn holders_of(&self, cluster: u64) -> Result<BTreeSet<String>, Error> {
+        if cluster == self.cluster {
+            return self.holders().await;
         }
-        archive.holders().await.ok()
+        Ok(self.read_note::<BTreeMap<u64, _>>(REPLACED_HOLDERS).await?.remove(&cluster).unwrap_or_default())
     }
 }
 

@@ -96,7 +96,7 @@ impl Archive {
             }
             self.write_note(name, &places).await?;
         }
-        Ok(())
+        self.inherit_holders(old).await
     }
 
     /// The place of a replaced cluster's fence. None if it was gone, or an earlier version made the restore.

@@ -78,9 +78,7 @@ impl Archive {
                 (Err(error @ Error::StillRuns(_)), _) => return Err(error),
                 (Err(error), Declared::Stopped) => return Ok(Some(Doubt { cluster, why: error.to_string() })),
                 // With the fence gone, the archive's list is left.
-                _ => {
-                    timeout(ROLL_CALL_TIMEOUT, self.archived_holders(cluster)).await.ok().flatten().unwrap_or_default()
-                }
+                _ => self.holders_of(cluster).await?,
             };
             // New nodes often take the old ones' addresses.
             if let Some(successor) = fence.filter(|_| cluster != self.cluster) {

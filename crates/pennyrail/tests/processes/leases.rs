@@ -520,6 +520,7 @@ fn a_node_that_outlives_its_fence_and_is_declared_destroyed_is_waited_for() {
     old.cluster.nodes[0].pause().unwrap();
     said(replace_from(&archive(&old), &old, &name, &id, &new, &["--destroyed", &id, "--without-fence"]).0);
     assert!(said(fence(&new.path().join("archive"), &[])).contains("gives none"), "both serve");
+    fs::rename(archive(&old), old.dir.path().join("away")).unwrap();
     assert_fails(&fence(&new.path().join("archive"), &["--stopped", &id]), "still takes connections");
 }
 
