@@ -15,9 +15,9 @@
 **What was tried against it.** Independent testing got past it with a symbolic link in `--archive`, which the test now has. It also found that a trial on a copy of `up`'s folder took the first generation from the original. So only a fence in a third place gives one. An original with no history or backup yet passes for such a place.
 There, if the first upgraded node starts on a stale copy, the true archive is refused until `fence --move-to`, which status now advises. Nothing tells the two folders apart, and a stop that one command ends is better than history in both.
 
-## The second fix
+## A second fix, which was undone
 
-That was a wrong guess: history tells them apart, since it is never deleted. A node that gives the first generation notes what that archive holds: its newest files, their day's count, and its newest backup.
+We guessed that history tells them apart, since it is never deleted, and built that in `577bad62`. A node that gives the first generation notes what that archive holds: its newest files, their day's count, and its newest backup.
 An archive with no generation that has those files, and more, takes the next generation. The copy is then refused, and status names any file that went there. An operator's move ends all such claims.
 
 | option | why not |
@@ -26,6 +26,7 @@ An archive with no generation that has those files, and more, takes the next gen
 | Only the first write of history gives it | Under load that comes in seconds. And in an idle ledger a stale copy could be first. |
 | Whichever has more files wins | Old nodes may have written many to a copy beneath their mount point. |
 
-The tests are in `crates/archive/tests/stores/generations.rs`, and the first fails without the fix. It costs one listing of a day's history, for 10 s at most.
+Independent testing broke it: `old_folder_displaces.py` in [scripts/fence](scripts/fence). A node of `158f405f` wrote one file to a wrong folder, while the true archive took 15. Both had outgrown the note, and the wrong one took over. That sends history to the wrong place, which is worse than a stop.
+To renew the note, or end it at the holder's first write, only narrows that, since old nodes write to both folders and heed no note.
 
-**What is left** is a copy that lacks nothing, in a ledger whose old nodes then archive nothing more: `known_bug_574_*`. The two folders are then alike, and the same files mean an original and its copy either way round. To accept the second would let a copy take history, which is the first bug.
+So in one history the first folder is true and an old node has written to the second, and in the other the second is true and an old node has written there. Both have the same files. Only an operator can say which, and `known_bug_574_*` is expected to fail.

@@ -11,7 +11,6 @@ mod clock;
 mod columns;
 mod completeness;
 mod error;
-mod extent;
 mod fees;
 mod fence;
 mod file;

@@ -4,15 +4,11 @@
 //!
 //! **Invariant:** once a move has succeeded, every earlier place of the archive has a lower generation than the fence's note.
 
-use bytes::Bytes;
+use crate::{Archive, Error, Fence, HISTORY, Location, vacancy::is_same};
 
-use crate::{Archive, Error, Fence, HISTORY, Location, extent::Extent, vacancy::is_same};
-
-/// These are beside the links, which every node may read.
+/// Both are beside the links, which every node may read.
 const OWN: &str = "leases/generation";
 const LATEST: &str = "leases/latest-generation";
-/// The last generation that nodes have given with no operator's word, and what its archive held then.
-const CLAIM: &str = "leases/claimed-generation";
 /// Nodes give it to an archive that has none, which tells that from the copies that were made under an earlier version.
 const FIRST: u64 = 1;
 
@@ -29,30 +25,14 @@ impl Archive {
         };
         // They are read in the opposite order to their writes, so a move of the fence alone never shows.
         let latest = fence.place().generation(LATEST).await?;
-        // A node may have no right to write there.
-        _ = self.claim_generation(fence.place(), latest).await;
-        Ok(latest > self.generation(OWN).await?)
-    }
-
-    /// Gives this archive the first generation. If nodes have given that to a copy which this one has outgrown, it gives it the next.
-    async fn claim_generation(&self, place: &Archive, latest: u64) -> Result<(), Error> {
-        let is_due = if latest < FIRST {
-            // A fence in an archive already tells that one from its copies.
-            !place.is_an_archive().await?
-        } else if self.generation(OWN).await? != latest
-            && let Some((claimed, extent)) = place.read_note::<Option<(u64, Extent)>>(CLAIM).await?
+        // A fence in an archive already tells that one from its copies.
+        if latest < FIRST
+            && !fence.place().is_an_archive().await?
+            && self.store.create(&OWN.into(), format!("{FIRST}\n").into()).await.is_ok()
         {
-            claimed >= latest && self.has_outgrown(&extent).await?
-        } else {
-            false
-        };
-        let next = Bytes::from(format!("{}\n", latest + 1));
-        if !is_due || !self.store.create(&OWN.into(), next.clone()).await? {
-            return Ok(());
+            _ = fence.place().store.create(&LATEST.into(), format!("{FIRST}\n").into()).await;
         }
-        place.write_note(CLAIM, &self.extent().await.ok().map(|extent| (latest + 1, extent))).await?;
-        // A move may have come meanwhile.
-        if place.generation(LATEST).await? == latest { place.store.replace(&LATEST.into(), next).await } else { Ok(()) }
+        Ok(latest > self.generation(OWN).await?)
     }
 
     /// Claims the fence's new place. A move of the fence is also how an operator says that the archive has moved: to here, or to
