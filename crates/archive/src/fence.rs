@@ -48,7 +48,7 @@ pub struct FenceState {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Place {
-    address: String,
+    pub address: String,
     /// What tells the place from a copy that has been given its address: a folder's inode, or a bucket's server.
     identity: String,
 }

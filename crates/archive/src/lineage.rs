@@ -23,7 +23,7 @@ use bytes::Bytes;
 use ledger::FileId;
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Location, OWNER, environment, owner_in, path, store::Store};
+use crate::{Archive, Error, Location, OWNER, environment, fence::Place, owner_in, path, store::Store};
 
 const ANCESTORS: &str = "ancestors";
 const INHERITED_DAYS: &str = "inherited-days";
@@ -88,30 +88,39 @@ impl Archive {
 
     /// Notes where the replaced clusters write revocations: `old`, whose fence is at `place`, and those that it has replaced.
     pub async fn note_replaced(&self, old: &Archive, place: Option<&Archive>) -> Result<(), Error> {
-        let is_original = if let Some(place) = place { place.names_archive(old).await.unwrap_or(false) } else { false };
-        for (name, kept) in [(REPLACED, place), (REPLACED_ARCHIVES, is_original.then_some(old))] {
-            let mut places: BTreeMap<u64, String> = old.read_note(name).await?;
-            if let Some(kept) = kept {
-                places.insert(old.cluster, kept.location.absolute()?.to_string());
+        let mut places: BTreeMap<u64, String> = old.read_note(REPLACED).await?;
+        let mut archives: BTreeMap<u64, Place> = old.read_note(REPLACED_ARCHIVES).await?;
+        if let Some(place) = place {
+            places.insert(old.cluster, place.location.absolute()?.to_string());
+            if place.names_archive(old).await.unwrap_or(false) {
+                archives.insert(old.cluster, old.describe().await?);
             }
-            self.write_note(name, &places).await?;
         }
+        self.write_note(REPLACED, &places).await?;
+        self.write_note(REPLACED_ARCHIVES, &archives).await?;
         self.inherit_holders(old).await
     }
 
     /// The place of a replaced cluster's fence. None if it was gone, or an earlier version made the restore.
     pub async fn replaced_fence(&self, cluster: u64) -> Result<Option<Archive>, Error> {
-        self.noted_place(REPLACED, cluster).await
+        let places: BTreeMap<u64, String> = self.read_note(REPLACED).await?;
+        self.connect_to(cluster, places.get(&cluster))
     }
 
-    /// The archive that a replaced cluster's nodes write. None if the restore may have had only a copy of it.
+    /// The archive that a replaced cluster's nodes write. None if the restore, or this machine, may have only a copy of it.
     pub(crate) async fn replaced_archive(&self, cluster: u64) -> Result<Option<Archive>, Error> {
-        self.noted_place(REPLACED_ARCHIVES, cluster).await
+        let noted = self.read_note::<BTreeMap<u64, Place>>(REPLACED_ARCHIVES).await?.remove(&cluster);
+        let Some(archive) = self.connect_to(cluster, noted.as_ref().map(|it| &it.address))? else { return Ok(None) };
+        let is_same = match archive.location {
+            // Fencing it has changed the inode that was noted.
+            Location::Folder(_) => archive.store.is_marked_original().await?,
+            Location::Bucket { .. } => Some(archive.describe().await?) == noted,
+        };
+        Ok((is_same && matches!(archive.verify().await, Err(Error::Fenced(_)))).then_some(archive))
     }
 
-    async fn noted_place(&self, note: &'static str, cluster: u64) -> Result<Option<Archive>, Error> {
-        let places: BTreeMap<u64, String> = self.read_note(note).await?;
-        let place = places.get(&cluster).and_then(|address| address.parse().ok());
+    fn connect_to(&self, cluster: u64, address: Option<&String>) -> Result<Option<Archive>, Error> {
+        let place = address.and_then(|address| address.parse().ok());
         place.map(|place| Archive::connect(place, cluster, self.variables.clone())).transpose()
     }
 

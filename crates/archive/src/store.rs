@@ -215,6 +215,12 @@ impl Store {
             .await
     }
 
+    /// Whether it is a folder that no copying has made.
+    pub async fn is_marked_original(&self) -> Result<bool, Error> {
+        let Place::Folder(folder) = &self.place else { return Ok(false) };
+        folder.with("", |root, _| Ok(root.is_original()? == Some(true))).await
+    }
+
     /// Whether a folder keeps an object from having this name. A bucket has none.
     pub async fn is_folder(&self, path: &Path) -> Result<bool, Error> {
         self.send(Limit::Write, path, OpenFolder::is_folder, async |_, _| Ok(false)).await

@@ -179,8 +179,13 @@ fn a_replacement_from_the_original_archive_needs_no_way_to_the_old_fence() {
     fs::rename(&revoked, &late).and_then(|()| fs::remove_dir_all(place.join("revoked"))).unwrap();
     let (output, command) = replace_from(&archive(&bench), &bench, &name, &id, &new, &[]);
     said(output);
+    let (share, copy, away) = (archive(&bench), crate::leases::copy(&archive(&bench)), bench.dir.path().join("away"));
     fs::rename(&late, &revoked).and_then(|()| fs::remove_dir_all(place)).unwrap();
+    // A copy at its path will not do.
+    fs::rename(&share, &away).and_then(|()| fs::rename(&copy, &share)).unwrap();
     switch(&mut bench, command);
+    await_finding(&bench, "the revocations of an earlier cluster");
+    fs::rename(&share, &copy).and_then(|()| fs::rename(&away, &share)).unwrap();
     bench.pay(1);
     assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
 }

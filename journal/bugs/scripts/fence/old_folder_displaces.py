@@ -14,8 +14,14 @@ a.open(1, 1000), a.open(2), a.backup(), time.sleep(8)
 old, new = a.archive, DIR + "/new"
 need(run(["cp", "-a", old, new])[0] == 0, "no copy")
 last = a.leader_of("")
-read = lambda path: os.path.exists(path) and open(path).read().strip()
-files = lambda place: len(glob.glob(place + "/history/**/*.parquet", recursive=True))
+
+
+def read(path):
+    return os.path.exists(path) and open(path).read().strip()
+
+
+def files(place):
+    return len(glob.glob(place + "/history/**/*.parquet", recursive=True))
 
 
 def show(when):
