@@ -113,6 +113,7 @@ async def costs_only_time(stage: Stage, delay: float, throttled: float) -> None:
         nodes = await stage.found(3, archive=s3.URL)
         await stage.split_to(1)
         accounts = await stage.accounts("", 10)
+        await stage.must("backup")  # it ends after the one that a new cluster takes by itself
         with stage.fault("slow_store", "all", []):
             store.delay, store.share, store.kinds = delay, throttled, ("refused",)
             async with stage.load(), stage.served("G16 N12", "a fresh key does not wait for the store", accounts, nodes, 2):

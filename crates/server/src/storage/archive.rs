@@ -36,7 +36,7 @@ const MOVE_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_LINEAGE_PAUSE: Duration = Duration::from_secs(60);
 /// The archive limits the time of most requests. This ends a task whose others hang, and leaves a slow store time for dozens.
 const TASK_TIMEOUT: Duration = Duration::from_secs(300);
-/// A backup's part takes three requests: a check of the owner, and the two of any write.
+/// A copy's first part takes three requests: a check of the owner, and the two of any write.
 const PART_TIMEOUT: Duration = Duration::from_secs(WRITE_TIMEOUT.as_secs() * 3 / 2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// For compression and local files.
