@@ -8,7 +8,7 @@ use tempfile::tempdir_in;
 use crate::{
     backups::{archive, back_up, cluster_of, contents, said},
     faulty_disk::{self, Disk},
-    harness::{Bench, PROGRAM, eventually},
+    harness::{Bench, PROGRAM, assert_fails, eventually},
     stale_copies::copy_live,
 };
 
@@ -25,6 +25,16 @@ pub fn must(dir: &Path, line: &str) -> String {
 fn fail_at_each_write(line: &str, prepare: impl Fn(&Path), check: impl Fn(&Path)) {
     let tried = COUNTERS.map(|counter| fail_at_each(counter, line, &prepare, &check));
     assert!(tried.iter().all(|&calls| calls >= 5), "only {tried:?} syncs and writes were tried");
+}
+
+/// The files of a killed `init` may be a used folder's, so only the operator takes them away.
+fn clear_as_advised(dir: &Path, line: &str) {
+    let mut files = contents(&dir.join("data"));
+    files.retain(|(file, _)| disk::is_own_file(file.file_name().unwrap().to_str().unwrap()));
+    if !files.is_empty() {
+        assert_fails(&Command::new(PROGRAM).current_dir(dir).args(line.split(' ')).output().unwrap(), "but `founding`");
+        files.iter().for_each(|(file, _)| fs::remove_file(file).expect("a refused `init` has deleted a file"));
+    }
 }
 
 /// Fails each call in turn that this variable of `faulty_disk.c` counts, and returns how many there are.
@@ -51,6 +61,9 @@ fn fail_at_each(counter: &str, line: &str, prepare: impl Fn(&Path), check: impl 
             }
             code => {
                 assert_eq!(code, (counter != "FAULTY_KILL").then_some(1));
+                if code.is_none() && line.starts_with("init") {
+                    clear_as_advised(&dir, line);
+                }
                 must(&dir, line);
             }
         }

@@ -9,26 +9,31 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use wire::{Addr, ClusterId};
 
 use crate::DataFolder;
 
 const NAME: &str = "founding";
+/// A folder that has served, and has lost its head, may look the same. So nothing is deleted.
+const MAY_BE_KILLED: &str = "this command may have been killed as it wrote there. If no node has served from it, move every \
+                             file but `founding` elsewhere, and run the command again";
 
 impl DataFolder {
     /// Gives `found` the new cluster's id. `wishes` is one line, which must differ for any two commands that would found different clusters.
     pub fn found_with<T>(&self, node: &Addr, wishes: &str, found: impl FnOnce(ClusterId) -> Result<T>) -> Result<T> {
-        // Whatever stays only makes the folder count as used.
-        let clear = || self.files().unwrap_or_default().iter().for_each(|file| _ = fs::remove_file(file));
-        if self.intended(wishes).is_some() && !self.disk(node).has_head().with_context(|| self.unusable())? {
-            // The same command was killed as it wrote them.
-            clear();
+        if self.intended(wishes).is_some()
+            && !self.files()?.is_empty()
+            && !self.disk(node).has_head().with_context(|| self.unusable())?
+        {
+            return Err(anyhow!(MAY_BE_KILLED).context(self.unusable()));
         }
         self.disk(node).check_unused().with_context(|| self.unusable())?;
         let cluster = self.intend(wishes).with_context(|| self.unusable())?;
         let forget =
             |founded| fs::remove_file(self.path().join(NAME)).map(|()| founded).with_context(|| self.unusable());
+        // Whatever stays only makes the folder count as used.
+        let clear = || self.files().unwrap_or_default().iter().for_each(|file| _ = fs::remove_file(file));
         found(cluster).and_then(forget).inspect_err(|_| clear())
     }
 
