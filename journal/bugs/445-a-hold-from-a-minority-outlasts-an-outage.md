@@ -7,6 +7,6 @@
 **Cause.** No check has confirmed the date, so the hold has a timer, which counts no outage.
 
 **Open.** To let the store confirm the date was the idea. It would bring back [bug 464](464-a-shared-leap-shortens-holds.md): a minority that was frozen with the store sees the same run, and there the hold would be short. `a_hold_is_whole_though_its_frozen_leader_is_gone_before_any_check_of_its_date` is that run. So after a reboot this wait is the price of a right answer.
-After a mere restart, a timer could count the outage by the uptime. That has not been built.
+After a mere restart, a timer could count the outage by the uptime. That has not been built: a timer's age is logged by its shard, and an uptime by one machine, so each logged age would need a date, and a new command. It would shorten a wait, and leave the reboot.
 
 **Test.** `known_bug_445_*` is expected to fail.

@@ -15,5 +15,8 @@
 | A power cut of a second, after which every clock is three hours ahead. | A power cut of three hours, with right clocks. | Promises 10 and 25 want the twin served, and its holds closed. To wait is to wait for ever, since no clock will be set. |
 | Every clock steps an hour ahead, the store's too. | Every clock was an hour behind, and is set right. | The old time misdates the twin, whose clocks are all right (promise 30). A wait never ends there. |
 | Every node's clocks and uptime leap while the store is away. | All are paused, in an outage of the archive. | Promise 16 wants the twin served. |
+| Every clock and uptime leaps three hours, the store's too, while all nodes restart. | They are down for three hours. | As in the first row. |
 
-**Tests.** The two tests `known_bug_446_*` are expected to fail.
+A store that shared the error of just one node of two did have a fix: [bug 651](651-the-store-outvotes-a-right-clock.md).
+
+**Tests.** The three tests `known_bug_446_*` are expected to fail.

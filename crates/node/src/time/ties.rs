@@ -10,7 +10,7 @@
 //! pause explains that with every clock right.
 //!
 //! The [store's clock](super::store) lets no clock win that it contradicts. But it votes only for one that some node has counted
-//! up to, since the store may be on the machine of a node that has restarted with a wrong clock.
+//! up to, and only against this node's own, if its uptime contradicts that too. The store may share the clock of any node.
 
 use ledger::Timestamp;
 
@@ -86,6 +86,7 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
         |wall: Bounds| is_counted(wall) && !is_counted(winner) || is_own_count(wall) && wall.low > winner.high;
     let has_stores_vote = known.store.is_some_and(|store| store.has_vote)
         && is_counted(winner)
+        && known.with_gaps.is_some_and(|count| agree(count, winner) && !agree(count, readings[0].wall))
         && credible.iter().all(|&wall| agree(wall, winner) == is_witnessed(wall));
     if 2 * votes(winner) + usize::from(has_stores_vote) <= credible.len()
         || credible.iter().any(|&wall| !agree(wall, winner) && holds_out(wall))

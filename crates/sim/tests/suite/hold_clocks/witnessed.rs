@@ -184,6 +184,25 @@ fn one_dead_node_and_one_that_restarts_with_a_wrong_clock_stop_no_transfer() {
 }
 
 #[test]
+fn one_clock_that_a_node_shares_with_the_store_does_not_outvote_a_right_one() {
+    for (seed, frozen) in [(0, 0), (1, 1), (1, 0), (0, 1)] {
+        let mut world = cluster(seed, 3);
+        world.run_for(10 * SECOND).unwrap();
+        let nodes = roles(&world);
+        let outages = [2, 1 - frozen].map(|role| world.inject(kill(nodes[role])).unwrap());
+        set_stores_clock(&mut world, -60_000);
+        world.freeze(nodes[frozen], 60 * SECOND).and_then(|()| world.heal(outages[1])).unwrap();
+        // The time until the frozen node's next check is bug 178.
+        world.run_for(4 * SECOND).unwrap();
+        (0..10).for_each(|_| assert_no_old_key_is_paid(&mut world));
+        set_stores_clock(&mut world, 0);
+        set_clocks_of_nodes(&mut world, &[nodes[frozen]], 60_000);
+        keep_paying(&mut world, 1, 4 * SECOND);
+        assert!(is_paid(&world, world.calls().len() - 1), "right clocks have not ended the wait");
+    }
+}
+
+#[test]
 fn a_hold_that_fell_due_in_an_outage_does_not_lower_what_is_available() {
     let mut world = cluster(0, 3);
     open_briefly(&mut world, 1);
