@@ -91,4 +91,19 @@ The seeds now allow 1 s beside a fast clock, for 4. With only the second rule, 4
 | one leader's questions | 12,000 a second, where 600 are allowed |
 
 By calculation, 1,000 nodes that look every 30 ms make 67,000 reads a second of one prefix, and S3 allows 5,500. A store that throttles, or is slow, cannot be waited for (promise 16), and then the bug is back. So it would cost every payment a trip to the store, and still not close the bug.
-A check alone, with no look, would cover a leader that was frozen without its peers. That was not measured by itself.
+A check alone, with no look, would cover a leader that was frozen without its peers. That was tried later, in 16 of the simulator's tests, and five failed. With followers 45 ms away a payment waited 90 ms, 30 payments cost 180 questions, and no node reached its long beats.
+
+## A hold waits for a look
+
+The worst of what was left was a short hold: all machines and the caller are frozen, a hold is opened as they wake, and a power cut sets their clocks. A hold of 30 s was closed 25 s early.
+Now every opening among seven nodes or fewer waits for a look at the fence. `a_hold_that_is_asked_for_as_all_machines_wake_*` failed without that.
+
+**Cost.** An opening takes as long as a look, and 200 ms at most. A node that opens holds without pause looks without pause, 10 ms apart. Neither was measured on S3.
+A look that is too slow gives the hold no timer, since that would bring back bug 260 beside every slow store. Larger clusters do not look, by the calculation above.
+
+**The rest has no fix.** In both of these runs the store goes out of reach, and a key comes that is dated a second later.
+
+1. It comes a second later. Promise 16 wants it served.
+2. Every machine is frozen for a minute, and it comes a second after they wake. Promise 30 forbids the date that they would give it.
+
+Each node has the same memory, disk, clocks and packets in both. A question before every payment would end only the runs in which somebody can answer it, at the costs above.

@@ -2202,3 +2202,6 @@ Rates, timeouts, backoffs and the judge are as they were, but nodes get fewer ha
 `batches_that_would_only_queue_are_refused_at_once` sent its 64 batches at once, and failed 6 times of 6 with six copies on one busy core. A node also refuses a batch that has waited 750 ms to be read, which probably took the count over 32.
 The test now makes a round trip after each batch. Its bounds are as they were, and it passed 54 times of 54 with six copies on a core. No second reader has checked that.
 `slow_s3` and `throttled_s3` time one backup. A new cluster now takes one by itself, and the timed one queued behind that. The scenes let it end before the fault, and keep every limit. No second reader has checked this, or the use of `MayTrust`.
+## A hold that frozen clocks have dated
+
+No second reader has checked this yet. `a_hold_that_slow_clocks_have_dated_outlasts_a_restart_*` needs a hold with an early date. An opening now looks at the store, and waits (bug 178). So the store is away until the hold is open. Its assertion is the same.

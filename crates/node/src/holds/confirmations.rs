@@ -15,6 +15,10 @@ use crate::{
     time::{Clock, MAX_SKEW, lead},
 };
 
+/// In a cluster of up to so many nodes, which may all share one host, each opening waits for the store's clock too.
+/// The looks of a larger one could get the fence throttled, and so end its leases.
+const MAX_NODES_THAT_LOOK: usize = 7;
+
 #[derive(Default)]
 pub(crate) struct Confirmations(VecDeque<Waiting>);
 
@@ -26,6 +30,8 @@ struct Waiting {
     since: Duration,
     /// Whether its key does not bear out the node's time, so that the store's clock must.
     needs_store: bool,
+    /// Whether it waits for that clock, if only because its caller may have been frozen too.
+    awaits_store: bool,
 }
 
 #[inline]
@@ -34,16 +40,19 @@ pub(crate) fn is_ahead(id: TransferId, clock: &Clock) -> bool {
 }
 
 impl Confirmations {
-    pub fn push(&mut self, id: TransferId, request: PendingRequest, clock: &Clock, env: &mut Env) {
+    pub fn push(&mut self, id: TransferId, request: PendingRequest, nodes: usize, clock: &Clock, env: &mut Env) {
         env.wake_by(env.now);
         let needs_store = is_ahead(id, clock) || lead(clock.time(env.now), id.date()) > MAX_SKEW;
-        self.0.push_back(Waiting { request, id, check: clock.next_check(), since: env.now, needs_store });
+        let awaits_store = needs_store || nodes <= MAX_NODES_THAT_LOOK;
+        self.0.push_back(Waiting { request, id, check: clock.next_check(), since: env.now, needs_store, awaits_store });
     }
 
     /// Gives the next request that waits no longer, and whether its hold can do without a timer.
     pub fn pop(&mut self, clock: &mut Clock, env: &mut Env) -> Option<(PendingRequest, bool)> {
         let first = self.0.front()?;
-        let has_witness = !first.needs_store || clock.hear_store_after(first.since);
+        let has_witness = !first.awaits_store
+            || clock.hear_store_after(first.since)
+            || !first.needs_store && env.now >= first.since + CONFIRMATION_TIMEOUT;
         let verdict = clock.confirm(first.check, env).filter(|_| has_witness);
         let is_confirmed = verdict.or_else(|| env.is_due(first.since + CONFIRMATION_TIMEOUT).then_some(false))?;
         let Waiting { request, id, .. } = self.0.pop_front()?;

@@ -35,7 +35,7 @@ impl Leader {
         if let Some((transfer, terms)) = op.payment()
             && (terms.opens_hold().is_some() || is_ahead(transfer.id, &cx.clock))
         {
-            return self.confirmations.push(transfer.id, request, &cx.clock, &mut cx.env);
+            return self.confirmations.push(transfer.id, request, cx.hints.nodes().len(), &cx.clock, &mut cx.env);
         }
         let command = match *op {
             DataOp::Pay(transfer) => self.pay(transfer, Terms::NONE, &request, group, cx),

@@ -78,6 +78,17 @@ fn a_hold_from_just_before_an_outage_keeps_no_payment_waiting() {
 }
 
 #[test]
+fn nor_does_one_that_was_opened_beside_a_slow_store() {
+    let mut world = cluster(0, 3);
+    world.keep_fence_in_the_archive();
+    let slowness = world.inject(Fault::Archive { nodes: Parties::NODES, delay: 600 * SECOND, failing: 0.0 }).unwrap();
+    let (asked, hold) = (world.now(), hold_all(&mut world, 30));
+    assert!(world.now() < asked + 220 * MS, "the opening has waited for the store");
+    restart_all(&mut world, |world| world.heal(slowness).unwrap());
+    assert_paid_within(&mut world, hold, 5 * SECOND);
+}
+
+#[test]
 fn a_hold_from_just_before_a_backup_keeps_no_payment_waiting_after_a_restore() {
     // Each hold is opened just before the backup's cut. At some lags no pass over the timers comes between the two.
     for lag in 0..10 {

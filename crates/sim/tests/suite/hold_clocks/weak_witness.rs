@@ -85,11 +85,30 @@ fn they_wait_for_it_however_slow_it_is() {
 #[test]
 fn a_hold_that_slow_clocks_have_dated_outlasts_a_restart_with_right_ones() {
     let mut world = cluster(0, 3);
+    let cut = cut_off_the_store(&mut world);
     world.freeze_all(&[0, 1, 2], 25 * SECOND).unwrap();
     let lasted = time_a_hold(&mut world, 25 * SECOND, |world| {
+        world.heal(cut).unwrap();
         let outages = [0, 1, 2].map(|node| world.inject(kill(node)).unwrap());
         set_clocks_of_nodes(world, &[0, 1, 2], 0);
         outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
     });
     assert_lasted(lasted, 60..=90);
+}
+
+/// Its caller was frozen too, so only the store's clock shows the freeze.
+#[test]
+fn a_hold_that_is_asked_for_as_all_machines_wake_outlasts_a_power_cut_that_sets_their_clocks() {
+    for seed in 0..2 {
+        let mut world = cluster(seed, 3);
+        world.freeze_all(&[0, 1, 2], 25 * SECOND).unwrap();
+        let (id, amount) = (TransferId::new(world.date().minus(25 * SECOND), 1), 900.try_into().unwrap());
+        let hold = Hold { id, account: RIDER.into(), amount, expires_in: 30.try_into().unwrap() };
+        world.ask(0, Ask::Hold(hold)).and_then(|_| world.run_for(SECOND)).unwrap();
+        let unplug = |node| Fault::Crash { node, loses_power: true, damage: None };
+        let outages = [0, 1, 2].map(|node| world.inject(unplug(node)).unwrap());
+        outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+        world.run_for(28 * SECOND).unwrap();
+        assert_eq!(held(&mut world), 900, "the hold is short");
+    }
 }
