@@ -10,3 +10,5 @@
 After a mere restart, a timer could count the outage by the uptime. That has not been built: a timer's age is logged by its shard, and an uptime by one machine, so each logged age would need a date, and a new command. It would shorten a wait, and leave the reboot.
 
 **Test.** `known_bug_445_*` is expected to fail.
+
+Seed 710240 of `disaster`, one of 1,500, seems to be this bug by its trace: a hold of an hour was opened just after a reboot, and a backup of that moment was restored two days later.

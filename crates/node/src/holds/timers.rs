@@ -205,7 +205,7 @@ fn judge(hold: &TimedHold, age: Duration, earliest: Option<Timestamp>, clock: &C
     if is_counted_out && kept_beyond_the_clocks(clock) >= Some(hold.expires) {
         return Some(Timing::Expired);
     }
-    let time = clock.latest().filter(|_| clock.standing() == Standing::Confirmed)?;
+    let time = clock.latest().filter(|_| clock.may_date_holds())?;
     let end = left.map_or(hold.expires, |left| time.plus(left));
     let is_checked = env.now - clock.checked_at() < age && jumps_since(hold.id, clock).is_none();
     let max_delay = left.unwrap_or_default() + MAX_EXTRA_DELAY;

@@ -452,7 +452,7 @@ impl Clock {
     /// Whether the check with this number, or a later one, has confirmed the time. None while that is worth waiting for.
     pub fn confirm(&mut self, number: u64, env: &mut Env) -> Option<bool> {
         match (self.standing(), &self.check) {
-            (Standing::Confirmed, _) if self.confirmed >= number => Some(true),
+            (Standing::Confirmed, _) if self.confirmed >= number => Some(self.may_date_holds()),
             (Standing::Unconfirmed | Standing::SteppedForward | Standing::SteppedBack, _) => Some(false),
             (_, Some(check)) => {
                 let patience = MIN_PATIENCE.max(self.round_trip * PATIENT_ROUND_TRIPS);
@@ -527,6 +527,11 @@ impl Clock {
 
     pub fn standing(&self) -> Standing {
         self.estimate.standing
+    }
+
+    /// Whether a hold can do without a timer.
+    pub fn may_date_holds(&self) -> bool {
+        self.standing() == Standing::Confirmed && !self.estimate.is_outrun
     }
 
     /// Whether the clocks in reach differ, and [nothing decides](ties) between them.

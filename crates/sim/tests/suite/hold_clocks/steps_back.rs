@@ -51,3 +51,22 @@ fn a_count_that_ran_fast_while_the_others_were_down_closes_no_hold() {
         assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=62);
     }
 }
+
+/// The leader's clock is the middle one, and near enough to the right one to agree with it.
+#[test]
+fn a_hold_is_whole_though_most_clocks_are_a_little_behind_the_count_of_its_next_leader() {
+    for (phase, age) in (0..3).flat_map(|phase| [(phase, Duration::ZERO), (phase, 300 * MS)]) {
+        let mut world = cluster(0, 3);
+        let [node, other, _] = roles(&world);
+        world.run_for(phase * SECOND).unwrap();
+        [(node, -800), (other, -HOUR_MS)].into_iter().for_each(|it| set_clocks(&mut world, &[it.0], it.1));
+        let asked = world.now();
+        open_briefly(&mut world, 1);
+        let outage = world.run_for(age).and_then(|()| world.inject(kill(node))).unwrap();
+        set_clocks(&mut world, &[node, other], 0);
+        world.heal(outage).and_then(|()| world.run_for(asked + 2990 * MS - world.now())).unwrap();
+        assert_eq!(held(&mut world), 1, "the hold is short");
+        world.run_for(2 * SECOND).unwrap();
+        assert_eq!(held(&mut world), 0, "the hold is long");
+    }
+}
