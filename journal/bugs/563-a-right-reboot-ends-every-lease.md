@@ -19,6 +19,9 @@ A new origin can be the only sign of a freeze. So it is excused only if the wall
 **Cost.** A few bytes in each packet of a node that has rebooted and has not read the fence. One more run belongs to [bug 461](461-a-frozen-quorum-outlives-its-lease.md), as it does in `158f405f`: every clock steps ahead, the store's too, until the nodes follow; a quorum is frozen for just that long; and the last machine reboots with a right clock.
 That is the very run of this bug with every date moved, so any fix has it. No clock of that quorum has counted the time, so it is outside the fault model.
 
-**What is left** belongs to [bug 460](460-a-start-with-a-wrong-clock-ends-every-lease.md). A receiver that keeps no right time, as just after a pause of all, excuses nothing.
+**Testing of that fix** found two more ways (`scripts/lease/other_reboots.py`): the node restarted before any peer had heard it, or its clock came up 1.5 s behind.
+So packets now carry a tag of the origin in place of the flag, and the receiver sees for itself when that changes. The clock may be 10 s off after the boot, which widens the run above by as much. `nor_does_it_end_one_if_*` failed without that.
+
+**What is left** belongs to [bug 460](460-a-start-with-a-wrong-clock-ends-every-lease.md). A receiver that keeps no right time, as just after a pause of all, excuses nothing. Nor does any, if the machine boots over 10 s off.
 
 **Tests.** `a_machine_whose_clock_was_set_right_reboots_*` failed without the fix. `a_clock_that_was_set_wrong_by_the_length_of_a_freeze_*` guards the lease.

@@ -27,6 +27,8 @@ use crate::{
 
 /// The most nodes that are asked for their lease in one round.
 const MAX_ASKED: usize = 3;
+/// A prime, so that origins which are whole hours apart get different tags. Equal tags can only shorten a lease.
+const ORIGIN_TAGS: u64 = 65_521;
 
 #[derive(Default)]
 pub(crate) struct Leaseholder {
@@ -34,8 +36,8 @@ pub(crate) struct Leaseholder {
     now: Now,
     /// The wall clock less the uptime, when a node first ran in this boot of the machine.
     first_origin: Option<Timestamp>,
-    /// Whether packets say that this run has chosen that. They do until the wall clock steps, or the node has a lease of its own to lend.
-    is_origin_new: bool,
+    /// Until then every packet names that origin. From then on a peer that has lost its lease to it can borrow this node's.
+    has_read_fence: bool,
     peer_clocks: PeerClocks,
     lease: Lease,
     /// The lease of the last run. It is taken up once a look is in trouble.
@@ -60,9 +62,7 @@ impl Leaseholder {
         self.now = now;
         if self.first_origin.is_none() {
             self.recall_first_start(Lease::new(now, Duration::ZERO));
-            self.is_origin_new = now.boot.is_some();
         }
-        self.is_origin_new = self.is_origin_new && self.steps().is_none();
     }
 
     pub fn begin_turn(&mut self, now: Now) {
@@ -72,20 +72,18 @@ impl Leaseholder {
 
     /// Says in a packet how far the wall clock has stepped, so that the receiver can read this machine's uptime from it.
     pub fn with_steps(&self, mut messages: Vec<PeerMessage>) -> Vec<PeerMessage> {
-        messages.extend(if self.is_origin_new { Some(PeerMessage::new_origin()) } else { self.steps() });
+        let Some(origin) = self.first_origin else { return messages };
+        let unstepped = origin.plus(self.now.uptime);
+        let (ahead, back) = (lead(self.now.wall, unstepped), lead(unstepped, self.now.wall));
+        let may_have_rebooted = self.now.boot.is_some() && !self.has_read_fence;
+        let tag = Duration::from_millis(origin.0 % ORIGIN_TAGS);
+        messages
+            .extend((ahead.max(back) > MAX_SKEW || may_have_rebooted).then(|| PeerMessage::steps(ahead, back, tag)));
         messages
     }
 
-    fn steps(&self) -> Option<PeerMessage> {
-        let unstepped = self.first_origin.map_or(self.now.wall, |origin| origin.plus(self.now.uptime));
-        let (ahead, back) = (lead(self.now.wall, unstepped), lead(unstepped, self.now.wall));
-        (ahead.max(back) > MAX_SKEW).then(|| PeerMessage::steps(ahead, back))
-    }
-
     pub fn hear_clock(&mut self, from: &Addr, packet: &Packet, kept_time: Option<Timestamp>) {
-        if let Some(time) = kept_time.filter(|_| packet.has_new_origin()) {
-            self.peer_clocks.hear_new_origin(from, packet.clock, time, self.now.uptime);
-        }
+        self.peer_clocks.hear_origin(from, packet, kept_time, self.now.uptime);
         self.peer_clocks.hear(from, packet);
     }
 
@@ -178,7 +176,7 @@ impl Leaseholder {
         (self.look_began, self.look_ended, self.next_look) = (None, self.now.elapsed, self.now.elapsed + pause);
         let origins = std::mem::take(&mut self.origins_at_look);
         self.trouble = result.map(|lease| self.take(lease, origins, hints)).err();
-        self.is_origin_new &= self.trouble.is_some();
+        self.has_read_fence |= self.trouble.is_none();
     }
 
     /// A node that can see the fence does not go by this lease, since its cluster may have been replaced while it was stopped.
@@ -187,7 +185,7 @@ impl Leaseholder {
     }
 
     pub fn recall_first_start(&mut self, clocks: Lease) {
-        (self.first_origin, self.is_origin_new) = (Some(origin_of(clocks)), false);
+        self.first_origin = Some(origin_of(clocks));
     }
 
     pub fn hear_question(&mut self, from: &Addr, question: u64) {

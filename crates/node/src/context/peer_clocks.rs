@@ -13,10 +13,15 @@ use wire::{Addr, Packet};
 use super::stopwatches::{self, Stopwatches};
 use crate::time::{MAX_SKEW, lead};
 
+/// A machine boots by its hardware clock, which may be a few seconds off.
+const MAX_BOOT_ERROR: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub(super) struct PeerClocks {
     walls: Stopwatches,
     uptimes: Stopwatches,
+    /// The last [tag](Packet::origin_tag) of each peer.
+    tags: BTreeMap<Addr, Duration>,
     /// By how much a peer's new origins have moved its unstepped clock ahead.
     shifts: BTreeMap<Addr, Duration>,
 }
@@ -35,10 +40,14 @@ impl PeerClocks {
     }
 
     /// A reboot sets a peer's unstepped clock to its wall clock, which is no gain of its uptime. But that may be the only sign of
-    /// a freeze, so it counts unless the wall clock has run on as expected, and agrees with the time that this node has kept.
-    pub fn hear_new_origin(&mut self, from: &Addr, clock: Timestamp, kept: Timestamp, uptime: Duration) {
-        if let Some((wall, unstepped)) = self.walls.expected(from, uptime).zip(self.uptimes.expected(from, uptime))
-            && [wall, kept].into_iter().all(|time| lead(time, clock).max(lead(clock, time)) <= MAX_SKEW)
+    /// a freeze, so it counts unless the wall clock had agreed with the time that this node has kept, and has run on as expected.
+    pub fn hear_origin(&mut self, from: &Addr, packet: &Packet, kept: Option<Timestamp>, uptime: Duration) {
+        let distance = |one, other| lead(one, other).max(lead(other, one));
+        if let Some(tag) = packet.origin_tag()
+            && self.tags.insert(from.clone(), tag).is_some_and(|last| last != tag)
+            && let Some((wall, unstepped)) = self.walls.expected(from, uptime).zip(self.uptimes.expected(from, uptime))
+            && kept.is_some_and(|kept| distance(wall, kept) <= MAX_SKEW)
+            && [packet.clock, packet.unstepped_clock()].into_iter().all(|it| distance(wall, it) <= MAX_BOOT_ERROR)
         {
             self.shifts.insert(from.clone(), lead(wall, unstepped));
         }

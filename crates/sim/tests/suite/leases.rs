@@ -322,6 +322,22 @@ fn a_machine_whose_clock_was_set_right_reboots_and_neither_ends_a_lease_nor_leng
     }
 }
 
+#[test]
+fn nor_does_it_end_one_if_its_clock_has_lost_a_moment_or_no_peer_has_heard_its_first_start() {
+    for (skew_ms, starts_twice) in [(-1500, false), (0, true)] {
+        let (mut world, outage) = lose_a_node_whose_clock_was_set(&[2], [-3_600_000, 0], true);
+        let silence = world.inject(Fault::Cut { from: Parties::node(2), to: Parties::NODES, both_ways: true }).unwrap();
+        world.inject(Fault::Clock { node: 2, skew_ms, rate: 100 }).and_then(|_| world.heal(outage)).unwrap();
+        world.run_for(2 * SECOND).unwrap();
+        if starts_twice {
+            let outage = world.inject(Fault::Crash { node: 2, loses_power: false, damage: None }).unwrap();
+            world.heal(outage).unwrap();
+        }
+        world.heal(silence).and_then(|()| world.run_for(SECOND)).unwrap();
+        assert!(pays_within(2 * SECOND, &mut world), "the reboot has ended the lease");
+    }
+}
+
 /// Its wall clock then shows just what the frozen nodes expect of it.
 #[test]
 fn a_clock_that_was_set_wrong_by_the_length_of_a_freeze_does_not_hide_it_by_starting_right() {

@@ -181,27 +181,23 @@ impl Packet {
     /// What the sender's wall clock would show if it had only run on with its uptime.
     pub fn unstepped_clock(&self) -> Timestamp {
         match self.messages.last() {
-            Some(&PeerMessage::ThisLease { question: 0, left, length }) => self.clock.minus(left).plus(length),
+            Some(&PeerMessage::ThisLease { question: 0, left, length }) => self.clock.plus(length).minus(left),
             _ => self.clock,
         }
     }
 
-    /// Whether the sender has begun to count that afresh, as after a reboot.
-    pub fn has_new_origin(&self) -> bool {
-        self.messages.last() == Some(&PeerMessage::new_origin())
+    /// It changes when the sender begins to count that afresh, as after a reboot.
+    pub fn origin_tag(&self) -> Option<Duration> {
+        let &PeerMessage::ThisLease { question: 0, left, length } = self.messages.last()? else { return None };
+        Some(left.min(length))
     }
 }
 
 impl PeerMessage {
     /// Ends each packet of a node whose wall clock has moved by so much against its uptime. It has the form of a loan that
-    /// nobody asked for, so that format 4 can carry it.
-    pub fn steps(ahead: Duration, back: Duration) -> PeerMessage {
-        PeerMessage::ThisLease { question: 0, left: ahead, length: back }
-    }
-
-    /// See [`Packet::has_new_origin`].
-    pub fn new_origin() -> PeerMessage {
-        PeerMessage::steps(Duration::ZERO, Duration::ZERO)
+    /// nobody asked for, so that format 4 can carry it. One step is zero, so both can carry the [tag](Packet::origin_tag).
+    pub fn steps(ahead: Duration, back: Duration, tag: Duration) -> PeerMessage {
+        PeerMessage::ThisLease { question: 0, left: ahead + tag, length: back + tag }
     }
 
     /// Whether it keeps a replica's log or state up to date.
