@@ -51,10 +51,9 @@ fn time_older_holds(passed: Timestamp, shard: &Shard, clock: &Clock) -> Option<C
     let beyond = shard.with_expired_holds(passed).nth(MAX_ACCOUNTS);
     let due = shard.expired_holds(passed).take_while(|&(account, _)| Some(account) != beyond);
     let older = due.filter(|(_, hold)| jumps_since(hold.id, clock).is_some());
-    let timings =
-        Vec::from_iter(older.map(|(account, hold)| {
-            (account, hold.id, time_left((account, hold.id), hold.expires, passed, shard, clock))
-        }));
+    let timings = Vec::from_iter(
+        older.map(|(account, hold)| (account, hold.id, time_left(account, &hold, passed, shard, clock))),
+    );
     (!timings.is_empty()).then_some(Command::TimeHolds(timings))
 }
 

@@ -11,7 +11,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{AccountId, Command, Lifetime, Shard, TimedHold, Timestamp, Timing, TransferId};
+use ledger::{AccountId, Command, Lifetime, OpenHold, Shard, TimedHold, Timestamp, Timing, TransferId};
 
 use super::timeouts::{LAP, LOG_INTERVAL, LOG_INTERVAL_PER_HOLD, MAX_EXTRA_DELAY, PASS_INTERVAL};
 use crate::{
@@ -98,7 +98,8 @@ impl Timers {
             let key = (hold.account, hold.id);
             let watch = self.met.remove(&key).or_else(|| self.met_before.remove(&key));
             if let Some(kept) = kept_before_a_step(clock).filter(|_| hold.lifetime.is_none()) {
-                timings.push((hold.account, hold.id, time_left(key, hold.expires, kept, shard, clock)));
+                let open = shard.open_holds(hold.account).iter().find(|it| it.id == hold.id);
+                timings.extend(open.map(|it| (hold.account, hold.id, time_left(hold.account, it, kept, shard, clock))));
                 continue;
             }
             let watch = self.met.entry(key).or_insert(watch.unwrap_or_else(|| Watch::new(hold.age, clock, env)));
@@ -164,9 +165,7 @@ fn new_timers(shard: &Shard, clock: &Clock, env: &Env) -> impl Iterator<Item = (
         (
             account,
             hold.id,
-            stepped.map_or(Timing::Aged(Duration::ZERO), |kept| {
-                time_left((account, hold.id), hold.expires, kept, shard, clock)
-            }),
+            stepped.map_or(Timing::Aged(Duration::ZERO), |kept| time_left(account, &hold, kept, shard, clock)),
         )
     })
 }
@@ -178,16 +177,10 @@ pub(super) fn jumps_since(id: TransferId, clock: &Clock) -> Option<Duration> {
 
 /// The kept time may also have followed a step back since the hold was opened, but no hold is much older than its key.
 /// Nor has any more left than its lifetime, which only the record of its opening tells.
-pub(super) fn time_left(
-    (account, id): (AccountId, TransferId),
-    expires: Timestamp,
-    kept: Timestamp,
-    shard: &Shard,
-    clock: &Clock,
-) -> Timing {
-    let counted = kept.minus(jumps_since(id, clock).unwrap_or_default());
-    let opened = shard.remembered_outcome(account, id).map_or(id.date().minus(FUTURE_TOLERANCE), |it| it.at);
-    Timing::Left(lead(expires, counted.max(opened)))
+pub(super) fn time_left(account: AccountId, hold: &OpenHold, kept: Timestamp, shard: &Shard, clock: &Clock) -> Timing {
+    let counted = kept.minus(jumps_since(hold.id, clock).unwrap_or_default());
+    let opened = shard.remembered_outcome(account, hold.id).map_or(hold.id.date().minus(FUTURE_TOLERANCE), |it| it.at);
+    Timing::Left(lead(hold.deadline(), counted).min(lead(hold.expires, opened)))
 }
 
 /// Whether the hold is over, or can do without its timer. `earliest` has passed by the wall clocks.

@@ -64,3 +64,20 @@ fn clocks_that_are_all_ahead_after_a_restart_give_a_new_hold_no_distant_deadline
     world.run_for(35 * SECOND).unwrap();
     assert_eq!(held(&mut world), 0, "the hold is long");
 }
+
+#[test]
+fn a_new_timer_counts_to_the_deadline_that_the_last_one_has_left() {
+    let mut world = cluster(0, 3);
+    set_clocks(&mut world, &[0, 1, 2], 15_000);
+    world.run_for(SECOND).unwrap();
+    let (asked, id) = (world.now(), TransferId::new(world.date().plus(15 * SECOND), 1));
+    let (amount, expires_in) = (900.try_into().unwrap(), 70.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in }));
+    set_clocks(&mut world, &[0, 1, 2], 27_000);
+    world.run_for(32 * SECOND).unwrap();
+    set_clocks(&mut world, &[0, 1, 2], 57_000);
+    world.run_for(asked + 69_990 * MS - world.now()).unwrap();
+    assert_eq!(held(&mut world), 900, "the hold is short");
+    world.run_for(2 * SECOND).unwrap();
+    assert_eq!(held(&mut world), 0, "the hold is long");
+}
