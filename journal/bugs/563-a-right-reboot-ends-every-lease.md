@@ -25,3 +25,5 @@ So packets now carry a tag of the origin in place of the flag, and the receiver 
 **What is left** belongs to [bug 460](460-a-start-with-a-wrong-clock-ends-every-lease.md). A receiver that keeps no right time, as just after a pause of all, excuses nothing. Nor does any, if the machine boots over 10 s off.
 
 **Tests.** `a_machine_whose_clock_was_set_right_reboots_*` failed without the fix. `a_clock_that_was_set_wrong_by_the_length_of_a_freeze_*` guards the lease.
+
+Since log marks, any reboot without the archive can stop a shard, so `right_reboot.py` fails in its control too. `other_reboots.py plain` is the same story with the fence in a third place.

@@ -9,3 +9,6 @@
 **Fix.** `time_left` takes the hold, and reads the deadline itself. The lifetime still bounds it. It costs nothing, and needs no upgrade.
 
 **Test.** `a_new_timer_counts_to_the_deadline_*` failed without the fix.
+
+**What was tried against it.** The tester's random mix of leaps, pauses and restarts had closed a hold early in 3 runs of 6. With the fix, none of about 200 holds in six runs was early.
+In one run before the fix and one after it, a node that restarted after such leaps, while the store was away, was tied until the store was back. That wait was not traced.
