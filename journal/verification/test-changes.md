@@ -2179,7 +2179,6 @@ No second reader has checked these yet.
 - `skip_to` no longer signals a stop, since nodes take no such signal.
 - The operator of the seeds also sets tied clocks once a last payment, or a consumer of the feed, has waited for 5 s (bug 650). The seeds, the faults and the limits are as they were.
 - `a_leader_asks_six_nodes_a_second_while_holds_expire_*` has the old limit of 24 questions in 3 s, for all but openings. [Bug 396](../bugs/396-checks-ask-less-than-the-promises.md) says why openings cannot meet it.
-- The four scenes `replacement_beside_*` meant to shut the old nodes out of the old fence, and shut out the new ones too. Those read its last revocations, as [bug 453](../bugs/453-a-revocation-after-the-close-is-lost.md)'s cost, so they never served. Only the old nodes are shut out now. The claims and the times are the same.
 - **Stricter.** The simulator's tests of leases discard log marks. A shard without a voter and the archive now waits for those, which would have passed for the end of its lease.
 ## The feed across an upgrade from format 4
 

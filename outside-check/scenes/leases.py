@@ -118,7 +118,7 @@ async def replace_beside(stage: Stage, fate: Callable[[Stage, list[Node]], Abstr
     name, archive, doomed = (await back_up(stage))["name"], stage.archive, stage.api_for(old)
     doomed.writer = Doomed(stage.writer)
     new = stage.make_nodes(3, place="successor", fence_apart=True)
-    with stage.fault("lose_fence", "all", []), reserved_for(new, archive.with_name("fence")), reserved_for(new, archive):
+    with without_fence(stage), reserved_for(new, archive):
         async with stage.repeating(Clients(doomed, stage.world).act, RATE):
             stage.nodes, stage.api, stage.archive = new, stage.api_for(new), new[0].archive
             began = time.time()
