@@ -62,6 +62,7 @@ tests:
       - { series: 'pennyrail_shard_operations_per_second{instance="n1", shard="*"}', values: 2000x10 }
       - { series: 'pennyrail_busy_ratio{instance="n1"}', values: 0.9x10 }
       - { series: 'pennyrail_archive_lost_files{instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_shards_awaiting_archive{instance="n1"}', values: 1x10 }
       - { series: 'pennyrail_out_of_memory{instance="n1"}', values: 1x10 }
       - { series: 'pennyrail_unreached_shards{instance="n1"}', values: 1x10 }
       - { series: 'up{job="pennyrail", instance="n1"}', values: 1x10 }
@@ -86,6 +87,7 @@ tests:
           - { labels: '{alertname="ReceiptsPilingUp"}', value: 1 }
           - { labels: '{alertname="NodeSaturated"}', value: 1 }
           - { labels: '{alertname="ArchiveFileLost"}', value: 1 }
+          - { labels: '{alertname="ShardsAwaitArchive"}', value: 1 }
           - { labels: '{alertname="OutOfMemory"}', value: 1 }
           - { labels: '{alertname="ShardsUnreached"}', value: 1 }
 

@@ -42,6 +42,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use the archive. Its log says why."
 
+      - alert: ShardsAwaitArchive
+        expr: sum(pennyrail_shards_awaiting_archive) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} shards take no payments until the archive, or a missing node, is back."
+
       - alert: ArchiveFileLost
         expr: pennyrail_archive_lost_files > 0
         labels: { severity: page }

@@ -2204,3 +2204,12 @@ The test now makes a round trip after each batch. Its bounds are as they were, a
 ## A hold that frozen clocks have dated
 
 No second reader has checked this yet. `a_hold_that_slow_clocks_have_dated_outlasts_a_restart_*` needs a hold with an early date. An opening now looks at the store, and waits (bug 178). So the store is away until the hold is open. Its assertion is the same.
+The tests that the second reader of the log marks found eased are now stricter. Nothing was taken out of them.
+
+| Test | What it demands now |
+| --- | --- |
+| The vouched majority | `vouched-majority-needs-only-a-stand-in` plays the same story beside a real archive. The shard must wait, and serve within 2 s of the archive's return. |
+| The sleeper | `nor_does_it_stop_a_bare_majority_*` plays it under 20 seeds beside an archive that keeps its marks. |
+| The small follower | It also runs with the marks' delay, and allows just two marks' time more. |
+| Bug 503 | Each shard's third replica must equal the first. Only the idle shard's may differ, and must then be shown as outdated. It has 20 seeds, where it had 6. |
+| Bug 94 | The holder comes back, and the shard must go on from its log, so the payment is kept. |

@@ -140,8 +140,9 @@ fn outdated(status: &Status) -> Option<Finding> {
     let summary = format!(
         "The archive, or a replica, has later entries than {outdated}, which will not serve: the folders are old copies."
     );
-    let advice = "Stop every node, and keep every folder. If the latest folders still exist, put them back and start \
-                  again. If not, or if a machine was restored with its memory, see docs/guides/recover.md.";
+    let advice = "If one of the shard's nodes is away, bring it back first: it may have the later entries. Otherwise \
+                  stop every node, and keep every folder. If the latest folders still exist, put them back and start \
+                  again. If not, see docs/guides/recover.md.";
     finding(Severity::Critical, "shard_outdated", summary, advice)
 }
 

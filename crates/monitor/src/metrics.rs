@@ -88,6 +88,11 @@ impl Metrics {
             ("replicas", "Replicas that it holds.", count(|_| true)),
             ("unvouched_replicas", "Replicas whose disk nothing vouches for yet.", count(|replica| !replica.vouched)),
             ("served_keys_ratio", "The share of all keys that it serves. A cluster's sum should be 1.", served),
+            (
+                "shards_awaiting_archive",
+                "Shards that it leads, and that serve nothing until the archive answers.",
+                self.led().filter(|leader| !leader.vouched && !leader.outdated).count() as f64,
+            ),
             ("archive_up", "1 unless it fails to use the archive.", u8::from(node.archive_trouble.is_none()).into()),
             ("out_of_memory", "1 if it has no memory for more accounts.", u8::from(is_full).into()),
             ("unreached_shards", "Shards to which its calls have lately timed out.", node.facts.unreached.len() as f64),

@@ -5,6 +5,8 @@
 //!
 //! An object holds its mark twice, since a bare majority must wait if it cannot read the newest.
 
+use std::time::Duration;
+
 use ledger::GroupId;
 use object_store::path::Path;
 use wire::LogMark;
@@ -14,8 +16,15 @@ use crate::{Archive, Error, sealed};
 /// How many of a group's marks are kept. They fill a listing's first page, which so passes over no deleted versions.
 const KEPT: u64 = 32;
 
+/// A shard's payments wait for each mark, so one lost request must not cost its whole timeout. A sound store takes well under this.
+const HEDGE_DELAY: Duration = Duration::from_millis(300);
+
 impl Archive {
     pub async fn newest_log_mark(&self, group: GroupId) -> Result<Option<LogMark>, Error> {
+        hedged(|| self.try_newest_log_mark(group)).await
+    }
+
+    async fn try_newest_log_mark(&self, group: GroupId) -> Result<Option<LogMark>, Error> {
         let (verified, newest) = tokio::join!(self.verify(), self.newest_number(group));
         let Some(number) = verified.and(newest)? else { return Ok(None) };
         let path = path(group, number);
@@ -27,6 +36,10 @@ impl Archive {
 
     /// Returns whether it is now the group's newest. It may be so after an error too.
     pub async fn put_log_mark(&self, group: GroupId, mark: LogMark) -> Result<bool, Error> {
+        hedged(|| self.try_put_log_mark(group, mark)).await
+    }
+
+    async fn try_put_log_mark(&self, group: GroupId, mark: LogMark) -> Result<bool, Error> {
         let own = path(group, mark.number);
         let put = async {
             // The listing also shows that no gateway has swallowed the write.
@@ -45,6 +58,18 @@ impl Archive {
 
     async fn newest_number(&self, group: GroupId) -> Result<Option<u64>, Error> {
         self.store.first(&folder(group).into(), |name| u64::from_str_radix(name, 16).ok().map(|it| !it)).await
+    }
+}
+
+/// Hedges an attempt that is late with a second, which counts only if it succeeds.
+async fn hedged<T, F: Future<Output = Result<T, Error>>>(attempt: impl Fn() -> F) -> Result<T, Error> {
+    let second = async {
+        tokio::time::sleep(HEDGE_DELAY).await;
+        attempt().await
+    };
+    tokio::select! {
+        result = attempt() => result,
+        Ok(value) = second => Ok(value),
     }
 }
 

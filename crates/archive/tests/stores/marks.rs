@@ -275,3 +275,14 @@ async fn a_log_mark_outlasts_any_flipped_bit_and_one_that_is_ruined_is_named() {
     std::fs::write(&file, "").unwrap();
     assert!(matches!(archive.newest_log_mark(group).await, Err(archive::Error::RuinedLogMark(1, _))));
 }
+
+/// Bug 616.
+#[tokio::test]
+async fn no_log_mark_waits_for_a_request_that_hangs() {
+    let (memory, group, limit) = (Memory::start().await, GroupId(1), std::time::Duration::from_secs(4));
+    let (archive, mark) = (memory.archive(), LogMark { number: 0, term: 2, leader: ReplicaId(3), tip: Tip::default() });
+    memory.state().hangs = 1;
+    assert!(tokio::time::timeout(limit, archive.put_log_mark(group, mark)).await.unwrap().unwrap());
+    memory.state().hangs = 1;
+    assert_eq!(tokio::time::timeout(limit, archive.newest_log_mark(group)).await.unwrap().unwrap(), Some(mark));
+}

@@ -25,6 +25,8 @@ pub struct State {
     pub requests: Vec<String>,
     /// Each distinct request is answered with each of these statuses in turn before it is served. At 0 the connection is closed.
     pub failures: Vec<u16>,
+    /// So many of the next requests get no answer for a minute.
+    pub hangs: usize,
     pub attempts: HashMap<String, usize>,
     /// Whether it lists in no order, as a directory bucket does.
     pub is_unordered: bool,
@@ -67,6 +69,11 @@ fn answer(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     let mut body = vec![0; header("content-length: ").map_or(0, |length| length.parse().unwrap())];
     reader.read_exact(&mut body)?;
     let Some(line) = head.first() else { return Ok(()) };
+    if state.lock().unwrap().hangs > 0 {
+        state.lock().unwrap().hangs -= 1;
+        thread::spawn(move || (thread::sleep(std::time::Duration::from_secs(60)), stream));
+        return Ok(());
+    }
     let (mut status, mut body) = state.lock().unwrap().serve(line, header("if-none-match: ").is_some(), body);
     let mut headers = String::from("ETag: \"1\"\r\nConnection: close\r\n");
     if let (200, Some((first, last))) = (status, header("range: bytes=").and_then(|range| range.split_once('-'))) {

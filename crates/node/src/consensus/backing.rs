@@ -150,6 +150,7 @@ impl Consensus {
     pub(super) fn note_victory(&mut self) {
         let Tip { index, term, .. } = self.tip_at(self.last_index() - 1);
         self.backing_mut().won_with = Position { index, term };
+        self.won_at = Some(self.hard_state().commit);
         self.count_endorsements();
     }
 

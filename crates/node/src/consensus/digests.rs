@@ -43,9 +43,9 @@ impl Consensus {
     }
 
     /// The bytes of the next entry.
-    pub(super) fn chain(&self, data: &[u8]) -> Vec<u8> {
+    pub(super) fn chain(&self, data: &[u8], salt: u64) -> Vec<u8> {
         match self.is_chained && !data.is_empty() {
-            true => [data, &self.digest(self.last_index()).unwrap_or(0).to_le_bytes()].concat(),
+            true => [data, &(self.digest(self.last_index()).unwrap_or(0) ^ salt).to_le_bytes()].concat(),
             false => data.to_vec(),
         }
     }
@@ -115,6 +115,11 @@ impl Consensus {
     pub(super) fn add_digest(&self, message: &mut Message) {
         use MessageType::*;
         let index = match (message.msg_type, message.reject) {
+            // A reverted leader that has written the same entry again must hear of those after it.
+            (MsgAppendResponse, false) if self.log_end().term == message.term => {
+                message.index = self.last_index();
+                message.index
+            }
             (MsgAppend | MsgAppendResponse, false) => message.index,
             (MsgRequestPreVote | MsgRequestVote, _) | (MsgRequestPreVoteResponse | MsgRequestVoteResponse, true) => {
                 message.commit

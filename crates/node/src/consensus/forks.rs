@@ -7,9 +7,9 @@
 //! The rejection is a heartbeat response with `reject` set. Raft itself never sends one, so it needs no new format.
 
 use raft::eraftpb::{Message, MessageType};
-use wire::{Addr, Format, PeerMessage};
+use wire::{Addr, Format, PeerMessage, Tip};
 
-use super::{Consensus, Fork, Position, assurance::Assurance, codec};
+use super::{Consensus, Fork, Position, assurance::Assurance, codec, digests::tip_in};
 use crate::env::{Env, wal::Record};
 
 impl Consensus {
@@ -41,6 +41,27 @@ impl Consensus {
             self.fork = Fork::Contradicted { is_logged: true };
             self.last_write = env.wal.append(&Record::Contradicted(self.id()));
         }
+    }
+
+    /// A ballot names its sender's last commit. A log that is no older, and yet lacks that, is of another history.
+    /// So is one that has other entries in the term in which a voter's log ends.
+    pub(super) fn watch_for_rival(&mut self, ballot: &Message) {
+        let (theirs, own) = (Tip { term: ballot.commit_term, index: ballot.commit, ..tip_in(ballot) }, self.log_end());
+        let is_rivals_vote = ballot.msg_type == MessageType::MsgRequestVoteResponse
+            && !ballot.reject
+            && self.differs_from(tip_in(ballot));
+        if is_rivals_vote
+            || theirs.term > 0 && (theirs.term, theirs.index) <= (own.term, own.index) && !self.holds(theirs)
+        {
+            self.rival_seen_at = Some(self.hard_state().commit);
+        }
+    }
+
+    /// Whether it has won against another history, and has committed nothing since. An old copy that has run on its own may win
+    /// every election and be followed by nobody. That is only shown in the status.
+    pub fn wins_in_vain(&self) -> bool {
+        let commit = Some(self.hard_state().commit);
+        self.rival_seen_at == commit && self.won_at == commit && self.is_in_doubt()
     }
 
     /// Returns whether Raft may see the message.

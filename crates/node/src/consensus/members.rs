@@ -112,7 +112,7 @@ impl Consensus {
     pub fn propose_roster(&mut self, roster: &Roster) {
         assert!(roster.voters.iter().any(|voter| voter.replica == self.id()));
         // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
-        let contents = self.chain(&crate::env::wal::encode(roster));
+        let contents = self.chain(&crate::env::wal::encode(roster), 0);
         let proposed = match self.roster.joint {
             Some(_) => self.raw.propose_conf_change(contents, ConfChangeV2::default()),
             None => self.raw.propose_conf_change(contents, ConfChange::default()),

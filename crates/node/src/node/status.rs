@@ -184,7 +184,10 @@ impl Replica {
             role: consensus.role(),
             missing: voters.filter(|&voter| consensus.misses(voter, env) || bars_trust(voter)).collect(),
             vouched: consensus.is_vouched() && !(consensus.leads() && awaits_archive),
-            outdated: shard.is_outdated() || consensus.has_forked() || consensus.has_short_log(),
+            outdated: shard.is_outdated()
+                || consensus.has_forked()
+                || consensus.has_short_log()
+                || consensus.wins_in_vain(),
             term: consensus.term(),
             applied: applied.index,
             commands: *commands,

@@ -49,6 +49,15 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
+    fn hash_of_callers(&self) -> u64 {
+        use std::hash::{Hash, Hasher};
+        #[expect(clippy::disallowed_types, reason = "it keys no table")]
+        let mut hasher = rustc_hash::FxHasher::default();
+        self.bundles.iter().flat_map(|it| &it.calls).for_each(|call| call.id.hash(&mut hasher));
+        self.singles.iter().for_each(|(_, request)| request.caller.hash(&mut hasher));
+        hasher.finish()
+    }
+
     pub fn into_requests(self) -> impl Iterator<Item = PendingRequest> {
         let singles = self.singles.into_iter().map(|(_, request)| request);
         self.bundles.into_iter().flat_map(Bundle::into_requests).chain(singles)
@@ -301,7 +310,7 @@ impl Proposals {
             let beginning = Batch { at, commands: vec![Command::BeginEra(era)] };
             self.append(beginning, vec![Waiter::Nobody], Reads::default(), group, clock, env);
         }
-        let index = group.consensus.propose(&encode(&batch));
+        let index = group.consensus.propose_for(reads.hash_of_callers(), &encode(&batch));
         let new_hold = |waiter: &Waiter| {
             let Waiter::Caller(request) = waiter else { return None };
             let (transfer, terms) = request.op.payment()?;

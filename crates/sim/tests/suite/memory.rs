@@ -173,6 +173,10 @@ fn a_nodes_limit_delays_no_transfer_while_the_archive_works() {
 
 /// How many take over 50 ms, of 400 transfers a second for 20 s.
 fn delayed_transfers(world: &mut World, payers: &[AccountId]) -> usize {
+    transfers_slower_than(50 * MS, world, payers)
+}
+
+fn transfers_slower_than(limit: Duration, world: &mut World, payers: &[AccountId]) -> usize {
     let first = world.calls().len();
     for _ in 0..1000 {
         (0..8).for_each(|shard| _ = transfer(world, payers[shard], payers[(shard + 1) % 8], 1));
@@ -180,7 +184,7 @@ fn delayed_transfers(world: &mut World, payers: &[AccountId]) -> usize {
     }
     world.settle().unwrap();
     let waits = world.calls()[first..].iter().map(|call| call.reply.as_ref().unwrap().0 - call.start);
-    waits.filter(|wait| *wait > 50 * MS).count()
+    waits.filter(|wait| *wait > limit).count()
 }
 
 #[test]
@@ -394,12 +398,18 @@ fn a_small_follower_is_given_no_more_unarchived_records_than_it_can_hold() {
 /// Its leaders write their files early for its sake, as they do for their own nodes'.
 #[test]
 fn a_small_followers_limit_delays_no_transfer_while_the_archive_works() {
-    let (mut world, payers) = eight_shards(1 << 30, Limits::default());
-    shrink_a_node(&mut world, Limits { max_unarchived: 2400, ..Limits::default() });
-    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing: 0.0 }).unwrap();
-    world.discard_log_marks();
-    world.inject(Fault::Stop(2)).and_then(|_| world.run_for(2000 * MS)).unwrap();
-    assert_eq!(delayed_transfers(&mut world, &payers), 0, "so many transfers were delayed");
+    // A transfer waits for the log mark that is on its way, and then for its own.
+    for marks in [0, 2] {
+        let (mut world, payers) = eight_shards(1 << 30, Limits::default());
+        shrink_a_node(&mut world, Limits { max_unarchived: 2400, ..Limits::default() });
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing: 0.0 }).unwrap();
+        if marks == 0 {
+            world.discard_log_marks();
+        }
+        world.inject(Fault::Stop(2)).and_then(|_| world.run_for(2000 * MS)).unwrap();
+        let delayed = transfers_slower_than(50 * MS + marks * 100 * MS, &mut world, &payers);
+        assert_eq!(delayed, 0, "so many transfers were delayed by more than {marks} marks");
+    }
 }
 
 /// The small node has no part in the payer's shard, which therefore goes on taking transfers.

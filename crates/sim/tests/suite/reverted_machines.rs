@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Reply};
-use ledger::Prefix;
+use ledger::{AccountId, Prefix};
 use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
@@ -210,13 +210,15 @@ fn trust_for_an_old_copy_and_a_laggard_undoes_no_payment() {
         world.allow_blind_trust(old);
         let mut unplug = |node, damage| world.inject(Fault::Crash { node, loses_power: true, damage });
         let cuts = [lag, unplug(laggard, None)?, unplug(old, Some(Damage::Rollback))?];
-        unplug(holder, None)?;
+        let absence = unplug(holder, None)?;
         cuts.into_iter().try_for_each(|cut| world.heal(cut)).and_then(|()| world.run_for(3 * SECOND))?;
         for node in [laggard, old] {
             world.ask(0, world.trust(node, Prefix::ROOT, false)).and_then(|_| world.run_for(SECOND))?;
         }
         pays(&mut world)?;
         assert!(has_spent_twice(&world) || world.replicas(old)[0].outdated, "the loss has gone unnoticed");
+        world.heal(absence)?;
+        assert!(pays_within(30 * SECOND, &mut world), "the shard does not go on from the holder's log");
         Ok(world)
     });
 }
@@ -368,6 +370,53 @@ fn a_ruined_mark_is_superseded_once_every_voter_is_back_or_an_operator_says_so()
         let second = leader(&world);
         crash(&mut world, second)?;
         assert!(pays(&mut world)?, "with seed {seed} the mark still stops a majority");
+        Ok(world)
+    });
+}
+
+/// Bug 614. A read's entry holds only its date, so the reverted leader may write the very same one again.
+#[test]
+fn a_reverted_leader_that_repeats_an_entry_reads_nothing_stale() {
+    assert_spends_once(|seed| {
+        let prepare = || {
+            let (mut world, nodes) = cluster(seed);
+            // The followers then hear of no commit before the payment's own.
+            nodes.into_iter().try_for_each(|node| world.inject(Fault::SlowDisk { node, delay: 5 * MS }).map(drop))?;
+            pays(&mut world).and_then(|_| world.run_for(SECOND)).map(|()| (world, nodes[0]))
+        };
+        let (mut world, leader) = prepare()?;
+        let read = Ask::Read(AccountId::reserve("PNY".parse().unwrap()));
+        world.allow_forks();
+        world.ask(0, read.clone()).and_then(|_| world.run_for(2 * MS))?;
+        assert!(pays(&mut world)?);
+        world.revert_machine(leader, prepare()?.0)?;
+        let call = world.ask(0, read)?;
+        world.run_for(3 * SECOND)?;
+        let reply = &world.calls()[call].reply;
+        assert!(
+            matches!(reply, Some((_, Reply::Read(Ok(Some(it))))) if it.balance == 999_998),
+            "seed {seed}: {reply:?}"
+        );
+        Ok(world)
+    });
+}
+
+/// Bug 615. It has been through more terms than the latest folders, so it wins every election.
+#[test]
+fn an_old_copy_that_has_led_in_doubt_is_shown_as_outdated_beside_the_latest_folders() {
+    assert_spends_once(|seed| {
+        let (mut world, nodes) = cluster(seed);
+        world.discard_log_marks();
+        nodes.into_iter().for_each(|node| world.back_up(node));
+        (0..10).try_for_each(|_| pays(&mut world).map(drop))?;
+        let outage = world.inject(cut(Parties::NODES))?;
+        for exchanged in [&[0, 1, 2][..], &[], &[0, 1]] {
+            let cuts = nodes.map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: None }));
+            world.exchange_folders(exchanged);
+            cuts.into_iter().try_for_each(|cut| world.heal(cut?)).and_then(|()| world.run_for(3 * SECOND))?;
+        }
+        world.heal(outage).and_then(|()| world.run_for(3 * SECOND))?;
+        assert_eq!([0, 1, 2].map(|node| world.replicas(node)[0].outdated), [false, false, true], "with seed {seed}");
         Ok(world)
     });
 }

@@ -317,7 +317,7 @@ fn so_is_one_whose_log_is_all_in_a_snapshot() {
 /// The limits are those of the node that keeps its old copy.
 fn assert_diverged_copy_is_replaced(limits: Limits) {
     let mut has_matched = false;
-    for seed in 0..6 {
+    for seed in crate::fixtures::chosen_seeds().unwrap_or(0..20) {
         let (mut world, [lower, _]) = two_shards(3, seed);
         back_up(&mut world);
         let restart = |world: &mut World, nodes: &[usize]| {
@@ -350,13 +350,17 @@ fn assert_diverged_copy_is_replaced(limits: Limits) {
         has_matched = true;
         restart(&mut world, &[0, 1]);
         assert_eq!(balance(&mut world, lower[0]), Some(0));
-        // If the idle shard's old copy has the longest log, the others refuse it, and that shard serves nothing.
-        let leaders = (0..3).flat_map(|node| world.replicas(node)).filter(|it| it.role == Role::Leader && it.vouched);
-        let serving = Vec::from_iter(leaders.map(|it| it.group));
-        let commands = |node| {
-            world.replicas(node).iter().filter(|it| serving.contains(&it.group)).map(|it| it.commands).sum::<u64>()
-        };
-        assert_eq!(commands(2), commands(0), "with seed {seed} the third replica has skipped a payment");
+        world.run_for(3 * SECOND).unwrap();
+        for latest in world.replicas(0) {
+            let third = world.replicas(2).into_iter().find(|it| it.group == latest.group).unwrap();
+            // If the idle shard's old copy has the longest log, the others refuse it, and status must say so.
+            let is_idle = !latest.marker.unwrap().prefix.contains(lower[0].key());
+            let is_same = third.commands == latest.commands && third.vouched && !third.outdated;
+            assert!(
+                is_same || is_idle && third.outdated,
+                "with seed {seed} the third replica has skipped a payment: {third:?} {latest:?}"
+            );
+        }
     }
     assert!(has_matched, "the terms differ under every seed");
 }

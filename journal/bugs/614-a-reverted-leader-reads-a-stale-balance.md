@@ -1,0 +1,14 @@
+# 614. A reverted leader read a stale balance
+
+**Found by** a lead from independent testing of the log marks, which the simulator confirmed.
+
+**How it showed.** A leader took a read, and a payment just behind it, and confirmed that. It was reverted at once, and answered a new read with the balance from before the payment.
+
+**Cause.** A read's entry holds only its date, and a reverted clock gives the same date again. So the leader wrote the very same entry, and both followers acknowledged it. They had not yet heard of a later commit.
+
+**Fix.** A follower acknowledges all that it has of the leader's term, which deposes a leader that has forgotten some. An acknowledgement from before the revert may still be in flight,
+so in format 5 an entry's last eight bytes also depend on its readers' call ids. No test shows that second case.
+
+**Test.** `a_reverted_leader_that_repeats_an_entry_reads_nothing_stale` failed in both formats.
+
+**Cost.** One hash step for each read. Format 4 has no room for those bytes, nor for the chain. By reading, it keeps the late acknowledgement, and two logs that end in the same entry pass for one. `pennyrail upgrade` ends both.
