@@ -14,3 +14,5 @@ So the first survey after a hang can still choose the node, which costs one atte
 A write after 1 s without one shifted three tests whose seeds pass by chance: `an_old_copy_that_has_answered_reads_*`, `a_sleeper_needs_no_pause_*` and `repaired-receiver-is-found-through-another-node`. They were not traced.
 
 **Tests.** That seed, and `no_split_chooses_an_idle_node_whose_disk_hangs`. Both failed without the write.
+
+The first of the three shifted tests was probably [bug 615](615-status-hides-an-old-copy-that-wins.md).

@@ -1,6 +1,6 @@
 # 614. A reverted leader read a stale balance
 
-**Found by** a lead from independent testing of the log marks, which the simulator confirmed.
+**Found by** a lead from independent testing of the log marks, which the simulator confirmed. Further testing showed it on real processes, with [614_stale_read.py](scripts/core/614_stale_read.py).
 
 **How it showed.** A leader took a read, and a payment just behind it, and confirmed that. It was reverted at once, and answered a new read with the balance from before the payment.
 
@@ -11,4 +11,4 @@ so in format 5 an entry's last eight bytes also depend on its readers' call ids.
 
 **Test.** `a_reverted_leader_that_repeats_an_entry_reads_nothing_stale` failed in both formats.
 
-**Cost.** One hash step for each read. Format 4 has no room for those bytes, nor for the chain. By reading, it keeps the late acknowledgement, and two logs that end in the same entry pass for one. `pennyrail upgrade` ends both.
+**Cost.** One hash step for each read. Format 4 has no room for those bytes, so by reading it keeps the second case until `pennyrail upgrade`.

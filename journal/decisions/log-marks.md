@@ -56,11 +56,21 @@ The search now begins with an overruling or a power cut under three seeds of fiv
 
 - While a voter is away, a payment waits for two to four requests to the archive, and a failover for up to eight ([bug 505](../bugs/505-a-slow-archive-delays-a-failover.md)).
   On three real processes, beside a stand-in for S3 that takes 30 ms, the median payment took 8 ms with all nodes up and 73 ms without one, and a killed leader was replaced in 0.25 s. At 100 ms a payment took 409 ms.
-  That is one run on a busy machine. Nothing has been measured on S3 itself, or under the rush.
+  That is one run on a busy machine. Nothing has been measured on S3 itself.
+- `pennyrail drill scenarios/peak-failover.toml` sends 200,000 calls a second to 12 nodes with a folder as their archive, and kills or pauses one for 3 s in every 10. It passed three times each on a quiet machine with 32 cores. It has no handoff.
+
+  | | `8671ccd4`, before | `81f68fa8`, with log marks |
+  | --- | --- | --- |
+  | the worst p99 of any 10 s, in ms | 97, 48, 52 | 54, 52, 50 |
+  | the longest wait, in ms | 422, 234, 231 | 250, 240, 234 |
+  | CPU seconds, with the load's | 1,602, 1,420, 1,350 | 1,612, 1,570, 1,526 |
+
+  The first run of each waited for its host's CPUs. In the others the marks took about a tenth more CPU.
+- Promises 7 to 11, 15, 16 and 31 now need the archive while a replica is away.
 - At round trips of 100 ms, to the archive too, 1 to 4 failovers of 100 took over a second. A candidate now reads ahead, and a winner begins each voter's appends where its log ends. None is late.
 - A leader waits for no voter that is known to be slow. With the 12 ms, 833 payments of 12,000 took over 3 ms beside a stuttering node, and now none does.
 - A commit takes one more turn of a starved node. With machines that become 1,000 times slower at a seal, the range stayed sealed for over 2 s under 13 seeds of 47, and with plain Raft under 3 of 24. That is [bug 43](../bugs/43-a-flood-outlasts-a-seal.md).
-- An entry is hashed for each append and each acknowledgement, and is 8 bytes longer in format 5. The marks themselves need no new format.
+- An entry is hashed on each replica, and is 8 bytes longer in format 5. The marks themselves need no new format.
 
 ## What is not covered
 

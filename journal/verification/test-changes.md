@@ -2125,6 +2125,7 @@ No second reader has checked this yet. `two_starts_that_are_cut_short_*` checks 
 No second reader has checked these yet. Both follow from [bug 612](../bugs/612-a-provisional-laggard-outdates-the-shard.md).
 
 - `replacements-inherit-a-new-groups-doubt` cuts the archive after its three repairs, where it did so before them. **Its claim that such a group is repaired without the archive is no longer true.** That the replacements inherit the doubt is checked as before.
+  A second reader found that looser. `a_new_group_whose_doubt_is_deferred_*` now plays the old order too, with only log marks let through.
 - `overruled-shard-is-repaired-once-compared` names the node that it trusts as the `winner`, since a `leader` is one that has committed. Its faults and its output are the same.
 
 ## A second reading of what was left, up to `81f68fa8`

@@ -2,14 +2,14 @@
 //! so do old copies that run on their own. So a message that names a place also carries the *digest* of the log up to there.
 //!
 //! **Invariant:** in format 5, two logs with one digest have the same commands. Each entry that is not empty ends with the digest
-//! before it, which makes a hash chain. In format 4 a digest covers only the last such entry.
+//! before it, which makes a hash chain. In format 4 a digest covers only the last such entry, and those of the last term.
 //!
 //! It travels in `reject_hint`, which Raft uses only to reject an append. There 0 means unknown, as from an earlier version.
 
 use raft::eraftpb::{Entry, Message, MessageType};
 use wire::Tip;
 
-use super::{Consensus, assurance::Assurance};
+use super::{Consensus, assurance::Assurance, digest::Digest};
 use crate::env::{Env, wal::Record};
 
 /// The place that an append follows, that a heartbeat commits, or at which a voter's log ends.
@@ -27,14 +27,12 @@ impl Consensus {
         }
     }
 
-    fn digest(&self, mut index: u64) -> Option<u64> {
-        while let Some(entry) = self.entry(index) {
-            if let Some(digest) = super::tail::digest_of(entry) {
-                return Some(digest);
-            }
-            index -= 1;
-        }
-        self.raw.store().trimmed_digest(index)
+    fn digest(&self, index: u64) -> Option<u64> {
+        let unstable = &self.raw.raft.raft_log.unstable;
+        let written = index.min(unstable.offset - 1);
+        let unwritten = unstable.entries.get(..(index - written) as usize)?;
+        let add = |(term, digest): (u64, Digest), entry: &Entry| (entry.term, digest.then(term, entry));
+        unwritten.iter().fold(self.raw.store().digest_at(written)?, add).1.encode()
     }
 
     /// Raft gives term 0 for an entry that is no longer in memory.
@@ -52,8 +50,8 @@ impl Consensus {
 
     /// Whether Raft would take the two logs for one up to this place, though they are known not to be.
     pub(super) fn differs_from(&self, theirs: Tip) -> bool {
-        let differs = |digest| self.digest(theirs.index).is_some_and(|own| own != digest);
-        self.raw.raft.raft_log.match_term(theirs.index, theirs.term) && theirs.digest.is_some_and(differs)
+        self.raw.raft.raft_log.match_term(theirs.index, theirs.term)
+            && Digest::decode(self.digest(theirs.index)).contradicts(Digest::decode(theirs.digest))
     }
 
     /// What is no longer in memory is committed, and was compared before that.
@@ -87,7 +85,7 @@ impl Consensus {
     pub(super) fn learn_digest(&mut self, message: &Message, assurance: Assurance, env: &mut Env) {
         let (log, tip) = (&self.raw.raft.raft_log, tip_in(message));
         let base = log.first_index() - 1;
-        if self.raw.store().trimmed_digest(base).is_none()
+        if self.digest(base).is_none()
             && matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat)
             && assurance == Assurance::PLAIN
             && tip.digest.is_some()
@@ -95,7 +93,9 @@ impl Consensus {
             && log.match_term(tip.index, tip.term)
             && self.digest(tip.index).is_none()
         {
-            self.keep_snapshot_tip(Tip { digest: tip.digest, ..self.tip_at(base) }, env);
+            let (end, digest) = (self.tip_at(base), Digest::decode(tip.digest));
+            let digest = if tip.term == end.term { digest } else { Digest { run: 0, ..digest } };
+            self.keep_snapshot_tip(Tip { digest: digest.encode(), ..end }, env);
         }
     }
 

@@ -12,6 +12,7 @@ use raft::{
 
 use wire::{Claim, Share, Tip};
 
+use super::digest::Digest;
 use crate::env::Env;
 
 /// The budget is one part in this many of the node's memory, or what one replica may keep if that is more.
@@ -33,9 +34,9 @@ pub(super) struct Tail {
     initial: RaftState,
     /// The entry before the first that is held.
     trimmed: Position,
-    trimmed_digest: Option<u64>,
+    trimmed_digest: Digest,
     /// Boxed, since a queue has up to four slots for each entry, and one large block is seldom of use again once it is freed.
-    entries: VecDeque<Box<Entry>>,
+    entries: VecDeque<Box<(Entry, Digest)>>,
     bytes: usize,
     /// Its part of the node's budget.
     claim: Option<Claim>,
@@ -43,7 +44,7 @@ pub(super) struct Tail {
 
 impl Tail {
     pub fn new(initial: RaftState, trimmed: Position) -> Tail {
-        Tail { initial, trimmed, trimmed_digest: None, entries: VecDeque::new(), bytes: 0, claim: None }
+        Tail { initial, trimmed, trimmed_digest: Digest::default(), entries: VecDeque::new(), bytes: 0, claim: None }
     }
 
     /// Appends an entry, first truncating any entries at or after its index.
@@ -51,13 +52,15 @@ impl Tail {
         self.truncate(entry.index);
         assert_eq!(entry.index, self.last() + 1, "an appended entry would leave a gap in the log");
         self.bytes += size(&entry);
-        self.entries.push_back(Box::new(entry));
+        let (term, digest) = self.digest_at(self.last()).expect("a log has no end");
+        let digest = digest.then(term, &entry);
+        self.entries.push_back(Box::new((entry, digest)));
     }
 
     /// Drops the entry at this index, and all that follow it.
     pub fn truncate(&mut self, index: u64) {
-        while let Some(dropped) = self.entries.pop_back_if(|last| last.index >= index) {
-            self.bytes -= size(&dropped);
+        while let Some(dropped) = self.entries.pop_back_if(|last| last.0.index >= index) {
+            self.bytes -= size(&dropped.0);
         }
     }
 
@@ -67,16 +70,14 @@ impl Tail {
         let (most, memory) = (env.config.limits.tail_bytes, env.config.memory_bytes);
         let capacity = Share::capacity_for(most).max((memory / MEMORY_PER_BUDGET) as usize);
         let budget_bytes = most.min(Share::max_alone(capacity.saturating_sub(env.kept_log.held())));
-        let mut last_filled = None;
-        while let Some(entry) = self
-            .entries
-            .pop_front_if(|first| first.index <= applied && (first.index <= replicated || self.bytes > budget_bytes))
-        {
+        while let Some(first) = self.entries.pop_front_if(|first| {
+            first.0.index <= applied && (first.0.index <= replicated || self.bytes > budget_bytes)
+        }) {
+            let (entry, digest) = *first;
             self.bytes -= size(&entry);
             self.trimmed = Position { index: entry.index, term: entry.term };
-            last_filled = Some(entry).filter(|entry| !contents(entry).is_empty()).or(last_filled);
+            self.trimmed_digest = digest;
         }
-        self.trimmed_digest = last_filled.map_or(self.trimmed_digest, |entry| digest_of(&entry));
         // The slots of a long tail would otherwise outlast its entries, outside any budget.
         if self.entries.capacity() > MIN_SLOTS.max(4 * self.entries.len()) {
             self.entries.shrink_to(MIN_SLOTS.max(2 * self.entries.len()));
@@ -84,13 +85,23 @@ impl Tail {
         self.claim = (self.trimmed.index < applied).then(|| env.kept_log.claim(self.bytes));
     }
 
-    /// The [digest](super::digests) up to the entry before the first that is held, if that is this one.
-    pub fn trimmed_digest(&self, index: u64) -> Option<u64> {
-        self.trimmed_digest.filter(|_| index == self.trimmed.index)
+    /// The term of this entry, and the digest up to it, if it is held or is the one before the first.
+    pub fn digest_at(&self, index: u64) -> Option<(u64, Digest)> {
+        match index.checked_sub(self.trimmed.index)? {
+            0 => Some((self.trimmed.term, self.trimmed_digest)),
+            place => self.entries.get(place as usize - 1).map(|it| (it.0.term, it.1)),
+        }
     }
 
     pub fn learn_trimmed_digest(&mut self, tip: Tip) {
-        self.trimmed_digest = self.trimmed_digest.or(tip.digest.filter(|_| tip.index == self.trimmed.index));
+        if self.trimmed_digest.encode().is_none() && tip.digest.is_some() && tip.index == self.trimmed.index {
+            self.trimmed_digest = Digest::decode(tip.digest);
+            let mut before = (self.trimmed.term, self.trimmed_digest);
+            for (entry, digest) in self.entries.iter_mut().map(Box::as_mut) {
+                *digest = before.1.then(before.0, entry);
+                before = (entry.term, *digest);
+            }
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -98,24 +109,16 @@ impl Tail {
     }
 
     pub fn get(&self, index: u64) -> Option<&Entry> {
-        self.entries.get(index.checked_sub(self.trimmed.index + 1)? as usize).map(Box::as_ref)
+        self.entries.get(index.checked_sub(self.trimmed.index + 1)? as usize).map(|it| &it.0)
     }
 
     pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
-        self.entries.range((index - self.trimmed.index) as usize..).map(Box::as_ref)
+        self.entries.range((index - self.trimmed.index) as usize..).map(|it| &it.0)
     }
 
     fn last(&self) -> u64 {
         self.trimmed.index + self.entries.len() as u64
     }
-}
-
-fn contents(entry: &Entry) -> &[u8] {
-    if entry.data.is_empty() { &entry.context } else { &entry.data }
-}
-
-pub(super) fn digest_of(entry: &Entry) -> Option<u64> {
-    Some(contents(entry)).filter(|it| !it.is_empty()).map(twox_hash::XxHash3_64::oneshot)
 }
 
 fn size(entry: &Entry) -> usize {
@@ -150,7 +153,7 @@ impl Storage for Tail {
     fn term(&self, index: u64) -> raft::Result<u64> {
         match index.checked_sub(self.trimmed.index).ok_or(StorageError::Compacted)? {
             0 => Ok(self.trimmed.term),
-            ahead => Ok(self.entries.get(ahead as usize - 1).ok_or(StorageError::Unavailable)?.term),
+            ahead => Ok(self.entries.get(ahead as usize - 1).ok_or(StorageError::Unavailable)?.0.term),
         }
     }
 

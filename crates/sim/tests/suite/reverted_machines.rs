@@ -401,6 +401,27 @@ fn a_reverted_leader_that_repeats_an_entry_reads_nothing_stale() {
     });
 }
 
+/// Bug 617. In format 4 the two logs then end in the same bytes.
+#[test]
+fn a_reverted_leader_that_repeats_an_entry_after_a_rival_gets_no_second_mark() {
+    assert_spends_once(|seed| {
+        let prepare = || {
+            let (mut world, nodes) = cluster(seed);
+            pays(&mut world).and_then(|_| world.run_for(SECOND)).map(|()| (world, nodes))
+        };
+        let (mut world, [leader, followers @ ..]) = prepare()?;
+        world.allow_forks();
+        for away in followers {
+            let absence = isolate(&mut world, away);
+            world.revert_machine(leader, prepare()?.0)?;
+            pay(&mut world);
+            world.run_for(3 * MS).and_then(|()| world.ask(0, Ask::Read(1.into())))?;
+            world.run_for(30 * MS).and_then(|()| world.heal(absence))?;
+        }
+        Ok(world)
+    });
+}
+
 /// Bug 615. It has been through more terms than the latest folders, so it wins every election.
 #[test]
 fn an_old_copy_that_has_led_in_doubt_is_shown_as_outdated_beside_the_latest_folders() {

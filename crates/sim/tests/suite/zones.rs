@@ -117,6 +117,21 @@ fn a_returning_zone_gets_its_share_of_shards_that_split_and_merged_without_it() 
     }
 }
 
+/// Bug 618.
+#[test]
+fn a_shard_made_while_a_zone_was_out_serves_without_the_archive_once_that_zone_is_back() {
+    let mut cluster = in_three_zones(3, 1, 1);
+    let outage = cluster.strike_zone(0, |node| Fault::Crash { node, loses_power: false, damage: None });
+    cluster.run(SECOND);
+    cluster.split_all();
+    cluster.world.inject(crate::archive_access::cut(sim::Parties::NODES)).unwrap();
+    cluster.heal(&outage);
+    cluster.run(3 * SECOND);
+    let reads = Vec::from_iter((1..20).map(|account| cluster.world.ask(0, Ask::Read(account.into())).unwrap()));
+    cluster.run(2 * SECOND);
+    assert!(reads.into_iter().all(|read| !cluster.world.calls()[read].is_open()), "a shard waits with every node up");
+}
+
 /// The zone that was out has never heard of the new shards. Its vote is needed all the same, and no operator steps in.
 #[test]
 fn shards_made_while_a_zone_is_out_outlast_the_loss_of_a_second() {

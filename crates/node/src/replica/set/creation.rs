@@ -44,8 +44,8 @@ impl Replicas {
         if self.contains_key(&id) || create.birth == Birth::Root {
             return;
         }
-        // It is invited again.
-        if !cx.archive.is_own(&cx.env) {
+        // It is invited again. A placeholder is a voter already, without which its shard needs the archive.
+        if !(cx.archive.is_own(&cx.env) || is_placeholder && !cx.archive.is_foreign()) {
             return;
         }
         cx.env.wal.append(&Record::Created(create.clone()));

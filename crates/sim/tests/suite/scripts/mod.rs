@@ -76,6 +76,14 @@ fn a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
     goldenscript::generate(&mut Runner::new(0), &script).unwrap();
 }
 
+/// Its repairs need log marks, and no other answer from the archive.
+#[test]
+fn a_new_group_whose_doubt_is_deferred_is_repaired_with_no_further_comparison() {
+    let script = include_str!("../../../scripts/disks/replacements-inherit-a-new-groups-doubt");
+    let script = script.replace("cut_archive all\n", "");
+    play_under(0..1, &script.replace("destroy first\n", "discard_log_marks\ncut_archive all\ndestroy first\n"));
+}
+
 /// Plays it under seed 0, or under each of a range such as `SEEDS=0..50`.
 fn play(script: &Path) {
     match crate::fixtures::chosen_seeds() {
