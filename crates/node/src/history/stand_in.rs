@@ -230,6 +230,7 @@ impl StandIn {
 /// Lets a voter try that reaches the archive. If there is none, a leader steps down all the same, which frees the calls that it holds.
 fn give_way(may_another_do_better: bool, group: &mut Group, peers: &Peers, env: &Env) {
     let consensus = &group.consensus;
+    let is_back = |voter: &Member| consensus.silence(voter.replica, env) < STALL_TIMEOUT / 2;
     let may_succeed = |voter: &&Member| {
         voter.replica != consensus.id() && group.is_responsive(voter, env) && peers.reaches_archive(&voter.addr)
     };
@@ -242,6 +243,10 @@ fn give_way(may_another_do_better: bool, group: &mut Group, peers: &Peers, env: 
         .map(|voter| voter.replica)
     {
         Some(voter) => group.consensus.give_way_to(voter),
+        // A blank replica, or one of the version before, endorses only by its vote.
+        None if consensus.is_victory_withheld() && consensus.roster().voters.iter().all(is_back) => {
+            group.consensus.step_down_to(0)
+        }
         // It holds no call yet, and may be sending a snapshot to the voter that it lacks.
         None if group.applied.term != consensus.term() => {}
         None => group.consensus.step_down_to(0),

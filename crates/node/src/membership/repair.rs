@@ -646,11 +646,12 @@ fn without(roster: &Roster, member: &Member) -> Roster {
 }
 
 /// Sends `Create` to the members that do not answer, in case they do not exist yet. A node that cannot hold the
-/// replica, because it has another disk, another boot, a tombstone or no room, answers `Unvouched`. Only a candidate invites a
-/// placeholder.
+/// replica, because it has another disk, another boot, a tombstone or no room, answers `Unvouched`. Only a candidate, or a winner
+/// that has committed nothing, invites a placeholder.
 pub(crate) fn invite(group: &Group, env: &mut Env) {
     let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
-    for member in roster.members().filter(|it| !(group.consensus.leads() && it.is_placeholder_in(group.id))) {
+    let is_in_office = group.consensus.leads() && group.applied.term == group.consensus.term();
+    for member in roster.members().filter(|it| !(is_in_office && it.is_placeholder_in(group.id))) {
         let is_new_learner = roster.learners.contains(member) && !group.consensus.progress(member.replica).has_started;
         if is_new_learner || !group.is_responsive(member, env) {
             let create = Create {

@@ -1,5 +1,7 @@
 """A proxy in front of the rig's store. `rule(method, path)` gives None, "lose" (act, never answer), "reset" (act, close) or "throttle"."""
-import http.client, threading, time
+import http.client
+import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from harness import free_port
 

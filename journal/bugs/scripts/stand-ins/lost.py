@@ -1,7 +1,7 @@
 """The leader is killed, and the store loses ONE answer; every other request takes 10 ms. --control loses none."""
 import time
 from flaky import put_before
-from harness import CONTROL, key, say, until, verdict
+from harness import CONTROL, key, until, verdict
 from rig import Rig
 
 c = put_before(Rig(3)).up()
