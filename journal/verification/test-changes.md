@@ -2169,7 +2169,7 @@ No bug was planted to see the tightened tests fail.
 
 Each narrower promise is the cost of a fix of lost data or a wrong answer, except the end of format 3. None was reworded to excuse a run, but tests were eased to agree with 16 and 30.
 **Two scenes of the outside check, for format 5.** `terms_in_batches` took the archive's new `breakdown` rows for rejections. It now demands one for each payee of a payment with fees, and no other.
-`feed_from_before_the_upgrade` demanded 409 before any upgrade, though format 4 has a feed. From that format it now demands 200, and excuses no repeated or missing event. No second reader has checked either.
+`feed_from_before_the_upgrade` demanded 409 before any upgrade, though format 4 has a feed. From that format it now demands 200, and excuses no repeated or missing event. A second reading, model-labelled, found both as strict or stricter.
 ## Pauses of all nodes, and the lifetimes of holds
 
 No second reader has checked these yet.
