@@ -554,9 +554,12 @@ impl Clock {
         self.estimate.kept(self.own).map(|origin| origin.plus(self.read_at))
     }
 
-    /// The kept time, if this node can vouch for it to others.
+    /// The kept time, if this node can vouch for it to others. One that its own wall clock has left is told whatever the store shows.
+    /// A node that starts would otherwise take all the others to have started too, and the step for their outage.
     pub fn vouched(&self) -> Option<Timestamp> {
-        self.kept().filter(|_| self.estimate.keeps_time && !self.store.contradicts())
+        let wall = Bounds::exactly(self.own.plus(self.read_at));
+        let is_refuted = |kept| self.store.contradicts() && Bounds::exactly(kept).is_near(wall, MAX_SKEW);
+        self.kept().filter(|&kept| self.estimate.keeps_time && !is_refuted(kept))
     }
 
     /// The best guess, for what does no harm if it is early or late.

@@ -86,6 +86,26 @@ fn a_hold_is_whole_though_the_store_shares_an_error_with_which_nodes_restart() {
     }
 }
 
+/// The node that is cut off keeps the others' checks open, so the one that boots asks them while they are still in doubt.
+#[test]
+fn a_hold_is_whole_though_one_machine_boots_just_after_a_step_that_the_store_shares() {
+    for phase in 0..12 {
+        let mut world = cluster(0, 7);
+        tap_in(&mut world);
+        world.run_for(10 * SECOND).unwrap();
+        let (holders, all) = (holders(&world), Vec::from_iter(world.nodes()));
+        let idle = Vec::from_iter(world.nodes().filter(|node| !holders.contains(node)));
+        let outage = world.inject(Fault::Crash { node: idle[0], loses_power: true, damage: None }).unwrap();
+        let others = Parties::NODES.without(Parties::node(idle[0])).without(Parties::node(idle[1]));
+        world.inject(Fault::Cut { from: Parties::node(idle[1]), to: others, both_ways: true }).unwrap();
+        set_clocks(&mut world, &all, 3 * HOUR_MS);
+        world.run_for(phase * 50 * MS).unwrap();
+        world.heal(outage).unwrap();
+        world.run_for(20 * SECOND).unwrap();
+        assert_eq!(held(&mut world), 900, "the hold is short, in phase {phase}");
+    }
+}
+
 /// To the nodes, that is just like a power cut of three hours.
 #[test]
 #[should_panic(expected = "the hold is short")]
