@@ -37,7 +37,7 @@ impl DiskMoves {
     /// Each further try waits longer, so that full disks do not pass a shard around.
     ///
     /// The leader's own move ends its term, and these counts with it. So that waits until the other moves have come to rest, and then
-    /// takes only a node that has not been tried, or outwaits the longest pause of any other.
+    /// takes only a node that has not been tried, or outwaits the pause of any other.
     pub fn target(&self, from: &Addr, need: &Need, mut others: Vec<NodeCapacity>, view: &View) -> Option<NodeCapacity> {
         others.retain(|node| matches!(node.condition, Condition::Fit | Condition::Strained) && need.allows(node));
         let least = others.iter().map(|node| self.count(&node.addr)).min()?;
@@ -45,7 +45,7 @@ impl DiskMoves {
         let pause = match least {
             _ if from != view.addr => DISK_MOVE_PAUSES[least.min(DISK_MOVE_PAUSES.len() - 1)],
             0 => OWN_DISK_MOVE_PAUSE,
-            _ => 2 * DISK_MOVE_PAUSES[DISK_MOVE_PAUSES.len() - 1],
+            _ => OWN_DISK_MOVE_PAUSE + 2 * DISK_MOVE_PAUSES[least.min(DISK_MOVE_PAUSES.len() - 1)],
         };
         need.choose(&others).cloned().filter(|_| view.now >= self.last.unwrap_or(view.now) + pause)
     }

@@ -180,6 +180,18 @@ fn a_shard_leaves_its_leaders_full_disk_too() {
 }
 
 #[test]
+fn a_leader_leaves_its_full_disk_for_one_that_has_been_enlarged() {
+    let mut cluster = Cluster::of(shape(4), 1, 1).with_accounts();
+    let leader = crate::archive_access::leader(&cluster.world);
+    let follower = cluster.nodes_in_use().into_iter().find(|&node| node != leader).unwrap();
+    cluster.run_with_full_disks(&[follower], 10);
+    assert!(!cluster.nodes_in_use().contains(&follower));
+    _ = cluster.world.measure_disk(follower, 1 << 40);
+    cluster.run_with_full_disks(&[leader], 30);
+    assert!(!cluster.nodes_in_use().contains(&leader), "it stays on the full disk");
+}
+
+#[test]
 fn no_split_chooses_an_idle_node_whose_disk_hangs() {
     let mut cluster = Cluster::of(shape(9), 1, 1).with_accounts();
     cluster.world.inject(Fault::HungDisk(7)).unwrap();
