@@ -1,10 +1,18 @@
-# 620. A hold expired early as machines booted in turn under a bad time server
+# 620. One machine that booted after a step of every clock expired all holds
 
-**Found by** `notices` seed 139, on a draft of the fix of bug 617, which only shifted the seeds. It is open, and has not been traced.
+**Found by** the seeds: `notices` 139 on `daab039e`, and `notices` 584 and `replicas` 87 and 123 on `ac50694d`. About one in 750 of those kinds showed it.
 
-**How it showed.** A hold of an hour was gone after 7 s. For 3 s of those every clock, the store's too, was wrong, and was stepped forward as well as back. Six machines of eight booted meanwhile, most of them empty, and never five at once.
-On a later draft, `replicas` seed 87 spent held money after four machines had booted in turn under such errors.
+**How it showed.** A hold of an hour was gone within seconds, and its money was spent. Every clock, the store's too, had been stepped forward, and machines were booting in turn.
 
-**Cause.** Perhaps that of bug 446: no uptime was left to contradict a step. The seeds' judge excuses that only if most machines are off at once.
+**Cause.** We first took it for bug 446, but one boot is enough. A trace of each node's kept time showed why.
+A node whose time the store contradicted told nobody its kept time, until its own check had ended. To a node that asked in that moment, all the others seemed to have just started. So it took the step for an outage, and then vouched for it to all of them.
+That silence came with the store's clock, in this round.
 
-**Test.** `replicas` seed 87 shows it, until the code shifts that seed. A story with those faults is left to write.
+**Fix.** A node withholds its kept time only if its own wall clock agrees with that, as after a freeze.
+
+**Test.** `a_hold_is_whole_though_one_machine_boots_just_after_a_step_that_the_store_shares`, which failed before.
+
+**Cost.** None was seen.
+
+**What was tried against it.** 1,500 seeds each of `notices` and `replicas` passed, where four had failed. So did 500 each of `clocks`, `leaps`, `witnessed-leaps` and `disaster`.
+Of 500 of `fence`, seed 5078 left a call unanswered, which was not traced. Two of 400 of `disaster` had done so before. Nobody has tried it on real processes.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the leader remembers which nodes it has tried. It moved off its own disk too, so nearly every move made a new leader, which paused for nothing.
 
-**Fix.** A leader moves its own replica only once it has led for 10 s without moving another, and only to a node that it has not tried. For any other it waits twice as long as the longest pause of the others' moves.
+**Fix.** A leader moves its own replica only once it has led for 10 s without moving another, and only to a node that it has not tried. For any other it waits twice as long as the longest pause of the others' moves, which [bug 714](714-a-leader-stays-on-a-full-disk.md) has shortened.
 
 The first version let a leader that had moved nobody go at once. Its test passed by chance, until another change shifted the run: each new leader then moved itself first, 73 times in 50 s.
 

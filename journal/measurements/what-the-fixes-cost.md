@@ -15,3 +15,21 @@
 Latencies are in milliseconds. The median commit p99 rose from 13.5 to 14.8, and by 0.6 to 1.1 between runs whose hosts were alike. Three runs each cannot confirm so small a change. CPU and memory did not differ.
 
 **The whole drill takes 17 s longer**, in every run. Its load has a fixed length, so the time goes before or after that. It was not traced.
+
+## A zone's loss, with log marks
+
+`pennyrail drill scenarios/zone-out.toml --tls --http` ran six times on 32 cores, with release builds of `158f405f` and `6ba830b7` in turn. The callers share those cores. `6ba830b7` has log marks, but not the change to the drill's retries of bug 352, nor the fix of 616.
+
+| build | cores' wait for their host, s | commit p50, p99, longest | settle p99 | longest gap | generator's lag, p99 | nodes' CPU, s | opening the accounts, s | late writes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `158f405f` | 144 | 25, 1,183, 4,784 | 1,409 | 276 | 445 | 1,772 | 60 | |
+| `6ba830b7` | 14 | 28, 690, 4,207 | 897 | 37 | 156 | 1,847 | 98 | 158 |
+| `158f405f` | 20 | 14, 256, 2,372 | 347 | 23 | 42 | 1,779 | 53 | |
+| `6ba830b7` | 137 | 58, 2,308, 7,668 | 2,576 | 39 | 757 | 1,761 | 100 | 7,827 |
+| `158f405f` | 9 | 14, 250, 1,428 | 366 | 18 | 50 | 1,769 | 54 | |
+| `6ba830b7` | 287 | 427, 7,225, 20,693 | 7,193 | 118 | 1,590 | 1,725 | 94 | 1,587,456 |
+
+**All three runs of `6ba830b7` failed**, by writes that waited for over 2 s. No other promise broke. `158f405f` does not judge each write, and two of its runs had such waits too.
+Between runs whose hosts were alike, the commit p99 is 2 to 2.8 times what it was. Each comparison rests on one run, and the cause was not traced.
+
+**Opening 40 million accounts takes 44 s longer.** That is probably the fix of bug 317, and the 17 s above.
