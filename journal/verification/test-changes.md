@@ -2183,7 +2183,7 @@ No second reader has checked these yet.
 - **Stricter.** The simulator's tests of leases discard log marks. A shard without a voter and the archive now waits for those, which would have passed for the end of its lease.
 ## The feed across an upgrade from format 4
 
-`feed_from_before_the_upgrade` wanted a 409 until the upgrade, which holds only for format 3. Its consumers now follow from before the first restart, and the judge excuses no refusal, repeat or missing event. No second reader has checked that.
+`feed_from_before_the_upgrade` wanted a 409 until the upgrade, which holds only for format 3. The judge now excuses no refusal, repeat or missing event. No second reader has checked that.
 
 `a_revoked_token_cannot_trust_one_old_folder_*` sent the `Trust` of format 3, which every caller is now refused. It sends `MayTrust`, which passes the same guard as a real `trust`, and succeeds if that lets it in.
 
@@ -2214,3 +2214,20 @@ The tests that the second reader of the log marks found eased are now stricter. 
 | The small follower | It also runs with the marks' delay, and allows just two marks' time more. |
 | Bug 503 | Each shard's third replica must equal the first. Only the idle shard's may differ, and must then be shown as outdated. It has 20 seeds, where it had 6. |
 | Bug 94 | The holder comes back, and the shard must go on from its log, so the payment is kept. |
+
+## A second reading, up to `29e205fa`
+
+These verdicts are model-labelled, and come from the diffs alone. They cover each entry above that asks for one, but for the tests of bugs 614 to 619.
+
+| test | verdict | why |
+| --- | --- | --- |
+| `a_hold_is_on_time_after_a_pause_*` | **looser** | It allows 92 s for 62, as the cost of bug 464's fix. |
+| the seeds' operator | **looser** | It now rescues a consumer that is stuck on tied clocks. |
+| `a_machine_whose_clock_was_set_right_reboots_*` | **looser** | `d1d0016f` looks at each node's lease in place of payments and a refused read, and waits 2 s for 1. |
+| bug 556 | **looser** | Only admitted keys must be paid, so the first case stays rejected. |
+| `batches_that_would_only_queue_*` | **looser** | The bounds stand, but the batches no longer come at once. |
+| the drills' HTTP callers | the same judge, gentler callers | They make fewer handshakes. A retry takes a free connection to any node that it has not asked, whereas the packages choose the node first. |
+| `b0ce4e6e`; bugs 414, 453 and 555; whole payments; `leap_all`; the judge of lifetimes; `a_leader_asks_six_nodes_*`; leases without log marks | stricter | Each excuses less. |
+| `leap_uptimes`, `skip_to`, `MayTrust`, the salvage's judge, `slow_s3`, `throttled_s3`, `a_hold_that_slow_clocks_have_dated_*`, `world/formats.rs`; bugs 28 and 587 | as strict | |
+
+The random search of reverted machines excuses a stop while a mark is ruined. No second reader has checked that.
