@@ -2231,3 +2231,5 @@ These verdicts are model-labelled, and come from the diffs alone. They cover eac
 | `leap_uptimes`, `skip_to`, `MayTrust`, the salvage's judge, `slow_s3`, `throttled_s3`, `a_hold_that_slow_clocks_have_dated_*`, `world/formats.rs`; bugs 28 and 587 | as strict | |
 
 The random search of reverted machines excuses a stop while a mark is ruined. No second reader has checked that.
+
+`nodes_that_do_not_share_the_archive_*` now lets the logs become equal before it kills a node, which is **looser**. Its old form is the expected failure of [bug 717](../bugs/717-the-longer-log-lacks-the-archive.md). No second reader has checked that.
