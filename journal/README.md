@@ -10,6 +10,9 @@ the simulator. The [glossary](../docs/reference/glossary.md) has the other words
 The work on beats, deliveries, gateways and large clusters came into the history as one commit, `d96b85a`. Its entries name the builds that they measured by hashes that are not in this history,
 so those builds, and the switches that some of them had, cannot be checked out.
 
+*The brief* is the statement of what the ledger must do, whose promises [are listed](verification/promises.md). A *developer* made a change, a *tester* tried to break one that it had not written, and a *second reader* checked one.
+All of them were language models.
+
 Older entries also use these words:
 
 | older word | meaning |
@@ -89,6 +92,7 @@ Older entries also use these words:
 - [lost-disks.md](decisions/lost-disks.md): `trust` names the disks that it gives up.
 - [marks-layout.md](decisions/marks-layout.md): marks that a versioned bucket does not slow.
 - [old-formats.md](decisions/old-formats.md): old data opens, and old programs are unsupported.
+- [format-5.md](decisions/format-5.md): how a folder that is raised gets its first fence.
 - [orders.md](decisions/orders.md): how a new voter gets the orders.
 - [readiness.md](decisions/readiness.md): when the next machine may go.
 - [node-by-feature.md](decisions/node-by-feature.md), [operations-by-audience.md](decisions/operations-by-audience.md) and [states-and-words.md](decisions/states-and-words.md): moves that changed no trace.
@@ -98,19 +102,19 @@ Older entries also use these words:
 - [gathering-packages.md](decisions/gathering-packages.md): packages that gather.
 - [handshakes.md](decisions/handshakes.md): no handshake in a payment's way.
 - [leaving.md](decisions/leaving.md): machines that leave.
-- [letters.md](decisions/letters.md): letters: a receipt that nobody awaits takes its time.
+- [letters.md](decisions/letters.md): a receipt that nobody awaits takes its time.
 - [quiet-nodes.md](decisions/quiet-nodes.md): letting a quiet node sleep.
 - [replica-count.md](decisions/replica-count.md): changing the number of replicas.
 - [joint-resizing.md](decisions/joint-resizing.md): from three replicas to five with no roster that one zone can stop.
 - [aftermath.md](decisions/aftermath.md): the simulator's invariants for repairs, splits and circuit breakers.
 - [thousand-nodes.md](decisions/thousand-nodes.md): what grew with the cluster, at a thousand nodes.
-- [zones.md](decisions/zones.md): zones.
+- [zones.md](decisions/zones.md): how a shard outlasts the loss of a zone.
 - [change-feed.md](decisions/change-feed.md): the change feed's cursor.
 - [feed-after-a-restore.md](decisions/feed-after-a-restore.md): what a consumer must undo after a restore.
 - [heavy-handoffs.md](decisions/heavy-handoffs.md): heavy handoffs.
 - [gaps-in-history.md](decisions/gaps-in-history.md): why a salvage leaves keys undecided.
 - [what-a-credit-keeps.md](decisions/what-a-credit-keeps.md): how a lost debit is rebuilt whole.
-- [salvage.md](decisions/salvage.md): salvage.
+- [salvage.md](decisions/salvage.md): one sound ledger from what survives a lost majority.
 - [salvage-beside-serving-shards.md](decisions/salvage-beside-serving-shards.md): two attempts at a salvage with no halt.
 - [background-writes.md](decisions/background-writes.md): the disk's background work, and the memory of the rush.
 - [bulk-and-pages.md](decisions/bulk-and-pages.md): opening in bulk, the archive's encoder, and what is left of a payment's cost.
@@ -121,16 +125,19 @@ Older entries also use these words:
 - [payment-rules.md](decisions/payment-rules.md): rules on a payment.
 - [planted-bugs.md](decisions/planted-bugs.md): one build for all the planted bugs.
 - [rotating-credentials.md](decisions/rotating-credentials.md): changing the authority and the nodes' secret with no outage.
-- [long-beats.md](decisions/long-beats.md): long beats.
+- [long-beats.md](decisions/long-beats.md): a node that is short of CPU proposes half as often.
 - [cold-callers.md](decisions/cold-callers.md): ten thousand cold callers in the rush.
 - [festival.md](decisions/festival.md): why the festival collapsed.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
-## The bugs of the first release
+## The bugs
 
 [bugs/](bugs) has one file for each bug of `c61c1d0` (1 to 39, worst first), and for each that was found while those were fixed: how it showed, its cause, its fix, its test, and what was tried to break the fix.
-Those that are still open are in [the known issues](../docs/reference/known-issues.md). Together the fixes cost no throughput that we could measure: `pennyrail bench --shards 4 --accounts 10000000` made
+Those from 260 on are of `158f405f`, or were found while its bugs were fixed, and [their fixes did have a cost](measurements/what-the-fixes-cost.md). [bugs/scripts](bugs/scripts) shows many of them on real processes.
+Those that are still open are in [the known issues](../docs/reference/known-issues.md). A number with a K, such as K1, is a limit that `158f405f` had documented.
+
+Together the fixes of `c61c1d0` cost no throughput that we could measure: `pennyrail bench --shards 4 --accounts 10000000` made
 53,000 to 63,000 transfers a second with them, and 55,000 to 63,000 without, in three runs each. Its nodes took about 4% more memory.
 Nor did the later fixes, from `b542a5d6` to `b1216dc7`: with 2 million accounts that benchmark made 58,000 to 65,000 a second with them, and 59,000 to 64,000 without, at the same CPU. It opens no holds.
 From `30d53e97` to `e1241c1f` it made 56,000 to 63,000 with the fixes, and 60,000 to 63,000 without, with medians of 61,600 and 61,500. Opening the accounts took 5.2 to 6.1 s against 5.3 to 5.7.
@@ -165,7 +172,7 @@ That includes zeroing the log's segments before each use.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.
 - [test-changes.md](verification/test-changes.md): each test that was changed after it failed, and whether it is as strict.
-- [bugs.md](verification/bugs.md): each bug, how it was found, and its fix.
+- [bugs.md](verification/bugs.md): the early bugs: how each was found, and its fix.
 
 ## The figures
 

@@ -23,7 +23,7 @@ only a majority of wrong clocks excuses anything. Every seed and script also che
 
 **The tests** are `crates/sim/tests/hold_clocks.rs`, `hold_lifetimes.rs` and `one_wrong_clock.rs`, and the unit tests in `clock.rs`.
 
-**What it cost.** A hold expires up to 3 seconds late after its leader's node starts, and later while the time is in doubt: [history.md](../../docs/concepts/history.md#wrong-clocks) has the cases.
+**What it cost.** A hold expires up to 3 seconds late after its leader's node starts, and later while the time is in doubt: [history.md](../../docs/concepts/clocks.md#wrong-clocks) has the cases.
 A leader that was paused for over a second proposes nothing for 0.1 s. Each round of expiry takes a log entry of its own. One clock that is ahead by under a second dates its peers' entries.
 
 **Attempts to break it.** The first version failed 9 of about 4,000 seeds, in which old packets were repeated to a node that trusted no time yet. So the latest end now keeps the highest time that was ever confirmed.

@@ -6,7 +6,7 @@
 
 **Cause.** We first took it for bug 446, but one boot is enough. A trace of each node's kept time showed why.
 A node whose time the store contradicted told nobody its kept time, until its own check had ended. To a node that asked in that moment, all the others seemed to have just started. So it took the step for an outage, and then vouched for it to all of them.
-That silence came with the store's clock, in this round.
+That silence came with the store's clock.
 
 **Fix.** A node withholds its kept time only if its own wall clock agrees with that, as after a freeze.
 

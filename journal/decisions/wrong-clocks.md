@@ -41,7 +41,7 @@ Only later gaps count, so old dates, which any caller may choose, have no say.
 Gaps under 16 seconds are always closed. A busy bucket therefore has one span of 16 bytes, and none has over 69.
 Updating the spans takes 5 to 9 ns for each id forgotten, on a loaded machine. The first version, "Keep keys from a wrong date apart, ..." (`7a365a1`), sorted every date and took 33 to 45.
 
-**What is left.** [history.md](../../docs/concepts/history.md#wrong-clocks) lists when fresh keys still need the archive. The main case is when the wrong dates
+**What is left.** [history.md](../../docs/concepts/clocks.md#wrong-clocks) lists when fresh keys still need the archive. The main case is when the wrong dates
 really come, for as long as the fault lasted. With clocks two minutes ahead for 70 seconds, that is from 50 to 120 seconds after they are right.
 Bounded memory cannot tell such a fresh key from a forgotten one. A caller that may pay, and scatters dates while most clocks are wrong, can also close the gap.
 

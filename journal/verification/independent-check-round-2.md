@@ -8,7 +8,7 @@ Before that, the commits checked were `29c2ac1`, `fcad82e`, `55b8b0a` and `4c593
 whatever the machine. [The other failures](#failures-on-a-crowded-machine) were of time, on a machine with up to five runnable threads to a core.
 
 [`outside-check/`](../../outside-check) was extended from the documents alone, without reading the ledger's code. [The first round](independent-check.md) has the method,
-and [test-changes.md](test-changes.md#the-outside-check-tries-this-rounds-promises) what changed in the judge. There are 32 new unit tests, which show each new judge failing on a doctored record.
+and [test-changes.md](test-changes.md#the-outside-check-tries-the-newer-promises) what changed in the judge. There are 32 new unit tests, which show each new judge failing on a doctored record.
 
 ## Each promise
 
@@ -50,7 +50,7 @@ Every operation was judged, but a flood's only in sum. The letters lead to [what
 
 None was known to be mended when this was written. [None recurred](#after-the-last-fixes) after the last fixes.
 
-**A. A node that has just restarted refuses rightly dated keys if all clocks then step back.** [history.md](../../docs/concepts/history.md#wrong-clocks) says that such keys are
+**A. A node that has just restarted refuses rightly dated keys if all clocks then step back.** [history.md](../../docs/concepts/clocks.md#wrong-clocks) says that such keys are
 accepted for ten minutes. With a node restarted 3 s before every clock went a day behind, payments got `id_in_future` for as long as the fault lasted: 5,047 answers on `29c2ac1`, and 12,817 on `55b8b0a`.
 Afterwards the status called that node's clock wrong, though it was right, until the run ended. In seed 21 the node had started with a wrong clock. Seed 26 is a control with a plain kill, and fails alike.
 It has [since been mended](../decisions/wrong-clocks.md#a-restart-near-a-step). The author of the fix, not of this check, ran seed 26 again, and it passed.
@@ -74,7 +74,7 @@ The load is a likely part of each cause, and is not proved to be.
 | H | 22 on `29c2ac1`; 21 and 23 on `55b8b0a` | A revoked token's idle connection was seen to close after 2.1 to 3.2 s, where 2 are allowed. Three at different nodes were seen in the same millisecond, so the recorder itself was probably late |
 | I | 21 and 23 | Four malformed batches got 503 in place of 400, from a node that was stuttering, attacked or just resumed. [http.md](../../docs/reference/http.md#batches) allows that of a node that is a second behind, but the judge allows it only in a flood, and was left so. About 50 reads and probes were late just after a kill or a pause |
 
-In seed 21 on `29c2ac1`, none of the 3,000 connections was answered. That was the check's own fault, and [it was replaced](test-changes.md#the-outside-check-tries-this-rounds-promises).
+In seed 21 on `29c2ac1`, none of the 3,000 connections was answered. That was the check's own fault, and [it was replaced](test-changes.md#the-outside-check-tries-the-newer-promises).
 
 ## Before the last fixes
 

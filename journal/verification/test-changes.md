@@ -612,7 +612,7 @@ See [cheap-look-ups.md](../decisions/cheap-look-ups.md), and [the check](#the-ch
 `read` be refused on exactly the paths described as needing `admin`, and this is the first that needs a third scope. It now requires a refusal on
 exactly the paths described as needing any scope but `read`. For every older path that is the same assertion. See [the last check](#the-check-of-the-last-changes).
 
-## The outside check tries this round's promises
+## The outside check tries the newer promises
 
 New faults are in sets of their own, and new clients behind `--specialists` and `--wide`, so every older seed has the faults, load and draws that it had.
 See [the check](#the-check-of-the-speed-work).
@@ -2101,7 +2101,7 @@ A shard without a voter and its archive [now waits](../decisions/log-marks.md), 
 
 ## The operator of `witnessed-leaps`
 
-No second reader has checked this yet. In seed 9 all clocks leap at once and the store's does not, so they are [tied until an operator sets them](../../docs/concepts/history.md#tied-clocks).
+No second reader has checked this yet. In seed 9 all clocks leap at once and the store's does not, so they are [tied until an operator sets them](../../docs/concepts/clocks.md#tied-clocks).
 The seeds' operator looked only at a cluster that took 5 s to settle. This one had no call open and settled in under 2 s, so nobody set the clocks, and the last payments were rightly refused.
 The operator now also looks once such a payment has waited 5 s. It still acts only if status shows a tie, and undoes only leaps that the store lacks. The seeds, the faults and the limit of 60 s are as they were.
 

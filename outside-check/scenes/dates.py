@@ -44,7 +44,7 @@ async def dates_under_delays(stage: Stage) -> None:
 
 
 async def one_clock_just_over_a_second_off(stage: Stage) -> None:
-    """It is the leader's. The limits are those of "Slow answers" in docs/concepts/history.md."""
+    """It is the leader's. The limits are those of "Slow answers" in docs/concepts/clocks.md."""
     await stage.found(3)
     async with stage.load(), stage.load():
         for error in (1.2, -1.2, 2.5, -2.5):
