@@ -1,11 +1,18 @@
 # 713. A rebuilt sweep shows as a payment of a closed account
 
-**Found by** `misdated-salvage` seed 5419, on a draft of the fix of bug 620. **It is open.**
+**Found by** `misdated-salvage` seed 5419, on a draft of the fix of bug 620.
 
 **How it showed.** The feed's judge said that a payment came after its account was closed. The request was a second closing, and its record had no terms.
 
-**Cause,** by reading that record. A salvage rebuilds a debit from its credit, and no payee sees a payment's rules.
+**Cause.** A salvage rebuilds a debit from its credit, and no payee sees a payment's rules.
 
-**Left to try.** A debit that is rebuilt for an account that is already closed can only have been a sweep, so the salvage can give it that rule.
+**Fix.** A debit that is rebuilt for a closed account is recorded as the sweep that it was.
 
-**Test.** None yet.
+The first guess was that such a debit can only have been a sweep. Two more ways led to the same events, and each now has a fix:
+
+- The closing was replayed from beyond a missing file, before that file's payments were rebuilt. It now waits for them.
+- The closing was in an overwritten tail. A rebuilt debit with a fee, a reference or a refund now refutes that tail.
+
+**Cost.** A plain payment after an overwritten closing that nothing refutes is shown as a sweep, since a true sweep leaves the same evidence. Its retry is still a replay.
+
+**The tests** are `a_closed_accounts_rebuilt_sweep_*`, `a_closing_from_beyond_a_missing_file_*` and `a_rebuilt_payment_that_is_no_sweep_*`. The script is `713-rebuilt-sweep.py` in [scripts/salvage](scripts/salvage).

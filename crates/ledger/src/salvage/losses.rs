@@ -49,11 +49,13 @@ pub(super) fn book<E: Evidence>(
         piece.shard.cursors.raise(stream, piece.prefix, number);
     }
     for &Orphan { ref instruction, currency, .. } in orphans {
+        let instruction = &losses.pieces.as_sweep_if_closed(instruction)?;
         let mark = refunds::rules_of_mark(losses.pieces, instruction, orphans, evidence)?;
         losses.fund(instruction.transfer.from, currency, total(instruction))?;
         losses.pieces.debit(instruction, Some(&mark), currency, now)?;
         losses.report.rebuilt.push(instruction.clone());
     }
+    losses.pieces.close_postponed(now);
     for (&currency, &missing) in unexplained.iter().filter(|(_, missing)| **missing < 0) {
         let (loss, excess) = (AccountId::loss(currency), missing.unsigned_abs() as u64);
         losses.fund(loss, currency, excess)?;

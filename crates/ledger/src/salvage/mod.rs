@@ -10,6 +10,7 @@
 //! No clock decides what is read or kept. The [`baseline`] bounds that, and [`window`] says from when answers may be lost.
 
 mod baseline;
+mod closings;
 mod gaps;
 mod legs;
 mod losses;
@@ -122,7 +123,7 @@ pub struct SalvageReport {
     pub replayed: u64,
     /// How many credits were made that were in flight or lost.
     pub credited: u64,
-    /// The lost debits that were made again from their credits. They have no holds and no rules.
+    /// The lost debits that were made again from their credits. They have no holds, and no rule but that of a closed account's sweep.
     pub rebuilt: Vec<Instruction>,
     /// The payments to and from the loss accounts, in order.
     pub losses: Vec<Instruction>,

@@ -56,6 +56,8 @@ pub(super) struct Pieces {
     pub reopened_reserves: BTreeSet<Currency>,
     /// The credits that would take a balance beyond the largest amount, until its lost debits have been made again.
     pub postponed: Vec<Leg>,
+    /// The accounts whose archived closing lies beyond entries that are missing. It waits for their lost debits.
+    pub postponed_closings: BTreeSet<AccountId>,
     /// The files that look-ups have passed over.
     pub unreadable: RefCell<BTreeSet<FileId>>,
 }

@@ -165,10 +165,18 @@ pub(super) fn replay<E: Evidence>(
                         opened.insert((id, record.transfer.id));
                         fit_holds(pieces, id, at, &opened)?;
                     }
+                    // The file with the closure's own record may not have been written.
+                    if let Fact::NothingSwept { sequence } = record.fact {
+                        match pieces.find(id).filter(|it| it.account.sequence >= sequence) {
+                            Some(account) => pieces.books(id.key(), at).close_account(&account),
+                            None => _ = pieces.postponed_closings.insert(id),
+                        }
+                    }
                 }
             }
             Fact::Opened(currency) if pieces.find(id).is_none() => _ = pieces.open(id, currency, at)?,
-            Fact::Closed => _ = pieces.find(id).map(|account| pieces.books(id.key(), at).close_account(&account)),
+            // Its sweep has closed the account already, unless entries are missing.
+            Fact::Closed => _ = pieces.postponed_closings.insert(id),
             // A refund's mark, and the end of a captured hold, are made with their debit.
             Fact::Opened(_) | Fact::HoldClosed(HoldEnd::Captured) | Fact::Refunded => {}
             Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) => pieces.books(id.key(), at).restrict_again(record),
@@ -200,10 +208,6 @@ impl Books<'_> {
             self.open_hold(&account, record.transfer, terms, lifetime);
         } else {
             self.store.edit(id.key()).append_with(&StoredRecord::new(self.at, record.transfer, record.fact, 0), terms);
-        }
-        // The file with the closure's own record may not have been written.
-        if let (Fact::NothingSwept { .. }, Some(account)) = (record.fact, self.store.find(id)) {
-            self.close_account(&account);
         }
     }
 

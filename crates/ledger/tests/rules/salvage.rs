@@ -1280,3 +1280,62 @@ fn a_merged_shard_tells_each_halfs_own_cut() {
     });
     assert_eq!(told, cuts);
 }
+
+fn closing_to(sweep: Transfer) -> Instruction {
+    Closing { id: sweep.id, account: sweep.from, sweep_to: sweep.to }.into()
+}
+
+#[test]
+fn a_closed_accounts_rebuilt_sweep_has_the_terms_that_it_first_had() {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    cluster.pay(0, closing_to(transfer(100, card, shop, 10)));
+    cluster.pay(0, transfer(101, shop, card, 3).into());
+    cluster.split();
+    cluster.keep(0, Provenance::Minority);
+    let sweep = transfer(102, card, shop, 3);
+    cluster.pay(0, closing_to(sweep));
+    cluster.deliver(0, 1);
+    cluster.keep(1, Provenance::Majority);
+    let shard = &mut cluster.salvage().unwrap().ledger.into_shards().remove(0);
+    let [first, rebuilt] = [&cluster.groups[0].shard, shard].map(|it| it.remembered_outcome(card, sweep.id).unwrap());
+    assert!(rebuilt.is_rebuilt());
+    assert_eq!((rebuilt.transfer, rebuilt.terms), (first.transfer, first.terms));
+    let (retry, replay) = (payment(&closing_to(sweep)), Ok((true, Amount::MAX.get() - 3, 0)));
+    assert_eq!([send(shard, retry.clone()), complete(shard, retry)], [replay; 2]);
+}
+
+#[test]
+fn a_rebuilt_payment_that_is_no_sweep_shows_that_a_tails_closing_was_overwritten() {
+    let overwritten = payment(&closing_to(transfer(2, under("0", 0), under("0", 1), 20)));
+    let shard = with_rebuilt(vec![overwritten], vec![from_the_card(3, 4, true, Rules::default())]);
+    let card = shard.account(under("0", 0)).unwrap().unwrap();
+    assert_eq!((card.closed, card.balance), (false, 16));
+}
+
+#[test]
+fn a_closing_from_beyond_a_missing_file_comes_after_that_files_rebuilt_payments() {
+    // After a fare of 10 there is nothing to sweep.
+    for amount in [7, 10] {
+        let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+        cluster.archive_all(0);
+        cluster.split();
+        cluster.keep(0, Provenance::Minority);
+        let [fare, sweep] = [0, 1].map(|ms| Transfer {
+            id: TransferId::new(Timestamp(cluster.now.0 + ms), 1),
+            ..transfer(0, card, shop, amount)
+        });
+        let older = cluster.files.clone();
+        for request in [fare.into(), closing_to(sweep)] {
+            cluster.files = older.clone();
+            cluster.pay(0, request);
+            cluster.archive_all(0);
+        }
+        cluster.deliver(0, 1);
+        cluster.keep(1, Provenance::Majority);
+        let (ledger, mut collecting) = (cluster.salvage().unwrap().ledger, Collecting::default());
+        while collecting.step(&ledger.shards()[0], 8) {}
+        let records = Vec::from_iter(collecting.contents.rows().map(|it| &it.record).filter(|it| it.account() == card));
+        let paid = records.iter().position(|it| it.is_rebuilt() && it.request() == fare.into());
+        assert!(paid.is_some() && paid < records.iter().position(|it| it.fact == Fact::Closed), "{records:?}");
+    }
+}

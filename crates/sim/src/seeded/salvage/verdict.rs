@@ -23,8 +23,8 @@ const MAX_OPEN_CALLS: usize = 8;
 pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut SmallRng) -> Result<Report, Failure> {
     consumers::carry_over(old, &mut new, Duration::ZERO, rng);
     new.settle()?;
-    let made = report.rebuilt.iter().chain(&report.losses).map(|it| Ask::pay(as_partial(it, 0), Wait::Committed));
-    let made = ask_all(&mut new, made)?;
+    let made = report.rebuilt.iter().chain(&report.losses).map(|it| it.terms.request(it.transfer));
+    let made = ask_all(&mut new, made.map(|it| Ask::pay(as_partial(&it, 0), Wait::Committed)))?;
     if let Some(call) = new.calls()[made.clone()].iter().find(|call| call.paid().is_none_or(|paid| !paid.replayed)) {
         return Err(Failure::Misrecorded(format!("the salvage has reported a payment that it has not made: {call:?}")));
     }
@@ -179,8 +179,8 @@ fn as_rebuilt(mut history: History, rebuilt: &[Instruction]) -> History {
 
 /// A rebuilt refund counts as a partial one, which leaves this much.
 fn as_partial(Instruction { transfer, terms }: &Instruction, refundable: u64) -> Instruction {
-    let rules =
-        Rules { partial: terms.refund_of.is_some(), ruling: Ruling { refundable, ..Ruling::NONE }, ..Rules::default() };
+    let ruling = Ruling { refundable, ..terms.rules().ruling };
+    let rules = Rules { partial: terms.refund_of.is_some(), ruling, ..terms.rules().clone() };
     Instruction { transfer: *transfer, terms: terms.clone().with(rules) }
 }
 
