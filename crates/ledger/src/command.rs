@@ -177,7 +177,7 @@ impl Payee {
 pub struct Findings {
     /// What was found of each fee's payee, in the fees' order. The fees beyond its end are unchecked.
     pub fee_payees: Vec<Payee>,
-    /// The payment that a refund names, once that has been looked up.
+    /// The payment that a refund names, once that has been looked up. For an admitted capture that is no refund, its hold.
     pub original: Option<Original>,
     pub mark: Mark,
 }

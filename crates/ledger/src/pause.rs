@@ -9,9 +9,9 @@
 use std::borrow::Cow;
 
 use crate::{
-    Applied, Cursors, Fact, HoldTerm, Key, Manner, Refusal, Shard, Stream, Terms, Timestamp,
+    Applied, Cursors, Fact, Findings, Key, Manner, Original, Refusal, Shard, Stream, Terms, Timestamp,
     books::Books,
-    store::{Found, Restrictions},
+    store::{Found, OpenHold, Restrictions},
 };
 
 /// The cursor of this stream is odd at the keys that are paused, and half of it is then the date at which that began. Since format 5.
@@ -57,19 +57,25 @@ impl Books<'_> {
         self.manner.passes_pause && self.is_paused(payer)
     }
 
-    /// The restrictions and the hold by which a transfer's spending is judged. An admitted capture whose hold has ended is judged as a
-    /// plain payment, but for the freeze that its hold had let it pass.
+    /// The restrictions by which a transfer's spending is judged. An admitted capture whose hold has ended is judged as if that were
+    /// open, so it passes a freeze by the hold's amount. The holds may then exceed the balance.
     #[inline(always)]
-    pub(crate) fn standing(&self, payer: &Found, terms: &Terms) -> (Cow<'_, Restrictions>, Option<HoldTerm>) {
-        let current = self.store.restrictions(payer);
-        // A hold whose key is still unused could be opened later, and captured again.
-        let was_opened = |id| self.store.outcome(payer.account.id, id).is_some_and(|it| it.fact == Fact::Held);
-        match terms.captures_hold() {
-            Some(id) if self.is_admitted(payer.key) && current.hold(id).is_none() && was_opened(id) => {
-                (Cow::Owned(Restrictions { frozen: false, ..current.clone() }), None)
-            }
-            _ => (Cow::Borrowed(current), terms.hold),
+    pub(crate) fn standing(&self, payer: &Found, terms: &Terms, findings: &Findings) -> Cow<'_, Restrictions> {
+        let mut restrictions = Cow::Borrowed(self.store.restrictions(payer));
+        if let Some(id) = terms.captures_hold()
+            && self.is_admitted(payer.key)
+            && restrictions.hold(id).is_none()
+        {
+            // A hold whose key is still unused could be opened later, and captured again.
+            let amount = match (self.store.outcome(payer.account.id, id), findings.original) {
+                (Some(opening), _) => (opening.fact == Fact::Held).then_some(opening.transfer.amount),
+                (None, Some(Original::Paid(amount))) if terms.refund_of.is_none() => Some(amount),
+                (None, _) => None,
+            };
+            let ended = amount.map(|amount| OpenHold { id, amount, expires: self.at.date(), delay_ms: 0 });
+            restrictions.to_mut().holds.extend(ended);
         }
+        restrictions
     }
 
     pub(crate) fn pause(&mut self, now: Timestamp) {

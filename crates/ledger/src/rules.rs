@@ -24,7 +24,8 @@ impl Books<'_> {
         findings: &Findings,
     ) -> Result<Applied, Refusal> {
         let refunded = self.judge_refund(payer, transfer, terms, findings)?;
-        let judged = refunded.and_then(|before| Ok((before, self.amount_to_pay(payer, transfer.amount, terms)?)));
+        let judged =
+            refunded.and_then(|before| Ok((before, self.amount_to_pay(payer, transfer.amount, terms, findings)?)));
         let (outcome, ruling) = match judged {
             Err(rejection) => (self.reject(transfer, terms, rejection)?, Ruling::NONE),
             Ok((_, None)) => (self.sweep_nothing(payer, transfer, terms), Ruling::NONE),
@@ -40,8 +41,14 @@ impl Books<'_> {
     }
 
     /// None for the closing of an empty account.
-    fn amount_to_pay(&self, found: &Found, asked: Amount, terms: &Terms) -> Result<Option<Amount>, Rejection> {
-        let (payer, (ref restrictions, hold)) = (&found.account, self.standing(found, terms));
+    fn amount_to_pay(
+        &self,
+        found: &Found,
+        asked: Amount,
+        terms: &Terms,
+        findings: &Findings,
+    ) -> Result<Option<Amount>, Rejection> {
+        let (payer, restrictions) = (&found.account, &self.standing(found, terms, findings));
         let Rules { if_sequence, ref cap, closes, .. } = *terms.rules();
         if closes {
             return if restrictions.holds.is_empty() {
@@ -56,7 +63,7 @@ impl Books<'_> {
         }
         let least = terms.least_total(asked);
         // A gate may take `CapExceeded` for a free ride. That is due to a rider with no money, but not to a frozen card.
-        let funds = match judge_spending(payer, restrictions, least, hold) {
+        let funds = match judge_spending(payer, restrictions, least, terms.hold) {
             Err(rejection @ (Rejection::AccountFrozen | Rejection::HoldNotOpen)) => return Err(rejection),
             funds => funds,
         };

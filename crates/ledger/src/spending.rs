@@ -37,5 +37,6 @@ pub(crate) fn judge_spending(
 /// The greatest total that [`judge_spending`] allows a payment which captures this hold, if it allows any.
 pub(crate) fn spendable(payer: &StoredAccount, restrictions: &Restrictions, hold: Option<TransferId>) -> u64 {
     let captured = hold.and_then(|id| restrictions.hold(id)).map_or(0, |hold| hold.amount.get());
-    if restrictions.frozen { captured } else { payer.balance - (restrictions.held() - captured) }
+    let available = payer.balance - (restrictions.held() - captured);
+    if restrictions.frozen { available.min(captured) } else { available }
 }

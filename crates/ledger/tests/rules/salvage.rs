@@ -1183,6 +1183,27 @@ fn an_admitted_payment_passes_its_sequence_number_and_a_hold_that_has_ended_but_
 }
 
 #[test]
+fn an_ended_hold_takes_an_admitted_capture_past_a_freeze_only_by_its_own_amount() {
+    let (id, account) = (TransferId::new(NOW, 9), under("0", 0));
+    let hold = Hold { id, account, amount: 5.try_into().unwrap(), expires_in: Lifetime::MAX };
+    let capture = Terms { hold: Some(HoldTerm::Capture(id)), ..Terms::default() };
+    // The card has 20.
+    for (spent, paid) in [(1, 5), (17, 3)] {
+        let freeze = Command::SetFrozen(SetFrozen { account, frozen: true, version: 0, nonce: 1 });
+        let kept = vec![
+            payment(&hold.into()),
+            Command::ReleaseHold { account, id },
+            admitted(3, spent, Terms::default()),
+            freeze,
+        ];
+        let shard = &mut paused_with_rebuilt(kept, vec![]);
+        assert_eq!(shard.run(admitted(2, 6, capture.clone())), Err(Refusal::OutOfTurn(Rejection::AccountFrozen)));
+        let up_to = capture.clone().with(Rules { up_to: true, ..Rules::default() });
+        assert_eq!(send(shard, admitted(2, 15, up_to)), Ok((false, 15 - paid, 0)));
+    }
+}
+
+#[test]
 fn an_admitted_payment_whose_money_a_rebuilt_one_has_taken_is_paid_after_the_lost_top_up() {
     let top_up = Instruction::from(transfer(3, under("0", 1), under("0", 0), 10));
     let first = admitted(2, 10, Terms::default());
@@ -1338,4 +1359,60 @@ fn a_closing_from_beyond_a_missing_file_comes_after_that_files_rebuilt_payments(
         let paid = records.iter().position(|it| it.is_rebuilt() && it.request() == fare.into());
         assert!(paid.is_some() && paid < records.iter().position(|it| it.fact == Fact::Closed), "{records:?}");
     }
+}
+
+/// The card's shard after a salvage, which is the same whichever of these two series of requests was lost.
+fn paused_after_either(lost: [Vec<Command>; 2]) -> Shard {
+    let [one, other] = lost.map(|lost| paused_with_rebuilt(vec![], lost));
+    assert_eq!(one.digest(), other.digest());
+    one
+}
+
+/// The card has 20. The payment took all that if it came first, and 16 if the fare did.
+#[test]
+#[should_panic(expected = "it has paid another amount")]
+fn known_bug_556_a_lost_up_to_payment_pays_what_it_first_did() {
+    let up_to = admitted(2, 50, Terms::default().with(Rules { up_to: true, ..Rules::default() }));
+    let top_up = payment(&transfer(3, under("0", 1), under("0", 0), 10).into());
+    let fare = from_the_card(4, 4, false, Rules::default());
+    let shard = &mut paused_after_either([
+        vec![up_to.clone(), top_up.clone(), fare.clone()],
+        vec![fare, up_to.clone(), top_up],
+    ]);
+    assert_eq!(send(shard, up_to).unwrap().1, 50 - 20, "it has paid another amount");
+}
+
+/// The closing swept 10 if it came before the shop's payment, which survives, and 15 if it came after.
+#[test]
+#[should_panic(expected = "it has swept another amount")]
+fn known_bug_556_a_lost_closing_sweeps_what_it_first_did() {
+    let [(mut shard, closing), (other, _)] = [true, false].map(|closes_first| {
+        let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+        cluster.split();
+        cluster.keep(0, Provenance::Minority);
+        cluster.pay(1, transfer(100, shop, card, 5).into());
+        cluster.keep(1, Provenance::Majority);
+        let (closing, end) = (closing_to(transfer(101, card, under("0", 1), 10)), Timestamp(cluster.now.0 + 60_000));
+        for is_its_turn in [closes_first, !closes_first] {
+            if is_its_turn { cluster.pay(0, closing.clone()) } else { cluster.deliver(1, 0) }
+        }
+        assert_eq!(cluster.groups[0].shard.balance(card), if closes_first { 5 } else { 0 });
+        cluster.now = end;
+        (cluster.salvage().unwrap().ledger.into_shards().remove(0), closing)
+    });
+    assert_eq!(shard.digest(), other.digest());
+    assert_eq!(send(&mut shard, payment(&closing)).unwrap().1, Amount::MAX.get() - 10, "it has swept another amount");
+}
+
+/// The opening must hold the money if it has never arrived, and must not if it has been released.
+#[test]
+#[should_panic(expected = "the hold has opened again")]
+fn known_bug_556_a_duplicate_does_not_open_a_lost_hold_that_was_released() {
+    let (id, account) = (TransferId::new(NOW, 9), under("0", 0));
+    let opening = payment(&Hold { id, account, amount: Amount::MIN, expires_in: Lifetime::MAX }.into());
+    let release = Command::ReleaseHold { account, id };
+    let mut shard = paused_after_either([vec![opening.clone(), release.clone()], vec![release; 2]]);
+    shard.run(Command::Resume(Key(0))).unwrap();
+    send(&mut shard, opening).unwrap();
+    assert!(!shard.has_open_hold(account, id), "the hold has opened again");
 }

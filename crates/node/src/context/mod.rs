@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{AccountId, Currency, GroupId, Mark, Query, Shard};
+use ledger::{Absence, AccountId, Currency, GroupId, Mark, Query, Shard};
 use placement::{NodeLoad, Peers as _};
 use routing::Calls;
 use wire::{Addr, Condition, TokenId};
@@ -121,6 +121,7 @@ impl Context {
     pub fn search_at_cost(&mut self, query: Query, request: PendingRequest, shard: &Shard) -> u32 {
         let known = match query {
             Query::RefundMark { .. } => request.findings().mark,
+            _ if request.unchecked_hold() == Some(query) => Mark::Absent(Absence::default()),
             _ => Mark::Absent(request.absence),
         };
         let mut cost = 0;

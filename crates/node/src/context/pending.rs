@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Record, Transfer, TransferId};
+use ledger::{
+    Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Query, Record, Transfer, TransferId,
+};
 use wire::{Addr, Claim, Fingerprint, Op, Relay, ReplicaId, TokenId};
 
 use super::timeouts::PENDING_TIMEOUT;
@@ -58,6 +60,13 @@ impl PendingRequest {
     #[inline]
     pub fn refund(&self) -> Option<(Transfer, TransferId)> {
         self.op.payment().and_then(|(transfer, terms)| Some((transfer, terms.refund_of?)))
+    }
+
+    /// The look-up of the hold that it captures, unless that has been found, or the finding's place is taken by a refund's payment.
+    pub fn unchecked_hold(&self) -> Option<Query> {
+        let (transfer, terms) = self.op.payment().filter(|_| self.findings().original.is_none())?;
+        let id = terms.captures_hold().filter(|&id| id != transfer.id && terms.refund_of.is_none())?;
+        Some(Query::Outcome { payer: transfer.from, id })
     }
 
     /// Whether another shard was asked about it, and did not answer.

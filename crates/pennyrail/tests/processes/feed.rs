@@ -193,3 +193,16 @@ fn known_bug_590_a_consumer_that_only_skips_ids_counts_a_payment_once_across_a_r
     }
     assert!(ids.len() <= 1, "one payment is counted twice");
 }
+
+#[test]
+#[should_panic(expected = "the live ledger has lost a consumer")]
+fn known_bug_762_a_consumer_that_has_asked_a_rehearsal_once_goes_on_at_the_live_ledger() {
+    let live = Bench::start(1);
+    live.pay(1);
+    let (_, cursor) = catch_up(&live, "limit=100", "");
+    let rehearsal = rehearse(&live, &back_up(&live), 1);
+    let ask = |bench, cursor| eventually(|| Some(get(bench, 0, &format!("cursor={cursor}"))).filter(|it| it.0 != 503));
+    let page = ask(&rehearsal, cursor.clone()).1;
+    let (status, _) = ask(&live, page["cursor"].as_str().map_or(cursor, String::from));
+    assert_ne!(status, 410, "the live ledger has lost a consumer");
+}

@@ -372,6 +372,48 @@ fn an_undecided_key_its_look_up_and_its_refund_are_each_told_so_and_refills_go_o
     said(new.run(["load", "100", &currency().to_string(), "--first", "5000", "--balance", "1"]));
 }
 
+fn admit(bench: &Bench, Transfer { from, id, .. }: Transfer) {
+    let list = bench.dir.path().join("lost.txt");
+    fs::write(&list, format!("{from} {id}\n")).unwrap();
+    said(bench.run(["resume", "--only", list.to_str().unwrap()]));
+}
+
+#[test]
+#[ignore = "long"]
+fn an_admitted_capture_is_paid_though_its_hold_has_ended_and_been_forgotten() {
+    capture_a_forgotten_hold(|_| String::new());
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "the capture is refused")]
+fn known_bug_761_so_is_one_that_is_a_refund() {
+    capture_a_forgotten_hold(|sale| format!(r#", "refund_of": "{}""#, sale.id));
+}
+
+/// The reserve has been paid a sale, from which `fields` makes the other fields of its capture.
+fn capture_a_forgotten_hold(fields: fn(Transfer) -> String) {
+    let ((_old, mut new), opening @ Transfer { id, from: account, amount, .. }) = (paused(1), top_up());
+    let [unopened, capture, sale] = [top_up(), top_up(), Transfer { from: opening.to, to: account, ..top_up() }];
+    admit(&new, sale);
+    new.runtime.block_on(new.client.transfer(sale, Wait::Settled)).unwrap();
+    admit(&new, opening);
+    new.runtime.block_on(new.client.hold(Hold { id, account, amount, expires_in: Lifetime::MAX })).unwrap();
+    said(new.run(["release-hold", &account.to_string(), &id.to_string()]));
+    forget_at_once(&mut new);
+    eventually(|| (new.cluster.statuses()[0].replicas[0].records == 0).then_some(()));
+
+    admit(&new, capture);
+    let is_refused = |hold| {
+        let fields = format!(r#", "hold": "{hold}"{}"#, fields(sale));
+        let answer = || Some(over_http(&new, capture, &fields).1.to_string()).filter(|it| !it.contains(":503"));
+        eventually(answer).contains("holds are in its way")
+    };
+    assert!(is_refused(unopened.id) && is_refused(capture.id));
+    assert!(!is_refused(id), "the capture is refused");
+    assert_eq!(new.balance(), 1);
+}
+
 #[test]
 #[ignore = "long"]
 fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
@@ -384,11 +426,10 @@ fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
     let shows_pause = || String::from_utf8(new.run(["status"]).stdout).unwrap().contains("A salvage has paused");
     eventually(|| shows_pause().then_some(()));
 
-    let (lost, list) = ([top_up()], new.dir.path().join("lost.txt"));
-    fs::write(&list, format!("{} {}\n", lost[0].from, lost[0].id)).unwrap();
+    let lost = [top_up()];
     // A new leader must be told again.
     eventually(|| {
-        said(new.run(["resume", "--only", list.to_str().unwrap()]));
+        admit(&new, lost[0]);
         new.runtime.block_on(hasty.transfer_batch(&lost, Wait::Settled)).remove(0).ok().filter(|it| it.settled)
     });
     assert!(new.runtime.block_on(hasty.transfer_batch(&payment, Wait::Settled))[0].is_err());

@@ -1,6 +1,8 @@
 //! Answers the requests of an entry when it is applied.
 
-use ledger::{AccountId, Applied, Cut, FeedProgress, Giving, Outcome, Prefix, Query, Refusal, Transfer, Want};
+use ledger::{
+    AccountId, Applied, Cut, FeedProgress, Giving, Outcome, Prefix, Query, Refusal, Rejection, Transfer, Want,
+};
 use wire::{Answer, DataOp, Format, Note, Op, PeerOp, RaftEntry, SalvageAnswer, Stage, Unavailable};
 
 use crate::{
@@ -177,6 +179,9 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         (Err(Refusal::OtherVersion(version)), _) => Answer::OtherVersion(version),
         (Err(Refusal::MarkForgotten), _) if let Some((refund, id)) = request.refund() => {
             return cx.search(Query::RefundMark { refunder: refund.from, payer: refund.to, id }, request, &group.shard);
+        }
+        (Err(Refusal::OutOfTurn(Rejection::HoldNotOpen)), _) if let Some(hold) = request.unchecked_hold() => {
+            return cx.search(hold, request, &group.shard);
         }
         (Err(Refusal::OpenerForgotten), _) => Answer::OpenerForgotten,
         (Err(Refusal::Paused), _) => Answer::Retry(Unavailable::Paused),
