@@ -138,6 +138,22 @@ impl Fence {
         archive.create_link(&first).await
     }
 
+    /// The same for a replacement, of which no node can have run. An earlier attempt of its restore may have begun the chain with
+    /// other leases, and one more link then gives these.
+    pub async fn found_replacement(
+        archive: &Archive,
+        place: Option<&Location>,
+        lease: Duration,
+        awaited: BTreeMap<u64, Duration>,
+    ) -> Result<(), Error> {
+        let Some(earlier) = archive.claim_other(place.unwrap_or(&archive.location)).await?.link(1).await? else {
+            return Fence::found(archive, place, lease, awaited).await;
+        };
+        Fence::found(archive, place, earlier.lease, earlier.awaited).await?;
+        let mut fence = Fence::find_original(archive).await?;
+        fence.append(FenceState { lease, longest: lease, awaited, ..fence.state.clone() }).await
+    }
+
     /// Begins the chain of a cluster that an earlier version has founded. If that restored it, it applied no revocations.
     pub async fn found_late(archive: &Archive) -> Result<(), Error> {
         archive.verify().await?;

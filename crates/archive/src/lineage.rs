@@ -107,13 +107,28 @@ impl Archive {
         self.connect_to(cluster, places.get(&cluster))
     }
 
+    /// The same, but it fails if a copy is there: one from before the restore is open, and a later one is known by its mark.
+    pub(crate) async fn closed_fence(&self, cluster: u64) -> Result<Option<Archive>, Error> {
+        let Some(place) = self.replaced_fence(cluster).await? else { return Ok(None) };
+        let is_closed = match place.verify().await {
+            Err(Error::Fenced(_)) => true,
+            Err(error) => return Err(error),
+            // A restore that failed half way may have written only the link.
+            Ok(()) => place.latest_link().await?.is_some_and(|link| link.successor.is_some()),
+        };
+        if !is_closed || place.store.is_original().await? == Some(false) {
+            return Err(Error::CopiedFence(place.location.clone(), place.location.to_string()));
+        }
+        Ok(Some(place))
+    }
+
     /// The archive that a replaced cluster's nodes write. None if the restore, or this machine, may have only a copy of it.
     pub(crate) async fn replaced_archive(&self, cluster: u64) -> Result<Option<Archive>, Error> {
         let noted = self.read_note::<BTreeMap<u64, Place>>(REPLACED_ARCHIVES).await?.remove(&cluster);
         let Some(archive) = self.connect_to(cluster, noted.as_ref().map(|it| &it.address))? else { return Ok(None) };
         let is_same = match archive.location {
             // Fencing it has changed the inode that was noted.
-            Location::Folder(_) => archive.store.is_marked_original().await?,
+            Location::Folder(_) => archive.store.is_original().await? == Some(true),
             Location::Bucket { .. } => Some(archive.describe().await?) == noted,
         };
         Ok((is_same && matches!(archive.verify().await, Err(Error::Fenced(_)))).then_some(archive))

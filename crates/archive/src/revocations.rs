@@ -47,7 +47,7 @@ impl Archive {
     /// wait needs that.
     pub async fn take_late_revocations(&self, replaced: u64, fence: Option<&Fence>) -> Result<(), Error> {
         let take = async {
-            let at_fence = async { revocations_at(self.replaced_fence(replaced).await?).await };
+            let at_fence = async { revocations_at(self.closed_fence(replaced).await?).await };
             let in_archive = async { revocations_at(self.replaced_archive(replaced).await?).await };
             let mut revoked = match timeout(LINEAGE_TIMEOUT, in_archive).await {
                 // Nodes write there first, so the new ones need no right to read the old fence.

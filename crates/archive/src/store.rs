@@ -215,10 +215,10 @@ impl Store {
             .await
     }
 
-    /// Whether it is a folder that no copying has made.
-    pub async fn is_marked_original(&self) -> Result<bool, Error> {
-        let Place::Folder(folder) = &self.place else { return Ok(false) };
-        folder.with("", |root, _| Ok(root.is_original()? == Some(true))).await
+    /// Whether no copying has made it. None for a bucket, or a folder that is not marked.
+    pub async fn is_original(&self) -> Result<Option<bool>, Error> {
+        let Place::Folder(folder) = &self.place else { return Ok(None) };
+        folder.with("", |root, _| root.is_original()).await
     }
 
     /// Whether a folder keeps an object from having this name. A bucket has none.

@@ -211,6 +211,8 @@ impl Successor<'_> {
         let take_over = async {
             archive.note_replaced(&old, fence.as_ref().map(Fence::place)).await?;
             if let Some(mut fence) = fence {
+                // It is the original, but its mark may be missing or stale, and the end of the wait goes by that.
+                fence.place().adopt_copy().await?;
                 fence.close(&archive).await?;
                 old.take_revocations(fence.place()).await?;
             }
@@ -228,7 +230,12 @@ impl Successor<'_> {
         let archive = self.fence.claim(self.archive, self.cluster).await?;
         archive.descend_from(source).await?;
         let lease = self.fence.lease.or(old_lease).unwrap_or(wire::DEFAULT_LEASE);
-        Fence::found(&archive, self.fence.place.as_ref(), lease, awaited).await.map(|()| archive)
+        let place = self.fence.place.as_ref();
+        match self.replaces {
+            Some(_) => Fence::found_replacement(&archive, place, lease, awaited).await?,
+            None => Fence::found(&archive, place, lease, awaited).await?,
+        }
+        Ok(archive)
     }
 
     fn half_done(&self) -> String {

@@ -6,9 +6,10 @@ use access::{Authority, Membership, read_text};
 use tempfile::tempdir_in;
 
 use crate::{
-    backups::{archive, back_up, cluster_of, contents, said},
+    backups::{archive, back_up, cluster_of, contents, replace_from, said},
     faulty_disk::{self, Disk},
     harness::{Bench, PROGRAM, assert_fails, eventually},
+    leases::fence,
     stale_copies::copy_live,
 };
 
@@ -115,6 +116,20 @@ fn a_restore_that_has_failed_is_finished_by_the_same_command_and_still_waits_for
         assert!(must(dir, "fence --archive=archive").contains(&format!("until those of cluster {id}")));
         assert!(dir.join("data/head").exists() && !dir.join("data/founding").exists());
     });
+}
+
+#[test]
+fn a_restore_is_finished_though_it_must_wait_for_other_leases_than_at_its_first_attempt() {
+    let (new, old) = (tempfile::tempdir().unwrap(), Bench::start(1));
+    let (name, id, obstacle) = (back_up(&old), cluster_of(&archive(&old)), new.path().join("archive/leases/replaced"));
+    let restore = || replace_from(&archive(&old), &old, &name, &id, &new, &[]).0;
+    fs::create_dir_all(&obstacle).unwrap();
+    assert_fails(&restore(), "half way");
+    fs::remove_dir(obstacle).unwrap();
+    said(fence(&archive(&old), &["--lease=1h"]));
+    said(restore());
+    let state = said(fence(&new.path().join("archive"), &[]));
+    assert!(state.contains(&format!("until those of cluster {id}")) && !state.contains("16m"), "{state}");
 }
 
 #[test]

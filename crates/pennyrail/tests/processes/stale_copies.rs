@@ -190,6 +190,32 @@ fn a_replacement_from_the_original_archive_needs_no_way_to_the_old_fence() {
     assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
 }
 
+#[test]
+#[ignore = "long"]
+fn a_copy_in_the_place_of_the_old_fence_does_not_end_the_wait() {
+    for (folder, is_early) in [("archive", true), ("archive", false), ("fence", false)] {
+        let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=2s"));
+        if folder == "fence" {
+            move_fence_to_a_third_place(&mut bench);
+        }
+        let (name, id) = (back_up(&bench), cluster_of(&archive(&bench)));
+        bench.cluster.nodes[0].kill();
+        let [place, source, away] = [folder, "source", "away"].map(|it| bench.dir.path().join(it));
+        copy_live(&archive(&bench), &source);
+        // An earlier version has left no mark.
+        fs::remove_file(place.join("original")).unwrap();
+        let early = is_early.then(|| crate::leases::copy(&place));
+        let (output, command) = replace_from(&source, &bench, &name, &id, &new, &[]);
+        said(output);
+        let copy = early.unwrap_or_else(|| crate::leases::copy(&place));
+        fs::rename(&place, &away).and_then(|()| fs::rename(&copy, &place)).unwrap();
+        switch(&mut bench, command);
+        await_finding(&bench, "the revocations of an earlier cluster");
+        fs::rename(&place, &copy).and_then(|()| fs::rename(&away, &place)).unwrap();
+        bench.pay(1);
+    }
+}
+
 /// The revocation appears in `folder` after a restore from a copy. `start` is given the new node's command, and the backup's name.
 fn assert_a_late_revocation_holds(folder: &str, start: impl FnOnce(&mut Bench, Vec<String>, &str)) {
     let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=3s"));

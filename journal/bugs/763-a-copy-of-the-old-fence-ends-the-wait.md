@@ -1,0 +1,13 @@
+# 763. A copy in the old fence's place ends the wait, and a revoked token pays
+
+**Found by** independent testing of the fix of bug 673.
+
+**How it showed.** The fence was in the archive. The old cluster confirmed a revocation just after the restore, and the new nodes found an older copy at the archive's path. Their wait ended, and the token paid.
+
+**Cause.** That fix refused a copy as the old archive, and then read the same folder as the old fence, of which only the owner was checked.
+
+**Fix.** The old fence counts only if it is closed, and is no copy by its mark. The restore marks it first, since an earlier version may have left no mark, or a stale one.
+
+**Cost.** If the old fence's folder is moved to another volume during the wait, the cluster waits for `fence --destroyed`. A clone of a volume, or a bucket's copy under the same name, still passes if it was made after the restore.
+
+**The test** is `a_copy_in_the_place_of_the_old_fence_does_not_end_the_wait`. The script is `763-copy-with-the-default-fence.py` in [scripts/fence](scripts/fence).
