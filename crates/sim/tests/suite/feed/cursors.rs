@@ -358,6 +358,22 @@ fn known_bug_636_a_consumer_from_now_rewinds_no_further_than_its_start() {
     assert!(rewound(&mut ledger, Vec::new(), rewind).is_empty(), "it has events from before its start");
 }
 
+#[test]
+fn a_consumer_from_now_misses_no_payment_of_a_restored_ledger_that_is_dated_before_its_start() {
+    let ([mut old, mut new], mut cursor) = ([0; 2].map(|_| Ledger::new(4, true)), FeedCursor::now(Prefix::ROOT));
+    // The old cluster's clocks are an hour ahead.
+    old.now.0 += 3_600_000;
+    old.catch_up(&mut cursor, 1000);
+    new.now.0 += 10;
+    new.run(Key(0), Command::Cut(1));
+    new.shards.values_mut().for_each(|shard| shard.end_feed(old.cluster));
+    new.cluster += 2;
+    new.pay_some(100);
+    new.now.0 += 7_200_000;
+    let rewind = new.rewind(&cursor).by_range;
+    assert_eq!(rewound(&mut new, Vec::new(), rewind).len(), 200);
+}
+
 fn rewind_without_the_healthy_shards_files(choose: fn(Rewind) -> RewindByRange) {
     // Each bit is a shard whose surviving copy is old.
     for lost in 1..15 {
