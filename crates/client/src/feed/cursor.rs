@@ -20,8 +20,6 @@ pub struct FeedCursor {
     /// They cover the prefix in key order. Each is what is left to read of the last window.
     /// A stored cursor may have one for each shard, so any number is taken. A server charges for each.
     pub(super) stretches: Vec<Stretch>,
-    /// Where its chain began. It follows the packed cursor, so an earlier version takes the cursor, and drops this.
-    pub(super) start: FeedTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +49,7 @@ impl FeedCursor {
     /// Before the first event of the accounts under this prefix.
     pub fn beginning(prefix: Prefix) -> FeedCursor {
         let all = Stretch { keys: prefix.into(), since: FeedTime::START, until: FeedTime::START, head: None };
-        FeedCursor { prefix, source: Source::Beginning, era: 0, stretches: vec![all], start: FeedTime::START }
+        FeedCursor { prefix, source: Source::Beginning, era: 0, stretches: vec![all] }
     }
 
     /// After the events that have been committed when it is used.
@@ -90,8 +88,7 @@ impl FeedCursor {
 
     fn unpack(bytes: &[u8]) -> Option<FeedCursor> {
         let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(bytes))?;
-        let (Packed::First { prefix, source, era, stretches: packed }, rest) = postcard::take_from_bytes(bytes).ok()?;
-        let start = postcard::from_bytes(rest).unwrap_or(FeedTime::START);
+        let Packed::First { prefix, source, era, stretches: packed } = postcard::from_bytes(bytes).ok()?;
         let (mut stretches, mut since) = (Vec::<Stretch>::new(), 0);
         for it in packed {
             let keys = KeyRange { first: Key(it.first.reverse_bits() ^ prefix.first().0), last: prefix.last() };
@@ -105,7 +102,7 @@ impl FeedCursor {
             stretches.push(Stretch { keys, since: FeedTime(since), until: FeedTime(it.until ^ since), head });
         }
         let is_possible = !stretches.is_empty() && stretches.iter().all(|stretch| stretch.is_possible());
-        is_possible.then_some(FeedCursor { prefix, source, era, stretches, start })
+        is_possible.then_some(FeedCursor { prefix, source, era, stretches })
     }
 }
 
@@ -115,7 +112,7 @@ fn checksum(bytes: &[u8]) -> [u8; 4] {
 
 impl fmt::Display for FeedCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let &FeedCursor { prefix, source, era, start, .. } = self;
+        let &FeedCursor { prefix, source, era, .. } = self;
         let pack = |before: &mut u64, &Stretch { keys, since: FeedTime(since), until, head }| {
             Some(PackedStretch {
                 first: (keys.first.0 ^ prefix.first().0).reverse_bits(),
@@ -125,7 +122,7 @@ impl fmt::Display for FeedCursor {
             })
         };
         let packed = Packed::First { prefix, source, era, stretches: self.stretches.iter().scan(0, pack).collect() };
-        let mut bytes = postcard::to_stdvec(&(packed, start)).expect("a cursor could not be encoded");
+        let mut bytes = postcard::to_stdvec(&packed).expect("a cursor could not be encoded");
         bytes.extend(checksum(&bytes));
         f.write_str(&BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }

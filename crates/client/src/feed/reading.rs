@@ -349,9 +349,6 @@ impl Reading {
             part.end_window_at(until);
             if source == Source::Now {
                 part.finish();
-                self.cursor.start = until;
-            } else if part.stretch.reach() < self.cursor.start {
-                (part.stretch.since, part.stretch.head) = (self.cursor.start.min(part.stretch.until), None);
             }
         }
         if !is_judged {

@@ -95,7 +95,7 @@ impl Rewind {
                 };
             }
         }
-        let at = |stretches| FeedCursor { prefix, source: old.source, era: time.era(), stretches, start: old.start };
+        let at = |stretches| FeedCursor { prefix, source: old.source, era: time.era(), stretches };
         let cursor = at(vec![whole(prefix, time, time)]);
         // A cursor has room for as many ranges that are behind as for those that are down.
         let by_range = RewindByRange::to(if places.len() <= 2 * MAX_GAPS + 1 { at(places) } else { cursor.clone() });
