@@ -14,7 +14,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Archive, Error};
+use crate::{Archive, Error, lineage::Ancestors};
 
 const HOLDERS: &str = "leases/holders";
 const REPLACED_HOLDERS: &str = "leases/replaced-holders";
@@ -52,7 +52,7 @@ impl Archive {
 
     /// Keeps the list in a replaced cluster's archive, and those that it has kept.
     pub(crate) async fn inherit_holders(&self, old: &Archive) -> Result<(), Error> {
-        let mut lists: BTreeMap<u64, _> = old.read_note(REPLACED_HOLDERS).await?;
+        let mut lists = old.inherited_holders().await?;
         lists.insert(old.cluster, old.holders().await?);
         self.write_note(REPLACED_HOLDERS, &lists).await
     }
@@ -62,7 +62,27 @@ impl Archive {
         if cluster == self.cluster {
             return self.holders().await;
         }
-        Ok(self.read_note::<BTreeMap<u64, _>>(REPLACED_HOLDERS).await?.remove(&cluster).unwrap_or_default())
+        match self.unnoted_ancestor(cluster).await {
+            Ok(Some(ancestor)) => ancestor.holders().await,
+            _ => Ok(self.inherited_holders().await?.remove(&cluster).unwrap_or_default()),
+        }
+    }
+
+    async fn inherited_holders(&self) -> Result<BTreeMap<u64, BTreeSet<String>>, Error> {
+        self.read_note(REPLACED_HOLDERS).await
+    }
+
+    /// The archive of a cluster that an earlier version's restore has replaced, which notes neither its list nor its fence.
+    pub(crate) async fn unnoted_ancestor(&self, cluster: u64) -> Result<Option<Archive>, Error> {
+        if cluster != self.cluster && !self.inherited_holders().await?.contains_key(&cluster) {
+            for location in Ancestors::list(&self.store).await? {
+                let ancestor = Archive::open_with(location, &self.variables).await?;
+                if ancestor.cluster == cluster {
+                    return Ok(Some(ancestor));
+                }
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -101,8 +101,13 @@ impl Archive {
 
     /// Gives the addresses that are listed at the cluster's fence, or none if it has no fence left.
     async fn call_roll(&self, fence: Option<&Fence>, cluster: u64) -> Result<Option<BTreeSet<String>>, Error> {
-        let replaced = self.replaced_fence(cluster).await?;
-        let place = if cluster == self.cluster { fence.map(Fence::place) } else { replaced.as_ref() };
+        let unnoted = match self.unnoted_ancestor(cluster).await? {
+            Some(ancestor) => Some(Fence::find(&ancestor).await?),
+            None => None,
+        };
+        let noted = self.replaced_fence(cluster).await?;
+        let replaced = noted.as_ref().or(unnoted.as_ref().map(Fence::place));
+        let place = if cluster == self.cluster { fence.map(Fence::place) } else { replaced };
         let Some(place) = place else { return Ok(None) };
         place.check_owner().await?;
         let is_answered = ask(&place.store).await;

@@ -540,6 +540,27 @@ fn a_node_whose_fence_is_lost_during_the_wait_cannot_be_declared_destroyed() {
 
 #[test]
 #[ignore = "long"]
+fn a_declaration_is_checked_though_an_earlier_version_has_made_the_restore() {
+    let mut old = Bench::start(1);
+    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
+    eventually(|| archive(&old).join("leases/holders").exists().then_some(()));
+    old.cluster.nodes[0].pause().unwrap();
+    said(replace_from(&archive(&old), &old, &name, &id, &new, &[]).0);
+    let (restored, away) = (new.path().join("archive"), old.dir.path().join("away"));
+    for note in ["replaced", "replaced-archives", "replaced-holders"] {
+        fs::remove_file(restored.join("leases").join(note)).unwrap();
+    }
+    for word in ["--stopped", "--destroyed"] {
+        assert_fails(&fence(&restored, &[word, &id]), "still takes connections");
+    }
+    old.cluster.nodes[0].kill();
+    fs::rename(archive(&old), away).unwrap();
+    assert_fails(&fence(&restored, &["--stopped", &id]), "may still run");
+    assert!(!said(fence(&restored, &["--destroyed", &id])).contains("gives none"));
+}
+
+#[test]
+#[ignore = "long"]
 fn a_wait_can_be_ended_though_another_program_has_taken_an_old_address() {
     let mut old = Bench::start(1);
     let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
