@@ -6,7 +6,7 @@
 
 **Cause.** A cursor does not keep where its chain began. The guide tells such a consumer to pass over the earlier events, which is no fix.
 
-**What lost.** `ATTEMPT` kept the start in bytes at the cursor's end, which a released node drops, and the reader passed over all before it. That mended this bug's test.
+**What lost.** `3de7fe5b` kept the start in bytes at the cursor's end, which a released node drops, and the reader passed over all before it. That mended this bug's test.
 But beyond the cut a date does not say which ledger made an event. With the old cluster's clocks an hour ahead, the consumer got 0 of the restored ledger's 200 new events. To miss events is worse than to get true ones unasked.
 
 These lost by argument:
