@@ -2,10 +2,13 @@
 //! share nobody else. So votes and acknowledgements need *backing*: every voter, or else a majority and the
 //! archive. `history::stand_in` asks the archive.
 //!
-//! **Invariant:** a winner writes and sends no entry until its log has been *endorsed* by every voter or by the archive. And its
+//! **Invariant:** a winner writes no entry until its log has been *endorsed* by every voter or by the archive. And its
 //! commit index passes only entries that every voter has synced, or that the archive has acknowledged. No timer ends either wait.
 //!
 //! Each majority has a sound voter, and the archive forgets nothing. So an endorsed log has every committed entry.
+//!
+//! Until then it may only copy its log to a voter that endorses it. That commits nothing and drops nothing that is committed, and the
+//! copy needs the same endorsement before it leads.
 //!
 //! Only a group that is in doubt or overruled ever commits more, and it stays so until that has backing too.
 
@@ -46,7 +49,10 @@ impl Consensus {
         let (before, sent) = (self.raw.raft.raft_log.committed, self.raw.raft.msgs.len());
         let result = call(&mut self.raw);
         if self.is_victory_withheld() {
-            self.raw.raft.msgs.retain(|message| message.msg_type != MessageType::MsgAppend);
+            let successors = &self.backing.successors;
+            let may_leave =
+                |it: &Message| it.msg_type != MessageType::MsgAppend || successors.contains(&ReplicaId(it.to));
+            self.raw.raft.msgs.retain(may_leave);
         }
         let after = self.raw.raft.raft_log.committed;
         if let Some(backing) = self.backing().filter(|_| after > before) {
@@ -178,12 +184,25 @@ impl Consensus {
         self.backing.is_withheld = false;
         let raft = &mut self.raw.raft;
         assert!(raft.append_entry(&mut [Entry::default()]), "Raft dropped a leader's first entry");
-        for (&id, progress) in raft.mut_prs().iter_mut() {
+        for (&id, progress) in raft.mut_prs().iter_mut().filter(|(_, progress)| progress.matched == 0) {
             // That spares a rejected append, and so wins back some of the time that the archive takes.
             progress.next_idx = self.backing.log_ends.get(&ReplicaId(id)).map_or(progress.next_idx, |end| end + 1);
             progress.resume();
         }
         raft.bcast_append();
+    }
+
+    /// Has a withheld winner send this voter what it lacks, since a shorter log cannot win. Returns whether that is still under way.
+    pub fn prepare_successor(&mut self, voter: ReplicaId) -> bool {
+        let end = self.backing.log_ends.get(&voter).map_or(0, |&end| end).max(self.progress(voter).matched);
+        // A winner in doubt may be an old copy, whose commits are of another history.
+        let is_due =
+            self.is_victory_withheld() && !self.is_in_doubt() && self.endorses(voter) && end < self.last_index();
+        if is_due && !self.backing.successors.contains(&voter) {
+            self.backing.successors.push(voter);
+            self.send_heartbeat();
+        }
+        is_due
     }
 
     /// Steps down, and has this voter campaign at once.
@@ -201,9 +220,10 @@ impl Consensus {
         self.lacked = Some(lacked);
     }
 
-    /// Whether it has renounced, and has not been sent what it lacked. It then does not campaign.
+    /// Whether it has renounced, and has not been sent what it lacked. It then does not campaign, unless it has been sent other
+    /// entries since. They may be a rival's, which only another renunciation would drop.
     pub fn has_short_log(&self) -> bool {
-        self.lacked.is_some_and(|lacked| !self.holds(lacked))
+        self.lacked.is_some_and(|lacked| !self.holds(lacked)) && self.last_index() == self.hard_state().commit
     }
 
     pub(super) fn log_end(&self) -> Position {

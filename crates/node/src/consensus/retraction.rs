@@ -51,6 +51,14 @@ impl Consensus {
         }
     }
 
+    /// Whether an append would replace entries of its own term with earlier ones. Its sender is a second winner of that term.
+    fn would_drop_own_term(&self, append: &Message) -> bool {
+        let replaces = |theirs: &Entry| {
+            theirs.term < append.term && self.entry(theirs.index).is_some_and(|own| own.term != theirs.term)
+        };
+        append.entries.iter().any(replaces) && self.log_end().term == append.term
+    }
+
     /// Keeps Raft from taking a rival log for this one.
     pub(super) fn settle_rewrite(&mut self, message: &mut Message, assurance: Assurance) {
         if message.commit_term > 0
@@ -66,6 +74,9 @@ impl Consensus {
         }
         // Between old copies there is no telling which is right.
         let is_decided = assurance == Assurance::PLAIN && self.is_vouched() && !self.is_contradicted();
+        if is_decided && self.would_drop_own_term(message) {
+            return self.step_down_to(message.term + 1);
+        }
         let Some(place) = self.first_rewritten(message).filter(|_| is_decided && message.term >= self.term()) else {
             return;
         };

@@ -97,6 +97,8 @@ pub(super) struct Backing {
     /// Where the logs end that are known to be a part of its own.
     pub log_ends: BTreeMap<ReplicaId, u64>,
     pub is_unopposed: bool,
+    /// The voters that it sends its log to while it is withheld, so that one of them can win instead.
+    pub successors: Vec<ReplicaId>,
     /// The last entry of this term that a majority has synced.
     pub on_quorum: u64,
     /// The last entry that the archive has acknowledged. None until it has voted.

@@ -242,7 +242,11 @@ fn give_way(may_another_do_better: bool, group: &mut Group, peers: &Peers, env: 
         .filter(|_| may_another_do_better)
         .map(|voter| voter.replica)
     {
-        Some(voter) => group.consensus.give_way_to(voter),
+        Some(voter) => {
+            if !group.consensus.prepare_successor(voter) {
+                group.consensus.give_way_to(voter)
+            }
+        }
         // A blank replica, or one of the version before, endorses only by its vote.
         None if consensus.is_victory_withheld() && consensus.roster().voters.iter().all(is_back) => {
             group.consensus.step_down_to(0)

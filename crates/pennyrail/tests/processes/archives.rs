@@ -91,23 +91,6 @@ fn members_that_start_while_no_archive_answers_take_replicas_only_once_they_have
 
 #[test]
 fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
-    pay_without_a_shared_archive(|bench| {
-        bench.runtime.block_on(bench.client.account(wallet())).unwrap();
-        eventually(|| {
-            let replicas = Vec::from_iter(bench.cluster.statuses().into_iter().flat_map(|status| status.replicas));
-            (replicas.len() == 3 && replicas.iter().all(|it| it.applied == replicas[0].applied)).then_some(())
-        })
-    });
-}
-
-/// The node that is lost may leave a longer log with the one that lacks the archive.
-#[test]
-#[ignore = "long"]
-fn known_bug_717_a_shard_serves_if_only_its_shorter_log_is_beside_the_archive() {
-    crate::known_bugs::may_fail_with("`Err` value: Unknown(", || pay_without_a_shared_archive(|_| ()));
-}
-
-fn pay_without_a_shared_archive(before_the_loss: fn(&Bench)) {
     let mut bench = Bench::start(3);
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
     for (index, node) in bench.cluster.nodes.iter_mut().enumerate() {
@@ -121,8 +104,6 @@ fn pay_without_a_shared_archive(before_the_loss: fn(&Bench)) {
             fs::read_to_string(&node.log).unwrap().contains("a folder that all the machines share").then_some(())
         });
     }
-
-    before_the_loss(&bench);
 
     // The founder does find the archive, and must still not write to it. To make it lead, leave it only a laggard.
     bench.cluster.nodes[1].kill();

@@ -22,8 +22,6 @@ mod greedy_callers;
 mod harness;
 mod isolation;
 mod keys;
-#[path = "../common/known_bugs.rs"]
-mod known_bugs;
 mod late_orders;
 mod leases;
 mod leaving;

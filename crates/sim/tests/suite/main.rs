@@ -30,6 +30,7 @@ mod long_pause;
 mod lost_disks;
 mod many_refunds;
 mod memory;
+mod missing_stand_in;
 mod narrow_links;
 mod notices;
 mod one_wrong_clock;

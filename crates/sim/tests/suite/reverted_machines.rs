@@ -19,7 +19,7 @@ const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Gives the leader first. Half of the seeds have not been upgraded.
-fn cluster(seed: u64) -> (World, [usize; 3]) {
+pub fn cluster(seed: u64) -> (World, [usize; 3]) {
     let Formats { oldest, newest } = Formats::OF_THIS_BUILD;
     let formats = Formats { oldest, newest: if seed.is_multiple_of(2) { newest } else { oldest } };
     let world = open_account(World::of_build(formats, Shape::plain(3), seed, crate::fixtures::trace_level()).unwrap());
@@ -27,7 +27,7 @@ fn cluster(seed: u64) -> (World, [usize; 3]) {
     (world, [0, 1, 2].map(|place| (leader + place) % 3))
 }
 
-fn pays(world: &mut World) -> Result<bool, Failure> {
+pub fn pays(world: &mut World) -> Result<bool, Failure> {
     let deadline = world.now() + 5 * SECOND;
     pay(world);
     while world.calls().last().unwrap().is_open() && world.step(deadline)? {}
@@ -42,7 +42,7 @@ fn has_spent_twice(world: &World) -> bool {
 }
 
 #[track_caller]
-fn assert_spends_once(story: impl Fn(u64) -> Result<World, Failure> + Sync) {
+pub fn assert_spends_once(story: impl Fn(u64) -> Result<World, Failure> + Sync) {
     let failure = |seed| match story(seed) {
         Ok(world) => has_spent_twice(&world).then(|| format!("seed {seed}: a balance was spent twice")),
         Err(failure) => Some(format!("seed {seed}: {failure}")),
@@ -256,7 +256,7 @@ fn a_leader_without_a_voter_and_its_archive_gives_way_to_a_follower_that_has_the
     });
 }
 
-fn crash(world: &mut World, node: usize) -> Result<FaultId, Failure> {
+pub fn crash(world: &mut World, node: usize) -> Result<FaultId, Failure> {
     world.inject(Fault::Crash { node, loses_power: false, damage: None })
 }
 
@@ -329,19 +329,25 @@ fn keep_short_logs(world: &mut World) {
     world.set_limits(Limits { log_bytes: 10_000, tail_bytes: 1000, slice_records: 4, ..Shape::plain(3).limits });
 }
 
+/// Stops the last of these nodes until it needs a snapshot. Gives its absence.
+pub fn leave_beyond_the_log(world: &mut World, nodes: [usize; 3]) -> Result<FaultId, Failure> {
+    keep_short_logs(world);
+    for node in nodes {
+        crash(world, node).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND))?;
+    }
+    let absence = crash(world, nodes[2])?;
+    for account in 2..2000 {
+        world.ask(0, Ask::Open(account.into(), "PNY".parse().unwrap())).and_then(|_| world.run_for(MS))?;
+    }
+    Ok(absence)
+}
+
 /// Bug 611.
 #[test]
 fn a_voter_that_returns_while_the_archive_is_away_gets_its_snapshot_however_long_that_takes() {
     assert_spends_once(|seed| {
         let (mut world, nodes @ [.., laggard]) = cluster(seed);
-        keep_short_logs(&mut world);
-        for node in nodes {
-            crash(&mut world, node).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND))?;
-        }
-        let absence = crash(&mut world, laggard)?;
-        for account in 2..2000 {
-            world.ask(0, Ask::Open(account.into(), "PNY".parse().unwrap())).and_then(|_| world.run_for(MS))?;
-        }
+        let absence = leave_beyond_the_log(&mut world, nodes)?;
         world.run_for(SECOND).and_then(|()| world.inject(cut(Parties::NODES)))?;
         assert!(!pays(&mut world)?, "a bare majority has confirmed a payment");
         world.inject(Fault::SlowDisk { node: laggard, delay: 50 * MS })?;
