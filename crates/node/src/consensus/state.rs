@@ -50,6 +50,16 @@ pub(super) struct Detector {
     pub is_slow: bool,
 }
 
+#[derive(Default)]
+pub(super) struct Holdout {
+    /// The replicas whose latest message was an unvouched pre-vote, and when that came.
+    pub unvouched: Vec<(ReplicaId, Duration)>,
+    /// Since when this replica has held out with no leader.
+    pub since: Option<Duration>,
+    /// Before this time it does not step down for another attempt.
+    pub next: Duration,
+}
+
 /// Where a member's latest message came from and when, and how many entries that member had yet to apply.
 pub(super) struct Heard {
     pub from: Addr,

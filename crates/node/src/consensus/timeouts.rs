@@ -17,6 +17,14 @@ pub(super) const MAX_ELECTION_TICKS: usize = ELECTION_TICKS.end * MAX_BACKOFF;
 /// trip at which a group works.
 pub(super) const CHECK_QUORUM_TICKS: u32 = 45;
 
+/// An unvouched voter is taken to be up for this long after its last pre-vote, which bears the loss of one.
+pub(super) const UNVOUCHED_SILENCE_TICKS: u32 = 2 * MAX_ELECTION_TICKS as u32;
+/// How long candidates hold out for every vote. An unvouched voter with the longest log needs a campaign to learn the term, and
+/// another to win.
+pub(super) const HOLDOUT_TICKS: u32 = 3 * MAX_ELECTION_TICKS as u32;
+/// How long a winner stays after that has failed. Only a leader can show the wait in its status, and be overruled.
+pub(super) const HOLDOUT_PAUSE_TICKS: u32 = 4 * HOLDOUT_TICKS;
+
 /// The least silence that counts as a failure. Sound virtual machines often stall for up to 100 ms, and the first tick
 /// may fall just after a message.
 pub(super) const MIN_SILENCE_TICKS: usize = 12;

@@ -76,6 +76,8 @@ pub(super) struct Vouching {
     run: u64,
     /// How many voters a full roster has.
     pub full_size: usize,
+    /// Whether it takes only a unanimous election, though it may be vouched for. `holdout` says when.
+    pub holds_out: bool,
     /// The last request for a vote that Raft was given.
     last_request: Option<VoteRequest>,
     poll: Poll,
@@ -124,6 +126,7 @@ impl Vouching {
             outright_votes: Vec::new(),
             run,
             full_size,
+            holds_out: false,
             last_request: None,
             poll: Poll::default(),
         }
@@ -202,7 +205,7 @@ impl Vouching {
         self.is_vouched() || self.has_full_roster(raft)
     }
 
-    fn has_full_roster(&self, raft: &Raft) -> bool {
+    pub fn has_full_roster(&self, raft: &Raft) -> bool {
         raft.prs().conf().voters().ids().len() >= self.full_size
     }
 
@@ -265,7 +268,7 @@ impl Vouching {
         self.poll.unanimous = raft.prs().conf().voters().ids().iter().all(agrees) && self.has_full_roster(raft);
         if self.poll.unanimous {
             Verdict::StepAll(self.poll.grants.iter().map(|(grant, _)| grant.clone()).collect())
-        } else if self.is_vouched() && envelope.vouched {
+        } else if self.is_vouched() && envelope.vouched && !self.holds_out {
             Verdict::Step(grant)
         } else {
             Verdict::Ignore

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use sim::{Fault, Parties};
+use sim::{Damage, Fault, Parties};
 
 use crate::{
-    archive_access::{cut, leader},
+    archive_access::{cut, leader, pay},
     forks::{isolate, pays_within},
-    reverted_machines::{assert_spends_once, cluster, crash, leave_beyond_the_log, pays},
+    reverted_machines::{assert_spends_once, cluster, crash, leave_beyond_the_log, pays, waive},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -40,6 +40,52 @@ fn so_it_does_if_that_log_needs_a_slow_snapshot() {
         world.inject(Fault::SlowDisk { node: laggard, delay: SECOND / 20 })?;
         crash(&mut world, lost).and_then(|_| world.heal(absence))?;
         assert!(pays_within(30 * SECOND, &mut world), "with seed {seed} the laggard never leads");
+        Ok(world)
+    });
+}
+
+/// Bug 621. The machine has led or followed. It comes back as it was, on an old copy, or with entries that no other has.
+#[test]
+fn a_shard_serves_after_each_reboot_though_the_archive_is_away() {
+    assert_spends_once(|seed| {
+        let mut world = cluster(seed).0;
+        world.inject(cut(Parties::NODES))?;
+        for round in seed..seed + 9 {
+            let node = (leader(&world) + round as usize) % 3;
+            let (damage, is_ahead) =
+                [(None, false), (Some(Damage::Rollback), false), (None, true)][round as usize / 3 % 3];
+            world.back_up(node);
+            assert!(pays(&mut world)?);
+            let lag = is_ahead.then(|| isolate(&mut world, node));
+            pay(&mut world);
+            world.run_for(SECOND / 100)?;
+            let absence = world.inject(Fault::Crash { node, loses_power: true, damage })?;
+            world.run_for(seed as u32 / 10 * 15 * SECOND)?;
+            lag.into_iter().chain([absence]).try_for_each(|fault| world.heal(fault))?;
+            assert!(pays_within(5 * SECOND, &mut world), "with seed {seed} the shard waits in round {round}");
+            world.run_for(SECOND)?;
+        }
+        Ok(world)
+    });
+}
+
+/// The rebooted voter is heard, and hears nobody.
+#[test]
+fn a_shard_that_holds_out_in_vain_can_be_overruled_and_tries_again() {
+    assert_spends_once(|seed| {
+        let (mut world, [.., node]) = cluster(seed);
+        world.inject(cut(Parties::NODES))?;
+        let to = Parties::node(node);
+        let deafness = world.inject(Fault::Cut { from: Parties::NODES.without(to), to, both_ways: false })?;
+        world.inject(Fault::Crash { node, loses_power: true, damage: None }).and_then(|it| world.heal(it))?;
+        assert!(!pays(&mut world)?, "a bare majority has confirmed a payment");
+        world.run_for(5 * SECOND)?;
+        if seed < 10 {
+            waive(&mut world)?
+        } else {
+            world.heal(deafness).and_then(|()| world.run_for(20 * SECOND))?
+        }
+        assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard does not serve again");
         Ok(world)
     });
 }

@@ -261,7 +261,7 @@ pub fn crash(world: &mut World, node: usize) -> Result<FaultId, Failure> {
 }
 
 /// Gives `trust --without-archive` to the nodes that are running.
-fn waive(world: &mut World) -> Result<(), Failure> {
+pub fn waive(world: &mut World) -> Result<(), Failure> {
     for node in Vec::from_iter(world.nodes().filter(|&node| !world.replicas(node).is_empty())) {
         world.ask(0, Ask::TrustWithoutArchive(Party::Node(node).addr(), Prefix::ROOT))?;
     }

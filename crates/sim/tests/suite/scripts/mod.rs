@@ -76,13 +76,6 @@ fn a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
     goldenscript::generate(&mut Runner::new(0), &script).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "t1: no answer yet")]
-fn known_bug_621_a_shard_serves_after_one_reboot_though_the_archive_is_away() {
-    let script = include_str!("../../../scripts/disks/vouched-majority-is-in-no-doubt");
-    play_under(0..1, &script.replace("discard_log_marks\n", ""));
-}
-
 /// Its repairs need log marks, and no other answer from the archive.
 #[test]
 fn a_new_group_whose_doubt_is_deferred_is_repaired_with_no_further_comparison() {

@@ -1,0 +1,47 @@
+//! A rebooted voter follows only the winner of a unanimous election. Any other leader needs the archive to stand in for it, even to
+//! replace it. So while the archive is away, such a leader steps down, and candidates *hold out* for every vote.
+//!
+//! **Invariant:** this only ends a lead and passes over votes, as a network may. `vouching` alone says what an election proves.
+
+use raft::eraftpb::MessageType;
+use wire::{Member, RaftMessage};
+
+use super::{
+    Consensus,
+    timeouts::{CHECK_QUORUM_TICKS, HOLDOUT_PAUSE_TICKS, HOLDOUT_TICKS, UNVOUCHED_SILENCE_TICKS},
+};
+use crate::env::Env;
+
+impl Consensus {
+    /// An unvouched replica that has no leader keeps sending pre-votes.
+    pub(super) fn watch_for_unvouched(&mut self, kind: MessageType, envelope: &RaftMessage, env: &Env) {
+        let is_pre_vote = matches!(kind, MessageType::MsgRequestPreVote | MessageType::MsgRequestPreVoteResponse);
+        self.holdout.unvouched.retain(|&(voter, _)| voter != envelope.from);
+        if is_pre_vote && !envelope.vouched {
+            self.holdout.unvouched.push((envelope.from, env.now));
+        }
+    }
+
+    /// Call it before each tick. `is_blocked` says that this replica leads, and can commit nothing.
+    pub fn review_holdout(&mut self, is_archive_failing: bool, is_blocked: bool, env: &Env) {
+        let tick = env.config.limits.tick;
+        self.holdout.unvouched.retain(|&(_, heard)| env.now < heard + tick * UNVOUCHED_SILENCE_TICKS);
+        let is_unvouched = |voter: &Member| self.holdout.unvouched.iter().any(|it| it.0 == voter.replica);
+        let is_wanted = is_archive_failing
+            && !self.is_overruled()
+            && self.roster.voters.iter().any(is_unvouched)
+            && self.vouching.has_full_roster(&self.raw.raft);
+        let is_silent = |voter: &&Member| self.silence(voter.replica, env) >= tick * CHECK_QUORUM_TICKS;
+        let mut missed = self.roster.voters.iter().filter(is_silent).peekable();
+        let may_be_unanimous = is_wanted && is_blocked && missed.peek().is_some() && missed.all(is_unvouched);
+        if may_be_unanimous && env.now >= self.holdout.next {
+            self.step_down_to(self.term());
+        }
+        self.holdout.since = (is_wanted && self.leader().is_none()).then(|| self.holdout.since.unwrap_or(env.now));
+        let has_failed = self.holdout.since.is_some_and(|since| env.now >= since + tick * HOLDOUT_TICKS);
+        if has_failed {
+            self.holdout.next = env.now + tick * HOLDOUT_PAUSE_TICKS;
+        }
+        self.vouching.holds_out = is_wanted && !has_failed;
+    }
+}
