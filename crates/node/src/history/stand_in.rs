@@ -33,6 +33,8 @@ pub(crate) struct StandIn {
     /// The first failure since a mark was stored, or since none was wanted.
     failing_since: Option<Duration>,
     next_attempt: Duration,
+    /// The last number that it has found taken.
+    taken: Option<u64>,
     /// Whether the archive has given an error, or an operator has said that it is away, since a mark was last stored.
     is_away: bool,
     ruined: Option<Ruined>,
@@ -211,6 +213,14 @@ impl StandIn {
 
     pub fn written(&mut self, result: &Result<bool, String>, group: &mut Group, env: &Env) {
         self.is_away = result.is_err();
+        // The archive has answered, and a successor would find its own number taken by this leader's next mark. It is a failure only
+        // if a reading has missed that number since.
+        if let (State::Writing(mark), Ok(false)) = (self.state, result)
+            && self.taken.replace(mark.number) < Some(mark.number)
+        {
+            self.state = State::Unread;
+            return;
+        }
         let (State::Writing(mark), Ok(true)) = (self.state, result) else { return self.fail(env) };
         (self.state, self.failing_since, self.ruined) = (State::Known(Some(mark)), None, None);
         if !group.consensus.is_endorsed() {

@@ -89,3 +89,23 @@ fn a_shard_that_holds_out_in_vain_can_be_overruled_and_tries_again() {
         Ok(world)
     });
 }
+
+/// Bug 740. Two winners that gave way for this could overtake each other's marks for ever.
+#[test]
+fn a_winner_whose_number_was_taken_by_its_predecessor_waits_for_a_slow_archive() {
+    assert_spends_once(|seed| {
+        let (mut world, [.., lost]) = cluster(seed);
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 3 * SECOND, failing: 0.0 })?;
+        crash(&mut world, lost)?;
+        for _ in 0..10 {
+            let first = leader(&world);
+            pay(&mut world);
+            let absence = world.run_for(SECOND / 20).map(|()| isolate(&mut world, first))?;
+            world.run_for(SECOND / 2).and_then(|()| world.heal(absence)).and_then(|()| world.run_for(SECOND / 2))?;
+            let term = world.replicas(first)[0].term;
+            assert!(pays_within(30 * SECOND, &mut world));
+            assert_eq!(world.replicas(first)[0].term, term, "with seed {seed} a winner has given way");
+        }
+        Ok(world)
+    });
+}
