@@ -1,12 +1,17 @@
-# 621. One reboot during an outage of the archive stops a shard
+# 621. One reboot during an outage of the archive stopped a shard
 
-**Found by** independent testing of the lease, with [reboot_without_archive.py](scripts/lease/reboot_without_archive.py) `reboot`. It is a cost of [bug 17](17-old-folders-that-are-vouched-for.md)'s fix, and it is open.
+**Found by** independent testing of the lease, with [reboot_without_archive.py](scripts/lease/reboot_without_archive.py) `reboot`. It is a cost of [bug 17](17-old-folders-that-are-vouched-for.md)'s fix.
 
-**How it shows.** With all three nodes up, payments get 503 until the archive is back, or an operator overrules that. `158f405f` served.
+**How it showed.** With all three nodes up, payments got 503 until the archive was back, or an operator overruled that. `158f405f` served.
 
 **Cause.** An unvouched replica follows nobody, so the archive must stand in for it. Its replacement takes a commit too.
 
-**Left to try.** An unvouched voter counts only in a unanimous election, so it cannot help a reverted one to win. Its refusal of an entry might therefore count as that entry's backing.
-But no mark would then show that entry to a later `trust`, which brings back [bug 94](94-damage-passes-for-a-torn-write.md) for such an outage. It has not been built.
+**Fix.** A unanimous election vouches for it, as after a power cut, and two outright votes leave the winner in no doubt. But the vouched pair won before the third vote counted.
+So a leader that is blocked by unvouched voters alone steps down, and a candidate that lacks the archive and hears such a voter holds out for every vote. That only ends a lead and passes over votes, as a network may, so it needs no new argument for safety.
+It gives up after 5 s, and tries again 20 s later, since only a winner can be overruled.
 
-**Test.** `known_bug_621_*`.
+**What lost,** on paper. The unvouched voter's refusal of an entry could count as its backing. But no mark would show that entry to a later `trust`, which brings back [bug 94](94-damage-passes-for-a-torn-write.md).
+
+**Test.** `disks/vouched-majority-is-in-no-doubt` was the expected failure. `a_shard_serves_after_each_reboot_*` also has old copies, and a rebooted leader with the longest log. `a_shard_that_holds_out_in_vain_*` has a deaf voter.
+
+**Cost.** If an unvouched voter is heard and no election can be unanimous, the shard has no leader for 5 s in every 25. `trust --without-archive` does nothing in those.

@@ -1,7 +1,7 @@
 """One node of three is down. The store takes 0.6 s to store an object, 30 ms for anything else, and never fails.
 The leader is restarted while a payment's log mark is on its way. --control restarts it while none is.
 --late-follower has no node down: one follower's syncs take 50 ms, and the leader is killed.
-Usage: SCRIPT PENNYRAIL [--control]. It goes beside the harness in journal/bugs/scripts/stand-ins."""
+Usage: SCRIPT PENNYRAIL [--control]."""
 import os
 import sys
 import threading
@@ -31,8 +31,9 @@ def slowly(method, path):
 c.rule = slowly
 c.disk(third, 50) if LATE else c.kill(third)
 need(c.payments(door, a, 4), "it does not serve beside the slow store")
-until(lambda: time.time() > max(marks.values()) + WRITE + 0.2, 20, "marks never pause")
-if not CONTROL:
+if CONTROL:
+    until(lambda: time.time() > max(marks.values()) + WRITE + 0.2, 20, "marks never pause")
+else:
     is_writing.clear()
     threading.Thread(target=c.pay, args=(door, a, b, 1), daemon=True).start()
     is_writing.wait(2)
