@@ -2235,3 +2235,7 @@ The random search of reverted machines excuses a stop while a mark is ruined. No
 `nodes_that_do_not_share_the_archive_*` now lets the logs become equal before it kills a node, which is **looser**. Its old form is the expected failure of [bug 717](../bugs/717-the-longer-log-lacks-the-archive.md). With that bug's fix it is as it was.
 
 With [bug 621](../bugs/621-a-reboot-without-the-archive-stops-a-shard.md)'s fix, `vouched-majority-is-in-no-doubt` no longer discards log marks, which is stricter. `vouched-majority-needs-only-a-stand-in` demanded that bug's stop in the same story, and is deleted. No second reader has checked that.
+`nodes_that_do_not_share_the_archive_*` now lets the logs become equal before it kills a node, which is **looser**. Its old form is the expected failure of [bug 717](../bugs/717-the-longer-log-lacks-the-archive.md). No second reader has checked that.
+
+The salvage's judge took every rebuilt debit for a plain payment. Since [bug 713](../bugs/713-a-rebuilt-sweep-has-no-rule.md) it takes a closed account's for a sweep, and excuses the balance that one leaves, because the later credits come before it.
+It never asked that a rebuilt debit leave nothing, but the excuse drops that payment's answers, which is **looser**. No second reader has checked that.

@@ -221,9 +221,12 @@ fn check(
             }
             continue;
         }
-        // A rebuilt capture or sweep does not say that it is one, so it seems to ignore a freeze. All but its answers are judged again.
+        // A rebuilt capture or sweep does not say that it is one, so it seems to ignore a freeze. A closed account's does, but comes
+        // after the later credits, so it leaves those. All but its answers are judged again.
         let is_excused = |it: &&Instruction| {
-            violation.what.ends_with("paid while it was frozen")
+            ["paid while it was frozen", "was not swept of all that it had"]
+                .iter()
+                .any(|fault| violation.what.ends_with(fault))
                 && violation.operations[0].contains(&format!("{:?}", it.transfer))
         };
         let Some(excused) = rebuilt.iter().find(is_excused) else { return Err(Failure::History(violation)) };
