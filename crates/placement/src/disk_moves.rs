@@ -15,6 +15,8 @@ use crate::{
 pub(crate) struct DiskMoves {
     /// How many of them each node has been the source or the target of.
     counts: BTreeMap<Addr, usize>,
+    /// Until when each source is passed over by the moves that can wait.
+    shunned: BTreeMap<Addr, Duration>,
     /// When the last of them began, or else when this leader first looked for a move.
     last: Option<Duration>,
 }
@@ -24,9 +26,15 @@ impl DiskMoves {
         self.last.get_or_insert(now);
     }
 
-    pub fn note(&mut self, nodes: [&Addr; 2], now: Duration) {
-        nodes.into_iter().for_each(|node| *self.counts.entry(node.clone()).or_default() += 1);
+    pub fn note(&mut self, from: &Addr, to: &Addr, now: Duration) {
+        [from, to].into_iter().for_each(|node| *self.counts.entry(node.clone()).or_default() += 1);
+        // It has shown that it lacks the room, which counts as one more try.
+        self.shunned.insert(from.clone(), now + pause_after(self.count(from) + 1));
         self.last = Some(now);
+    }
+
+    pub fn shuns(&self, node: &Addr, now: Duration) -> bool {
+        self.shunned.get(node).is_some_and(|&until| now < until)
     }
 
     fn count(&self, node: &Addr) -> usize {
@@ -43,10 +51,14 @@ impl DiskMoves {
         let least = others.iter().map(|node| self.count(&node.addr)).min()?;
         others.retain(|node| self.count(&node.addr) == least);
         let pause = match least {
-            _ if from != view.addr => DISK_MOVE_PAUSES[least.min(DISK_MOVE_PAUSES.len() - 1)],
+            _ if from != view.addr => pause_after(least),
             0 => OWN_DISK_MOVE_PAUSE,
-            _ => OWN_DISK_MOVE_PAUSE + 2 * DISK_MOVE_PAUSES[least.min(DISK_MOVE_PAUSES.len() - 1)],
+            _ => OWN_DISK_MOVE_PAUSE + 2 * pause_after(least),
         };
         need.choose(&others).cloned().filter(|_| view.now >= self.last.unwrap_or(view.now) + pause)
     }
+}
+
+fn pause_after(tries: usize) -> Duration {
+    DISK_MOVE_PAUSES[tries.min(DISK_MOVE_PAUSES.len() - 1)]
 }

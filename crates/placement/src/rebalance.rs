@@ -35,6 +35,12 @@ enum MoveReason {
     Consolidate(Consolidation),
 }
 
+impl MoveReason {
+    fn can_wait(self) -> bool {
+        matches!(self, MoveReason::Overfilled | MoveReason::Strain | MoveReason::Headroom | MoveReason::Consolidate(_))
+    }
+}
+
 /// A move that has no target yet.
 #[derive(Clone, Debug)]
 pub struct MoveProposal {
@@ -50,7 +56,8 @@ impl MoveProposal {
     /// The best node for the replica, among those that have answered the survey.
     pub fn target(&self, answers: &[NodeCapacity], view: &View) -> Option<NodeCapacity> {
         let need = &self.need;
-        let (source, others): (Vec<_>, Vec<_>) = answers.iter().cloned().partition(|it| it.addr == self.from.addr);
+        let (source, mut others): (Vec<_>, Vec<_>) = answers.iter().cloned().partition(|it| it.addr == self.from.addr);
+        others.retain(|node| !(self.reason.can_wait() && self.disk_moves.shuns(&node.addr, view.now)));
         match self.reason {
             MoveReason::Drain | MoveReason::SharedMachine | MoveReason::SharedZone => need.choose(&others).cloned(),
             MoveReason::Overfilled => zones::emptier_node(source.first()?, need, others),
@@ -159,7 +166,7 @@ impl Rebalancer {
             (self.begun, self.fruitless_looks) = (Some(proposal.reason), 0);
         }
         if may_begin && matches!(proposal.reason, MoveReason::ShortOfDisk) {
-            self.disk_moves.note([&proposal.from.addr, &target.addr], view.now);
+            self.disk_moves.note(&proposal.from.addr, &target.addr, view.now);
         }
         may_begin
     }
@@ -317,6 +324,20 @@ mod tests {
         let b = |replicas| NodeCapacity { condition: Condition::Strained, heat: 0.9, replicas, ..capacity("b") };
         assert_eq!(target(&proposal, &[b(4), capacity("d")], &it).unwrap(), "d");
         assert_eq!(target(&proposal, &[b(1), capacity("d")], &it), None);
+    }
+
+    #[test]
+    fn strain_sends_no_replica_straight_back_to_the_full_disk_that_it_has_left() {
+        let (mut it, mut rebalancer) = (Fixture::new(), Rebalancer::default());
+        rebalancer.disk_moves.note(&"d".into(), &"b".into(), it.now);
+        it.world.peer("b").condition = Condition::Strained;
+        let b = NodeCapacity { condition: Condition::Strained, heat: 0.9, replicas: 4, ..capacity("b") };
+        let proposal = rebalancer.look(&it.load, &it.world.shard(), &it.view(), &mut rng()).unwrap();
+        let targets = [59, 1].map(|seconds| {
+            it.now += Duration::from_secs(seconds);
+            target(&proposal, &[b.clone(), capacity("d")], &it)
+        });
+        assert_eq!(targets, [None, Some("d".into())]);
     }
 
     #[test]

@@ -154,6 +154,16 @@ fn two_full_disks_do_not_keep_passing_a_shard_between_them() {
     assert!(copies <= 3, "{copies}");
 }
 
+#[test]
+fn a_zone_is_not_evened_out_onto_a_full_disk_that_its_shards_have_just_left() {
+    let mut cluster = Cluster::of(Shape { zones: 3, ..shape(6) }, 2, 1).with_accounts();
+    let full = cluster.nodes_in_use().into_iter().find(|&node| cluster.leads(node) == 0).unwrap();
+    cluster.world.take_notes();
+    cluster.run_with_full_disks(&[full], 20);
+    let copies = cluster.world.take_notes().iter().filter(|(_, it)| matches!(it, wire::Note::Created { .. })).count();
+    assert_eq!((copies, cluster.held(full)), (1, 0));
+}
+
 /// A disk is short only once it has held the shard for a second or two.
 #[test]
 fn a_shard_does_not_circle_among_disks_that_are_all_too_small_for_it() {
