@@ -42,12 +42,17 @@ impl DiskMoves {
     }
 
     /// A sound node that has been tried least. It may be strained, since only a split may relieve that.
+    /// If there is none, a slow one is better than a full disk, as in a repair.
     /// Each further try waits longer, so that full disks do not pass a shard around.
     ///
     /// The leader's own move ends its term, and these counts with it. So that waits until the other moves have come to rest, and then
     /// takes only a node that has not been tried, or outwaits the pause of any other.
     pub fn target(&self, from: &Addr, need: &Need, mut others: Vec<NodeCapacity>, view: &View) -> Option<NodeCapacity> {
-        others.retain(|node| matches!(node.condition, Condition::Fit | Condition::Strained) && need.allows(node));
+        let is_sound = |node: &NodeCapacity| matches!(node.condition, Condition::Fit | Condition::Strained);
+        others.retain(|node| (is_sound(node) || node.condition == Condition::Slow) && need.allows(node));
+        if others.iter().any(is_sound) {
+            others.retain(is_sound);
+        }
         let least = others.iter().map(|node| self.count(&node.addr)).min()?;
         others.retain(|node| self.count(&node.addr) == least);
         let pause = match least {

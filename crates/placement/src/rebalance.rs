@@ -341,6 +341,15 @@ mod tests {
     }
 
     #[test]
+    fn a_replica_leaves_a_full_disk_for_a_slow_node_if_there_is_no_other() {
+        let mut it = Fixture::new();
+        it.world.peer("b").condition = Condition::ShortOfDisk;
+        let (proposal, slow) = (look(&it).unwrap(), NodeCapacity { condition: Condition::Slow, ..capacity("d") });
+        assert_eq!(target(&proposal, &[slow.clone(), capacity("e")], &it).unwrap(), "e");
+        assert_eq!(target(&proposal, &[slow], &it).unwrap(), "d");
+    }
+
+    #[test]
     fn a_low_load_moves_replicas_only_to_a_fuller_cool_node() {
         let mut it = Fixture::new();
         it.world.place("0", "def");

@@ -160,8 +160,9 @@ fn a_zone_is_not_evened_out_onto_a_full_disk_that_its_shards_have_just_left() {
     let full = cluster.nodes_in_use().into_iter().find(|&node| cluster.leads(node) == 0).unwrap();
     cluster.world.take_notes();
     cluster.run_with_full_disks(&[full], 20);
-    let copies = cluster.world.take_notes().iter().filter(|(_, it)| matches!(it, wire::Note::Created { .. })).count();
-    assert_eq!((copies, cluster.held(full)), (1, 0));
+    let notes = cluster.world.take_notes();
+    let returns = notes.iter().filter(|(node, it)| *node == full && matches!(it, wire::Note::Created { .. })).count();
+    assert_eq!((returns, cluster.held(full)), (0, 0));
 }
 
 /// A disk is short only once it has held the shard for a second or two.
