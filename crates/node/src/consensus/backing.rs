@@ -105,10 +105,14 @@ impl Consensus {
         self.backing_mut().archived = Some(index);
     }
 
-    /// The archive has nothing against this leader, which may store nothing there.
+    /// The archive has nothing against this leader, which may store nothing there. A new group's may have done so until its activation.
     pub fn count_reading(&mut self) {
-        self.count_archive(0);
+        self.backing_mut().archived.get_or_insert(0);
         self.backing.has_read = true;
+    }
+
+    pub fn has_counted_reading(&self) -> bool {
+        self.backing().is_some_and(|it| it.has_read)
     }
 
     pub fn has_archives_vote(&self) -> bool {

@@ -172,7 +172,7 @@ impl StandIn {
                     false => consensus.renounce(mark.tip),
                 }
             }
-            State::Known(_) if !may_store && !consensus.has_archives_vote() => {
+            State::Known(_) if !may_store && !consensus.has_counted_reading() => {
                 consensus.count_reading();
                 env.wake_by(env.now);
             }
