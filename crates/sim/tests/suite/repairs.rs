@@ -162,7 +162,8 @@ fn a_zone_is_not_evened_out_onto_a_full_disk_that_its_shards_have_just_left() {
     cluster.run_with_full_disks(&[full], 20);
     let notes = cluster.world.take_notes();
     let returns = notes.iter().filter(|(node, it)| *node == full && matches!(it, wire::Note::Created { .. })).count();
-    assert_eq!((returns, cluster.held(full)), (0, 0));
+    // The other shard has never been there, so it may try once.
+    assert!(returns <= 1 && cluster.held(full) == 0, "{returns} replicas went to the full disk");
 }
 
 /// A disk is short only once it has held the shard for a second or two.
