@@ -264,6 +264,9 @@ pub struct Session<T> {
     nonce: u64,
     /// The nodes of another cluster, or of another version of the wire format: which of those, and when it last showed.
     incompatible: BTreeMap<Addr, (Unknown, Duration)>,
+    /// When any other node last answered.
+    last_answered: Duration,
+    fails_fast: bool,
 }
 
 struct Pending<T> {
@@ -321,12 +324,15 @@ impl<T: Clone> Session<T> {
             replies: Vec::new(),
             nonce: types::mix(entropy),
             incompatible: BTreeMap::new(),
+            last_answered: Duration::ZERO,
+            fails_fast: false,
         }
     }
 
     /// From now on a call that needs a shard which is known to be down ends at once, and not at its deadline.
     pub fn fail_fast(&mut self) {
         self.calls.fail_fast();
+        self.fails_fast = true;
     }
 
     /// For the simulator: the keys that it takes for down, each with the time from the first failure to the last.
@@ -393,6 +399,7 @@ impl<T: Clone> Session<T> {
 
     /// Takes in responses that arrived together, which is cheaper than one by one.
     pub fn handle_all(&mut self, now: Duration, from: &Addr, responses: impl IntoIterator<Item = Response>) {
+        self.last_answered = now;
         let mut unfinished = Vec::new();
         self.calls.handle_all(now, &mut self.routes, from, responses, |pending, answer, is_retry| match pending {
             // A grant never changes, but the token may have been taken for an earlier attempt.
@@ -526,6 +533,9 @@ impl<T: Clone> Session<T> {
             let incompatibility = self.incompatible.iter().find_map(|(addr, &(why, at))| {
                 (at >= started && node.as_ref().is_none_or(|node| node == addr)).then_some(why)
             });
+            // If no node has answered meanwhile, the reason is only the circuit breaker's. A call that fails fast is too short to tell.
+            let is_unanswered = self.last_answered < started && !self.fails_fast;
+            let reason = reason.filter(|_| !(is_unanswered && incompatibility.is_some()));
             let why = match (kind, reason) {
                 (Kind::Status | Kind::NodeRecords | Kind::Routes | Kind::Salvage, Some(Unavailable::NoOwner)) => {
                     Unknown::TokenUnchecked
@@ -577,5 +587,34 @@ impl<T: Clone> Session<T> {
     /// The routes that the session has learned.
     pub fn routes(&self) -> &Routes {
         &self.routes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How the last of many reads ends, if one node is another cluster's, and the client's own nodes have no leader.
+    fn last_reply(own: &[Addr]) -> Reply {
+        let foreign = Addr::from("foreign");
+        let mut session = Session::new(1, [own, std::slice::from_ref(&foreign)].concat());
+        for now in (1..2000).map(|step| Duration::from_millis(10 * step)) {
+            session.start(now, Ask::Read(1.into()), now + Duration::from_secs(5), ());
+            for (node, request) in Vec::from_iter(session.requests()) {
+                match node == foreign {
+                    true => session.other_cluster(now, &node),
+                    false => session.handle(now, &node, Response::new(request.id, Answer::Retry(Unavailable::NoOwner))),
+                }
+            }
+            session.tick(now);
+        }
+        session.replies().last().unwrap().1
+    }
+
+    #[test]
+    fn calls_that_a_breaker_holds_name_another_cluster_unless_their_own_still_answers() {
+        let failed = |why: Unknown| Ask::Read(1.into()).kind().failed(why.into());
+        assert_eq!(last_reply(&["own".into()]), failed(Unknown::Unavailable(Unavailable::NoOwner)));
+        assert_eq!(last_reply(&[]), failed(Unknown::Denied(Denial::OtherCluster)));
     }
 }
