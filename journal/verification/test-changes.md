@@ -2239,3 +2239,6 @@ With [bug 621](../bugs/621-a-reboot-without-the-archive-stops-a-shard.md)'s fix,
 
 The salvage's judge took every rebuilt debit for a plain payment. Since [bug 713](../bugs/713-a-rebuilt-sweep-has-no-rule.md) it takes a closed account's for a sweep, and excuses the balance that one leaves, because the later credits come before it.
 It never asked that a rebuilt debit leave nothing, but the excuse drops that payment's answers, which is **looser**. No second reader has checked that.
+
+The outside check's N49 still demanded a conflict for every rebuilt closing's retry, which the fixes of bugs 419 and 558 had changed. It now demands a replay of the amount and a closed account, or the conflict if the account was open and had money.
+That is as strict, and it now catches bug 713 too. No second reader has checked that.

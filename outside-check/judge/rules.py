@@ -209,7 +209,7 @@ class Books:
             is_same = all(line["reply"].get(name) == reply.get(name) for line in request.undone for name in ("code", "amount", "swept"))
             self.expect("N31 N43", is_same, "a payment from a window survived with another amount", first, *request.undone)
         if request.key in self.rebuilt:
-            self.judge_rebuilt(request, debit, payment)
+            self.judge_rebuilt(request, debit, payment, possible)
         elif debit:
             self.judge_debit(request, *debit, payment)
         elif code == "unknown_payment":
@@ -235,18 +235,23 @@ class Books:
         is_repeated = all(reply.get(name) == value for name, value in told.items()) and all(entry.get(name) == value for name, value in terms.items())
         self.expect("N43", is_repeated, "an answer or an entry misstates its payment", told, reply, entry)
 
-    def judge_rebuilt(self, request: Request, debit: tuple[State, dict] | None, payment: int | None) -> None:
+    def judge_rebuilt(self, request: Request, debit: tuple[State, dict] | None, payment: int | None, possible: list[State]) -> None:
         line = request.answers[0]
         if not self.expect("N49", debit, "a rebuilt payment has no debit", request):
             return
         (state, entry), reply = debit, line["reply"]
-        if "closes" in request.terms or len(entry.get("fees", ())) < len(request.terms.get("fees", ())):
+        if "closes" in request.terms and "code" in reply:  # The retries come after the pause, when none may close an account that has money.
+            is_true = reply["code"] == "idempotency_conflict" and any(one.balance and not one.closed for one in possible if one.sequence > state.sequence)
+        elif "closes" in request.terms:
+            is_true = line.get("replayed") and reply.get("swept") == -entry["amount"] and any(one.closed for one in possible)
+        elif len(entry.get("fees", ())) < len(request.terms.get("fees", ())):
             is_true = reply.get("code") == "idempotency_conflict"
         else:
             is_true = line.get("replayed") and reply.get("amount") == -entry["amount"] - request.fees
         if "partial" in request.terms and payment is not None:
             is_true = is_true and reply.get("refundable") == payment - state.refunds.get(request.terms["refund_of"], (0,))[0] + entry["amount"]
         self.expect("N49", is_true, "a rebuilt payment's retry is not answered by its credits", request, reply, entry)
+        self.expect("N42", not state.closed or entry.get("closes"), "a closed account's rebuilt debit is no sweep", entry)
 
 
 def judge(history: History, verdicts: Verdicts) -> None:

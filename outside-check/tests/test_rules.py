@@ -58,6 +58,23 @@ class Rules(unittest.TestCase):
         self.answer("e", 1, {"code": "account_closed"})
         self.assertEqual(self.broken(), set())
 
+    def retry_a_rebuilt_sweep(self, amount: int, reply: dict, closes: bool) -> set[str]:
+        self.setUp()
+        self.lines["cut"].append({"windows": [], "until": next(self.clock), "rebuilt": ["z"], "losses": []})
+        self.enter(ANN, -amount, counterparty=BOB, transfer="z")
+        self.enter(BOB, amount, counterparty=ANN, transfer="z")
+        self.answer("z", 0, reply, closes=True)
+        self.events += [{"type": "closed", "account": ANN}] * closes
+        return self.broken()
+
+    def test_a_rebuilt_sweep_is_a_replay_that_closes_unless_its_account_has_money(self) -> None:
+        conflict = {"code": "idempotency_conflict"}
+        for honest in (100, {"swept": 100}, True), (90, conflict, False):
+            self.assertEqual(self.retry_a_rebuilt_sweep(*honest), set())
+        for doctored in (100, {"swept": 99}, True), (100, {"swept": 100}, False), (100, conflict, False):
+            self.assertIn("N49", self.retry_a_rebuilt_sweep(*doctored))
+        self.assertIn("N44", self.retry_a_rebuilt_sweep(90, {"swept": 90}, True))
+
     def test_two_payments_at_one_sequence(self) -> None:
         self.pay("a", 1, if_sequence=1)
         self.pay("b", 1, if_sequence=1)
