@@ -1,5 +1,6 @@
 //! A rebooted voter follows only the winner of a unanimous election. Any other leader needs the archive to stand in for it, even to
 //! replace it. So while the archive is away, such a leader steps down, and candidates *hold out* for every vote.
+//! So do two with rival logs, which only the third voter's endorsement can decide between.
 //!
 //! **Invariant:** this only ends a lead and passes over votes, as a network may. `vouching` alone says what an election proves.
 
@@ -27,7 +28,7 @@ impl Consensus {
         let tick = env.config.limits.tick;
         self.holdout.unvouched.retain(|&(_, heard)| env.now < heard + tick * UNVOUCHED_SILENCE_TICKS);
         let is_unvouched = |voter: &Member| self.holdout.unvouched.iter().any(|it| it.0 == voter.replica);
-        let is_wanted = is_archive_failing
+        let is_wanted = (is_archive_failing || self.rival_seen_at == Some(self.hard_state().commit))
             && !self.is_overruled()
             && self.roster.voters.iter().any(is_unvouched)
             && self.vouching.has_full_roster(&self.raw.raft);

@@ -141,6 +141,36 @@ fn nor_does_one_that_is_restarted_before_it_hears_of_its_successor() {
     });
 }
 
+/// The leader is reverted, writes rivals of an entry that its follower has, and restarts. The laggard's machine reboots.
+fn assert_settles_rivals(is_confirmed: bool, does_follower_reboot: bool) {
+    assert_spends_once(|seed| {
+        let (mut world, [leader, follower, laggard]) = cluster(seed);
+        let unplug = |node| Fault::Crash { node, loses_power: true, damage: None };
+        let mut faults = vec![world.inject(unplug(laggard))?];
+        faults.extend((!is_confirmed).then(|| world.inject(cut(Parties::NODES))).transpose()?);
+        assert_eq!(pays_within(30 * MS, &mut world), is_confirmed);
+        faults.push(isolate(&mut world, leader));
+        faults.extend(does_follower_reboot.then(|| world.inject(unplug(follower))).transpose()?);
+        world.allow_forks();
+        world.revert_machine(leader, cluster(seed).0)?;
+        for _ in 0..=seed % 3 {
+            assert!(!pays_within(10 * MS, &mut world));
+        }
+        faults.push(crash(&mut world, leader)?);
+        faults.into_iter().try_for_each(|fault| world.heal(fault))?;
+        assert!(pays_within(10 * SECOND, &mut world), "with seed {seed} the shard does not serve again");
+        Ok(world)
+    });
+}
+
+/// Bug 741.
+#[test]
+fn a_rebooted_voter_decides_between_rival_logs() {
+    for (is_confirmed, does_follower_reboot) in [(false, false), (true, false), (false, true), (true, true)] {
+        assert_settles_rivals(is_confirmed, does_follower_reboot);
+    }
+}
+
 /// The follower is reverted to the moment after `prepare`.
 fn assert_spends_once_after(prepare: impl Fn(&mut World, usize) -> Result<Option<FaultId>, Failure> + Sync) {
     assert_spends_once(|seed| {
@@ -448,8 +478,13 @@ fn an_old_copy_that_has_led_in_doubt_is_shown_as_outdated_beside_the_latest_fold
     });
 }
 
-/// Pays among random cuts, restarts, and troubles of the archive.
-fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Result<(), Failure> {
+/// Pays among random cuts, restarts, and troubles of the archive. If the revert's `target` is known, the other machines reboot too.
+fn stir(
+    world: &mut World,
+    faults: &mut Vec<FaultId>,
+    target: Option<usize>,
+    rng: &mut SmallRng,
+) -> Result<(), Failure> {
     for _ in 0..rng.random_range(1..12) {
         let [node, other] = [(); 2].map(|()| rng.random_range(0..3));
         let (from, to) = (Parties::node(node), Parties::node(other));
@@ -459,6 +494,11 @@ fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Res
             3 => faults.push(world.inject(cut(if node == other { Parties::NODES } else { from }))?),
             4 => faults.push(world.inject(Fault::Archive { nodes: Parties::NODES, delay: SECOND, failing: 0.2 })?),
             5 => world.inject(Fault::Crash { node, loses_power: false, damage: None }).and_then(|it| world.heal(it))?,
+            9.. if target.is_some_and(|it| it != node) => {
+                faults.push(world.inject(cut(if node == other { Parties::NODES } else { to }))?);
+                world.inject(Fault::Crash { node, loses_power: true, damage: None }).and_then(|it| world.heal(it))?;
+                world.run_for(SECOND.mul_f64(2.0 * rng.random::<f64>()))?;
+            }
             6..9 if !faults.is_empty() => world.heal(faults.remove(0))?,
             _ => {}
         }
@@ -469,7 +509,8 @@ fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Res
 }
 
 /// The snapshot is of any moment, and of any node. Once the faults have ended, the shard must serve with no operator.
-fn revert_at_random(seed: u64) -> Result<World, Failure> {
+fn revert_at_random(seed: u64, with_reboots: bool) -> Result<World, Failure> {
+    let target = with_reboots.then_some(seed as usize % 3);
     let begin = || {
         let (mut world, mut faults, mut rng) = (cluster(seed).0, Vec::new(), SmallRng::seed_from_u64(seed));
         if seed % 4 >= 2 {
@@ -485,26 +526,31 @@ fn revert_at_random(seed: u64) -> Result<World, Failure> {
             }
             _ => {}
         }
-        stir(&mut world, &mut faults, &mut rng).map(|()| (world, faults, rng))
+        stir(&mut world, &mut faults, target, &mut rng).map(|()| (world, faults, rng))
     };
     let (mut world, mut faults, mut rng) = begin()?;
-    stir(&mut world, &mut faults, &mut rng)?;
+    stir(&mut world, &mut faults, target, &mut rng)?;
     world.allow_forks();
     if rng.random() {
         faults.drain(..).try_for_each(|fault| world.heal(fault))?;
         faults.push(isolate(&mut world, rng.random_range(0..3)));
     }
-    world.revert_machine(rng.random_range(0..3), begin()?.0)?;
+    world.revert_machine(target.unwrap_or_else(|| rng.random_range(0..3)), begin()?.0)?;
     let is_mark_ruined = seed.is_multiple_of(7);
     if is_mark_ruined {
         world.damage_log_marks();
     }
-    stir(&mut world, &mut faults, &mut rng)?;
+    stir(&mut world, &mut faults, target, &mut rng)?;
     faults.into_iter().try_for_each(|fault| world.heal(fault))?;
     world.run_for(5 * SECOND)?;
     let serves = pays(&mut world)?;
     // That is beyond the fault model, and only the mark may have told which of two rival logs was committed.
     if is_mark_ruined && !serves && !has_spent_twice(&world) {
+        return Ok(world);
+    }
+    let is_outdated = world.nodes().any(|node| world.replicas(node).iter().any(|it| it.outdated));
+    if with_reboots && is_outdated && !serves && !has_spent_twice(&world) {
+        println!("seed {seed}: the shard is outdated (bug 742)");
         return Ok(world);
     }
     assert!(
@@ -529,8 +575,19 @@ fn revert_at_random(seed: u64) -> Result<World, Failure> {
 #[test]
 #[ignore = "long"]
 fn any_machine_may_be_reverted_to_any_moment_among_other_faults() {
+    search(false);
+}
+
+/// About one seed in 3,000 leaves its shard outdated. Only that is excused, and it need not show.
+#[test]
+#[ignore = "long"]
+fn known_bug_742_any_machine_may_be_reverted_among_reboots_without_the_archive() {
+    search(true);
+}
+
+fn search(with_reboots: bool) {
     let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..2500);
-    let play = |seed| _ = revert_at_random(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    let play = |seed| _ = revert_at_random(seed, with_reboots).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
     let failed: Vec<u64> =
         seeds.into_par_iter().filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err()).collect();
     assert!(failed.is_empty(), "it failed under the seeds {failed:?}");
