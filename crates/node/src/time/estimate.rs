@@ -56,6 +56,9 @@ pub(super) struct Estimate {
     pub keeps_time: bool,
     /// Those that the kept time has not been carried over. None if nothing bounds them, as after a reboot.
     pub gaps: Option<Gaps>,
+    /// What the first majority of this run showed beyond the kept time. It bounds the outage where no uptime does.
+    /// Unlike the gaps it is no evidence for a clock, since it comes from the wall clocks.
+    pub max_outage: Option<Duration>,
     /// The earliest that the wall clocks allow.
     pub earliest: Running,
     /// The time that dates entries. It is the node's own wall clock, unless an answer refutes that.
@@ -84,6 +87,7 @@ impl Estimate {
             kept: logged.map(|it| Running { origin: it.time.minus(now.elapsed), own }),
             keeps_time: false,
             gaps: logged.and_then(|it| Gaps::since(it.uptime?, now)),
+            max_outage: None,
             earliest: wall,
             date: wall,
             slack: Duration::ZERO,
@@ -111,7 +115,7 @@ impl Estimate {
 
     /// The latest time that the stops can explain.
     fn kept_with_stops(&self, own: Timestamp) -> Option<Timestamp> {
-        Some(self.kept?.at(own).high.plus(self.gaps?.stops))
+        Some(self.kept?.at(own).high.plus(self.gaps.map(|it| it.stops).or(self.max_outage)?))
     }
 
     /// Whether the node's own wall clock needs no witness, since its count and its stops come near that.
@@ -120,13 +124,23 @@ impl Estimate {
         reach.is_some_and(|(count, high)| Bounds { high, ..count }.is_near(Bounds::exactly(own), MAX_UNWITNESSED))
     }
 
+    /// Notes what most wall clocks show, so that no later step of theirs passes for the outage.
+    /// Clocks that are behind the log are known to be wrong, and bound nothing.
+    pub fn bound_outage(&mut self, walls: Bounds, own: Timestamp) {
+        if let Some(kept) = self.kept(own).filter(|&kept| kept <= walls.high.plus(MAX_SKEW)) {
+            self.max_outage.get_or_insert(lead(walls.high, kept) + MAX_JITTER);
+        }
+    }
+
     /// Carries the kept time over as much of its stops as has passed both by the store's clock, and by the nodes' `walls`.
-    /// After a reboot it takes their word, if they are those of `most` nodes.
+    /// After a reboot it takes their word, if they are those of `most` nodes, up to `max_outage`.
     pub fn count_stops(&mut self, store: StoreTime, walls: Timestamp, most: bool, own: Timestamp) {
         let Some(kept) = self.kept(own) else { return };
         let agree = Bounds::exactly(walls).is_near(store.time, MAX_SKEW);
+        let all = lead(walls, kept);
+        let walls = self.max_outage.filter(|_| self.gaps.is_none()).map_or(walls, |it| walls.min(kept.plus(it)));
         if most && agree {
-            self.gaps.get_or_insert(Gaps { all: lead(walls, kept), stops: lead(walls, kept) });
+            self.gaps.get_or_insert(Gaps { all, stops: lead(walls, kept) });
         }
         let Some(gaps) = self.gaps.filter(|it| !it.stops.is_zero()) else { return };
         let shown = lead(store.time.low.minus(store.lead).min(walls), kept);
@@ -142,6 +156,7 @@ impl Estimate {
     fn keep(&mut self, origin: Timestamp, own: Timestamp) {
         let gain = lead(origin, self.kept(own).unwrap_or(origin));
         self.gaps = self.gaps.map(|it| Gaps { all: it.all.saturating_sub(gain), stops: it.stops.saturating_sub(gain) });
+        self.max_outage = self.max_outage.map(|it| it.saturating_sub(gain));
         self.kept = Some(Running { origin, own });
     }
 

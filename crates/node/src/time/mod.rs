@@ -156,6 +156,7 @@ impl Clock {
         if span.max(uptime) > MAX_GAP {
             if self.is_starting && !self.estimate.keeps_time {
                 self.estimate.gaps.iter_mut().for_each(|it| it.stops += gaps::at_most(uptime));
+                self.estimate.max_outage.iter_mut().for_each(|it| *it += gaps::at_most(uptime));
             } else {
                 // The next run takes all uptime since the last record for its outage.
                 self.next_record = now.elapsed;
@@ -365,6 +366,9 @@ impl Clock {
             return;
         }
         let majority = check.majority(own, env).filter(|it| it.spread <= MAX_SKEW);
+        if let Some(majority) = majority {
+            self.estimate.bound_outage(majority.time, own);
+        }
         let store = self.store.time(own, env.now);
         if let Some(store) = store {
             let walls = majority.map_or_else(|| check.earliest(own), |it| it.time.low);

@@ -106,6 +106,34 @@ fn a_hold_is_whole_though_one_machine_boots_just_after_a_step_that_the_store_sha
     }
 }
 
+/// The store contradicts the kept time, so no node that boots inherits it, and in the end none keeps time.
+#[test]
+fn a_hold_is_whole_though_the_machines_boot_in_turn_between_the_stores_step_and_their_own() {
+    for (seed, apart, leaps) in (0..4).flat_map(|seed| [(seed, 0, false), (seed, 2, false), (seed, 0, true)]) {
+        let mut world = cluster(seed, 3);
+        tap_in(&mut world);
+        world.run_for(10 * SECOND).unwrap();
+        set_stores_clock(&mut world, 3 * HOUR_MS);
+        while !(0..3).all(|node| world.status(node).unwrap().facts.are_clocks_tied) {
+            assert!(world.now() < 120 * SECOND, "no look at the fence has shown the step");
+            world.run_for(100 * MS).unwrap();
+        }
+        for node in 0..3 {
+            restart_these(&mut world, &[node], true, |_| ());
+            world.run_for(3 * SECOND).unwrap();
+        }
+        for node in 0..3 {
+            match leaps {
+                true => leap_ahead(&mut world, node, 3 * HOUR_MS),
+                false => set_clocks_of_nodes(&mut world, &[node], 3 * HOUR_MS),
+            }
+            world.run_for(apart * SECOND).unwrap();
+        }
+        world.run_for(20 * SECOND).unwrap();
+        assert_eq!(held(&mut world), 900, "the hold is short, in seed {seed}");
+    }
+}
+
 /// To the nodes, that is just like a power cut of three hours.
 #[test]
 #[should_panic(expected = "the hold is short")]
