@@ -20,7 +20,7 @@
 use std::sync::Arc;
 
 use raft::eraftpb::{Message, MessageType};
-use wire::{LatestBoot, PeerMessage, RaftMessage, ReplicaId, Roster};
+use wire::{Boot, LatestBoot, Member, PeerMessage, RaftMessage, ReplicaId, Roster};
 
 use super::{Consensus, state::Flaw};
 use crate::env::{Env, wal::Record};
@@ -109,7 +109,16 @@ impl Consensus {
     }
 
     fn own_latest_boot(&self) -> Option<LatestBoot> {
-        self.boots.latest.iter().copied().filter(|it| it.replica == self.id()).max_by_key(|it| it.number)
+        self.latest_boot(self.id())
+    }
+
+    fn latest_boot(&self, replica: ReplicaId) -> Option<LatestBoot> {
+        self.boots.latest.iter().copied().filter(|it| it.replica == replica).max_by_key(|it| it.number)
+    }
+
+    /// The roster names only the boot in which a member was made, and it may have outlasted power cuts since.
+    pub fn last_known_boot(&self, member: &Member) -> Boot {
+        self.latest_boot(member.replica).map_or(member.boot, |latest| latest.boot)
     }
 
     fn number_present_boot(&mut self, env: &mut Env) {

@@ -67,6 +67,18 @@ impl Consensus {
         (has_timed_out | self.tick_detector(is_slow, env)) && self.role() == Role::Candidate
     }
 
+    /// Raft ignores a candidate for a while after it has heard from a leader. But a replica with no log can endorse only by its
+    /// vote, so it forgets its leader for a candidate that has passed the pre-vote.
+    pub(super) fn free_blank_vote(&mut self, message: &Message) {
+        let raft = &mut self.raw.raft;
+        if message.msg_type == MessageType::MsgRequestVote
+            && message.term > raft.term
+            && raft.raft_log.last_index() == 0
+        {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+    }
+
     /// Stands in for Raft's own tick, which sends heartbeats even between appends.
     fn tick_leader(&mut self) {
         let raft = &mut self.raw.raft;

@@ -212,7 +212,7 @@ impl Planner {
                 match checked {
                     Ok(receivers) => {
                         let absent = new_group.as_ref().map_or_else(Vec::new, |it| it.placeholders(answers));
-                        plan.state = decide(reshard, receivers, &absent, cx);
+                        plan.state = decide(reshard, receivers, &absent, group, cx);
                         cx.net.env.wake_by(cx.net.env.now);
                         return None;
                     }
@@ -247,13 +247,14 @@ fn is_member(node: &NodeCapacity, group: &Group) -> bool {
     group.consensus.roster().voters.iter().any(|voter| voter.addr == node.addr)
 }
 
-fn decide(reshard: Reshard, chosen: Vec<NodeCapacity>, absent: &[&Member], cx: &mut Placing) -> State {
+fn decide(reshard: Reshard, chosen: Vec<NodeCapacity>, absent: &[&Member], giver: &Group, cx: &mut Placing) -> State {
     match reshard {
         Reshard::Merge(sibling) => State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() },
         Reshard::Split => {
             let mut voters = Vec::from_iter(chosen.into_iter().map(|node| new_member(node, &mut cx.net.env.rng)));
             let group = GroupId(cx.net.env.rng.random());
-            voters.extend(absent.iter().map(|voter| voter.placeholder_in(group)));
+            voters
+                .extend(absent.iter().map(|voter| voter.placeholder_in(group, giver.consensus.last_known_boot(voter))));
             State::Decided { receiver: Receiver::New(group), address: encode(&Roster::of(voters)).into() }
         }
     }

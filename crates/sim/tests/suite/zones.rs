@@ -19,6 +19,10 @@ fn in_three_zones(nodes: usize, shards: usize, seed: u64) -> Cluster {
     Cluster::of(Shape { zones: 3, ..shape(nodes) }, shards, seed).with_accounts()
 }
 
+fn stop(node: usize) -> Fault {
+    Fault::Crash { node, loses_power: false, damage: None }
+}
+
 fn power_cut(node: usize) -> Fault {
     Fault::Crash { node, loses_power: true, damage: None }
 }
@@ -117,19 +121,40 @@ fn a_returning_zone_gets_its_share_of_shards_that_split_and_merged_without_it() 
     }
 }
 
-/// Bug 618.
+/// A shard splits while the first zone's node is stopped. That node returns just after the `next` fault.
+fn assert_a_placeholder_stands_in(after_power_cuts: usize, next: Fault) {
+    for seed in 1..9 {
+        let mut cluster = in_three_zones(3, 1, seed);
+        for _ in 0..after_power_cuts {
+            let cut = Vec::from_iter((0..3).flat_map(|zone| cluster.strike_zone(zone, power_cut)));
+            cluster.heal(&cut);
+            cluster.run(5 * SECOND);
+        }
+        let outage = cluster.strike_zone(0, stop);
+        cluster.run(SECOND);
+        cluster.split_all();
+        cluster.world.inject(next).unwrap();
+        cluster.heal(&outage);
+        cluster.run(3 * SECOND);
+        let reads = Vec::from_iter((1..20).map(|account| cluster.world.ask(0, Ask::Read(account.into())).unwrap()));
+        cluster.run(2 * SECOND);
+        for read in reads {
+            let reply = &cluster.world.calls()[read].reply;
+            assert!(matches!(reply, Some((_, Reply::Read(Ok(_))))), "seed {seed}: a shard waits: {reply:?}");
+        }
+    }
+}
+
+/// Bugs 618 and 801.
 #[test]
 fn a_shard_made_while_a_zone_was_out_serves_without_the_archive_once_that_zone_is_back() {
-    let mut cluster = in_three_zones(3, 1, 1);
-    let outage = cluster.strike_zone(0, |node| Fault::Crash { node, loses_power: false, damage: None });
-    cluster.run(SECOND);
-    cluster.split_all();
-    cluster.world.inject(crate::archive_access::cut(sim::Parties::NODES)).unwrap();
-    cluster.heal(&outage);
-    cluster.run(3 * SECOND);
-    let reads = Vec::from_iter((1..20).map(|account| cluster.world.ask(0, Ask::Read(account.into())).unwrap()));
-    cluster.run(2 * SECOND);
-    assert!(reads.into_iter().all(|read| !cluster.world.calls()[read].is_open()), "a shard waits with every node up");
+    (0..3).for_each(|cuts| assert_a_placeholder_stands_in(cuts, crate::archive_access::cut(Parties::NODES)));
+}
+
+/// Bug 801.
+#[test]
+fn a_shard_made_while_a_zone_was_out_serves_without_another_once_that_zone_is_back() {
+    (0..3).for_each(|cuts| assert_a_placeholder_stands_in(cuts, stop(1)));
 }
 
 /// The zone that was out has never heard of the new shards. Its vote is needed all the same, and no operator steps in.

@@ -92,8 +92,9 @@ impl Member {
     ///
     /// It counts as a replica that has been on that disk all along, and has nothing in its log. So the new group outlasts whatever
     /// its giver does. It is made only if a candidate asks for its vote, and a leader replaces it.
-    pub fn placeholder_in(&self, group: GroupId) -> Member {
-        Member { replica: ReplicaId::of_placeholder(group, self.disk), ..self.clone() }
+    /// It starts vouched for only if its machine is still in `boot`.
+    pub fn placeholder_in(&self, group: GroupId, boot: Boot) -> Member {
+        Member { replica: ReplicaId::of_placeholder(group, self.disk), boot, ..self.clone() }
     }
 
     pub fn is_placeholder_in(&self, group: GroupId) -> bool {
