@@ -287,6 +287,17 @@ impl OpenFolder {
         Ok(is_ours)
     }
 
+    /// As [`OpenFolder::create`], in a folder that has had a file. Its name was synced before that file could appear, so this takes
+    /// two syncs, however deep the folder is.
+    pub fn create_another(&self, path: &str, contents: &[u8]) -> io::Result<bool> {
+        if let Some((parent, name)) = path.rsplit_once('/')
+            && let Some(folder) = found(self.open(parent, OFlags::DIRECTORY))?
+        {
+            return OpenFolder(folder).create(name, contents, Pace::AtOnce);
+        }
+        self.create(path, contents, Pace::AtOnce)
+    }
+
     pub fn replace(&self, path: &str, contents: &[u8]) -> io::Result<()> {
         let (folder, name) = self.make_parent(path)?;
         renameat(&folder.0, folder.stage(name, contents, Pace::AtOnce)?, &folder.0, name)?;

@@ -166,19 +166,33 @@ impl Store {
     }
 
     pub async fn create_at(&self, pace: Pace, path: &Path, contents: Bytes) -> Result<bool, Error> {
-        self.create_within(Limit::Write, pace, path, contents).await
+        self.create_within(Limit::Write, path, contents, move |root, path, it| root.create(path, it, pace)).await
     }
 
     /// Creates a small object, and is given up as soon as a read would be.
     pub async fn probe(&self, path: &Path, contents: Bytes) -> Result<bool, Error> {
-        self.create_within(Limit::Learnt("create"), Pace::AtOnce, path, contents).await
+        self.create_within(Limit::Learnt("create"), path, contents, |root, path, it| {
+            root.create(path, it, Pace::AtOnce)
+        })
+        .await
     }
 
-    async fn create_within(&self, limit: Limit, pace: Pace, path: &Path, contents: Bytes) -> Result<bool, Error> {
+    /// As [`Store::probe`], under a prefix where an object has been created before. See [`OpenFolder::create_another`].
+    pub async fn probe_again(&self, path: &Path, contents: Bytes) -> Result<bool, Error> {
+        self.create_within(Limit::Learnt("create"), path, contents, OpenFolder::create_another).await
+    }
+
+    async fn create_within(
+        &self,
+        limit: Limit,
+        path: &Path,
+        contents: Bytes,
+        in_folder: impl FnOnce(&OpenFolder, &str, &[u8]) -> std::io::Result<bool> + Send + 'static,
+    ) -> Result<bool, Error> {
         let copy = contents.clone();
         let of_bucket = |bucket: Bucket, path| async move {
             let is_ours = bucket.create(&path, copy.clone()).await?;
-            // Nothing depends on what a probe writes.
+            // Whoever depends on what a probe writes confirms it by a listing.
             if is_ours && matches!(limit, Limit::Write) {
                 bucket.confirm(&path, copy.len() as u64).await?;
             }
@@ -186,7 +200,7 @@ impl Store {
         };
         let of_folder = move |root: &OpenFolder, path: &str| {
             root.admit_write(path)?;
-            root.create(path, &contents, pace)
+            in_folder(root, path, &contents)
         };
         self.send(limit, path, of_folder, of_bucket).await
     }

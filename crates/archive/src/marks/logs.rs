@@ -42,8 +42,12 @@ impl Archive {
     async fn try_put_log_mark(&self, group: GroupId, mark: LogMark) -> Result<bool, Error> {
         let own = path(group, mark.number);
         let put = async {
+            let contents = sealed::seal(&own, &mark).repeat(2).into();
+            let is_ours = match mark.number {
+                0 => self.store.probe(&own, contents).await?,
+                _ => self.store.probe_again(&own, contents).await?,
+            };
             // The listing also shows that no gateway has swallowed the write.
-            let is_ours = self.store.probe(&own, sealed::seal(&own, &mark).repeat(2).into()).await?;
             Ok(is_ours && self.newest_number(group).await? == Some(mark.number))
         };
         let (verified, is_newest) = tokio::join!(self.verify(), put);

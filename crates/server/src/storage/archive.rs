@@ -8,6 +8,7 @@
 use std::{
     collections::BTreeSet,
     io,
+    ops::RangeInclusive,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, Once, OnceLock},
     time::{Duration, Instant},
@@ -24,7 +25,10 @@ use tokio::{
 use wire::{BackupName, ClusterId};
 
 use super::lost_files::LostFiles;
-use crate::inbox::{InboxSender, Message};
+use crate::{
+    inbox::{InboxSender, Message},
+    net::fd_budget::max_links,
+};
 
 /// A write that has taken this long is overdue, and checks then write too.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
@@ -41,7 +45,11 @@ const PART_TIMEOUT: Duration = Duration::from_secs(WRITE_TIMEOUT.as_secs() * 3 /
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
-/// Those threads take tasks in turn. With a longer wait, a quiet node's few tasks would keep them all alive.
+/// In a folder, each shard that lacks a voter keeps a thread waiting for its log mark, and another for a moment.
+const LOG_MARK_THREADS: RangeInclusive<usize> = BLOCKING_THREADS..=256;
+/// Such a thread holds up to four descriptors, and they may take half of those that are kept for files.
+const FILES_PER_LOG_MARK_THREAD: usize = 8;
+/// Blocking threads take tasks in turn. With a longer wait, a quiet node's few tasks would keep them all alive.
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_millis(500);
 /// Searches decode on one thread for this many cores, and on four at most.
 const CORES_PER_SEARCH_THREAD: usize = 4;
@@ -86,6 +94,8 @@ impl ArchivePlace {
 
 pub struct Archiver {
     writing: WorkerPool,
+    /// Payments wait for log marks, so those queue neither behind files of history nor behind each other.
+    marking: WorkerPool,
     searching: WorkerPool,
     /// It shares the searches' threads, but has its own cache and its own limit on requests, which a replay of the feed fills.
     replaying: WorkerPool,
@@ -133,15 +143,19 @@ enum Whereabouts {
 
 impl Archiver {
     pub fn spawn(place: ArchivePlace, to_loop: InboxSender) -> io::Result<Archiver> {
-        let [mut writing, mut searching] = [(); 2].map(|()| Builder::new_multi_thread());
+        let [mut writing, mut marking, mut searching] = [(); 3].map(|()| Builder::new_multi_thread());
         let searchers = (std::thread::available_parallelism()?.get() / CORES_PER_SEARCH_THREAD).clamp(1, 4);
-        writing.thread_name("archive").worker_threads(1);
-        searching.thread_name("search").worker_threads(searchers);
+        let markers =
+            (max_links() / FILES_PER_LOG_MARK_THREAD).clamp(*LOG_MARK_THREADS.start(), *LOG_MARK_THREADS.end());
+        writing.thread_name("archive").worker_threads(1).max_blocking_threads(BLOCKING_THREADS);
+        marking.thread_name("log-marks").worker_threads(1).max_blocking_threads(markers);
+        searching.thread_name("search").worker_threads(searchers).max_blocking_threads(BLOCKING_THREADS);
         let (writing, searching) = (spawn(writing)?, spawn(searching)?);
         let lost = Arc::<LostFiles>::default();
         let [writing, searching, replaying] = [writing, searching, searching]
             .map(|runtime| WorkerPool::new(runtime, place.clone(), lost.clone(), to_loop.clone()));
-        Ok(Archiver { writing, searching, replaying, watching: Once::new() })
+        let marking = WorkerPool { runtime: spawn(marking)?, store: writing.store.clone() };
+        Ok(Archiver { writing, marking, searching, replaying, watching: Once::new() })
     }
 
     pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
@@ -159,6 +173,7 @@ impl Archiver {
         let pool = match task {
             ArchiveTask::Read { .. } => &self.searching,
             ArchiveTask::Replay { .. } => &self.replaying,
+            ArchiveTask::ReadLogMark(_) | ArchiveTask::WriteLogMark(..) => &self.marking,
             _ => &self.writing,
         };
         pool.start(cluster, task);
@@ -166,8 +181,7 @@ impl Archiver {
 }
 
 fn spawn(mut threads: Builder) -> io::Result<&'static Runtime> {
-    let runtime =
-        threads.max_blocking_threads(BLOCKING_THREADS).thread_keep_alive(IDLE_THREAD_TIMEOUT).enable_all().build()?;
+    let runtime = threads.thread_keep_alive(IDLE_THREAD_TIMEOUT).enable_all().build()?;
     Ok(Box::leak(Box::new(runtime)))
 }
 
@@ -497,5 +511,43 @@ impl Store {
 
     fn probe_from(&self) -> MutexGuard<'_, Option<Instant>> {
         self.probe_from.lock().expect("a thread panicked while it held this lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::GroupId;
+    use node::Office;
+    use rustix::fs::{CWD, Mode, mkfifoat};
+    use wire::{LogMark, ReplicaId};
+
+    use super::*;
+
+    /// Bug 803. A request for a named pipe never ends.
+    #[test]
+    fn a_log_mark_waits_for_no_other_shards() {
+        let (folder, cluster, poll) = (tempfile::tempdir().unwrap(), ClusterId(1), mio::Poll::new().unwrap());
+        let (to_loop, inbox) = InboxSender::new(poll.registry()).unwrap();
+        let place = ArchivePlace::At(Location::Folder(folder.path().into()));
+        let archiver = Archiver::spawn(place.clone(), to_loop).unwrap();
+        archiver.writing.runtime.block_on(place.connect(cluster).unwrap().claim()).unwrap();
+        archiver.watching.call_once(|| ());
+
+        let office = |group| Office { group: GroupId(group), leader: ReplicaId(1), term: 1 };
+        for group in 1..=BLOCKING_THREADS as u64 + 2 {
+            let marks = folder.path().join(format!("marks/logs/{group:016x}"));
+            std::fs::create_dir_all(&marks).unwrap();
+            mkfifoat(CWD, marks.join("ffffffffffffffff"), Mode::RWXU).unwrap();
+            archiver.start(cluster, ArchiveTask::ReadLogMark(office(group)));
+        }
+        for number in 0..10 {
+            let mark = LogMark { number, term: 1, leader: ReplicaId(1), tip: Default::default() };
+            archiver.start(cluster, ArchiveTask::WriteLogMark(office(0), mark));
+            let result = inbox.iter().find_map(|message| match message {
+                Message::Event(Event::Archive(ArchiveResult::LogMarkWritten(_, result))) => Some(result),
+                _ => None,
+            });
+            assert_eq!(result, Some(Ok(true)));
+        }
     }
 }
