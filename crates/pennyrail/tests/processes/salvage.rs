@@ -558,3 +558,23 @@ fn replace_and_resume(bench: &mut Bench, report: &Value) -> TempDir {
     bench.runtime.block_on(bench.client_with(&bench.cluster.admin).resume()).unwrap();
     new
 }
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "a new load has failed")]
+fn known_bug_802_a_load_needs_no_file_that_a_salvage_has_given_up() {
+    let mut old = forgetful(3);
+    let load = |bench: &Bench, accounts| {
+        let bulk = client::Bulk { accounts, currency: currency(), balance: Some(1.try_into().unwrap()) };
+        let load = async { tokio::time::timeout(TEST_TIMEOUT, bench.client.load(bulk, |_| {})).await };
+        matches!(bench.runtime.block_on(load), Ok(Ok(_)))
+    };
+    assert!(load(&old, 2000..2100));
+    wait_until_archived(&old);
+    old.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    fs::rename(archive(&old).join("history"), old.dir.path().join("away")).unwrap();
+    let report = report(&old, salvage(&old, "n2,n3"));
+    let new = crate::backups::rehearse_with(&old, report["name"].as_str().unwrap(), 1, true);
+    said(new.run(["resume"]));
+    assert!(load(&new, 5000..5100), "a new load has failed");
+}

@@ -15,4 +15,7 @@ if CONTROL:
 b, report = salvaged(a, lost)
 need(CONTROL or len(report["rebuilt"]) == 1, report)
 entry, retry = b.statement(card)[-1], b.final(*close, second)
-verdict(not entry.get("closes") or retry[1].get("swept") != 30, f"the closed card's last entry is {entry}, and its retry gets {retry}")
+verdict(
+    not entry.get("closes") or retry[1].get("swept") != 30,
+    f"the closed card's last entry is {entry}, and its retry gets {retry}",
+)

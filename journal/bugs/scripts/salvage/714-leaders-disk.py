@@ -11,7 +11,10 @@ from harness import CONTROL, Cluster, say, verdict
 c, NODES = Cluster(4, []), range(4)
 for n in NODES:
     os.makedirs(c.data(n))
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=800m,mode=700", "disk", c.data(n)], check=True)
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=800m,mode=700", "disk", c.data(n)],
+        check=True,
+    )
     atexit.register(subprocess.run, ["umount", "-l", c.data(n)])
 c.up().must("load", 1_000_000, "PNY")
 time.sleep(12)
@@ -34,7 +37,9 @@ def squeeze(n):
     began = time.time()
     while n in c.nodes_of("") and time.time() < began + 100:
         time.sleep(0.5)
-    say(f"n{n} was short for {time.time() - began:.0f} s; the shard is on {c.nodes_of('')}, led by n{leader()}")
+    say(
+        f"n{n} was short for {time.time() - began:.0f} s; the shard is on {c.nodes_of('')}, led by n{leader()}"
+    )
     return n in c.nodes_of("")
 
 
@@ -44,4 +49,9 @@ resize(first, "800m")
 time.sleep(10)
 stays = squeeze(follower() if CONTROL else leader())
 print(c.cli("status")[1], c.cli("nodes")[1])
-verdict(stays, "the shard stays on a full disk for 100 s beside an idle node with an empty one" if stays else "the shard left the full disk")
+verdict(
+    stays,
+    "the shard stays on a full disk for 100 s beside an idle node with an empty one"
+    if stays
+    else "the shard left the full disk",
+)

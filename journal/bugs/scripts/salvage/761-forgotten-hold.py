@@ -5,13 +5,31 @@ during the salvage. The operator follows steps 4 to 6 of the guide. Default sett
 import sys
 import time
 
-from harness import CONTROL, DIR, accounts_under, key, need, salvaged, say, two_shards, until, verdict
+from harness import (
+    CONTROL,
+    DIR,
+    accounts_under,
+    key,
+    need,
+    salvaged,
+    say,
+    two_shards,
+    until,
+    verdict,
+)
 
 QUICK = "--quick" in sys.argv
-flags, ride = ["--retry-window", "1h"] if CONTROL else ["--retry-window", "2s"] if QUICK else [], 20 if QUICK else 90
+flags, ride = (
+    ["--retry-window", "1h"] if CONTROL else ["--retry-window", "2s"] if QUICK else [],
+    20 if QUICK else 90,
+)
 a, ids = two_shards(flags), accounts_under("1")
 card, shop = a.open(next(ids), 1000), a.open(next(ids))
-hold, fare, opening = key(), None, {"account": str(card), "amount": 400, "expires_in_s": ride + 10}
+hold, fare, opening = (
+    key(),
+    None,
+    {"account": str(card), "amount": 400, "expires_in_s": ride + 10},
+)
 need(a.final("POST", "/v1/holds", opening, hold)[0] == 201, "no hold")
 time.sleep(ride)
 a.backup()
@@ -29,4 +47,7 @@ for _ in range(3):
     time.sleep(1)
 b.must("resume")
 status, answer = b.pay(card, shop, 300, fare, hold=hold)
-verdict(status != 201, f"the confirmed, listed capture ends as {status} {answer.get('code')}; the shop has {b.account(shop)['balance']}")
+verdict(
+    status != 201,
+    f"the confirmed, listed capture ends as {status} {answer.get('code')}; the shop has {b.account(shop)['balance']}",
+)

@@ -8,7 +8,14 @@ from harness import BIN, CONTROL, DIR, ENV, Cluster, key, say, verdict
 
 def consume(cluster: Cluster) -> int:
     with open(DIR + "/events.jsonl", "a") as out:
-        command = [BIN, "changes", "--node", cluster.addr(0), "--cursor-file", DIR + "/cursor"]
+        command = [
+            BIN,
+            "changes",
+            "--node",
+            cluster.addr(0),
+            "--cursor-file",
+            DIR + "/cursor",
+        ]
         return subprocess.run(command, stdout=out, env=ENV).returncode
 
 
@@ -20,4 +27,7 @@ rehearsal.pay(rider, shop, 7, trial)
 if not CONTROL:
     say("at the rehearsal it exits with", consume(rehearsal))
 code, is_mixed = consume(live), trial in open(DIR + "/events.jsonl").read()
-verdict(code or is_mixed, f"at the live ledger it exits with {code}; the file has the rehearsal's payment: {is_mixed}")
+verdict(
+    code or is_mixed,
+    f"at the live ledger it exits with {code}; the file has the rehearsal's payment: {is_mixed}",
+)

@@ -5,18 +5,42 @@ import json
 import subprocess
 import time
 
-from harness import BIN, CONTROL, DIR, ENV, Cluster, accounts_under, key, salvaged, two_shards, verdict
+from harness import (
+    BIN,
+    CONTROL,
+    DIR,
+    ENV,
+    Cluster,
+    accounts_under,
+    key,
+    salvaged,
+    two_shards,
+    verdict,
+)
 
 
 def consume(cluster: Cluster, name: str, *flags: str) -> set[str]:
     with open(f"{DIR}/{name}.jsonl", "a") as out:
-        command = [BIN, "changes", "--node", cluster.addr(0), "--cursor-file", f"{DIR}/{name}.cursor", *flags]
+        command = [
+            BIN,
+            "changes",
+            "--node",
+            cluster.addr(0),
+            "--cursor-file",
+            f"{DIR}/{name}.cursor",
+            *flags,
+        ]
         subprocess.run(command, stdout=out, env=ENV, check=True)
-    return {it["id"] for it in map(json.loads, open(out.name)) if it.get("transfer") in keys}
+    return {
+        it["id"] for it in map(json.loads, open(out.name)) if it.get("transfer") in keys
+    }
 
 
 c, keys = two_shards(), []
-rider, shop = c.open(next(accounts_under("0")), 10_000), c.open(next(accounts_under("1")))
+rider, shop = (
+    c.open(next(accounts_under("0")), 10_000),
+    c.open(next(accounts_under("1"))),
+)
 c.backup()
 for _ in range(20):
     keys.append(key())
@@ -30,4 +54,7 @@ c.pay(rider, shop, 1)
 consume(c, "new")
 d, report = salvaged(c, c.nodes_of("0"))
 early = consume(d, "new", "--rewind")
-verdict(early, f"it got {len(early)} events from before its start; {len(early - seen)} have other ids than its predecessor saw")
+verdict(
+    early,
+    f"it got {len(early)} events from before its start; {len(early - seen)} have other ids than its predecessor saw",
+)

@@ -40,23 +40,46 @@ def earlier():
 
 
 earlier(), c.pay(10**13, 10**13 + 4000, 1)
-need([len(it) for it in earlier().splitlines(True)[-2:]] == [256, 256], earlier().splitlines(True)[-2:])
+need(
+    [len(it) for it in earlier().splitlines(True)[-2:]] == [256, 256],
+    earlier().splitlines(True)[-2:],
+)
 while len(earlier()) % 256 != (9 if "--shifted" in sys.argv else 1):
-    c.pay("reserve:PNY", c.open(random.randrange(10**4, 10 ** random.randint(5, 9))), 1, reference="x" * random.randint(1, 64))
+    c.pay(
+        "reserve:PNY",
+        c.open(random.randrange(10**4, 10 ** random.randint(5, 9))),
+        1,
+        reference="x" * random.randint(1, 64),
+    )
 for _ in range(5):
     for first in range(10**13, 10**13 + 4000, 1000):
         got = c.final(
             "POST",
             "/v1/transfers/batch",
-            {"transfers": [{"id": key(), "from": str(a), "to": str(a + 4000), "amount": 1} for a in range(first, first + 1000)]},
+            {
+                "transfers": [
+                    {"id": key(), "from": str(a), "to": str(a + 4000), "amount": 1}
+                    for a in range(first, first + 1000)
+                ]
+            },
         )
         need(got[0] == 200, got)
-truth = {json.loads(line)["id"] for line in c.must("changes").splitlines() if line[0] == "{"}
+truth = {
+    json.loads(line)["id"] for line in c.must("changes").splitlines() if line[0] == "{"
+}
 image, disk = DIR + "/consumer.img", DIR + "/consumer"
 os.mkdir(disk)
+
+
 def sh(*a):
     return need(run(a)[0] == 0, a)
-sh("truncate", "-s", "600M", image), sh("mkfs." + FS, "-q", image), sh("mount", "-o", "loop", image, disk)
+
+
+(
+    sh("truncate", "-s", "600M", image),
+    sh("mkfs." + FS, "-q", image),
+    sh("mount", "-o", "loop", image, disk),
+)
 atexit.register(lambda: run(["umount", "-l", disk]))
 
 
@@ -64,7 +87,16 @@ def consume():
     with open(disk + "/events.jsonl", "a") as out:
         return [
             subprocess.Popen(
-                [BIN, "changes", "--node", c.addr(0), "--prefix", p, "--cursor-file", f"{disk}/cursor{p}"],
+                [
+                    BIN,
+                    "changes",
+                    "--node",
+                    c.addr(0),
+                    "--prefix",
+                    p,
+                    "--cursor-file",
+                    f"{disk}/cursor{p}",
+                ],
                 stdout=out,
                 stderr=subprocess.PIPE,
                 env=ENV,
@@ -80,9 +112,13 @@ say(len(truth), "events in", span)
 shown = zeros = 0
 for round in range(ROUNDS):
     [os.remove(f"{disk}/{f}") for f in os.listdir(disk) if f != "lost+found"]
-    sh("cp", DIR + "/events.jsonl", DIR + "/cursor", disk)  # What earlier runs have left.
+    sh(
+        "cp", DIR + "/events.jsonl", DIR + "/cursor", disk
+    )  # What earlier runs have left.
     sh("sync", "-f", disk)
-    sh("losetup", "--direct-io=on", run(["findmnt", "-no", "SOURCE", "-M", disk])[1])  # So that writes take a disk's time.
+    sh(
+        "losetup", "--direct-io=on", run(["findmnt", "-no", "SOURCE", "-M", disk])[1]
+    )  # So that writes take a disk's time.
     # Some other program on that machine, such as a database, syncs a file of its own.
     other = spawn(
         [
@@ -103,10 +139,20 @@ for round in range(ROUNDS):
         os.close(fd)
     [(p.kill(), p.wait()) for p in ps]
     sh("umount", disk), sh("mount", "-o", "loop", image, disk)
-    before = open(disk + "/events.jsonl", "rb").read() if os.path.exists(disk + "/events.jsonl") else b""
+    before = (
+        open(disk + "/events.jsonl", "rb").read()
+        if os.path.exists(disk + "/events.jsonl")
+        else b""
+    )
     zeros += b"\0" in before
     if before.count(b"\0") > 4096:
-        say("zeros begin at byte", before.index(b"\0") % 4096, "of a block;", before.count(b"\0"), "of them")
+        say(
+            "zeros begin at byte",
+            before.index(b"\0") % 4096,
+            "of a block;",
+            before.count(b"\0"),
+            "of them",
+        )
     errors = [e for p in consume() if (e := p.communicate()[1]) and p.returncode]
     seen, bad = set(), []
     for line in open(disk + "/events.jsonl", "rb"):
@@ -116,6 +162,11 @@ for round in range(ROUNDS):
             bad.append(re.sub(b"\0+", lambda m: b"<%d zeros>" % len(m[0]), line))
     if bad or errors or truth - seen:
         shown += 1
-        say(f"round {round}: {len(truth - seen)} events missing, errors {errors}, {len(bad)} lines that are no JSON: {bad[:1]}")
+        say(
+            f"round {round}: {len(truth - seen)} events missing, errors {errors}, {len(bad)} lines that are no JSON: {bad[:1]}"
+        )
         break
-verdict(shown, f"{shown} of {round + 1} cuts left a bad file after the rerun ({zeros} had zeros before it)")
+verdict(
+    shown,
+    f"{shown} of {round + 1} cuts left a bad file after the rerun ({zeros} had zeros before it)",
+)

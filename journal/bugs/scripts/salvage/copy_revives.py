@@ -13,7 +13,9 @@ need(run([BIN, "credentials", keys, "--hosts", "127.0.0.1"])[0] == 0, "no creden
 
 
 def cluster():
-    c = Cluster(3, ["--credentials", keys + "/node"], env={"PENNYRAIL_CA": keys + "/ca.pem"})
+    c = Cluster(
+        3, ["--credentials", keys + "/node"], env={"PENNYRAIL_CA": keys + "/ca.pem"}
+    )
     c.token = open(keys + "/admin.token").read().strip()
     return c
 
@@ -21,7 +23,11 @@ def cluster():
 a, b = cluster(), cluster()
 need(a.init()[0] == 0, "no cluster")
 a.start()
-until(lambda: a.cli("currency", "PNY", 10**6)[0] == 0 and a.cli("status")[0] == 0, 60, "no currency")
+until(
+    lambda: a.cli("currency", "PNY", 10**6)[0] == 0 and a.cli("status")[0] == 0,
+    60,
+    "no currency",
+)
 a.must("open", 1, "PNY")
 a.must("open", 2, "PNY")
 a.must("pay", "reserve:PNY", 1, 100)
@@ -30,11 +36,24 @@ stolen = json.loads(text[text.index("{") :])
 name, copy = a.backup(), DIR + "/copy"
 until(lambda: run(["cp", "-aT", a.archive, copy])[0] == 0, 10, "no copy")
 a.must("token", "revoke", stolen["id"])
-until(lambda: glob.glob(a.archive + "/revoked/*"), 20, "the revocation has not reached the archive")
+until(
+    lambda: glob.glob(a.archive + "/revoked/*"),
+    20,
+    "the revocation has not reached the archive",
+)
 time.sleep(1)
 a.kill()
 code, text = b.init(
-    "--restore", name, "--from", a.archive if CONTROL else copy, "--replace", a.id, "--stopped", a.id, "--nodes", "3"
+    "--restore",
+    name,
+    "--from",
+    a.archive if CONTROL else copy,
+    "--replace",
+    a.id,
+    "--stopped",
+    a.id,
+    "--nodes",
+    "3",
 )
 need(code == 0, text)
 say(text)

@@ -13,11 +13,23 @@ for _ in range(6):
     time.sleep(random.uniform(0.2, 1.2))
     load.kill()
 near = accounts_under("000000", first=1)
-riders, loads, used = [next(near) for _ in range(200)], [spawn(command, DIR + "/load.log") for _ in range(2)], 0
+riders, loads, used = (
+    [next(near) for _ in range(200)],
+    [spawn(command, DIR + "/load.log") for _ in range(2)],
+    0,
+)
 while any(it.poll() is None for it in loads):
     used += c.pay("reserve:PNY", random.choice(riders), 7)[0] == 201
 say(used, "top-ups.", open(DIR + "/load.log").read())
 amounts = [[entry["amount"] for entry in c.statement(it)] for it in riders]
-late, skipped = sum(500 in it[1:] for it in amounts), sum(it[0] != 500 for it in amounts)
-astray = 10**12 - c.account("reserve:PNY")["balance"] - 7 * used - 500 * (COUNT - skipped)
-verdict(late or astray or any(it.returncode for it in loads), f"{late} used accounts were paid, {skipped} passed over, and {astray} is astray")
+late, skipped = (
+    sum(500 in it[1:] for it in amounts),
+    sum(it[0] != 500 for it in amounts),
+)
+astray = (
+    10**12 - c.account("reserve:PNY")["balance"] - 7 * used - 500 * (COUNT - skipped)
+)
+verdict(
+    late or astray or any(it.returncode for it in loads),
+    f"{late} used accounts were paid, {skipped} passed over, and {astray} is astray",
+)

@@ -15,4 +15,7 @@ need(c.pay("cashier:PNY", other, 1000)[0] == 201, "no top-up")
 for _ in range(3):
     say(c.cli("cashiers", "PNY", 1000))
 status, answer = c.pay("cashier:PNY", other, 50)
-verdict(status != 201, f"after three refills, another cashier's top-up gets {status} {answer.get('code', '')}")
+verdict(
+    status != 201,
+    f"after three refills, another cashier's top-up gets {status} {answer.get('code', '')}",
+)

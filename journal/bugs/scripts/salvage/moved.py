@@ -34,7 +34,14 @@ code, text = c.cli("backup")
 say(code, text)
 check = c.cli("backups", "check", text.split()[-1])
 say(check)
-say(c.api("POST", "/v1/transfers", {"from": "1001", "to": "1002", "amount": 70}, {"Idempotency-Key": fare}))
+say(
+    c.api(
+        "POST",
+        "/v1/transfers",
+        {"from": "1001", "to": "1002", "amount": 70},
+        {"Idempotency-Key": fare},
+    )
+)
 say(c.api("GET", "/v1/accounts/1001/entries"))
 verdict(
     status[0] == 0 and code == 0 and check[0] != 0,

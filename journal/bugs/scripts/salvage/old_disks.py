@@ -15,7 +15,10 @@ a = Cluster(6, flags).up().split("").well()
 reserve = a.final("PUT", "/v1/currencies/PNY", {"supply": 10**12})[1]["reserve"]
 safe = bits(reserve)[0]
 gone = "10"[int(safe)]
-rider, shop = a.open(next(accounts_under(gone)), 100), a.open(next(accounts_under(safe)))
+rider, shop = (
+    a.open(next(accounts_under(gone)), 100),
+    a.open(next(accounts_under(safe))),
+)
 lost = a.nodes_of(gone)
 need(len(set(lost) & set(a.nodes_of(safe))) == 0, "the shards share nodes")
 if is_freeze:
@@ -23,12 +26,22 @@ if is_freeze:
 time.sleep(3)
 for it in lost:
     a.procs[it].send_signal(signal.SIGSTOP)
-    need(run(["cp", "-a", "--sparse=always", a.data(it), a.data(it) + ".snapshot"])[0] == 0, "no snapshot")
+    need(
+        run(["cp", "-a", "--sparse=always", a.data(it), a.data(it) + ".snapshot"])[0]
+        == 0,
+        "no snapshot",
+    )
     a.procs[it].send_signal(signal.SIGCONT)
 top_up, fare = key(), key()
 if is_freeze:
     need(
-        a.final("POST", "/v1/holds", {"account": str(rider), "amount": 60, "expires_in_s": 3600}, key())[0] == 201,
+        a.final(
+            "POST",
+            "/v1/holds",
+            {"account": str(rider), "amount": 60, "expires_in_s": 3600},
+            key(),
+        )[0]
+        == 201,
         "no hold",
     )
     a.must("freeze", rider)

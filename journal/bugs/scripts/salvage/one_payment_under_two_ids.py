@@ -35,7 +35,15 @@ shop = c.open(next(accounts_under("1")))
 def consume(cluster, *flags):
     with open(DIR + "/events.jsonl", "a") as out:
         done = subprocess.run(
-            [BIN, "changes", "--node", ",".join(map(cluster.addr, cluster.procs)), "--cursor-file", DIR + "/cursor", *flags],
+            [
+                BIN,
+                "changes",
+                "--node",
+                ",".join(map(cluster.addr, cluster.procs)),
+                "--cursor-file",
+                DIR + "/cursor",
+                *flags,
+            ],
             stdout=out,
             stderr=subprocess.PIPE,
             text=True,
@@ -81,8 +89,16 @@ else:
     consume(c)
     d, report = salvaged(c, c.nodes_of("0"))
     d.must("resume")
-    need(all(d.pay(payer, shop, 100, id)[0] == 201 for id, payer in paid.items()), "a retry failed")
-    say(len(report["rebuilt"]), "of", len(paid), "payments were rebuilt; every retry says paid")
+    need(
+        all(d.pay(payer, shop, 100, id)[0] == 201 for id, payer in paid.items()),
+        "a retry failed",
+    )
+    say(
+        len(report["rebuilt"]),
+        "of",
+        len(paid),
+        "payments were rebuilt; every retry says paid",
+    )
 say("the consumer's next run:", consume(d))
 shutil.copy(DIR + "/old-cursor", DIR + "/cursor")
 need(consume(d)[0] == 0 or consume(d, "--rewind")[0] == 0, "the old cursor failed")
@@ -101,4 +117,7 @@ if "restore" not in sys.argv:  # As the guide's query counts: each debit once by
         "and the day's closing gives it",
         -sum(e["amount"] for it in legs.values() for e in it if e["amount"] < 0),
     )
-verdict(twice, f"{len(twice)} debits or credits, which the ledger has once, reached the consumer under two ids")
+verdict(
+    twice,
+    f"{len(twice)} debits or credits, which the ledger has once, reached the consumer under two ids",
+)

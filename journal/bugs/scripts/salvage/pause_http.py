@@ -35,8 +35,12 @@ else:
 if CONTROL:
     c.must("resume")
 port, idle, answers = c.ports[min(c.procs)][1], collections.deque(), []
+
+
 def headers():
     return {"Authorization": "Bearer " + token, "Idempotency-Key": key()}
+
+
 def body(payers):
     return {"from": random.choice(payers), "to": well[0], "amount": 1}
 
@@ -45,7 +49,9 @@ def pooled():
     try:
         connection = idle.pop()
     except IndexError:
-        connection = http.client.HTTPSConnection("127.0.0.1", port, timeout=15, context=SECURE["context"])
+        connection = http.client.HTTPSConnection(
+            "127.0.0.1", port, timeout=15, context=SECURE["context"]
+        )
     try:
         connection.request("POST", "/v1/transfers", json.dumps(body(paused)), headers())
         connection.getresponse().read()
@@ -59,6 +65,13 @@ for i in range(3750):
     time.sleep(max(0, began + i / 250 - time.time()))
     threading.Thread(target=pooled, daemon=True).start()
     if i % 25 == 0:
-        threading.Thread(target=lambda: answers.append(call(port, "POST", "/v1/transfers", body(well[1:]), headers())[0])).start()
+        threading.Thread(
+            target=lambda: answers.append(
+                call(port, "POST", "/v1/transfers", body(well[1:]), headers())[0]
+            )
+        ).start()
 time.sleep(2)
-verdict(answers.count(201) < 145, f"the answers to 150 payments within the healthy shard: {dict(collections.Counter(answers))}")
+verdict(
+    answers.count(201) < 145,
+    f"the answers to 150 payments within the healthy shard: {dict(collections.Counter(answers))}",
+)

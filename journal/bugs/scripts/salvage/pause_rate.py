@@ -45,11 +45,23 @@ p = subprocess.Popen(
 children.append(p)
 for number, payers, rate in [(0, paused, 8000), (1, well, 1000)]:
     print(
-        json.dumps({"number": number, "do": "steady", "client": "a", "payers": payers, "rate": rate, "seconds": 12}),
+        json.dumps(
+            {
+                "number": number,
+                "do": "steady",
+                "client": "a",
+                "payers": payers,
+                "rate": rate,
+                "seconds": 12,
+            }
+        ),
         file=p.stdin,
         flush=True,
     )
-healthy = {it["number"]: it["result"] for it in [json.loads(p.stdout.readline()) for _ in range(2)]}[1]
+healthy = {
+    it["number"]: it["result"]
+    for it in [json.loads(p.stdout.readline()) for _ in range(2)]
+}[1]
 for second in healthy:
     say(second)
 say("leaders", {prefix: it.get("leader") for prefix, it in c.shards().items()})

@@ -29,4 +29,7 @@ if not CONTROL:
 need(c.cli("backups", "check", old)[0] == 0, "the old one is not sound")
 say(c.cli("backups", "check", newest))
 say(c.cli("backups", "prune", "--keep", 1))
-verdict(all(c.cli("backups", "check", it)[0] for it in (old, newest)), "no backup that passes `check` is left")
+verdict(
+    all(c.cli("backups", "check", it)[0] for it in (old, newest)),
+    "no backup that passes `check` is left",
+)

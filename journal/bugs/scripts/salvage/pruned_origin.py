@@ -41,14 +41,21 @@ else:
 need(b.pay(reserve, rider, 5)[0] == 201, "no second top-up")
 time.sleep(4)
 say(
-    "Before: rider", b.account(rider)["balance"], "shop", b.account(shop)["balance"], b.nodes_of(gone), b.nodes_of(safe)
+    "Before: rider",
+    b.account(rider)["balance"],
+    "shop",
+    b.account(shop)["balance"],
+    b.nodes_of(gone),
+    b.nodes_of(safe),
 )
 lost = b.nodes_of(gone)
 need(len(set(lost) & set(b.nodes_of(safe))) < 2, "the shards share nodes")
 b.destroy(*lost)
 gives_up = [it for it in sys.argv if it == "--without-backup"]
 if "--rerun" not in sys.argv:
-    shutil.rmtree(b.archive + "/backups", ignore_errors=True)  # It has taken one by its schedule.
+    shutil.rmtree(
+        b.archive + "/backups", ignore_errors=True
+    )  # It has taken one by its schedule.
 code, report = b.salvage(lost, *gives_up)
 if code == 0 and "--rerun" in sys.argv:
     say(b.must("backups", "prune", "--keep", 1))
@@ -57,7 +64,10 @@ if code and "changed nothing" in report:
     verdict(False, "refused: " + report)
 need(code == 0, report)
 say(report["exposed"], report["currencies"])
-need(all(it["prefix"].startswith(gone) for it in report["exposed"]), "the reserve is exposed")
+need(
+    all(it["prefix"].startswith(gone) for it in report["exposed"]),
+    "the reserve is exposed",
+)
 b.kill()
 c = Cluster(3, flags).restore(report["name"], b)
 c.open(rider)

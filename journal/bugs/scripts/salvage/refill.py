@@ -6,12 +6,20 @@ import time
 
 from harness import BIN, CONTROL, PREVIOUS, Cluster, bits, need, say, until, verdict
 
-c = Cluster(6, ["--retry-window", "6s"], program=need(PREVIOUS, "PREVIOUS is not set")).up().split("")
+c = (
+    Cluster(6, ["--retry-window", "6s"], program=need(PREVIOUS, "PREVIOUS is not set"))
+    .up()
+    .split("")
+)
 c.program = BIN
 for node in range(c.count):
     c.kill(node, how=signal.SIGTERM)
     c.start(node)
-    until(lambda node=node: c.api("GET", "/readyz", at=node)[0] == 200, 30, "a node is not ready")
+    until(
+        lambda node=node: c.api("GET", "/readyz", at=node)[0] == 200,
+        30,
+        "a node is not ready",
+    )
 if CONTROL:
     until(lambda: c.cli("upgrade")[0] == 0, 20, "no upgrade")
 logbook = "4c4f4742-4f4f-004b" + c.account("reserve:PNY")["id"][18:]
@@ -34,5 +42,11 @@ status, text = c.cli("cashiers", "PNY", 1000, "--json")
 say("After the salvage, a top-up of 999, and a refill:", status, text)
 time.sleep(2)
 balance = c.account(cashier)["balance"]
-say(f"The cashier holds {balance}. The next top-up gets", c.pay("cashier:PNY", rider, 1000)[1].get("code", "201"))
-verdict(status == 0 and balance != 1000, "the refill says that it has drawn 1000, and has left the cashier dry")
+say(
+    f"The cashier holds {balance}. The next top-up gets",
+    c.pay("cashier:PNY", rider, 1000)[1].get("code", "201"),
+)
+verdict(
+    status == 0 and balance != 1000,
+    "the refill says that it has drawn 1000, and has left the cashier dry",
+)

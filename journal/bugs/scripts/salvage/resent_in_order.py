@@ -3,10 +3,23 @@
 
 import time
 
-from harness import CONTROL, DIR, Cluster, accounts_under, key, need, salvaged, say, two_shards, verdict
+from harness import (
+    CONTROL,
+    DIR,
+    Cluster,
+    accounts_under,
+    key,
+    need,
+    salvaged,
+    say,
+    two_shards,
+    verdict,
+)
 
 a, ids = two_shards(), accounts_under("1")
-card, parent, seq, capped, holder, closer, brief = (a.open(next(ids), it) for it in (100, 100, 500, 1000, 800, 500, 100))
+card, parent, seq, capped, holder, closer, brief = (
+    a.open(next(ids), it) for it in (100, 100, 500, 1000, 800, 500, 100)
+)
 near, far = a.open(next(ids)), a.open(next(ids if CONTROL else accounts_under("0")))
 a.backup()
 lost, steps = a.nodes_of("1"), []
@@ -23,7 +36,11 @@ def confirm(payer: int, path: str, body: dict) -> None:
 
 
 def pay(payer: int, payee: int, amount: int, **terms: object) -> None:
-    confirm(payer, "/v1/transfers", {"from": str(payer), "to": str(payee), "amount": amount, **terms})
+    confirm(
+        payer,
+        "/v1/transfers",
+        {"from": str(payer), "to": str(payee), "amount": amount, **terms},
+    )
 
 
 send(a, "/v1/holds", {"account": str(brief), "amount": 100, "expires_in_s": 1}, key())
@@ -34,10 +51,15 @@ pay(seq, near, 10, if_sequence=1), pay(seq, far, 10, if_sequence=2)
 cap = {"name": "fares", "period": 1, "max": 400}
 pay(capped, near, 280, cap=cap, up_to=True)
 pay(capped, far, 280, cap=cap, up_to=True, fees=[{"to": str(near), "amount": 70}])
-confirm(holder, "/v1/holds", {"account": str(holder), "amount": 400, "expires_in_s": 9999})
+confirm(
+    holder, "/v1/holds", {"account": str(holder), "amount": 400, "expires_in_s": 9999}
+)
 hold = steps[-1][1][2]
 pay(holder, near, 100, hold=hold), pay(holder, far, 400)
-pay(closer, near, 400), confirm(closer, f"/v1/accounts/{closer}/close", {"sweep_to": str(far)})
+(
+    pay(closer, near, 400),
+    confirm(closer, f"/v1/accounts/{closer}/close", {"sweep_to": str(far)}),
+)
 need(all(first[0] == 201 for *_, first in steps), steps)
 accounts = [near, far, *(payer for payer, *_ in steps)]
 balances = [a.account(it)["balance"] for it in accounts]
@@ -53,6 +75,13 @@ for _ in range(2):
         if payer not in waiting and send(b, *request)[0] == 409:
             waiting.add(payer)
 b.must("resume")
-changed = [(request, first, later) for _, request, first in steps if (later := send(b, *request)) != first]
+changed = [
+    (request, first, later)
+    for _, request, first in steps
+    if (later := send(b, *request)) != first
+]
 say(len(report["rebuilt"]), "rebuilt; changed:", changed)
-verdict(changed or balances != [b.account(it)["balance"] for it in accounts], "confirmed requests are rejected for good")
+verdict(
+    changed or balances != [b.account(it)["balance"] for it in accounts],
+    "confirmed requests are rejected for good",
+)

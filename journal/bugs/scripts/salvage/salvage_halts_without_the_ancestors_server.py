@@ -7,13 +7,20 @@ from harness import CONTROL, Cluster, accounts_under, minio, need, say, until, v
 
 server, flags = minio("old"), ["--retry-window", "1s"]
 a = Cluster(3, flags, archive="s3://old/ledger").up().split("")
-rider, shop = a.open(next(accounts_under("0")), 10**6), a.open(next(accounts_under("0", 2000)))
+rider, shop = (
+    a.open(next(accounts_under("0")), 10**6),
+    a.open(next(accounts_under("0", 2000))),
+)
 for _ in range(400):
     a.pay(rider, shop, 1), time.sleep(0.1)
 backup = a.backup()
 a.kill()
 c = Cluster(6, flags).restore(backup, a).well()
-until(lambda: len(set(c.nodes_of("0")) & set(c.nodes_of("1"))) < 2, 30, "the shards share their nodes")
+until(
+    lambda: len(set(c.nodes_of("0")) & set(c.nodes_of("1"))) < 2,
+    30,
+    "the shards share their nodes",
+)
 time.sleep(3)
 c.backup()
 lost = c.nodes_of("1")[:2]
@@ -23,4 +30,7 @@ need(c.pay(rider, shop, 1)[0] == 201, "the healthy shard does not serve")
 code, report = c.salvage(lost)
 say("salvage:", code, report)
 say("A read of the healthy shard now gets", c.api("GET", f"/v1/accounts/{rider}")[0])
-verdict(code != 0 and "unfinished" in report, "the salvage has ended the cluster, and can write no backup")
+verdict(
+    code != 0 and "unfinished" in report,
+    "the salvage has ended the cluster, and can write no backup",
+)

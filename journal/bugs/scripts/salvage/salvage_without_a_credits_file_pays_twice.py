@@ -10,10 +10,18 @@ import time
 from harness import CONTROL, Cluster, accounts_under, key, need, say, until, verdict
 
 c = Cluster(6, ["--retry-window", "2s"]).up().split("")
-until(lambda: len(set(c.nodes_of("0")) & set(c.nodes_of("1"))) < 2, 30, "the shards share their nodes")
+until(
+    lambda: len(set(c.nodes_of("0")) & set(c.nodes_of("1"))) < 2,
+    30,
+    "the shards share their nodes",
+)
 payer, shop = c.open(next(accounts_under("1")), 1000), c.open(next(accounts_under("0")))
+
+
 def files():
     return set(glob.glob(c.archive + "/history/date=*/*.parquet"))
+
+
 time.sleep(6)
 c.backup()
 before, lost, id = files(), c.nodes_of("1"), key()
@@ -26,7 +34,9 @@ saved = open(new[0], "rb").read()
 if not CONTROL:
     os.remove(new[0])
     if "--damaged" in sys.argv:
-        open(new[0], "wb").write(bytes(byte ^ (place == 40) for place, byte in enumerate(saved)))
+        open(new[0], "wb").write(
+            bytes(byte ^ (place == 40) for place, byte in enumerate(saved))
+        )
 code, report = c.salvage(lost)
 need(code == 0, report)
 say({it: report[it] for it in ("unreadable_files", "rebuilt", "currencies")})

@@ -5,13 +5,31 @@ import glob
 import os
 import time
 
-from harness import CONTROL, Cluster, DIR, accounts_under, key, need, say, until, verdict
+from harness import (
+    CONTROL,
+    Cluster,
+    DIR,
+    accounts_under,
+    key,
+    need,
+    say,
+    until,
+    verdict,
+)
 
 c = Cluster(6, ["--retry-window", "6s"]).up().split("")
-until(lambda: len(set(c.nodes_of("0")) & set(c.nodes_of("1"))) < 2, 30, "the shards share their nodes")
+until(
+    lambda: len(set(c.nodes_of("0")) & set(c.nodes_of("1"))) < 2,
+    30,
+    "the shards share their nodes",
+)
 payer, shop = c.open(next(accounts_under("0")), 1000), c.open(next(accounts_under("1")))
+
+
 def files():
     return set(glob.glob(c.archive + "/history/date=*/*.parquet"))
+
+
 time.sleep(6)
 c.backup()
 # Just after a file has been written, the next is furthest away.
@@ -34,5 +52,10 @@ CONTROL or os.rename(DIR + "/away", new[0])
 c.kill()
 d = Cluster(3).restore(report["name"], c)
 say("The retry:", d.pay(payer, shop, 100, id))
-say("payer, shop:", balances := (d.account(payer)["balance"], d.account(shop)["balance"]))
-verdict(balances != (900, 100), "a settled payment from a healthy range is never credited")
+say(
+    "payer, shop:",
+    balances := (d.account(payer)["balance"], d.account(shop)["balance"]),
+)
+verdict(
+    balances != (900, 100), "a settled payment from a healthy range is never credited"
+)

@@ -7,10 +7,31 @@ import os
 import subprocess
 import time
 
-from harness import BIN, CONTROL, DIR, ENV, Cluster, accounts_under, key, need, say, two_shards, verdict
+from harness import (
+    BIN,
+    CONTROL,
+    DIR,
+    ENV,
+    Cluster,
+    accounts_under,
+    key,
+    need,
+    say,
+    two_shards,
+    verdict,
+)
 
-c, one, zero = two_shards(["--retry-window", "2s"]), accounts_under("1"), accounts_under("0")
-payer, merchant, shop, rider = c.open(next(one), 1000), c.open(next(one), 1000), c.open(next(zero)), c.open(next(zero), 100)
+c, one, zero = (
+    two_shards(["--retry-window", "2s"]),
+    accounts_under("1"),
+    accounts_under("0"),
+)
+payer, merchant, shop, rider = (
+    c.open(next(one), 1000),
+    c.open(next(one), 1000),
+    c.open(next(zero)),
+    c.open(next(zero), 100),
+)
 
 
 def files() -> set[str]:
@@ -19,8 +40,25 @@ def files() -> set[str]:
 
 def consume(cluster: Cluster, *flags: str) -> list[dict]:
     with open(DIR + "/events", "a+") as out:
-        words = [BIN, "changes", "--node", cluster.addr(0), "--cursor-file", DIR + "/cursor", *flags]
-        say(subprocess.run(words, stdout=out, stderr=subprocess.PIPE, text=True, env=ENV, timeout=90).stderr)
+        words = [
+            BIN,
+            "changes",
+            "--node",
+            cluster.addr(0),
+            "--cursor-file",
+            DIR + "/cursor",
+            *flags,
+        ]
+        say(
+            subprocess.run(
+                words,
+                stdout=out,
+                stderr=subprocess.PIPE,
+                text=True,
+                env=ENV,
+                timeout=90,
+            ).stderr
+        )
         out.seek(0)
         return list(map(json.loads, out))
 
@@ -30,7 +68,12 @@ c.pay(rider, merchant, 100, purchase)
 time.sleep(7)
 c.backup()
 before, lost = files(), c.nodes_of("1")
-need(c.pay(payer, shop, 100, sale)[0] == c.pay(merchant, rider, 100, refund_of=purchase)[0] == 201, "no payment")
+need(
+    c.pay(payer, shop, 100, sale)[0]
+    == c.pay(merchant, rider, 100, refund_of=purchase)[0]
+    == 201,
+    "no payment",
+)
 healthy = [it for it in consume(c) if it["account"] in (str(shop), str(rider))]
 c.destroy(*lost)
 time.sleep(12)
@@ -39,7 +82,17 @@ for file in [] if CONTROL else files() - before:
 code, report = c.salvage(lost)
 need(code == 0, report)
 c.kill()
-d = Cluster(3).restore(report["name"], c, "--replace", c.id, "--stopped", c.id, "--nodes", "3", "--skip-history-check")
+d = Cluster(3).restore(
+    report["name"],
+    c,
+    "--replace",
+    c.id,
+    "--stopped",
+    c.id,
+    "--nodes",
+    "3",
+    "--skip-history-check",
+)
 time.sleep(5)
 answers = [
     d.pay_once(payer, shop, 100, sale),
@@ -50,6 +103,12 @@ answers = [
 say(*answers)
 opened = {str(d.open(next(ids))) for ids in (zero, one) for _ in range(20)}
 events = consume(d, "--rewind")
-missed = [*(it for it in healthy if events.count(it) != 1), *(opened - {it["account"] for it in events})]
+missed = [
+    *(it for it in healthy if events.count(it) != 1),
+    *(opened - {it["account"] for it in events}),
+]
 statuses = [status for status, _ in answers]
-verdict(missed or statuses != ([201, 200, 201, 422] if CONTROL else [409] * 4), f"{statuses}, and {len(missed)} events missed")
+verdict(
+    missed or statuses != ([201, 200, 201, 422] if CONTROL else [409] * 4),
+    f"{statuses}, and {len(missed)} events missed",
+)

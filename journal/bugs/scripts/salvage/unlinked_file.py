@@ -7,7 +7,16 @@ import stat
 import sys
 import time
 
-from harness import CONTROL, Cluster, accounts_under, need, say, two_shards, until, verdict
+from harness import (
+    CONTROL,
+    Cluster,
+    accounts_under,
+    need,
+    say,
+    two_shards,
+    until,
+    verdict,
+)
 
 c = two_shards(["--retry-window", "2s"])
 ids = accounts_under("1")
@@ -44,4 +53,7 @@ if report["unreadable_files"]:
     code, report = c.salvage(lost)
 c.kill()
 balance = Cluster(3).restore(report["name"], c).account(shop)["balance"]
-verdict(balance != 123, f"every file is back, the restore passes with no flag, and the shop has {balance} of 123")
+verdict(
+    balance != 123,
+    f"every file is back, the restore passes with no flag, and the shop has {balance} of 123",
+)
