@@ -13,7 +13,7 @@ use crate::Location;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(
-        "the archive at {0} is not the one that this cluster was founded with; \
+        "the archive at {0} is missing, or is not the one that this cluster was founded with; \
          give every node the same S3 URL, or a folder that all the machines share"
     )]
     NotShared(Location),
@@ -94,7 +94,7 @@ impl Error {
     /// The kind of trouble, with nothing that comes from the configuration or from the store.
     pub fn summary(&self) -> &'static str {
         match self {
-            Error::NotShared(_) => "the archive is not the one that this cluster was founded with",
+            Error::NotShared(_) => "the archive is missing, or is not the one that this cluster was founded with",
             Error::Foreign(_) => "the archive belongs to another cluster",
             Error::Fenced(_) => "the archive is fenced",
             Error::Overwrites(_) => "the archive's store has no conditional writes",

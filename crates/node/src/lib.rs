@@ -1,6 +1,6 @@
 //! One node's logic. It does no I/O and reads no clock: [`Event`]s go in, and [`Effect`]s come out.
 //!
-//! A payment enters at `node::admission`, and `node::dispatch` finds its leader. It is batched by `payments::proposals`,
+//! A payment enters at `node::requests::admission`, and `dispatch` beside it finds its leader. It is batched by `payments::proposals`,
 //! committed by `consensus`, applied by `replica`, and answered by `leader::requests`. Its receipt leaves by
 //! `receipts::sender`. The `placement` crate decides on a split, `handoff::planner` begins it, and `handoff::giver`
 //! drives it to its end.

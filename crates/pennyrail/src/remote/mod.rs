@@ -110,7 +110,7 @@ pub enum Command {
     Salvage(Remote<salvage::Salvage>),
     /// Let the accounts that a salvage has exposed pay again
     ///
-    /// First send their lost requests again, as in step 4 of docs/guides/salvage.md. It is safe to repeat.
+    /// First send their lost requests again, as in steps 4 and 5 of docs/guides/salvage.md. It is safe to repeat.
     Resume(Remote<resume::Resume>),
 }
 
