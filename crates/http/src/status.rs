@@ -113,8 +113,8 @@ pub async fn serving(
 
 /// Whether the next machine may be taken away
 ///
-/// It may if this node can serve callers, and every shard has shown since this request that it has all of its copies. So it
-/// fails on every node while any copy is missing. Gate restarts and replacements on it, and give load balancers `/servez`.
+/// It may if this node can serve callers, and every shard has shown since this request that it has all of its copies and the archive. So it
+/// fails on every node while either is missing. Gate restarts and replacements on it, and give load balancers `/servez`.
 #[utoipa::path(
     get, path = "/readyz",
     responses(

@@ -41,8 +41,8 @@ pub enum NotReady {
     )]
     OtherCredentials,
     #[error(
-        "some shard is not known to have all its copies on machines that stay, so stop no other machine yet; \
-         see `pennyrail status`, and point load balancers at /servez"
+        "some shard is not known to have all its copies on machines that stay and reach the archive, so stop no other \
+         machine yet; see `pennyrail status`, and point load balancers at /servez"
     )]
     NotWhole,
 }

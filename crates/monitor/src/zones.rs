@@ -19,7 +19,7 @@ pub struct Zone {
     pub up: usize,
     pub replicas: usize,
     pub leads: usize,
-    /// The shards that have a majority, and would have none without this zone.
+    /// The shards that can commit, and without this zone would lack a majority, or a voter that reaches the archive.
     pub loss_stops_shards: usize,
     /// Their share of all keys, from 0 to 1.
     pub loss_stops_keys: f64,
@@ -27,25 +27,25 @@ pub struct Zone {
 
 /// By name. There are none unless some node names one.
 pub(crate) fn zones(nodes: &[Node], shards: &[Shard]) -> Vec<Zone> {
-    let (mut zones, mut zone_at) = (BTreeMap::<&str, Zone>::new(), HashMap::new());
+    let mut zones = BTreeMap::<&str, Zone>::new();
     for (name, node) in nodes.iter().filter_map(|node| Some((node.zone.as_deref()?, node))) {
         let zone = zones.entry(name).or_insert_with(|| Zone { name: name.into(), ..Zone::default() });
         zone.nodes += usize::from(node.state != NodeState::Released);
         zone.up += usize::from(node.is_up());
         zone.replicas += node.replicas;
         zone.leads += node.leads;
-        zone_at.insert(node.address.as_str(), name);
     }
+    let node_at = HashMap::<_, _>::from_iter(nodes.iter().map(|node| (node.address.as_str(), node)));
     for shard in shards {
-        let is_majority = |voters: usize| 2 * voters > shard.staying.len();
+        let can_commit = |voters: &[&Node]| {
+            let has_stand_in = voters.iter().any(|node| node.archive_trouble.is_none());
+            2 * voters.len() > shard.staying.len() && (voters.len() == shard.staying.len() || has_stand_in)
+        };
         let present = shard.staying.iter().filter(|(_, is_present)| *is_present);
-        let mut present = Vec::from_iter(present.map(|(voter, _)| zone_at.get(voter.as_str())));
-        present.sort_unstable();
-        for in_zone in present.chunk_by(PartialEq::eq) {
-            if is_majority(present.len())
-                && !is_majority(present.len() - in_zone.len())
-                && let Some(zone) = in_zone[0].and_then(|name| zones.get_mut(name))
-            {
+        let present = Vec::from_iter(present.filter_map(|(voter, _)| node_at.get(voter.as_str()).copied()));
+        for (&name, zone) in &mut zones {
+            let elsewhere = Vec::from_iter(present.iter().copied().filter(|node| node.zone.as_deref() != Some(name)));
+            if can_commit(&present) && !can_commit(&elsewhere) {
                 zone.loss_stops_shards += 1;
                 zone.loss_stops_keys += 0.5f64.powi(shard.prefix.len() as i32);
             }

@@ -48,6 +48,20 @@ fn a_shard_splits_while_a_zone_is_out_and_status_says_what_a_second_loss_would_s
     eventually(|| (column(&expect(&bench, &[])["zones"], "replicas") == json!([2, 2, 2])).then_some(()));
 }
 
+/// Bug 800.
+#[test]
+#[ignore = "long"]
+fn without_the_archive_no_node_is_ready_and_any_zones_loss_would_stop_every_key() {
+    let bench = start(3);
+    let (place, away) = (bench.dir.path().join("archive"), bench.dir.path().join("away"));
+    for (from, to, stopped, code) in [(&place, &away, 1.0, 503), (&away, &place, 0.0, 200)] {
+        std::fs::rename(from, to).unwrap();
+        let keys = || column(&ask(&bench, "status")["zones"], "loss_stops_keys");
+        eventually(|| (keys() == json!([stopped, stopped, stopped])).then_some(()));
+        eventually(|| (bench.http(0, &bench.cluster.admin, "GET /readyz", "").0 == code).then_some(()));
+    }
+}
+
 #[test]
 #[ignore = "long"]
 fn the_fleet_keeps_a_spare_in_each_zone() {

@@ -35,7 +35,9 @@ async def middlebox():
         async def serve(reader, writer, port=port):
             known.add(writer)
             back, forth = await asyncio.open_connection("127.0.0.1", port)
-            await asyncio.gather(copy(reader, forth, writer), copy(back, writer, writer))
+            await asyncio.gather(
+                copy(reader, forth, writer), copy(back, writer, writer)
+            )
 
         server = await asyncio.start_server(serve, "127.0.0.1", 0, backlog=1000)
         urls.append(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
@@ -50,9 +52,14 @@ async def python():
         forget()
         began, key, unknown = time.time(), new_key(), 0
         if CONTROL:
-            while isinstance((await asyncio.gather(client.account("1"), return_exceptions=True))[0], Exception):
+            while isinstance(
+                (await asyncio.gather(client.account("1"), return_exceptions=True))[0],
+                Exception,
+            ):
                 unknown += 1
-        while not isinstance(await client.transfer(key, {"from": "1", "to": "2", "amount": 1}), Committed):
+        while not isinstance(
+            await client.transfer(key, {"from": "1", "to": "2", "amount": 1}), Committed
+        ):
             unknown += 1
         return unknown, round(time.time() - began, 1)
 
@@ -67,7 +74,9 @@ async def typescript():
     if ({json.dumps(CONTROL)}) while (!(await client.account("1").catch(() => null))) unknown++;
     while ((await client.transfer(key, {{ from: "3", to: "4", amount: 1 }})).kind !== "committed") unknown++;
     console.log(JSON.stringify([unknown, (Date.now() - began) / 1000])); process.exit();"""
-    node = await asyncio.create_subprocess_exec("node", "--input-type=module", "-e", program, stdout=-1)
+    node = await asyncio.create_subprocess_exec(
+        "node", "--input-type=module", "-e", program, stdout=-1
+    )
     await node.stdout.readline()
     forget()
     return json.loads(await node.stdout.readline())
@@ -75,7 +84,10 @@ async def typescript():
 
 async def main():
     py, ts = await asyncio.gather(python(), typescript())
-    verdict(max(py[1], ts[1]) > 12, f"one payment took {py[1]} s ({py[0]} times unknown) in Python, and {ts[1]} s ({ts[0]}) in TypeScript")
+    verdict(
+        max(py[1], ts[1]) > 12,
+        f"one payment took {py[1]} s ({py[0]} times unknown) in Python, and {ts[1]} s ({ts[0]}) in TypeScript",
+    )
 
 
 asyncio.run(main())

@@ -19,7 +19,15 @@ urls, reads, limit = (c.urls[:1], 1, 1) if one else (c.urls, 1000, 20)
 
 
 def token(name):
-    return c.run("token", "create", name, "--scopes", "read,pay", "--connections", 1000 if CONTROL else limit).strip()
+    return c.run(
+        "token",
+        "create",
+        name,
+        "--scopes",
+        "read,pay",
+        "--connections",
+        1000 if CONTROL else limit,
+    ).strip()
 
 
 program = f"""import {{ Client, newKey }} from {json.dumps(pathlib.Path(ARGS[0], "typescript/dist/index.js").resolve().as_uri())};
@@ -28,19 +36,39 @@ await Promise.allSettled(Array.from({{ length: {reads} }}, (_, i) => client.acco
 const began = Date.now(), key = newKey(); let unknown = 0;
 while ((await client.transfer(key, {{ from: "3", to: "4", amount: 1 }})).kind !== "committed" && ++unknown < 15);
 console.log(JSON.stringify([unknown, (Date.now() - began) / 1000]));"""
-node = subprocess.Popen(["node", "--input-type=module", "-e", program], stdout=subprocess.PIPE, env=c.env | {"TILL": token("ts")})
+node = subprocess.Popen(
+    ["node", "--input-type=module", "-e", program],
+    stdout=subprocess.PIPE,
+    env=c.env | {"TILL": token("ts")},
+)
 
 
 async def python():
     async with AsyncClient(urls, token("py"), ca=c.ca) as client:
-        got = await asyncio.gather(*(client.account(str(1 + i % 200)) for i in range(reads)), return_exceptions=True)
-        print(sum(isinstance(it, dict) for it in got), "of", reads, "reads were answered; the client is now idle")
+        got = await asyncio.gather(
+            *(client.account(str(1 + i % 200)) for i in range(reads)),
+            return_exceptions=True,
+        )
+        print(
+            sum(isinstance(it, dict) for it in got),
+            "of",
+            reads,
+            "reads were answered; the client is now idle",
+        )
         began, key, unknown = time.time(), new_key(), 0
-        while unknown < 15 and not isinstance(outcome := await client.transfer(key, {"from": "1", "to": "2", "amount": 1}), Committed):
+        while unknown < 15 and not isinstance(
+            outcome := await client.transfer(
+                key, {"from": "1", "to": "2", "amount": 1}
+            ),
+            Committed,
+        ):
             unknown += 1
             unknown > 1 or print(outcome)
         return unknown, round(time.time() - began, 2)
 
 
 py, ts = asyncio.run(python()), json.loads(node.communicate()[0])
-verdict(py[0] or ts[0], f"one payment ended unknown {py[0]} times in {py[1]} s in Python, and {ts[0]} times in {ts[1]} s in TypeScript")
+verdict(
+    py[0] or ts[0],
+    f"one payment ended unknown {py[0]} times in {py[1]} s in Python, and {ts[0]} times in {ts[1]} s in TypeScript",
+)

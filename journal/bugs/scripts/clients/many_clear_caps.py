@@ -5,7 +5,14 @@ from harness import ARGS, CONTROL, Cluster, give_up, os, subprocess, verdict
 count = os.environ.get("COUNT", "5000")
 c = Cluster(tls=True).found(int(count))
 done = subprocess.run(
-    ["prlimit", "--nofile=" + os.environ.get("FILES", "1024"), ARGS[0], c.env["PENNYRAIL_NODE"], count, "20" if CONTROL else count],
+    [
+        "prlimit",
+        "--nofile=" + os.environ.get("FILES", "1024"),
+        ARGS[0],
+        c.env["PENNYRAIL_NODE"],
+        count,
+        "20" if CONTROL else count,
+    ],
     env=c.env,
     capture_output=True,
     text=True,

@@ -11,7 +11,10 @@ from pennyrail import Client
 
 c, wrong = Cluster(tls=True).found(), []
 encoding, cr = ("utf-8", "") if CONTROL else ("utf-16", "\r")
-ca, requests, stored, link = (pathlib.Path(c.folder, name) for name in ["ca.pem", "confirmed.txt", "cursor-on-the-volume", "cursor"])
+ca, requests, stored, link = (
+    pathlib.Path(c.folder, name)
+    for name in ["ca.pem", "confirmed.txt", "cursor-on-the-volume", "cursor"]
+)
 ca.write_text(pathlib.Path(c.ca).read_text(), encoding)
 try:
     Client(c.urls, c.token, ca=str(ca)).account("1")
@@ -19,7 +22,11 @@ except OSError as error:
     wrong.append(f"Python's ca: {error}")
 requests.write_text(f"1,{new_key()}\r\n", encoding)
 token = c.call(0, "POST", "tokens", {"name": "till", "scopes": ["pay"]})[1]["id"]
-for command in [("resume", "--only", requests), ("token", "revoke", token + cr), ("drain", "--undo", "2" + cr)]:
+for command in [
+    ("resume", "--only", requests),
+    ("token", "revoke", token + cr),
+    ("drain", "--undo", "2" + cr),
+]:
     if (done := c.cli(*command)).returncode:
         wrong.append(f"{command[0]}: {done.stderr!r}")
 
@@ -28,13 +35,17 @@ def consume():
     """A new container, whose image links the cursor to a volume."""
     link.unlink(missing_ok=True)
     link.symlink_to(stored)
-    return c.run("changes", "--cursor", "now", "--cursor-file", stored if CONTROL else link)
+    return c.run(
+        "changes", "--cursor", "now", "--cursor-file", stored if CONTROL else link
+    )
 
 
 stored.touch()
 consume()
 c.run("pay", 1, 2, 5)
 if not consume():
-    wrong.append("changes: it replaced the link, left its target blank, and skipped the payment between two runs")
+    wrong.append(
+        "changes: it replaced the link, left its target blank, and skipped the payment between two runs"
+    )
 print(*wrong, sep="\n")
 verdict(wrong, f"{len(wrong)} of 5 inputs were misread")

@@ -5,13 +5,32 @@ The client is Python's AsyncClient, or the built TypeScript package whose folder
 import asyncio
 import collections
 import threading
-from harness import ARGS, CONTROL, Cluster, contextlib, give_up, json, new_key, os, signal, sys, time, typescript, under, verdict
+from harness import (
+    ARGS,
+    CONTROL,
+    Cluster,
+    contextlib,
+    give_up,
+    json,
+    new_key,
+    os,
+    signal,
+    sys,
+    time,
+    typescript,
+    under,
+    verdict,
+)
 
 ARCHIVE, RATE = "--dead-shard" not in sys.argv, int(os.environ.get("RATE", 100))
 cores = sorted(os.sched_getaffinity(0))
 os.sched_setaffinity(0, cores[1:])
-c = Cluster(3 if ARCHIVE else 6, flags=["--retry-window", "2s"] * ARCHIVE, tls=True).found(300)
-token = c.call(0, "POST", "tokens", {"name": "app", "scopes": ["read", "pay"]})[1]["token"]
+c = Cluster(
+    3 if ARCHIVE else 6, flags=["--retry-window", "2s"] * ARCHIVE, tls=True
+).found(300)
+token = c.call(0, "POST", "tokens", {"name": "app", "scopes": ["read", "pay"]})[1][
+    "token"
+]
 dead, well, up = under("0", range(1, 300)), under("1", range(1, 300)), list(c.nodes)
 if ARCHIVE:
     time.sleep(15)
@@ -34,7 +53,16 @@ os.sched_setaffinity(0, cores[:1])  # The client has a core of its own.
 
 def other_caller():
     while not over.wait(1):
-        others.append(c.call(up[0], "POST", "transfers", {"from": well[101], "to": well[102], "amount": 1}, new_key(), 3)[0])
+        others.append(
+            c.call(
+                up[0],
+                "POST",
+                "transfers",
+                {"from": well[101], "to": well[102], "amount": 1},
+                new_key(),
+                3,
+            )[0]
+        )
 
 
 threading.Thread(target=other_caller, daemon=True).start()
@@ -43,16 +71,29 @@ threading.Thread(target=other_caller, daemon=True).start()
 async def python():
     from pennyrail import AsyncClient, Committed, Error
 
-    client, reads, tasks, began = AsyncClient(c.urls, token, ca=c.ca), [], [], time.time()
+    client, reads, tasks, began = (
+        AsyncClient(c.urls, token, ca=c.ca),
+        [],
+        [],
+        time.time(),
+    )
 
     async def read(account):
         with contextlib.suppress(Error):
-            [it async for it in client.entries(account)] if ARCHIVE else await client.account(account)
+            [
+                it async for it in client.entries(account)
+            ] if ARCHIVE else await client.account(account)
 
     async def pay(payer):
         asked = time.time()
-        outcome = await client.transfer(new_key(), {"from": payer, "to": well[100], "amount": 1})
-        return int(1000 * (time.time() - asked)) if isinstance(outcome, Committed) else 99999
+        outcome = await client.transfer(
+            new_key(), {"from": payer, "to": well[100], "amount": 1}
+        )
+        return (
+            int(1000 * (time.time() - asked))
+            if isinstance(outcome, Committed)
+            else 99999
+        )
 
     for step in range(400):
         await asyncio.sleep(began + step / 20 - time.time())

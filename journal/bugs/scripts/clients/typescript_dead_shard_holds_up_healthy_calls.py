@@ -12,7 +12,9 @@ def voters(p):
 
 victims = list(voters("0") - voters("1"))[:2]
 len(victims) == 2 or give_up("the shards share their nodes")
-c.urls = [u for n, u in enumerate(c.urls) if n not in victims] + [c.urls[n] for n in victims]
+c.urls = [u for n, u in enumerate(c.urls) if n not in victims] + [
+    c.urls[n] for n in victims
+]
 c.signal(signal.SIGSTOP, *victims)
 time.sleep(4)
 times = typescript(
@@ -29,4 +31,7 @@ for (let step = 0; step < 300; step++) {
 console.log(JSON.stringify(await Promise.all(tasks))); process.exit(0);""",
 )
 late = sum(ms > 1000 for ms in times)
-verdict(late > 15, f"{late} of 300 holds on the healthy shard took over 1 s; {times.count(99999)} ended unknown; median {sorted(times)[150]} ms")
+verdict(
+    late > 15,
+    f"{late} of 300 holds on the healthy shard took over 1 s; {times.count(99999)} ended unknown; median {sorted(times)[150]} ms",
+)

@@ -15,4 +15,7 @@ kinds.push((await new Client(urls, token).transfer(newKey(), { from: "3", to: "4
 console.log(JSON.stringify(kinds));""",
 )
 paid, by_gate = FUNDS - c.balance(1), FUNDS - c.balance(3)
-verdict(paid > 700 or by_gate, f"{got}: {paid} was paid under a cap of 700, and {by_gate} by a token whose max_amount was 500")
+verdict(
+    paid > 700 or by_gate,
+    f"{got}: {paid} was paid under a cap of 700, and {by_gate} by a token whose max_amount was 500",
+)

@@ -16,4 +16,8 @@ let entries = 0;
 for await (const _ of statement) entries++;
 console.log(JSON.stringify([seen.size, all.size, entries]));""",
 )
-verdict(ids[0] < ids[1] or not ids[2], "the followers of 0 and 1 caught up with %d of %d events; a statement since 1970 had %d of 1 entries" % tuple(ids))
+verdict(
+    ids[0] < ids[1] or not ids[2],
+    "the followers of 0 and 1 caught up with %d of %d events; a statement since 1970 had %d of 1 entries"
+    % tuple(ids),
+)

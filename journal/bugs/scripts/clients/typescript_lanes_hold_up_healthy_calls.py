@@ -6,7 +6,9 @@ from harness import Cluster, give_up, os, time, typescript, verdict
 c = Cluster(flags=["--retry-window", "2s"]).found(300)
 time.sleep(15)
 os.rename(f"{c.folder}/archive", f"{c.folder}/away")
-c.call(0, "GET", "accounts/1/entries")[0] == 503 or give_up("a statement does not need the archive")
+c.call(0, "GET", "accounts/1/entries")[0] == 503 or give_up(
+    "a statement does not need the archive"
+)
 looks, events = typescript(
     c,
     """

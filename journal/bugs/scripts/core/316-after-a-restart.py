@@ -29,5 +29,17 @@ time.sleep(3)
 status = c.pay(up[0], rider, shop, 1, key(3600))[0]
 [c.faults(n) for n in up]
 time.sleep(2)
-ahead = seconds_of(until(lambda: c.api(up[0], "GET", "/v1/accounts/1001/entries")[1].get("entries"), 20, "no statement")[0]["time"]) - time.time()
-verdict(ahead > 2, f"a key from an hour ahead got {status}, and the latest entry is dated {ahead:+.0f} s from now")
+ahead = (
+    seconds_of(
+        until(
+            lambda: c.api(up[0], "GET", "/v1/accounts/1001/entries")[1].get("entries"),
+            20,
+            "no statement",
+        )[0]["time"]
+    )
+    - time.time()
+)
+verdict(
+    ahead > 2,
+    f"a key from an hour ahead got {status}, and the latest entry is dated {ahead:+.0f} s from now",
+)

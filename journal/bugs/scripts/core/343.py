@@ -11,11 +11,23 @@ rider, shop = c.open(1001, 100), c.open(1002)
 [dead] = [n for n in (1, 4) if (n in c.root()[1]) != CONTROL]
 c.kill(dead)
 time.sleep(5)
-say(f"n{dead} is listed as", [n["state"] for n in c.api(0, "GET", "/v1/nodes")[1]["nodes"] if n["name"] == f"n{dead}"])
-code, text = (1, "not sent") if "--no-order" in sys.argv else c.cli("policy", "--replicas", "5")
+say(
+    f"n{dead} is listed as",
+    [
+        n["state"]
+        for n in c.api(0, "GET", "/v1/nodes")[1]["nodes"]
+        if n["name"] == f"n{dead}"
+    ],
+)
+code, text = (
+    (1, "not sent") if "--no-order" in sys.argv else c.cli("policy", "--replicas", "5")
+)
 say("policy --replicas 5:", code, text.splitlines()[-1])
 time.sleep(25)
 say("voters", c.root()[1])
 c.kill(0, 3)
 status = c.outcome(10, 2, rider, shop, 1)[0]
-verdict(code == 0 and status != 201, f"the order exited with {code}; after the loss of zone a, a payment gets {status}")
+verdict(
+    code == 0 and status != 201,
+    f"the order exited with {code}; after the loss of zone a, a payment gets {status}",
+)

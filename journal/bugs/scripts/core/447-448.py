@@ -21,7 +21,19 @@ import struct
 
 MODE = sys.argv[1]
 old, new = Cluster(3), Cluster(3)
-subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", old.dir + "/clock.so", os.path.dirname(os.path.abspath(__file__)) + "/clock.c", "-ldl"], check=True)
+subprocess.run(
+    [
+        "cc",
+        "-shared",
+        "-fPIC",
+        "-O2",
+        "-o",
+        old.dir + "/clock.so",
+        os.path.dirname(os.path.abspath(__file__)) + "/clock.c",
+        "-ldl",
+    ],
+    check=True,
+)
 
 
 def shift(node, seconds):
@@ -31,16 +43,32 @@ def shift(node, seconds):
 
 
 [shift(n, 0) for n in range(3)]
-old.envs = {n: {"LD_PRELOAD": old.dir + "/clock.so", "SYNC_FAULT": f"{old.dir}/c{n}"} for n in range(3)}
+old.envs = {
+    n: {"LD_PRELOAD": old.dir + "/clock.so", "SYNC_FAULT": f"{old.dir}/c{n}"}
+    for n in range(3)
+}
 old.up("--lease", "8s")
 rider, shop, kiosk = old.open(1001, 100), old.open(1002), old.open(1003)
 time.sleep(4)
 backup = re.findall(r"^\d{8}-\d+-\d+$", old.cli("backup")[1], re.M)[-1]
-cluster = old.cli("backups", "list", "--from", old.archive)[1].splitlines()[0].split()[-1].rstrip(":")
+cluster = (
+    old.cli("backups", "list", "--from", old.archive)[1]
+    .splitlines()[0]
+    .split()[-1]
+    .rstrip(":")
+)
 leader, voters = old.root()
 second, third = (n for n in voters if n != leader)
 for n in voters:
-    old.faults(n, without_archive=True, skew_ms=-60_000 if (n, MODE) == (second, "behind") else 3600_000 if (n, MODE) == (third, "440") else 0)
+    old.faults(
+        n,
+        without_archive=True,
+        skew_ms=-60_000
+        if (n, MODE) == (second, "behind")
+        else 3600_000
+        if (n, MODE) == (third, "440")
+        else 0,
+    )
 time.sleep(1.5)
 frozen = [leader, second] if MODE in ("paused", "awake") else [leader]
 stopped = frozen + [third] * (MODE == "paused")
@@ -49,7 +77,20 @@ if len(frozen) == 1:
 [old.procs[n].send_signal(signal.SIGSTOP) for n in stopped]
 time.sleep(0.02)
 began = time.time()
-need(new.cli("init", *new.where(0), "--restore", backup, "--from", old.archive, "--replace", cluster)[0] == 0, "no restore")
+need(
+    new.cli(
+        "init",
+        *new.where(0),
+        "--restore",
+        backup,
+        "--from",
+        old.archive,
+        "--replace",
+        cluster,
+    )[0]
+    == 0,
+    "no restore",
+)
 new.start()
 need(new.outcome(60, 0, rider, shop, 100)[0] == 201, "the replacement does not serve")
 say("the replacement has paid the rider's 100 to the shop")

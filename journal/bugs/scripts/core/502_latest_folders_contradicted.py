@@ -22,8 +22,15 @@ def findings():
     return [f["code"] for f in c.api(0, "GET", "/v1/status")[1].get("findings", [])]
 
 
-[p.send_signal(signal.SIGSTOP) for p in c.procs.values()]  # Snapshots of running volumes.
-[p.wait() for p in [subprocess.Popen(["cp", "-a", c.data(n), c.data(n) + ".old"]) for n in range(3)]]
+[
+    p.send_signal(signal.SIGSTOP) for p in c.procs.values()
+]  # Snapshots of running volumes.
+[
+    p.wait()
+    for p in [
+        subprocess.Popen(["cp", "-a", c.data(n), c.data(n) + ".old"]) for n in range(3)
+    ]
+]
 [p.send_signal(signal.SIGCONT) for p in c.procs.values()]
 for _ in range(14):
     need(c.outcome(10, 0, rider, shop, 10)[0] == 201, "no payment")
@@ -35,7 +42,9 @@ for n in range(3):
     os.rename(c.data(n), c.data(n) + ".latest")
     os.rename(c.data(n) + ".old", c.data(n))
 c.start()
-until(lambda: "shard_outdated" in findings(), 30, "the old copies were not found outdated")
+until(
+    lambda: "shard_outdated" in findings(), 30, "the old copies were not found outdated"
+)
 
 
 def back(n):
@@ -63,4 +72,7 @@ c.kill()
 [back(n) for n in range(3)]
 c.start()
 account = until(lambda: c.account(0, rider), 20)
-verdict((account or {}).get("balance") != 860, f"on all three latest folders, a read gives {account}, and status finds {findings()}")
+verdict(
+    (account or {}).get("balance") != 860,
+    f"on all three latest folders, a read gives {account}, and status finds {findings()}",
+)

@@ -41,7 +41,10 @@ for n in range(3):
     os.rename(c.data(n) + ".old", c.data(n))
 if "--young" in sys.argv:
     c.start()
-    [until(lambda: c.account(0, rider), 20, "the copies do not serve") for _ in range(3)]
+    [
+        until(lambda: c.account(0, rider), 20, "the copies do not serve")
+        for _ in range(3)
+    ]
     c.kill()
 elif "--waiting" in sys.argv or "--restarted" in sys.argv:
     os.rename(c.archive, c.archive + ".away")
@@ -56,7 +59,10 @@ elif SERVED:
     c.start()
     until(lambda: "awaits_archive" in findings(), 30, "no wait for the archive")
     c.cli("trust", "--without-archive")
-    [until(lambda: c.account(0, rider), 20, "the copies do not serve") for _ in range(3)]
+    [
+        until(lambda: c.account(0, rider), 20, "the copies do not serve")
+        for _ in range(3)
+    ]
     c.kill()
     os.rename(c.archive + ".away", c.archive)
 else:
@@ -69,11 +75,24 @@ for n in 0, 1:
 if CONTROL:
     shutil.rmtree(c.data(2))
 c.start()
-need(until(lambda: c.account(0, rider), 20) or CONTROL and c.cli("trust", "--lost", "n2"), f"the latest folders do not serve: {findings()}")
+need(
+    until(lambda: c.account(0, rider), 20)
+    or CONTROL
+    and c.cli("trust", "--lost", "n2"),
+    f"the latest folders do not serve: {findings()}",
+)
 for _ in range(14):
     need(c.outcome(20, 0, rider, shop, 10)[0] == 201, "no payment")
     time.sleep(1)
-say("balance", c.account(0, rider)["balance"], "/readyz", c.api(0, "GET", "/readyz")[0], findings(), "n2 runs:", c.procs[2].poll() is None)
+say(
+    "balance",
+    c.account(0, rider)["balance"],
+    "/readyz",
+    c.api(0, "GET", "/readyz")[0],
+    findings(),
+    "n2 runs:",
+    c.procs[2].poll() is None,
+)
 for _ in range(10):
     gone = c.root()[0]
     other = (gone + 1) % 2
@@ -88,7 +107,10 @@ for _ in range(10):
         break
     c.start(gone)
     time.sleep(1.5)
-need(leader == 2, f"n2 never led: {findings(other)} " + open(c.dir + "/n2.log").read()[-300:])
+need(
+    leader == 2,
+    f"n2 never led: {findings(other)} " + open(c.dir + "/n2.log").read()[-300:],
+)
 spent = c.pay(other, rider, shop, 721)[0]
 verdict(
     (account or {}).get("balance") != 720,

@@ -3,23 +3,57 @@ One follower is away for about 4 s. Meanwhile the leader's machine is reverted t
 The other follower has everything, and is in reach when the leader wakes. The archive is a fast local folder.
 --control only pauses the leader. With --no-laggard the follower goes away only after the last payment."""
 
-from harness import CONTROL, Machines, http, json, key, need, os, say, shutil, signal, subprocess, sys, time, until, verdict
+from harness import (
+    CONTROL,
+    Machines,
+    http,
+    json,
+    key,
+    need,
+    os,
+    say,
+    shutil,
+    signal,
+    subprocess,
+    sys,
+    time,
+    until,
+    verdict,
+)
 
 MODE, LAGS = "norevert" if CONTROL else "paused", "--no-laggard" not in sys.argv
 c = Machines(3).up()
-subprocess.run(["cc", "-w", "-O2", "-o", c.dir + "/snapshot", os.path.dirname(os.path.abspath(__file__)) + "/snapshot.c"], check=True)
+subprocess.run(
+    [
+        "cc",
+        "-w",
+        "-O2",
+        "-o",
+        c.dir + "/snapshot",
+        os.path.dirname(os.path.abspath(__file__)) + "/snapshot.c",
+    ],
+    check=True,
+)
 rider, shop = c.open(1001, 1000), c.open(1002)
 time.sleep(1)
 leader, voters = c.root()
 second, third = (n for n in voters if n != leader)
-DELAY = {"secs": 0, "nanos": int(float(os.environ.get("RTT_MS", 5)) * 1e6)}  # The round trip between the nodes.
+DELAY = {
+    "secs": 0,
+    "nanos": int(float(os.environ.get("RTT_MS", 5)) * 1e6),
+}  # The round trip between the nodes.
 for n in (second, third):
     c.faults(n, delay=DELAY)
 link, paid = http.client.HTTPConnection("127.0.0.1", c.http(leader), timeout=10), []
 
 
 def send(amount):
-    link.request("POST", "/v1/transfers", json.dumps({"from": "1001", "to": "1002", "amount": amount}), {"Idempotency-Key": key()})
+    link.request(
+        "POST",
+        "/v1/transfers",
+        json.dumps({"from": "1001", "to": "1002", "amount": amount}),
+        {"Idempotency-Key": key()},
+    )
 
 
 def answer():
@@ -31,11 +65,21 @@ def answer():
 
 
 def files():
-    return [os.path.join(p, f) for top in (c.data(leader), c.witness(leader)) for p, _, fs in os.walk(top) for f in fs if os.path.isfile(os.path.join(p, f))]
+    return [
+        os.path.join(p, f)
+        for top in (c.data(leader), c.witness(leader))
+        for p, _, fs in os.walk(top)
+        for f in fs
+        if os.path.isfile(os.path.join(p, f))
+    ]
 
 
 hypervisor = subprocess.Popen(
-    ["nice", "-n", "-15", c.dir + "/snapshot", str(c.procs[leader].pid)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1
+    ["nice", "-n", "-15", c.dir + "/snapshot", str(c.procs[leader].pid)],
+    stdin=subprocess.PIPE,
+    stdout=subprocess.PIPE,
+    text=True,
+    bufsize=1,
 )
 
 
@@ -46,7 +90,16 @@ def order():
 
 
 def rest():
-    until(lambda: subprocess.getoutput(f"cat /proc/{c.procs[leader].pid}/task/*/comm | grep -cE 'archive|search'") == "2", 20, "its short-lived threads go on")
+    until(
+        lambda: (
+            subprocess.getoutput(
+                f"cat /proc/{c.procs[leader].pid}/task/*/comm | grep -cE 'archive|search'"
+            )
+            == "2"
+        ),
+        20,
+        "its short-lived threads go on",
+    )
 
 
 send(1)
@@ -70,7 +123,9 @@ rest()
 c.stop([third, leader] if MODE in ("paused", "norevert") else [leader])
 if MODE != "quick":
     for n in set(voters) - set(c.stopped):
-        c.faults(n, mute_to="All")  # A machine that is off queues no packets, as a stopped process does.
+        c.faults(
+            n, mute_to="All"
+        )  # A machine that is off queues no packets, as a stopped process does.
 if MODE != "norevert":
     order()
     c.stopped_at = taken
@@ -95,11 +150,17 @@ say("all three run again; the next payment gets", answer())
 c.faults(second)
 time.sleep(2)
 if os.environ.get("LOGS"):
-    os.system(f"grep -v 'event=.slow' {c.dir}/n?.log | cut -d/ -f6- | sort -t: -k2 | tail -6 | cut -c1-220")
+    os.system(
+        f"grep -v 'event=.slow' {c.dir}/n?.log | cut -d/ -f6- | sort -t: -k2 | tail -6 | cut -c1-220"
+    )
 
 
 def findings():
-    return [(f["code"], f["advice"]) for f in c.api(second, "GET", "/v1/status")[1].get("findings", []) if f["severity"] == "critical"]
+    return [
+        (f["code"], f["advice"])
+        for f in c.api(second, "GET", "/v1/status")[1].get("findings", [])
+        if f["severity"] == "critical"
+    ]
 
 
 if c.outcome(30, second, rider, shop, 1)[0] != 201:
@@ -109,9 +170,16 @@ if c.outcome(30, second, rider, shop, 1)[0] != 201:
     c.set_right([leader])
     c.start()
     status = c.outcome(20, second, rider, shop, 1)[0]
-    verdict(True, f"the shard has stopped. With the reverted node wiped and all restarted, a payment gets {status}; {findings()}")
+    verdict(
+        True,
+        f"the shard has stopped. With the reverted node wiped and all restarted, a payment gets {status}; {findings()}",
+    )
 for _ in range(3):
-    entries = until(lambda: c.api(second, "GET", "/v1/accounts/1001/entries")[1].get("entries"), 20, "no statement")
+    entries = until(
+        lambda: c.api(second, "GET", "/v1/accounts/1001/entries")[1].get("entries"),
+        20,
+        "no statement",
+    )
     if not set(paid) <= {e["transfer"] for e in entries}:
         verdict(True, f"a payment is lost: {paid} {entries}")
     n = c.root()[0]

@@ -26,7 +26,9 @@ old, new = Machines(3), Cluster(3)
 holder = subprocess.Popen(["unshare", "--mount", "sleep", "900"])
 atexit.register(holder.kill)
 time.sleep(1)
-old.enter = dict.fromkeys(range(old.count), ["nsenter", "--mount", "--target", str(holder.pid)])  # These machines have mounts of their own.
+old.enter = dict.fromkeys(
+    range(old.count), ["nsenter", "--mount", "--target", str(holder.pid)]
+)  # These machines have mounts of their own.
 old.up("--lease", "20s")
 rider, shop, kiosk = old.open(1001, 100), old.open(1002), old.open(1003)
 time.sleep(2)
@@ -47,7 +49,9 @@ cluster = (
 need(old.root()[0] == leader, "the lead has moved")
 say("status:", old.api(leader, "GET", "/v1/status")[1]["health"])
 # The old machines lose the archive and its fence, as with a lost mount.
-subprocess.run([*old.enter[0], "mount", "-t", "tmpfs", "empty", old.archive], check=True)
+subprocess.run(
+    [*old.enter[0], "mount", "-t", "tmpfs", "empty", old.archive], check=True
+)
 time.sleep(0.5)
 frozen = [leader] if os.environ.get("ALONE") else [leader, third]
 if third not in frozen:

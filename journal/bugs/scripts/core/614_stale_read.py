@@ -3,18 +3,51 @@ while its followers are paused, and is asked for the balance. --control sends no
 Needs cc, x86-64 and root."""
 
 import harness
-from harness import CONTROL, Machines, http, json, key, need, os, say, subprocess, sys, time, until, verdict
+from harness import (
+    CONTROL,
+    Machines,
+    http,
+    json,
+    key,
+    need,
+    os,
+    say,
+    subprocess,
+    sys,
+    time,
+    until,
+    verdict,
+)
 
 c = Machines(3).up()
-subprocess.run(["cc", "-w", "-O2", "-o", c.dir + "/snapshot", os.path.dirname(harness.__file__) + "/snapshot.c"], check=True)
+subprocess.run(
+    [
+        "cc",
+        "-w",
+        "-O2",
+        "-o",
+        c.dir + "/snapshot",
+        os.path.dirname(harness.__file__) + "/snapshot.c",
+    ],
+    check=True,
+)
 c.open(1001, 1000), c.open(1002)
 time.sleep(1)
 leader, voters = c.root()
 followers = [n for n in voters if n != leader]
 for n in followers:
     c.faults(n, delay={"secs": 0, "nanos": 20 * 10**6})
-reads, pays = (http.client.HTTPConnection("127.0.0.1", c.http(leader), timeout=10) for _ in range(2))
-hypervisor = subprocess.Popen([c.dir + "/snapshot", str(c.procs[leader].pid)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+reads, pays = (
+    http.client.HTTPConnection("127.0.0.1", c.http(leader), timeout=10)
+    for _ in range(2)
+)
+hypervisor = subprocess.Popen(
+    [c.dir + "/snapshot", str(c.procs[leader].pid)],
+    stdin=subprocess.PIPE,
+    stdout=subprocess.PIPE,
+    text=True,
+    bufsize=1,
+)
 
 
 def read():
@@ -22,7 +55,12 @@ def read():
 
 
 def pay(amount):
-    pays.request("POST", "/v1/transfers", json.dumps({"from": "1001", "to": "1002", "amount": amount}), {"Idempotency-Key": key()})
+    pays.request(
+        "POST",
+        "/v1/transfers",
+        json.dumps({"from": "1001", "to": "1002", "amount": amount}),
+        {"Idempotency-Key": key()},
+    )
 
 
 def answer(link):
@@ -30,7 +68,13 @@ def answer(link):
 
 
 def files():
-    return [os.path.join(p, f) for top in (c.data(leader), c.witness(leader)) for p, _, fs in os.walk(top) for f in fs if os.path.isfile(os.path.join(p, f))]
+    return [
+        os.path.join(p, f)
+        for top in (c.data(leader), c.witness(leader))
+        for p, _, fs in os.walk(top)
+        for f in fs
+        if os.path.isfile(os.path.join(p, f))
+    ]
 
 
 def order():
@@ -41,7 +85,16 @@ def order():
 
 pay(1), answer(pays), read(), answer(reads)
 time.sleep(3)
-until(lambda: subprocess.getoutput(f"cat /proc/{c.procs[leader].pid}/task/*/comm | grep -cE 'archive|search'") == "2", 20, "its short-lived threads go on")
+until(
+    lambda: (
+        subprocess.getoutput(
+            f"cat /proc/{c.procs[leader].pid}/task/*/comm | grep -cE 'archive|search'"
+        )
+        == "2"
+    ),
+    20,
+    "its short-lived threads go on",
+)
 c.stop([*followers, leader])
 taken = c.stopped_at
 order()
@@ -76,5 +129,17 @@ others = [c.api(n, "GET", "/v1/accounts/1001")[1].get("balance") for n in follow
 pay(1)
 third = answer(pays).get("status")
 read()
-say("2 s later:", second.get("balance"), "and at the other nodes:", others, "; a payment of 1 is", third, "and leaves", answer(reads).get("balance"))
-verdict(first.get("balance") == 999, f"900 of 999 was settled, and a later read gives {first.get('balance', first)}")
+say(
+    "2 s later:",
+    second.get("balance"),
+    "and at the other nodes:",
+    others,
+    "; a payment of 1 is",
+    third,
+    "and leaves",
+    answer(reads).get("balance"),
+)
+verdict(
+    first.get("balance") == 999,
+    f"900 of 999 was settled, and a later read gives {first.get('balance', first)}",
+)

@@ -3,20 +3,55 @@ The leader's machine is reverted, the other follower is cut off instead, 900 is 
 --control has format 5. OLD names 158f405f. Needs cc, x86-64 and root."""
 
 import harness
-from harness import CONTROL, Machines, http, json, key, need, os, say, subprocess, sys, time, until, verdict
+from harness import (
+    CONTROL,
+    Machines,
+    http,
+    json,
+    key,
+    need,
+    os,
+    say,
+    subprocess,
+    sys,
+    time,
+    until,
+    verdict,
+)
 
 c = Machines(3)
 run = subprocess.run
 if not CONTROL:  # Only `init` is the old program's.
-    subprocess.run = lambda words, **more: run([os.environ["OLD"], *words[1:]] if words[1] == "init" else words, **more)
+    subprocess.run = lambda words, **more: run(
+        [os.environ["OLD"], *words[1:]] if words[1] == "init" else words, **more
+    )
 c.up()
-subprocess.run(["cc", "-w", "-O2", "-o", c.dir + "/snapshot", os.path.dirname(harness.__file__) + "/snapshot.c"], check=True)
+subprocess.run(
+    [
+        "cc",
+        "-w",
+        "-O2",
+        "-o",
+        c.dir + "/snapshot",
+        os.path.dirname(harness.__file__) + "/snapshot.c",
+    ],
+    check=True,
+)
 c.open(1001, 1000), c.open(1002), c.open(1003)
 time.sleep(1)
 leader, voters = c.root()
 followers = [n for n in voters if n != leader]
-reads, pays = (http.client.HTTPConnection("127.0.0.1", c.http(leader), timeout=10) for _ in range(2))
-hypervisor = subprocess.Popen([c.dir + "/snapshot", str(c.procs[leader].pid)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+reads, pays = (
+    http.client.HTTPConnection("127.0.0.1", c.http(leader), timeout=10)
+    for _ in range(2)
+)
+hypervisor = subprocess.Popen(
+    [c.dir + "/snapshot", str(c.procs[leader].pid)],
+    stdin=subprocess.PIPE,
+    stdout=subprocess.PIPE,
+    text=True,
+    bufsize=1,
+)
 
 
 def read():
@@ -24,7 +59,12 @@ def read():
 
 
 def pay(amount, to=1002):
-    pays.request("POST", "/v1/transfers", json.dumps({"from": "1001", "to": str(to), "amount": amount}), {"Idempotency-Key": key()})
+    pays.request(
+        "POST",
+        "/v1/transfers",
+        json.dumps({"from": "1001", "to": str(to), "amount": amount}),
+        {"Idempotency-Key": key()},
+    )
 
 
 def answer(link):
@@ -32,7 +72,13 @@ def answer(link):
 
 
 def files():
-    return [os.path.join(p, f) for top in (c.data(leader), c.witness(leader)) for p, _, fs in os.walk(top) for f in fs if os.path.isfile(os.path.join(p, f))]
+    return [
+        os.path.join(p, f)
+        for top in (c.data(leader), c.witness(leader))
+        for p, _, fs in os.walk(top)
+        for f in fs
+        if os.path.isfile(os.path.join(p, f))
+    ]
 
 
 def order():
@@ -43,7 +89,16 @@ def order():
 
 pay(1), answer(pays), read(), answer(reads)
 time.sleep(3)
-until(lambda: subprocess.getoutput(f"cat /proc/{c.procs[leader].pid}/task/*/comm | grep -cE 'archive|search'") == "2", 20, "its short-lived threads go on")
+until(
+    lambda: (
+        subprocess.getoutput(
+            f"cat /proc/{c.procs[leader].pid}/task/*/comm | grep -cE 'archive|search'"
+        )
+        == "2"
+    ),
+    20,
+    "its short-lived threads go on",
+)
 
 
 def wake_pay_and_read(to):
@@ -65,7 +120,16 @@ order()
 copy = {f: open(f, "rb").read() for f in files()}
 lost, first, _ = wake_pay_and_read(1002)
 need(first.get("status") == "settled", first)
-until(lambda: subprocess.getoutput(f"cat /proc/{c.procs[leader].pid}/task/*/comm | grep -cE 'archive|search'") == "2", 20, "its short-lived threads go on")
+until(
+    lambda: (
+        subprocess.getoutput(
+            f"cat /proc/{c.procs[leader].pid}/task/*/comm | grep -cE 'archive|search'"
+        )
+        == "2"
+    ),
+    20,
+    "its short-lived threads go on",
+)
 c.faults(followers[1], **CUT)
 c.stop([leader])
 c.stopped, c.stopped_at = [followers[0]], taken - 0.05
@@ -75,7 +139,9 @@ c.faults(followers[0])
 c.stop([followers[0], leader])
 if "--no-revert" not in sys.argv:
     order()
-    c.shift([followers[0]], *[c.stopped_at - taken - lost] * 2)  # Only the leader goes back.
+    c.shift(
+        [followers[0]], *[c.stopped_at - taken - lost] * 2
+    )  # Only the leader goes back.
     c.stopped_at = taken + lost
     for f in files():
         if f not in copy:
@@ -85,8 +151,20 @@ if "--no-revert" not in sys.argv:
                 out.write(copy[f])
                 out.truncate()
 _, second, _ = wake_pay_and_read(1003)
-say("balances:", [c.api(leader, "GET", f"/v1/accounts/{it}", timeout=1)[1].get("balance") for it in (1001, 1002, 1003)])
+say(
+    "balances:",
+    [
+        c.api(leader, "GET", f"/v1/accounts/{it}", timeout=1)[1].get("balance")
+        for it in (1001, 1002, 1003)
+    ],
+)
 c.faults(followers[1])
 time.sleep(2)
-say("with all three:", [f["code"] for f in c.api(leader, "GET", "/v1/status")[1].get("findings", [])])
-verdict(second.get("status") == "settled", f"of 999, 900 to 1002 is {first['status']}, and 900 to 1003 is {second.get('status')}")
+say(
+    "with all three:",
+    [f["code"] for f in c.api(leader, "GET", "/v1/status")[1].get("findings", [])],
+)
+verdict(
+    second.get("status") == "settled",
+    f"of 999, 900 to 1002 is {first['status']}, and 900 to 1003 is {second.get('status')}",
+)

@@ -17,7 +17,9 @@ text = a.must("token", "create", "gate", "--scopes", "pay", "--json")
 token = json.loads(text[text.index("{") :])
 name, original = a.backup(), a.archive
 until(lambda: run(["cp", "-aT", original, copy])[0] == 0, 10, "no copy")
-code, text = b.init("--restore", name, "--from", original, "--replace", a.id, "--nodes", "3")
+code, text = b.init(
+    "--restore", name, "--from", original, "--replace", a.id, "--nodes", "3"
+)
 need(code == 0, text)
 say(a.must("token", "revoke", token["id"]))
 until(lambda: glob.glob(original + "/revoked/*"), 10, "not archived")

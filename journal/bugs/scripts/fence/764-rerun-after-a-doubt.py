@@ -13,7 +13,15 @@ a, b = Cluster(3, ["--fence", F]).up("--fence", F), Cluster(3)
 a.open(1, 100)
 name = a.backup()
 a.kill()
-words = ["--restore", name, "--from", a.archive, "--replace", a.id, *([] if CONTROL else ["--stopped", a.id])]
+words = [
+    "--restore",
+    name,
+    "--from",
+    a.archive,
+    "--replace",
+    a.id,
+    *([] if CONTROL else ["--stopped", a.id]),
+]
 run(["chmod", "-R", "a-w", F])
 code, text = b.init(*words)
 run(["chmod", "-R", "u+w", F])

@@ -28,9 +28,14 @@ say(code, text)
 code == 0 or verdict(False, "the declaration is refused")
 until(lambda: b.cli("audit")[0] == 0, 90, "the replacement does not serve")
 say("the new cluster:", b.pay(1, 2, 100))
-os.rename(a.archive, a.archive + ".away")  # The old nodes wake during an outage of their archive.
+os.rename(
+    a.archive, a.archive + ".away"
+)  # The old nodes wake during an outage of their archive.
 for process in a.procs.values():
     process.send_signal(signal.SIGCONT)
 id = key()
-say("the old cluster:", until(lambda: (lambda got: got[0] == 201 and got)(a.pay_once(1, 3, 100, id)), 5))
+say(
+    "the old cluster:",
+    until(lambda: (lambda got: got[0] == 201 and got)(a.pay_once(1, 3, 100, id)), 5),
+)
 verdict(True, "--stopped ended the wait though every old node's port takes connections")

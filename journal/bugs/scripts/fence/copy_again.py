@@ -19,6 +19,11 @@ part = "/history" * CONTROL
 need(run(["cp", "-aT", old + part, new + part])[0] == 0, "no copy")
 say(a.cli("fence", "--move-to", new))
 time.sleep(14)
-got = a.api("POST", "/v1/transfers", {"from": "1", "to": "2", "amount": 1}, {"Idempotency-Key": key()})
+got = a.api(
+    "POST",
+    "/v1/transfers",
+    {"from": "1", "to": "2", "amount": 1},
+    {"Idempotency-Key": key()},
+)
 say(a.cli("status")[1][-800:])
 verdict(got[0] != 201, f"the ledger has stopped: {got[0]}")

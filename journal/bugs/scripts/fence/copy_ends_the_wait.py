@@ -18,10 +18,16 @@ token = json.loads(text[text.index("{") :])
 name, original = a.backup(), a.archive
 until(lambda: run(["cp", "-aT", original, copy])[0] == 0, 10, "no copy")
 say("the fence names as the live archive:", open(F + "/leases/archive").read().strip())
-code, text = b.init("--restore", name, "--from", original, "--replace", a.id, "--nodes", "3")
+code, text = b.init(
+    "--restore", name, "--from", original, "--replace", a.id, "--nodes", "3"
+)
 need(code == 0, text)
 say(a.must("token", "revoke", token["id"]))
-until(lambda: glob.glob(original + "/revoked/*") and glob.glob(F + "/revoked/*"), 10, "not archived")
+until(
+    lambda: glob.glob(original + "/revoked/*") and glob.glob(F + "/revoked/*"),
+    10,
+    "not archived",
+)
 a.kill()
 say(
     "revocations in the copy:",
@@ -34,7 +40,9 @@ if not CONTROL:
     os.rename(original, DIR + "/share"), os.rename(copy, original)
 "--absent" in sys.argv and os.rename(original, DIR + "/share")
 b.start()
-until(lambda: b.cli("audit")[0] == 0, 95) or verdict(False, "the replacement waits: " + b.cli("status")[1][-300:])
+until(lambda: b.cli("audit")[0] == 0, 95) or verdict(
+    False, "the replacement waits: " + b.cli("status")[1][-300:]
+)
 b.cli("resume"), time.sleep(5)
 code, text = b.cli("pay", 1, 2, 1, env={"PENNYRAIL_TOKEN": token["token"]})
 say(text)
@@ -43,6 +51,7 @@ if code == 0:
     CONTROL or (os.rename(original, copy), os.rename(DIR + "/share", original))
     time.sleep(35)
     say(
-        "35 s after the fence and the archive are back:", b.cli("pay", 1, 2, 1, env={"PENNYRAIL_TOKEN": token["token"]})
+        "35 s after the fence and the archive are back:",
+        b.cli("pay", 1, 2, 1, env={"PENNYRAIL_TOKEN": token["token"]}),
     )
 verdict(code == 0, "the revoked token pays in the replacement")

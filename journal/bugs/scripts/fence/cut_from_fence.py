@@ -9,8 +9,14 @@ from harness import CONTROL, DIR, need, run, say, spawn, until, verdict
 from secured import cluster, token
 import harness
 
-holder = spawn(["unshare", "-m", "--propagation", "private", "sleep", "600"], DIR + "/mounts.log")
-until(lambda: open(f"/proc/{holder.pid}/comm").read() == "sleep\n", 5, "no mount namespace")
+holder = spawn(
+    ["unshare", "-m", "--propagation", "private", "sleep", "600"], DIR + "/mounts.log"
+)
+until(
+    lambda: open(f"/proc/{holder.pid}/comm").read() == "sleep\n",
+    5,
+    "no mount namespace",
+)
 inside = ["nsenter", "-m", "-t", str(holder.pid)]
 a, b = cluster("/fence-a"), cluster("/fence-b")
 harness.spawn = lambda command, *more: spawn(inside + command, *more)
@@ -21,7 +27,9 @@ gate = token(a, "gate", "--scopes", "pay")
 name = a.backup()
 for place in (DIR + "/fence-a", a.archive):
     need(run(inside + ["mount", "-t", "tmpfs", "none", place])[0] == 0, "no mount")
-code, text = b.init("--restore", name, "--from", a.archive, "--replace", a.id, "--nodes", "3")
+code, text = b.init(
+    "--restore", name, "--from", a.archive, "--replace", a.id, "--nodes", "3"
+)
 need(code == 0, text)
 b.start()
 time.sleep(8)

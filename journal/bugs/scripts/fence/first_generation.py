@@ -6,7 +6,9 @@ import time
 from harness import BIN, CONTROL, Cluster, DIR, PREVIOUS, need, run, say, until, verdict
 
 F = DIR + "/fence"
-a = Cluster(3, ["--fence", F, "--retry-window", "2s"], program=PREVIOUS).up("--fence", F)
+a = Cluster(3, ["--fence", F, "--retry-window", "2s"], program=PREVIOUS).up(
+    "--fence", F
+)
 a.open(1, 100), a.open(2)
 a.kill(how=signal.SIGTERM)
 old, new = a.archive, DIR + "/new"

@@ -11,7 +11,11 @@ need(run([BIN, "credentials", keys, "--hosts", "127.0.0.1"])[0] == 0, "no creden
 
 
 def cluster(fence):
-    c = Cluster(3, ["--credentials", keys + "/node"], env={"PENNYRAIL_CA": keys + "/ca.pem", "PENNYRAIL_FENCE": DIR + fence})
+    c = Cluster(
+        3,
+        ["--credentials", keys + "/node"],
+        env={"PENNYRAIL_CA": keys + "/ca.pem", "PENNYRAIL_FENCE": DIR + fence},
+    )
     c.token = open(keys + "/admin.token").read().strip()
     return c
 
@@ -19,7 +23,11 @@ def cluster(fence):
 a, b = cluster("/fence-a"), cluster("/fence-b")
 need(a.init()[0] == 0, "no cluster")
 a.start()
-until(lambda: a.cli("currency", "PNY", 10**6)[0] == 0 and a.cli("status")[0] == 0, 60, "no currency")
+until(
+    lambda: a.cli("currency", "PNY", 10**6)[0] == 0 and a.cli("status")[0] == 0,
+    60,
+    "no currency",
+)
 a.must("open", 1, "PNY")
 a.must("open", 2, "PNY")
 a.must("pay", "reserve:PNY", 1, 100)
@@ -31,13 +39,22 @@ until(lambda: run(["cp", "-aT", a.archive, copy])[0] == 0, 10, "no copy")
 
 def revoke():
     say(a.must("token", "revoke", token["id"]))
-    until(lambda: glob.glob(a.archive + "/revoked/*") and glob.glob(DIR + "/fence-a/revoked/*"), 10, "not archived")
+    until(
+        lambda: (
+            glob.glob(a.archive + "/revoked/*")
+            and glob.glob(DIR + "/fence-a/revoked/*")
+        ),
+        10,
+        "not archived",
+    )
     say("the revocation is in the archive and at the fence's place")
 
 
 if CONTROL:
     revoke()
-code, text = b.init("--restore", name, "--from", copy, "--replace", a.id, "--nodes", "3")
+code, text = b.init(
+    "--restore", name, "--from", copy, "--replace", a.id, "--nodes", "3"
+)
 need(code == 0, text)
 say("restored")
 if not CONTROL:

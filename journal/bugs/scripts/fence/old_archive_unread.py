@@ -12,7 +12,17 @@ name = a.backup()
 until(lambda: run(["cp", "-aT", a.archive, copy])[0] == 0, 10, "no copy")
 shutil.rmtree(F)
 code, text = b.init(
-    "--restore", name, "--from", copy, "--replace", a.id, "--destroyed", a.id, "--without-fence", "--nodes", "3"
+    "--restore",
+    name,
+    "--from",
+    copy,
+    "--replace",
+    a.id,
+    "--destroyed",
+    a.id,
+    "--without-fence",
+    "--nodes",
+    "3",
 )
 need(code == 0 and "takes connections" in text, text)
 say(text)

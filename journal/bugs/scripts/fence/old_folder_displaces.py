@@ -9,7 +9,9 @@ import time
 from harness import BIN, CONTROL, Cluster, DIR, PREVIOUS, need, run, say, until, verdict
 
 F = DIR + "/fence"
-a = Cluster(3, ["--fence", F, "--retry-window", "2s"], program=PREVIOUS).up("--fence", F)
+a = Cluster(3, ["--fence", F, "--retry-window", "2s"], program=PREVIOUS).up(
+    "--fence", F
+)
 a.open(1, 1000), a.open(2), a.backup(), time.sleep(8)
 old, new = a.archive, DIR + "/new"
 need(run(["cp", "-a", old, new])[0] == 0, "no copy")
@@ -27,7 +29,10 @@ def files(place):
 def show(when):
     say(
         when,
-        {name: (read(it + "/leases/generation"), files(it)) for name, it in (("true", new), ("old", old))},
+        {
+            name: (read(it + "/leases/generation"), files(it))
+            for name, it in (("true", new), ("old", old))
+        },
         "latest",
         read(F + "/leases/latest-generation"),
     )
@@ -46,7 +51,10 @@ for node in {0, 1, 2} - {last}:
 time.sleep(3), show("two nodes are upgraded; (generation, files):")
 if not CONTROL:
     before = files(old)
-    a.pay(1, 2, 1), until(lambda: files(old) > before, 20, "nothing went to the old folder")
+    (
+        a.pay(1, 2, 1),
+        until(lambda: files(old) > before, 20, "nothing went to the old folder"),
+    )
 a.archive = old
 a.kill(last, how=signal.SIGTERM), a.start(last)  # The lead passes to an upgraded node.
 a.archive, a.program = new, BIN

@@ -11,7 +11,9 @@ name = a.backup()
 a.kill(how=signal.SIGTERM)
 b = Cluster(5)
 b.ports[:3] = a.ports
-code, text = b.init("--restore", name, "--from", a.archive, "--replace", a.id, "--stopped", a.id)
+code, text = b.init(
+    "--restore", name, "--from", a.archive, "--replace", a.id, "--stopped", a.id
+)
 need(code == 0, text)
 if not CONTROL:
     a.archive = b.archive
@@ -20,7 +22,13 @@ b.start(0, 3, 4)
 until(lambda: b.cli("audit")[0] == 0, 60, "the replacement does not serve")
 time.sleep(40)
 got = [
-    c.api("POST", "/v1/transfers", {"from": "1", "to": to, "amount": 100}, {"Idempotency-Key": key()})[0] for c, to in ((a, "2"), (b, "3"))
+    c.api(
+        "POST",
+        "/v1/transfers",
+        {"from": "1", "to": to, "amount": 100},
+        {"Idempotency-Key": key()},
+    )[0]
+    for c, to in ((a, "2"), (b, "3"))
 ]
 say("/servez of an old node:", a.api("GET", "/servez")[0], a.log(1)[-900:])
 verdict(got == [201, 201], f"both clusters spend the same 100: {got}")

@@ -7,7 +7,18 @@ import shutil
 import sys
 import time
 import signal
-from harness import CONTROL, Cluster, DIR, accounts_under, key, need, run, say, until, verdict
+from harness import (
+    CONTROL,
+    Cluster,
+    DIR,
+    accounts_under,
+    key,
+    need,
+    run,
+    say,
+    until,
+    verdict,
+)
 
 third = ["--fence", DIR + "/fence"] if "--third" in sys.argv else []
 c = Cluster(3, ["--retry-window", "2s", *third]).up(*third)
@@ -25,7 +36,11 @@ c.start(1, 2)
 until(lambda: c.cli("audit")[0] == 0, 60, "the cluster does not serve")
 if until(lambda: "has been moved" in c.cli("status")[1], 5):
     verdict(False, "status names the node, which writes nothing")
-until(lambda: any(s.get("leader") == "n0" for s in c.shards().values()), 60, "n0 leads nothing")
+until(
+    lambda: any(s.get("leader") == "n0" for s in c.shards().values()),
+    60,
+    "n0 leads nothing",
+)
 paid = []
 for _ in range(5):
     for i, a in enumerate(accts):
@@ -38,7 +53,10 @@ say("status, 20 s after the move:", c.cli("status"))
 
 
 def files(d):
-    return {os.path.relpath(f, d) for f in glob.glob(d + "/history/date=*/**/*.parquet", recursive=True)}
+    return {
+        os.path.relpath(f, d)
+        for f in glob.glob(d + "/history/date=*/**/*.parquet", recursive=True)
+    }
 
 
 only_old = files(old) - files(new)

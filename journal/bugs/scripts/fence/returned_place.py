@@ -28,11 +28,21 @@ a.start()
 a.well()
 time.sleep(4)
 b = Cluster(3)
-code, text = b.init("--restore", name, "--from", copy, "--replace", a.id, "--nodes", "3")
+code, text = b.init(
+    "--restore", name, "--from", copy, "--replace", a.id, "--nodes", "3"
+)
 need(code == 0, text)
 say([line for line in text.splitlines() if "fenced" in line])
 b.start()
 until(lambda: b.cli("audit")[0] == 0, 20)
 time.sleep(5)
-got = [c.api("POST", "/v1/transfers", {"from": "1", "to": to, "amount": 100}, {"Idempotency-Key": key()})[0] for c, to in ((a, "2"), (b, "3"))]
+got = [
+    c.api(
+        "POST",
+        "/v1/transfers",
+        {"from": "1", "to": to, "amount": 100},
+        {"Idempotency-Key": key()},
+    )[0]
+    for c, to in ((a, "2"), (b, "3"))
+]
 verdict(got == [201, 201], f"both clusters spend the same 100: {got}")

@@ -11,13 +11,30 @@ a.open(1, 100), a.open(2)
 gate = token(a, "gate", "--scopes", "pay")
 name, copy = a.backup(), DIR + "/copy"
 until(lambda: run(["cp", "-aT", a.archive, copy])[0] == 0, 10, "no copy")
-code, text = b.init("--restore", name, "--from", copy, "--replace", a.id, "--nodes", "4")
+code, text = b.init(
+    "--restore", name, "--from", copy, "--replace", a.id, "--nodes", "4"
+)
 need(code == 0, text)
 say(a.must("token", "revoke", gate["id"]))
-until(lambda: glob.glob(a.archive + "/revoked/*") and glob.glob(DIR + "/fence-a/revoked/*"), 10, "not archived")
+until(
+    lambda: (
+        glob.glob(a.archive + "/revoked/*") and glob.glob(DIR + "/fence-a/revoked/*")
+    ),
+    10,
+    "not archived",
+)
 a.kill()
 code, text = c.init(
-    "--restore", name, "--from", copy, "--replace", b.id, "--nodes", "3", "--stopped", b.id if CONTROL else f"{a.id},{b.id}"
+    "--restore",
+    name,
+    "--from",
+    copy,
+    "--replace",
+    b.id,
+    "--nodes",
+    "3",
+    "--stopped",
+    b.id if CONTROL else f"{a.id},{b.id}",
 )
 need(code == 0, text)
 say(text)

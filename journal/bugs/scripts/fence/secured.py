@@ -13,7 +13,10 @@ def cluster(fence=None, count=3, **more):
     c = Cluster(
         count,
         ["--credentials", keys + "/node"],
-        env={"PENNYRAIL_CA": keys + "/ca.pem", **({"PENNYRAIL_FENCE": DIR + fence} if fence else {})},
+        env={
+            "PENNYRAIL_CA": keys + "/ca.pem",
+            **({"PENNYRAIL_FENCE": DIR + fence} if fence else {}),
+        },
         **more,
     )
     c.token = open(keys + "/admin.token").read().strip()
@@ -25,7 +28,6 @@ def token(c, name, *flags):
     return json.loads(text[text.index("{") :])
 
 
-
 context = ssl.create_default_context(cafile=keys + "/ca.pem")
 
 
@@ -33,4 +35,8 @@ def https(*where, **more):
     return http.client.HTTPSConnection(*where, context=context, **more)
 
 
-harness.http = types.SimpleNamespace(client=types.SimpleNamespace(HTTPConnection=https, HTTPException=http.client.HTTPException))
+harness.http = types.SimpleNamespace(
+    client=types.SimpleNamespace(
+        HTTPConnection=https, HTTPException=http.client.HTTPException
+    )
+)

@@ -8,7 +8,12 @@ import time
 from harness import BIN, CONTROL, Cluster, DIR, PREVIOUS, run, say, until, verdict
 
 os.mkdir(DIR + "/real"), os.symlink(DIR + "/real", DIR + "/link")
-a = Cluster(3, ["--retry-window", "2s"], program=PREVIOUS, archive=DIR + ("/real" if CONTROL else "/link") + "/archive").up()
+a = Cluster(
+    3,
+    ["--retry-window", "2s"],
+    program=PREVIOUS,
+    archive=DIR + ("/real" if CONTROL else "/link") + "/archive",
+).up()
 a.open(1, 100), a.open(2)
 beneath, share = DIR + "/beneath", DIR + "/share"
 until(lambda: run(["cp", "-aT", a.archive, beneath])[0] == 0, 10, "no copy")

@@ -5,7 +5,20 @@ import os
 import shutil
 import signal
 import time
-from harness import BIN, CONTROL, Cluster, DIR, PREVIOUS, free_port, need, run, say, spawn, until, verdict
+from harness import (
+    BIN,
+    CONTROL,
+    Cluster,
+    DIR,
+    PREVIOUS,
+    free_port,
+    need,
+    run,
+    say,
+    spawn,
+    until,
+    verdict,
+)
 
 data, base, copy = DIR + "/data", free_port(), DIR + "/copy"
 a = Cluster(3, archive=data + "/archive")
@@ -13,7 +26,9 @@ a.ports = [(base + 2 * it, base + 2 * it + 1) for it in range(3)]
 
 
 def up(folder, program=BIN):
-    process = spawn([program, "up", "--data", folder, "--base-port", str(base)], DIR + "/up.log")
+    process = spawn(
+        [program, "up", "--data", folder, "--base-port", str(base)], DIR + "/up.log"
+    )
     until(lambda: os.path.exists(folder + "/cluster.json"), 40) or say(
         "`up` does not say that it serves:", open(DIR + "/up.log").read()[-600:]
     )

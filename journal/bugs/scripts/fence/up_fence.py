@@ -9,7 +9,21 @@ import re
 import signal
 import sys
 import time
-from harness import BIN, CONTROL, Cluster, DIR, free_port, key, need, run, say, spawn, taken, until, verdict
+from harness import (
+    BIN,
+    CONTROL,
+    Cluster,
+    DIR,
+    free_port,
+    key,
+    need,
+    run,
+    say,
+    spawn,
+    taken,
+    until,
+    verdict,
+)
 
 MOVED = "--moved" in sys.argv
 data, base, copy = DIR + "/data", free_port(), DIR + "/copy"
@@ -19,7 +33,9 @@ taken.update(range(base, base + 6))
 
 
 def up(folder):
-    process = spawn([BIN, "up", "--data", folder, "--base-port", str(base)], DIR + "/up.log")
+    process = spawn(
+        [BIN, "up", "--data", folder, "--base-port", str(base)], DIR + "/up.log"
+    )
     until(lambda: os.path.exists(folder + "/cluster.json"), 60, "`up` does not serve")
     return process
 
@@ -50,15 +66,35 @@ b.token = a.token
 WAIT = "--wait" in sys.argv
 if not WAIT:
     stop(process)
-code, text = b.init("--restore", name, "--from", copy, "--replace", a.id, "--nodes", "3", *([] if WAIT else ["--stopped", a.id]))
+code, text = b.init(
+    "--restore",
+    name,
+    "--from",
+    copy,
+    "--replace",
+    a.id,
+    "--nodes",
+    "3",
+    *([] if WAIT else ["--stopped", a.id]),
+)
 need(code == 0, text)
 say([line for line in text.splitlines() if "fenced" in line])
 b.start()
-until(lambda: time.sleep(1) or b.cli("audit")[0] == 0, 1100, "the replacement does not serve")
+until(
+    lambda: time.sleep(1) or b.cli("audit")[0] == 0,
+    1100,
+    "the replacement does not serve",
+)
 if not WAIT:
     spawn([BIN, "up", "--data", data], DIR + "/up.log")
     time.sleep(8)
 got = [
-    c.api("POST", "/v1/transfers", {"from": "1", "to": to, "amount": 100}, {"Idempotency-Key": key()})[0] for c, to in ((a, "2"), (b, "3"))
+    c.api(
+        "POST",
+        "/v1/transfers",
+        {"from": "1", "to": to, "amount": 100},
+        {"Idempotency-Key": key()},
+    )[0]
+    for c, to in ((a, "2"), (b, "3"))
 ]
 verdict(got == [201, 201], f"both clusters spend the same 100: {got}")

@@ -4,7 +4,20 @@ folder. The control leaves it there. To save 16.5 minutes the old nodes are off 
 import os
 import re
 import signal
-from harness import BIN, CONTROL, Cluster, DIR, free_port, key, need, run, spawn, taken, until, verdict
+from harness import (
+    BIN,
+    CONTROL,
+    Cluster,
+    DIR,
+    free_port,
+    key,
+    need,
+    run,
+    spawn,
+    taken,
+    until,
+    verdict,
+)
 
 data, base, copy, far = DIR + "/data", free_port(), DIR + "/copy", DIR + "/far"
 a = Cluster(3, archive=data + "/archive")
@@ -13,7 +26,9 @@ taken.update(range(base, base + 6))
 
 
 def up():
-    process = spawn([BIN, "up", "--data", data, "--base-port", str(base)], DIR + "/up.log")
+    process = spawn(
+        [BIN, "up", "--data", data, "--base-port", str(base)], DIR + "/up.log"
+    )
     until(lambda: os.path.exists(data + "/cluster.json"), 15)
     return process
 
@@ -36,13 +51,30 @@ stop(up())
 CONTROL or os.rename(far + ".away", far)
 b = Cluster(3, ["--credentials", data + "/credentials/node"])
 b.token = a.token
-code, text = b.init("--restore", name, "--from", copy, "--replace", a.id, "--nodes", "3", "--stopped", a.id)
+code, text = b.init(
+    "--restore",
+    name,
+    "--from",
+    copy,
+    "--replace",
+    a.id,
+    "--nodes",
+    "3",
+    "--stopped",
+    a.id,
+)
 need(code == 0, text)
 b.start()
 until(lambda: b.cli("audit")[0] == 0, 60, "the replacement does not serve")
 process = up()
 got = [
-    c.api("POST", "/v1/transfers", {"from": "1", "to": to, "amount": 100}, {"Idempotency-Key": key()})[0] for c, to in ((a, "2"), (b, "3"))
+    c.api(
+        "POST",
+        "/v1/transfers",
+        {"from": "1", "to": to, "amount": 100},
+        {"Idempotency-Key": key()},
+    )[0]
+    for c, to in ((a, "2"), (b, "3"))
 ]
 stop(process)
 verdict(got == [201, 201], f"both clusters spend the same 100: {got}")

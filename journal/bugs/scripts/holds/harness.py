@@ -28,12 +28,22 @@ def mix(w):
 
 
 def accounts_under(prefix, count, first=1):
-    ids = (a for a in itertools.count(first) if f"{mix(mix(0) ^ a):064b}".startswith(prefix))
+    ids = (
+        a
+        for a in itertools.count(first)
+        if f"{mix(mix(0) ^ a):064b}".startswith(prefix)
+    )
     return [str(a) for a in itertools.islice(ids, count)]
 
 
 def new_key(age=0):
-    return str(uuid.UUID(int=int((time.time() - age) * 1000) << 80 | 0x7000_8000 << 48 | random.getrandbits(48)))
+    return str(
+        uuid.UUID(
+            int=int((time.time() - age) * 1000) << 80
+            | 0x7000_8000 << 48
+            | random.getrandbits(48)
+        )
+    )
 
 
 def spawn(f, *args):
@@ -73,14 +83,24 @@ class Cluster:
             zones,
             list(init),
         )
-        self.folder, self.base, self.procs = tempfile.mkdtemp(prefix="pennyrail-"), free_ports(2 * nodes + 8), {}
+        self.folder, self.base, self.procs = (
+            tempfile.mkdtemp(prefix="pennyrail-"),
+            free_ports(2 * nodes + 8),
+            {},
+        )
         self.secure, self.admin, self.tls = secure, None, None
 
     def __enter__(self):
         try:
             if self.secure:
                 subprocess.run(
-                    [self.binary, "credentials", f"{self.folder}/keys", "--hosts", "127.0.0.1"],
+                    [
+                        self.binary,
+                        "credentials",
+                        f"{self.folder}/keys",
+                        "--hosts",
+                        "127.0.0.1",
+                    ],
                     check=True,
                     capture_output=True,
                 )
@@ -90,11 +110,16 @@ class Cluster:
                 )
                 self.flags += ["--credentials", f"{self.folder}/keys/node"]
             subprocess.run(
-                [self.binary, "init", "--no-autoscale", *self.place(0), *self.init], check=True, capture_output=True
+                [self.binary, "init", "--no-autoscale", *self.place(0), *self.init],
+                check=True,
+                capture_output=True,
             )
             self.start(*self.nodes)
             self.ready()
-            wait_for("every node to join", lambda: len(self.insist("GET", "nodes")["nodes"]) == len(self.nodes))
+            wait_for(
+                "every node to join",
+                lambda: len(self.insist("GET", "nodes")["nodes"]) == len(self.nodes),
+            )
             return self
         except BaseException:
             self.__exit__()
@@ -163,15 +188,23 @@ class Cluster:
 
     def call(self, method, path, body=None, key=None, node=0, timeout=25, token=None):
         """Gives the status, which is 0 if there was no answer, and the body."""
-        port, headers = self.base + 2 * node + 1, {"Idempotency-Key": key} if key else {}
+        port, headers = (
+            self.base + 2 * node + 1,
+            {"Idempotency-Key": key} if key else {},
+        )
         if self.secure:
-            connection = http.client.HTTPSConnection("127.0.0.1", port, timeout=timeout, context=self.tls)
+            connection = http.client.HTTPSConnection(
+                "127.0.0.1", port, timeout=timeout, context=self.tls
+            )
             headers["Authorization"] = f"Bearer {token or self.admin}"
         else:
             connection = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
         try:
             connection.request(
-                method, path if path[0] == "/" else "/v1/" + path, None if body is None else json.dumps(body), headers
+                method,
+                path if path[0] == "/" else "/v1/" + path,
+                None if body is None else json.dumps(body),
+                headers,
             )
             answer = connection.getresponse()
             self.last_headers = answer.headers
@@ -194,22 +227,35 @@ class Cluster:
     def shards(self, node=0):
         """The replicas of each prefix, with the leader first."""
         return {
-            s["prefix"]: sorted(map(int, s["replicas"]), key=lambda n: str(n) != s["leader"])
+            s["prefix"]: sorted(
+                map(int, s["replicas"]), key=lambda n: str(n) != s["leader"]
+            )
             for s in self.insist("GET", "shards", node=node)["shards"]
         }
 
     def split(self, prefix):
         self.insist("POST", "shards/split", {"prefix": prefix})
-        wait_for("the split", lambda: {prefix + "0", prefix + "1"} <= self.shards().keys())
+        wait_for(
+            "the split", lambda: {prefix + "0", prefix + "1"} <= self.shards().keys()
+        )
         self.ready()
 
     def fund(self, ids, amount):
         self.insist("PUT", "currencies/PNY", {"supply": 10**15})
         wait_for(
             "the accounts",
-            lambda: not self.insist("POST", "accounts/batch", {"currency": "PNY", "ids": ids})["failures"],
+            lambda: (
+                not self.insist(
+                    "POST", "accounts/batch", {"currency": "PNY", "ids": ids}
+                )["failures"]
+            ),
         )
-        batch = {"transfers": [{"id": new_key(), "from": "reserve:PNY", "to": a, "amount": amount} for a in ids]}
+        batch = {
+            "transfers": [
+                {"id": new_key(), "from": "reserve:PNY", "to": a, "amount": amount}
+                for a in ids
+            ]
+        }
         wait_for(
             "the funds",
             lambda: all(
@@ -220,7 +266,12 @@ class Cluster:
 
     def pay_many(self, payers, payees, count, node=0):
         batch = [
-            {"id": new_key(), "from": random.choice(payers), "to": random.choice(payees), "amount": 1}
+            {
+                "id": new_key(),
+                "from": random.choice(payers),
+                "to": random.choice(payees),
+                "amount": 1,
+            }
             for _ in range(count)
         ]
         return self.call("POST", "transfers/batch", {"transfers": batch}, node=node)

@@ -9,7 +9,11 @@ import time
 import signal
 
 if "INSIDE" not in os.environ:
-    os.execvpe("unshare", ["unshare", "--mount", sys.executable, "-B", *sys.argv], {**os.environ, "INSIDE": "1"})
+    os.execvpe(
+        "unshare",
+        ["unshare", "--mount", sys.executable, "-B", *sys.argv],
+        {**os.environ, "INSIDE": "1"},
+    )
 import os
 import sys
 
@@ -28,7 +32,10 @@ def at(text):
 
 class Disks(Cluster):
     def place(self, n):
-        return [a.replace(f"{self.folder}/data{n}", f"{root}/{n}/data") for a in super().place(n)]
+        return [
+            a.replace(f"{self.folder}/data{n}", f"{root}/{n}/data")
+            for a in super().place(n)
+        ]
 
 
 def test():
@@ -39,27 +46,58 @@ def test():
         c.fund(["1", "2", "3"], 1000)
         time.sleep(4)
         leader, *others = c.shards()[""]
-        hurt = [] if CONTROL else {"followers": others, "all": c.nodes, "leader": [leader], "pause": others}[HOW]
+        hurt = (
+            []
+            if CONTROL
+            else {
+                "followers": others,
+                "all": c.nodes,
+                "leader": [leader],
+                "pause": others,
+            }[HOW]
+        )
         got, h1, h2, capture = {}, new_key(), new_key(), new_key()
 
         def send(name, path, body, key):
-            return spawn(lambda: got.update({name: (time.time(), *c.call("POST", path, body, key, node=leader))}))
+            return spawn(
+                lambda: got.update(
+                    {name: (time.time(), *c.call("POST", path, body, key, node=leader))}
+                )
+            )
 
         def stall(on):
-            c.signal(signal.SIGSTOP if on else signal.SIGCONT, *hurt) if HOW == "pause" else sh(
-                "".join(f"fsfreeze -{'f' if on else 'u'} {root}/{n} & " for n in hurt) + "wait"
+            c.signal(
+                signal.SIGSTOP if on else signal.SIGCONT, *hurt
+            ) if HOW == "pause" else sh(
+                "".join(f"fsfreeze -{'f' if on else 'u'} {root}/{n} & " for n in hurt)
+                + "wait"
             )
 
         try:
             stall(True)
             threads = [
-                send("hold" + a, "holds", {"account": a, "amount": 900, "expires_in_s": 1}, k)
+                send(
+                    "hold" + a,
+                    "holds",
+                    {"account": a, "amount": 900, "expires_in_s": 1},
+                    k,
+                )
                 for a, k in (("1", h1), ("2", h2))
             ]
             time.sleep(STALL - 0.15)
             threads += [
-                send("capture", "transfers", {"from": "1", "to": "3", "amount": 500, "hold": h1}, capture),
-                send("pay", "transfers", {"from": "2", "to": "3", "amount": 500}, new_key()),
+                send(
+                    "capture",
+                    "transfers",
+                    {"from": "1", "to": "3", "amount": 500, "hold": h1},
+                    capture,
+                ),
+                send(
+                    "pay",
+                    "transfers",
+                    {"from": "2", "to": "3", "amount": 500},
+                    new_key(),
+                ),
             ]
             time.sleep(0.15)
         finally:

@@ -12,12 +12,30 @@ old.up("--lease", "30s")
 rider, shop, kiosk = old.open(1001, 100), old.open(1002), old.open(1003)
 time.sleep(4)
 backup = re.findall(r"^\d{8}-\d+-\d+$", old.cli("backup")[1], re.M)[-1]
-cluster = old.cli("backups", "list", "--from", old.archive)[1].splitlines()[0].split()[-1].rstrip(":")
+cluster = (
+    old.cli("backups", "list", "--from", old.archive)[1]
+    .splitlines()[0]
+    .split()[-1]
+    .rstrip(":")
+)
 leader, voters = old.root()
 idle = [n for n in range(5) if n not in voters]
 old.lose_archive()
 old.stop(range(5))
-need(new.cli("init", *new.where(0), "--restore", backup, "--from", old.archive, "--replace", cluster)[0] == 0, "no restore")
+need(
+    new.cli(
+        "init",
+        *new.where(0),
+        "--restore",
+        backup,
+        "--from",
+        old.archive,
+        "--replace",
+        cluster,
+    )[0]
+    == 0,
+    "no restore",
+)
 new.start()
 need(new.outcome(60, 0, rider, shop, 100)[0] == 201, "the replacement does not serve")
 say("the replacement has paid the rider's 100 to the shop")
@@ -36,8 +54,11 @@ for step, n in enumerate(sorted(voters, key=lambda n: n == leader)):
     wake(idle[step : step + 1])
     time.sleep(1.5)
     status, read = old.api(leader, "GET", f"/v1/accounts/{rider}", timeout=1)
-    say(f"{step + 1} of the shard's 3 clocks are right; a read gets {status} {read.get('balance', '')}")
+    say(
+        f"{step + 1} of the shard's 3 clocks are right; a read gets {status} {read.get('balance', '')}"
+    )
 status, answer = old.outcome(6, leader, rider, kiosk, 100, key(-lost))
 verdict(
-    status == 201 or "balance" in read, f"the replaced cluster answers a payment of the same 100 with {status} {answer.get('code') or answer.get('status')}"
+    status == 201 or "balance" in read,
+    f"the replaced cluster answers a payment of the same 100 with {status} {answer.get('code') or answer.get('status')}",
 )

@@ -9,7 +9,9 @@ from harness import Machines, need, say, subprocess, sys, time, verdict
 
 MODE = sys.argv[1]
 c = Machines(3)
-F = c.dir + "/fence"  # Only the fence is lost: without the archive a rebooted voter can stop its shard anyway.
+F = (
+    c.dir + "/fence"
+)  # Only the fence is lost: without the archive a rebooted voter can stop its shard anyway.
 c.flags = ["--fence", F]
 c.up("--fence", F)
 
@@ -22,10 +24,19 @@ def on_all(*command: str) -> None:
 rider, shop = c.open(1001, 100), c.open(1002)
 leader, voters = c.root()
 x = next(n for n in voters if n != leader)
-c.kill(x), c.reboot([x]), c.shift([x], 0 if "--control" in sys.argv else -3600), c.start(x), time.sleep(3)
+(
+    c.kill(x),
+    c.reboot([x]),
+    c.shift([x], 0 if "--control" in sys.argv else -3600),
+    c.start(x),
+    time.sleep(3),
+)
 c.set_right([x]), time.sleep(35)
 on_all("mount", "-t", "tmpfs", "empty", F), time.sleep(2)
-need(c.outcome(5, leader, rider, shop, 1)[0] == 201, "the loss of the fence alone stops payments")
+need(
+    c.outcome(5, leader, rider, shop, 1)[0] == 201,
+    "the loss of the fence alone stops payments",
+)
 if MODE == "paused":
     c.stop([leader]), time.sleep(0.7)
 c.kill(x), c.reboot([x])
@@ -35,7 +46,15 @@ if MODE == "behind":
     c.shift([x], -1.5)
 if MODE == "twice":
     enter = c.enter[x]
-    c.enter[x] = [*enter, "unshare", "--net", "sh", "-c", 'ip link set lo up; exec "$@"', "sh"]
+    c.enter[x] = [
+        *enter,
+        "unshare",
+        "--net",
+        "sh",
+        "-c",
+        'ip link set lo up; exec "$@"',
+        "sh",
+    ]
     c.start(x), time.sleep(2), c.kill(x)
     c.enter[x] = enter
 c.start(x), time.sleep(4)

@@ -25,7 +25,10 @@ if MODE != "pause":
     c.start()
 began = time.time()
 status, answer = c.outcome(int(os.environ.get("WAIT", 30)), 0, rider, shop, 1)
-say(f"after {time.time() - began:.0f} s a payment gets {status}", [it[:120] for it in c.cli("status")[1].splitlines() if "CRITICAL" in it])
+say(
+    f"after {time.time() - began:.0f} s a payment gets {status}",
+    [it[:120] for it in c.cli("status")[1].splitlines() if "CRITICAL" in it],
+)
 if status == 503 and MODE != "store":
     c.find_archive()
     say("with the archive back:", c.outcome(10, 0, rider, shop, 1)[0])

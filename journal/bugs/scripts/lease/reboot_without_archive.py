@@ -10,7 +10,10 @@ x = next(n for n in voters if n != leader)
 time.sleep(5)
 CONTROL or c.lose_archive()
 time.sleep(2)
-need(c.outcome(5, leader, rider, shop, 1)[0] == 201, "the loss of the archive alone stops payments")
+need(
+    c.outcome(5, leader, rider, shop, 1)[0] == 201,
+    "the loss of the archive alone stops payments",
+)
 c.kill(x)
 sys.argv[1] == "reboot" and c.reboot([x])
 time.sleep(float(os.environ.get("AWAY", 0)))

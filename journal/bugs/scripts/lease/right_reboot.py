@@ -23,7 +23,10 @@ say("status:", c.api(leader, "GET", "/v1/status")[1]["health"])
 c.lose_archive()
 began = time.time()
 time.sleep(2)
-need(c.outcome(5, leader, rider, shop, 1)[0] == 201, "the loss of the archive alone stops payments")
+need(
+    c.outcome(5, leader, rider, shop, 1)[0] == 201,
+    "the loss of the archive alone stops payments",
+)
 c.kill(x)
 if MODE != "restart":
     c.reboot([x])
@@ -31,7 +34,9 @@ c.start(x)
 time.sleep(4)
 status, answer = c.outcome(15, leader, rider, shop, 1)
 read = c.account(leader, rider)
-say(f"{time.time() - began:.0f} s into the outage a payment gets {status} {answer.get('detail', '')}, and a read {read and read['balance']}")
+say(
+    f"{time.time() - began:.0f} s into the outage a payment gets {status} {answer.get('detail', '')}, and a read {read and read['balance']}"
+)
 if status != 201:
     c.kill(x)
     say("with that node off:", c.outcome(5, leader, rider, shop, 1)[0])

@@ -17,4 +17,7 @@ c.kill(), c.start(), time.sleep(4)
 c.shift(range(3), 30), c.set_store(60)
 paid = until(lambda: c.pay(0, rider, other, 100, key(60))[0] == 201, 30)
 lasted = time.time() - asked
-verdict(paid and lasted < 44.9, f"{lasted:.1f} s after the call for a hold of 45 s its money is {'spent by another payment' if paid else 'still held'}")
+verdict(
+    paid and lasted < 44.9,
+    f"{lasted:.1f} s after the call for a hold of 45 s its money is {'spent by another payment' if paid else 'still held'}",
+)

@@ -16,19 +16,45 @@ old.up("--lease", "20s")
 rider, shop, kiosk = old.open(1001, 100), old.open(1002), old.open(1003)
 time.sleep(4)
 backup = re.findall(r"^\d{8}-\d+-\d+$", old.cli("backup")[1], re.M)[-1]
-cluster = old.cli("backups", "list", "--from", old.archive)[1].splitlines()[0].split()[-1].rstrip(":")
+cluster = (
+    old.cli("backups", "list", "--from", old.archive)[1]
+    .splitlines()[0]
+    .split()[-1]
+    .rstrip(":")
+)
 leader, voters = old.root()
 second, third = (n for n in voters if n != leader)
 old.lose_archive()
 id = key()  # A payment that was about to be sent.
 old.stop(voters)
-need(new.cli("init", *new.where(0), "--restore", backup, "--from", old.archive, "--replace", cluster)[0] == 0, "no restore")
+need(
+    new.cli(
+        "init",
+        *new.where(0),
+        "--restore",
+        backup,
+        "--from",
+        old.archive,
+        "--replace",
+        cluster,
+    )[0]
+    == 0,
+    "no restore",
+)
 new.start()
 need(new.outcome(60, 0, rider, shop, 100)[0] == 201, "the replacement does not serve")
 say("the replacement has paid the rider's 100 to the shop")
 lost = time.time() - old.stopped_at
 old.shift([leader, third] if MODE == "paused" else voters, -lost, -lost)
-old.set_right({"follower": [second], "two": [second], "leader": [leader], "pair": [leader], "all": voters}.get(MODE, []))
+old.set_right(
+    {
+        "follower": [second],
+        "two": [second],
+        "leader": [leader],
+        "pair": [leader],
+        "all": voters,
+    }.get(MODE, [])
+)
 old.wake()
 time.sleep(2)
 if MODE == "pair":

@@ -30,4 +30,7 @@ if MODE in ("restart", "minority"):
     c.start(*voters)
 paid = until(lambda: c.pay(leader, rider, other, 100)[0] == 201, 36)
 lasted = time.time() - asked
-verdict(paid and lasted < 39.9, f"{lasted:.1f} s after the call for a hold of 40 s its money is {'spent by another payment' if paid else 'still held'}")
+verdict(
+    paid and lasted < 39.9,
+    f"{lasted:.1f} s after the call for a hold of 40 s its money is {'spent by another payment' if paid else 'still held'}",
+)

@@ -7,7 +7,21 @@ Unlike in bug 340's script, the paying shards' leader is killed as the outage en
 With --control no node is paused. With --wide the nodes are paused, but the proxies limit nothing.
 """
 
-from harness import CONTROL, Cluster, accounts_under, free_port, key, need, random, say, signal, sys, time, until, verdict
+from harness import (
+    CONTROL,
+    Cluster,
+    accounts_under,
+    free_port,
+    key,
+    need,
+    random,
+    say,
+    signal,
+    sys,
+    time,
+    until,
+    verdict,
+)
 import asyncio
 import multiprocessing
 import threading
@@ -19,8 +33,13 @@ RATE, OUTAGE, LOAD_AFTER, PATIENCE = 3000, 20, 30, 15
 class BehindProxies(Cluster):
     def __init__(self, count):
         super().__init__(count, ["--http-threads", "1"])
-        self.fronts, self.carried = [free_port() for _ in range(count)], multiprocessing.Value("q", 0, lock=False)
-        multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(self.proxies()), daemon=True).start()
+        self.fronts, self.carried = (
+            [free_port() for _ in range(count)],
+            multiprocessing.Value("q", 0, lock=False),
+        )
+        multiprocessing.get_context("fork").Process(
+            target=lambda: asyncio.run(self.proxies()), daemon=True
+        ).start()
 
     def addr(self, node):
         return f"127.0.0.1:{self.fronts[node]}"
@@ -49,12 +68,19 @@ class BehindProxies(Cluster):
 
         async def serve(node, reader, writer):
             try:
-                from_node, to_node = await asyncio.open_connection("127.0.0.1", self.ports[node][0])
+                from_node, to_node = await asyncio.open_connection(
+                    "127.0.0.1", self.ports[node][0]
+                )
             except OSError:
                 return writer.close()
             await asyncio.gather(pump(reader, to_node), pump(from_node, writer))
 
-        servers = [await asyncio.start_server(lambda *ends, node=node: serve(node, *ends), "127.0.0.1", port) for node, port in enumerate(self.fronts)]
+        servers = [
+            await asyncio.start_server(
+                lambda *ends, node=node: serve(node, *ends), "127.0.0.1", port
+            )
+            for node, port in enumerate(self.fronts)
+        ]
         await asyncio.gather(*(server.serve_forever() for server in servers))
 
 
@@ -65,7 +91,10 @@ for prefix in ["", "0", "1"]:
 until(lambda: cluster.cli("status")[0] == 0, 30, "the cluster is not well")
 layout = {prefix: cluster.nodes_of(prefix) for prefix in cluster.shards()}
 *paused, survivor = sorted(layout["11"])
-healthy = need([prefix for prefix, nodes in layout.items() if not nodes & set(paused)], "every shard shares a node with the merchant's")
+healthy = need(
+    [prefix for prefix, nodes in layout.items() if not nodes & set(paused)],
+    "every shard shares a node with the merchant's",
+)
 merchant = cluster.open(next(accounts_under("11")))
 riders = [cluster.open(next(accounts_under(prefix)), 10**9) for prefix in healthy]
 door, paid, is_on = cluster.leader_of(healthy[0]), 0, True
@@ -81,9 +110,20 @@ def load():
     while is_on:
 
         def fare():
-            return {"id": key(), "from": str(random.choice(riders)), "to": str(merchant), "amount": 1, "reference": key()}
+            return {
+                "id": key(),
+                "from": str(random.choice(riders)),
+                "to": str(merchant),
+                "amount": 1,
+                "reference": key(),
+            }
 
-        _, answer = cluster.api(door, "POST", "/v1/transfers/batch", {"wait": "committed", "transfers": [fare() for _ in range(RATE // 20)]})
+        _, answer = cluster.api(
+            door,
+            "POST",
+            "/v1/transfers/batch",
+            {"wait": "committed", "transfers": [fare() for _ in range(RATE // 20)]},
+        )
         paid += sum(outcome["status"] == 201 for outcome in answer.get("outcomes", []))
         due += 0.05
         time.sleep(max(0, due - time.time()))
@@ -92,7 +132,10 @@ def load():
 payer = threading.Thread(target=load, daemon=True)
 payer.start()
 time.sleep(4)
-need(paid > RATE and paid - (balance() or 0) < RATE // 2, "the links do not carry the ordinary load")
+need(
+    paid > RATE and paid - (balance() or 0) < RATE // 2,
+    "the links do not carry the ordinary load",
+)
 say(f"the links carry the load: {paid} paid, {balance()} credited")
 for how, seconds in [(signal.SIGSTOP, OUTAGE), (signal.SIGCONT, 0)]:
     if how == signal.SIGCONT:
@@ -113,7 +156,11 @@ def watch(seconds):
     while time.time() < end and (is_on or credited < paid):
         time.sleep(5)
         due, began, read = paid, time.time(), balance()
-        credited, slowest, refused = read or credited, max(slowest, time.time() - began), refused + (read is None)
+        credited, slowest, refused = (
+            read or credited,
+            max(slowest, time.time() - began),
+            refused + (read is None),
+        )
         behind.append(due - credited > 10000)
         say(
             f"{max(0, due - credited)} credits are missing; the read took {time.time() - began:.1f} s{'' if read else ' and was refused'};",

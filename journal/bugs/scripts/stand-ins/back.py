@@ -1,4 +1,5 @@
 """Format 4. During an outage of the archive, the leader is stopped and goes back to OLD (158f405f). --control restarts it as it is."""
+
 import os
 import time
 from harness import CONTROL, key, say, until, verdict
@@ -24,4 +25,7 @@ served = until(lambda: c.pay(door, a, b, 1, id)[0] in (200, 201), 30)
 say(c.findings(door))
 c.delay(0)
 say("with the archive:", until(lambda: c.pay(door, a, b, 1, id)[0] in (200, 201), 15))
-verdict(not served, f"with every node up and no archive, it serves within 30 s: {bool(served)}")
+verdict(
+    not served,
+    f"with every node up and no archive, it serves within 30 s: {bool(served)}",
+)

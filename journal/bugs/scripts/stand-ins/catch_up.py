@@ -13,7 +13,21 @@ lead = c.leader_of("")
 away = (lead + 1) % 3
 if not CONTROL:
     c.kill(away)
-need(c.cli("load", "1500000", "PNY", "--first", "1000", "--balance", "1", "--timeout", "90s")[0] == 0, "no accounts")
+need(
+    c.cli(
+        "load",
+        "1500000",
+        "PNY",
+        "--first",
+        "1000",
+        "--balance",
+        "1",
+        "--timeout",
+        "90s",
+    )[0]
+    == 0,
+    "no accounts",
+)
 if CONTROL:
     time.sleep(3)
     c.kill(away)

@@ -62,7 +62,15 @@ def until(test, seconds, what=None):
 
 def key(ms=None):
     ms = int(time.time() * 1000) if ms is None else ms
-    return str(uuid.UUID(int=ms << 80 | 7 << 76 | random.getrandbits(12) << 64 | 2 << 62 | random.getrandbits(62)))
+    return str(
+        uuid.UUID(
+            int=ms << 80
+            | 7 << 76
+            | random.getrandbits(12) << 64
+            | 2 << 62
+            | random.getrandbits(62)
+        )
+    )
 
 
 def mix(w):
@@ -73,7 +81,11 @@ def mix(w):
 
 
 def accounts_under(prefix, first=1000):
-    return (it for it in range(first, 10**9) if format(mix(mix(0) ^ it), "064b").startswith(prefix))
+    return (
+        it
+        for it in range(first, 10**9)
+        if format(mix(mix(0) ^ it), "064b").startswith(prefix)
+    )
 
 
 def free_port():
@@ -92,11 +104,17 @@ def free_port():
 def call(port, method, path, body=None, headers={}, timeout=15):
     connection = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
     try:
-        text = body if body is None or isinstance(body, (str, bytes)) else json.dumps(body)
-        connection.request(method, path, text, {"Content-Type": "application/json", **headers})
+        text = (
+            body if body is None or isinstance(body, (str, bytes)) else json.dumps(body)
+        )
+        connection.request(
+            method, path, text, {"Content-Type": "application/json", **headers}
+        )
         answer = connection.getresponse()
         text = answer.read()
-        return answer.status, json.loads(text) if text[:1] == b"{" else {"text": text.decode(errors="replace")}
+        return answer.status, json.loads(text) if text[:1] == b"{" else {
+            "text": text.decode(errors="replace")
+        }
     except (OSError, http.client.HTTPException) as error:
         return 0, {"code": type(error).__name__}
     finally:
@@ -161,11 +179,20 @@ class Cluster:
                 "--http",
                 f"127.0.0.1:{self.http(node)}",
                 "--join",
-                ",".join([f"127.0.0.1:{p}" for p in getattr(self, "front", [])] or map(self.addr, range(self.count))),
+                ",".join(
+                    [f"127.0.0.1:{p}" for p in getattr(self, "front", [])]
+                    or map(self.addr, range(self.count))
+                ),
                 *self.flags,
             ]
             with open(f"{self.dir}/n{node}.log", "a") as log:
-                self.procs[node] = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env=self.env(node))
+                self.procs[node] = subprocess.Popen(
+                    command,
+                    stdout=log,
+                    stderr=log,
+                    stdin=subprocess.DEVNULL,
+                    env=self.env(node),
+                )
 
     def kill(self, *nodes):
         processes = [self.procs.pop(node) for node in nodes or list(self.procs)]
@@ -176,17 +203,31 @@ class Cluster:
 
     def ended(self):
         """The nodes that have ended by themselves."""
-        return [node for node, process in list(self.procs.items()) if process.poll() is not None]
+        return [
+            node
+            for node, process in list(self.procs.items())
+            if process.poll() is not None
+        ]
 
     def up(self, *init, supply=10**15):
-        subprocess.run([self.bins.get(0, BIN), "init", "--no-autoscale", *init, *self.where(0)], check=True, capture_output=True)
+        subprocess.run(
+            [self.bins.get(0, BIN), "init", "--no-autoscale", *init, *self.where(0)],
+            check=True,
+            capture_output=True,
+        )
         self.start()
 
         def made():
-            return self.api(0, "PUT", "/v1/currencies/PNY", {"supply": supply})[1].get("reserve")
+            return self.api(0, "PUT", "/v1/currencies/PNY", {"supply": supply})[1].get(
+                "reserve"
+            )
 
         self.reserve = until(made, 60, "the cluster did not start")
-        until(lambda: all(self.api(it, "GET", "/healthz")[0] == 200 for it in self.procs), 60, "a node did not join")
+        until(
+            lambda: all(self.api(it, "GET", "/healthz")[0] == 200 for it in self.procs),
+            60,
+            "a node did not join",
+        )
         return self
 
     def cli(self, *args):
@@ -196,26 +237,59 @@ class Cluster:
 
     def pay(self, node, payer, payee, amount, id=None, **terms):
         body = {"from": str(payer), "to": str(payee), "amount": amount, **terms}
-        return self.api(node, "POST", "/v1/transfers", body, {"Idempotency-Key": id or key()})
+        return self.api(
+            node, "POST", "/v1/transfers", body, {"Idempotency-Key": id or key()}
+        )
 
     def hold(self, node, account, amount, seconds, id=None):
         body = {"account": str(account), "amount": amount, "expires_in_s": seconds}
-        return self.api(node, "POST", "/v1/holds", body, {"Idempotency-Key": id or key()})
+        return self.api(
+            node, "POST", "/v1/holds", body, {"Idempotency-Key": id or key()}
+        )
 
     def open(self, account, balance=0):
-        until(lambda: self.api(0, "PUT", f"/v1/accounts/{account}", {"currency": "PNY"})[0] in (200, 201), 30, "no account")
+        until(
+            lambda: (
+                self.api(0, "PUT", f"/v1/accounts/{account}", {"currency": "PNY"})[0]
+                in (200, 201)
+            ),
+            30,
+            "no account",
+        )
         id = key()
-        until(lambda: not balance or self.pay(0, self.reserve, account, balance, id)[1].get("status") == "settled", 30, "no funds")
+        until(
+            lambda: (
+                not balance
+                or self.pay(0, self.reserve, account, balance, id)[1].get("status")
+                == "settled"
+            ),
+            30,
+            "no funds",
+        )
         return account
 
     def shards(self, node=0):
-        return {shard["prefix"]: shard for shard in self.api(node, "GET", "/v1/shards", timeout=3)[1].get("shards", [])}
+        return {
+            shard["prefix"]: shard
+            for shard in self.api(node, "GET", "/v1/shards", timeout=3)[1].get(
+                "shards", []
+            )
+        }
 
     def nodes_of(self, prefix):
-        return {int(name[1:]) for name in until(lambda: self.shards().get(prefix), 30, "no route")["replicas"]}
+        return {
+            int(name[1:])
+            for name in until(lambda: self.shards().get(prefix), 30, "no route")[
+                "replicas"
+            ]
+        }
 
     def leader_of(self, prefix, node=0):
-        return int(until(lambda: self.shards(node).get(prefix, {}).get("leader"), 30, "no leader")[1:])
+        return int(
+            until(
+                lambda: self.shards(node).get(prefix, {}).get("leader"), 30, "no leader"
+            )[1:]
+        )
 
     def split(self, prefix):
         def is_split():

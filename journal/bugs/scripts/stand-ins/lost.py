@@ -1,4 +1,5 @@
 """The leader is killed, and the store loses ONE answer; every other request takes 10 ms. --control loses none."""
+
 import time
 from flaky import put_before
 from harness import CONTROL, key, until, verdict

@@ -2,6 +2,7 @@
 The leader is restarted while a payment's log mark is on its way. --control restarts it while none is.
 --late-follower has no node down: one follower's syncs take 50 ms, and the leader is killed.
 Usage: SCRIPT PENNYRAIL [--control]."""
+
 import os
 import sys
 import threading
@@ -32,7 +33,9 @@ c.rule = slowly
 c.disk(third, 50) if LATE else c.kill(third)
 need(c.payments(door, a, 4), "it does not serve beside the slow store")
 if CONTROL:
-    until(lambda: time.time() > max(marks.values()) + WRITE + 0.2, 20, "marks never pause")
+    until(
+        lambda: time.time() > max(marks.values()) + WRITE + 0.2, 20, "marks never pause"
+    )
 else:
     is_writing.clear()
     threading.Thread(target=c.pay, args=(door, a, b, 1), daemon=True).start()
@@ -45,4 +48,7 @@ paid = c.payments(door, a, int(os.environ.get("WATCH", 30)))
 say(len(marks) - before, "log marks were stored meanwhile. Status:", c.findings(door))
 c.rule = lambda *_: None
 say("once the store is quick:", c.payments(door, a, 5), "payments")
-verdict(not paid, f"a majority and a store that answers every request confirmed {paid} payments")
+verdict(
+    not paid,
+    f"a majority and a store that answers every request confirmed {paid} payments",
+)

@@ -42,5 +42,14 @@ k = key()
 second = until(lambda: (r := c.pay(lag, a, d, 100, k))[0] in (200, 201, 422) and r, 12)
 sig(lead, signal.SIGCONT)
 time.sleep(5)
-say("after the leader woke:", [c.api(lag, "GET", f"/v1/accounts/{it}")[1].get("balance", "refused") for it in (b, d)])
-verdict(second and second[0] != 422, f"archive {DELAY} s; {marks} marks stored before the first answer; first {first[0]}, second {second}")
+say(
+    "after the leader woke:",
+    [
+        c.api(lag, "GET", f"/v1/accounts/{it}")[1].get("balance", "refused")
+        for it in (b, d)
+    ],
+)
+verdict(
+    second and second[0] != 422,
+    f"archive {DELAY} s; {marks} marks stored before the first answer; first {first[0]}, second {second}",
+)

@@ -6,7 +6,9 @@ import struct
 import threading
 from pathlib import Path
 
-os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test", AWS_REGION="us-east-1")
+os.environ.update(
+    AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test", AWS_REGION="us-east-1"
+)
 SHIM = r"""
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -28,12 +30,28 @@ class Rig(Cluster):
         super().__init__(count, flags)
         self.port = free_port()
         self.archive = f"http://127.0.0.1:{self.port}/bucket/a"
-        atexit.register(subprocess.Popen([sys.executable, os.path.dirname(os.path.abspath(__file__)) + "/store.py", str(self.port)]).kill)
-        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", self.dir + "/shim.so"], input=SHIM.encode(), check=True)
+        atexit.register(
+            subprocess.Popen(
+                [
+                    sys.executable,
+                    os.path.dirname(os.path.abspath(__file__)) + "/store.py",
+                    str(self.port),
+                ]
+            ).kill
+        )
+        subprocess.run(
+            ["cc", "-shared", "-fPIC", "-xc", "-", "-o", self.dir + "/shim.so"],
+            input=SHIM.encode(),
+            check=True,
+        )
         for n in range(count):
             open(f"{self.dir}/disk{n}", "wb").write(bytes(4))
         until(lambda: self.delay(0), 10, "no store")
-        self.front = [free_port() for _ in range(count)] if os.environ.get("RTT", "0") != "0" else []
+        self.front = (
+            [free_port() for _ in range(count)]
+            if os.environ.get("RTT", "0") != "0"
+            else []
+        )
         if self.front:
             atexit.register(
                 subprocess.Popen(
@@ -47,10 +65,16 @@ class Rig(Cluster):
             )
 
     def where(self, n):
-        return super().where(n) + (["--advertise", f"127.0.0.1:{self.front[n]}"] if self.front else [])
+        return super().where(n) + (
+            ["--advertise", f"127.0.0.1:{self.front[n]}"] if self.front else []
+        )
 
     def env(self, n):
-        return {**os.environ, "LD_PRELOAD": self.dir + "/shim.so", "DISK": f"{self.dir}/disk{n}"}
+        return {
+            **os.environ,
+            "LD_PRELOAD": self.dir + "/shim.so",
+            "DISK": f"{self.dir}/disk{n}",
+        }
 
     def delay(self, s):
         return call(self.port, "GET", f"/delay/{s}")[0]
@@ -64,13 +88,19 @@ class Rig(Cluster):
 
     def faults(self, n: int, **faults: object) -> None:
         """The node needs --drill."""
-        until(lambda: self.api(n, "PUT", "/drill/faults", faults)[0] == 200, 20, "a fault was refused")
+        until(
+            lambda: self.api(n, "PUT", "/drill/faults", faults)[0] == 200,
+            20,
+            "a fault was refused",
+        )
 
     def cut(self, n: int) -> None:
         self.faults(n, deaf_to="All", mute_to="All")
 
     def findings(self, n: int) -> list[str]:
-        return [it["code"] for it in self.api(n, "GET", "/v1/status")[1].get("findings", [])]
+        return [
+            it["code"] for it in self.api(n, "GET", "/v1/status")[1].get("findings", [])
+        ]
 
     def payments(self, n: int, payer: int, seconds: float) -> int:
         """How many are confirmed in that time."""
@@ -81,7 +111,12 @@ class Rig(Cluster):
         return count
 
     def files(self, n: int) -> list[Path]:
-        return [it for top in (self.data(n), self.witness(n)) for it in Path(top).rglob("*") if it.is_file()]
+        return [
+            it
+            for top in (self.data(n), self.witness(n))
+            for it in Path(top).rglob("*")
+            if it.is_file()
+        ]
 
     def copy(self, n: int) -> dict[Path, bytes]:
         """The folder and the witness of a running node."""

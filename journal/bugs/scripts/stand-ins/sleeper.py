@@ -48,4 +48,11 @@ say("without the leader:", c.findings(sleeper))
 c.delay(0)
 c.start(lead)
 serves = c.payments(sleeper, rich, 12)
-verdict(second or not serves, "spent twice" if second else "the shard serves" if serves else "the shard has stopped for good")
+verdict(
+    second or not serves,
+    "spent twice"
+    if second
+    else "the shard serves"
+    if serves
+    else "the shard has stopped for good",
+)

@@ -29,7 +29,17 @@ class H(BaseHTTPRequestHandler):
             D[0] = float(s.path[7:])
             r = 200, b"", {}
         elif s.path == "/count":
-            r = 200, json.dumps({"marks": sum("marks/" in k for k in list(OBJECTS)), "objects": len(OBJECTS), "requests": N[0]}).encode(), {}
+            r = (
+                200,
+                json.dumps(
+                    {
+                        "marks": sum("marks/" in k for k in list(OBJECTS)),
+                        "objects": len(OBJECTS),
+                        "requests": N[0],
+                    }
+                ).encode(),
+                {},
+            )
         elif d < 0:
             r = 503, b"", {}
         else:
@@ -53,7 +63,10 @@ class H(BaseHTTPRequestHandler):
         if s.command == "PUT":
             if s.headers.get("If-None-Match") and k in OBJECTS:
                 return 412, b"", {}
-            if s.headers.get("If-Match") and OBJECTS.get(k, (0, 0))[1] != s.headers["If-Match"]:
+            if (
+                s.headers.get("If-Match")
+                and OBJECTS.get(k, (0, 0))[1] != s.headers["If-Match"]
+            ):
                 return 412, b"", {}
             OBJECTS[k] = body, '"%s"' % hashlib.md5(body).hexdigest(), time.time()
             return 200, b"", {"ETag": OBJECTS[k][1]}
@@ -63,13 +76,26 @@ class H(BaseHTTPRequestHandler):
         if s.command == "POST":
             ks = re.findall("<Key>(.*?)</Key>", body.decode())
             [OBJECTS.pop(x, 0) for x in ks]
-            return 200, ("<DeleteResult>%s</DeleteResult>" % "".join(f"<Deleted><Key>{x}</Key></Deleted>" for x in ks)).encode(), {}
+            return (
+                200,
+                (
+                    "<DeleteResult>%s</DeleteResult>"
+                    % "".join(f"<Deleted><Key>{x}</Key></Deleted>" for x in ks)
+                ).encode(),
+                {},
+            )
         if not k:
-            p, after, rows = q.get("prefix", ""), q.get("continuation-token") or q.get("start-after", ""), {}
+            p, after, rows = (
+                q.get("prefix", ""),
+                q.get("continuation-token") or q.get("start-after", ""),
+                {},
+            )
             for x in sorted(x for x in OBJECTS if x.startswith(p)):
                 if q.get("delimiter") and "/" in x[len(p) :]:
                     x = p + x[len(p) :].split("/")[0] + "/"
-                    row = f"<CommonPrefixes><Prefix>{escape(x)}</Prefix></CommonPrefixes>"
+                    row = (
+                        f"<CommonPrefixes><Prefix>{escape(x)}</Prefix></CommonPrefixes>"
+                    )
                 else:
                     row = f"<Contents><Key>{escape(x)}</Key><Size>{len(OBJECTS[x][0])}</Size><ETag>{OBJECTS[x][1]}</ETag><LastModified>{time.strftime('%Y-%m-%dT%H:%M:%S.000Z', time.gmtime(OBJECTS[x][2]))}</LastModified></Contents>"
                 if x > after:
@@ -77,7 +103,11 @@ class H(BaseHTTPRequestHandler):
             n = int(q.get("max-keys", 1000))
             ks = list(rows)[:n]
             more = len(rows) > n
-            tail = f"<NextContinuationToken>{ks[-1]}</NextContinuationToken>" if more else ""
+            tail = (
+                f"<NextContinuationToken>{ks[-1]}</NextContinuationToken>"
+                if more
+                else ""
+            )
             return (
                 200,
                 f"<ListBucketResult><IsTruncated>{str(more).lower()}</IsTruncated>{''.join(sorted((rows[x] for x in ks), key=lambda r: r[:5]))}{tail}</ListBucketResult>".encode(),
@@ -89,7 +119,11 @@ class H(BaseHTTPRequestHandler):
         h = {"ETag": tag, "Last-Modified": email.utils.formatdate(at, usegmt=True)}
         if r := s.headers.get("Range"):
             a, z = r[6:].split("-")
-            a, z = (int(a), min(int(z or len(b)), len(b) - 1)) if a else (max(0, len(b) - int(z)), len(b) - 1)
+            a, z = (
+                (int(a), min(int(z or len(b)), len(b) - 1))
+                if a
+                else (max(0, len(b) - int(z)), len(b) - 1)
+            )
             return 206, b[a : z + 1], {**h, "Content-Range": f"bytes {a}-{z}/{len(b)}"}
         return 200, b, h
 

@@ -33,7 +33,12 @@ end, seen, ids = time.time() + 30, collections.Counter(), iter(range(100, 10**9)
 
 def pay():
     h = http.client.HTTPConnection("127.0.0.1", c.http(lead))
-    h.request("POST", "/v1/transfers", json.dumps({"from": "1", "to": "2", "amount": 1}), {"Idempotency-Key": key(), "Content-Type": "application/json"})
+    h.request(
+        "POST",
+        "/v1/transfers",
+        json.dumps({"from": "1", "to": "2", "amount": 1}),
+        {"Idempotency-Key": key(), "Content-Type": "application/json"},
+    )
     r = h.getresponse()
     r.read()
     seen["pay", r.status, r.getheader("Idempotent-Replayed")] += 1
@@ -41,7 +46,9 @@ def pay():
 
 
 def opens():
-    seen["open", c.api(lead, "PUT", f"/v1/accounts/{next(ids)}", {"currency": "PNY"})[0]] += 1
+    seen[
+        "open", c.api(lead, "PUT", f"/v1/accounts/{next(ids)}", {"currency": "PNY"})[0]
+    ] += 1
 
 
 state = c.api(lead, "GET", "/v1/accounts/3")[1]
@@ -49,9 +56,18 @@ state = c.api(lead, "GET", "/v1/accounts/3")[1]
 
 def freeze():
     global state
-    s, r = c.api(lead, "PATCH", "/v1/accounts/3", {"frozen": not state["frozen"], "version": state["version"]})
+    s, r = c.api(
+        lead,
+        "PATCH",
+        "/v1/accounts/3",
+        {"frozen": not state["frozen"], "version": state["version"]},
+    )
     if s != 200:
-        r = until(lambda: (x := c.api(lead, "GET", "/v1/accounts/3"))[0] == 200 and x[1], 10, "no read")
+        r = until(
+            lambda: (x := c.api(lead, "GET", "/v1/accounts/3"))[0] == 200 and x[1],
+            10,
+            "no read",
+        )
     seen["freeze", s, r["version"] != state["version"]] += 1
     state = r
 
@@ -64,7 +80,11 @@ def release(who):
     need(s == 201, h)
     time.sleep(0.01)
     s = c.api(lead, "DELETE", f"/v1/accounts/{who}/holds/{h['id']}")[0]
-    seen["release", s, s == 204 or c.api(lead, "GET", f"/v1/accounts/{who}")[1]["available"] == 1000] += 1
+    seen[
+        "release",
+        s,
+        s == 204 or c.api(lead, "GET", f"/v1/accounts/{who}")[1]["available"] == 1000,
+    ] += 1
 
 
 def disk():
@@ -80,10 +100,26 @@ def loop(step):
         time.sleep(0.01)
 
 
-ts = [threading.Thread(target=loop, args=(it,)) for it in (pay, pay, opens, freeze, disk, *(lambda w=w: release(w) for w in holders))]
+ts = [
+    threading.Thread(target=loop, args=(it,))
+    for it in (
+        pay,
+        pay,
+        opens,
+        freeze,
+        disk,
+        *(lambda w=w: release(w) for w in holders),
+    )
+]
 [t.start() for t in ts]
 [t.join() for t in ts]
 verdict(
-    set(seen) - {("pay", 201, None), ("open", 201), ("release", 204, True), ("freeze", 200, True)},
+    set(seen)
+    - {
+        ("pay", 201, None),
+        ("open", 201),
+        ("release", 204, True),
+        ("freeze", 200, True),
+    },
     f"sync {SYNC}, archive {DELAY}: {dict(seen)}; {leads() - before} elections; {c.stored()}",
 )

@@ -25,7 +25,13 @@ else:
     c.wake([] if MODE == "paused" else nodes)
 time.sleep(4)
 id, asked = key(-20), time.time()
-status, answer = c.api(leader, "POST", "/v1/holds", {"account": str(rider), "amount": 100, "expires_in_s": 30}, {"Idempotency-Key": id})
+status, answer = c.api(
+    leader,
+    "POST",
+    "/v1/holds",
+    {"account": str(rider), "amount": 100, "expires_in_s": 30},
+    {"Idempotency-Key": id},
+)
 if status != 201:
     verdict(False, f"the hold must wait: {answer}")
 say(f"the hold expires {seconds_of(answer['expires_at']) - asked:.1f} s after its call")
@@ -39,4 +45,7 @@ else:
 until(lambda: c.pay(leader, rider, other, 100)[0] == 201, 70, "the hold never ends")
 lasted = time.time() - asked
 say("the capture gets", c.outcome(5, leader, rider, shop, 100, hold=id)[1].get("code"))
-verdict(lasted < 29.9, f"the held money was spent by another payment {lasted:.1f} s after the call for a hold of 30 s")
+verdict(
+    lasted < 29.9,
+    f"the held money was spent by another payment {lasted:.1f} s after the call for a hold of 30 s",
+)

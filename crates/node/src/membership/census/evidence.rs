@@ -2,6 +2,7 @@
 //!
 //! A group is *whole* if it has a leader that serves and misses nobody, and each of that leader's voters says for itself that it
 //! is vouched for, is in the leader's term and knows the same voters, on a machine of its own that has a lease and is not leaving.
+//! Each must reach the archive too, which has to stand in for the machine that is taken away.
 //!
 //! A promotion or a seal may be in the log already. So a learner must be there too, however far behind, and a shard that is
 //! splitting is whole only if its new group is.
@@ -100,7 +101,7 @@ impl Evidence {
             if leader.roster.learners.contains(member) {
                 continue;
             }
-            if !stands_with(replica, leader) || node.condition == Condition::Leaving || node.facts.lacks_lease() {
+            if !stands_with(replica, leader) || !could_carry_on(node) {
                 return Err(Verdict::Short);
             }
             if !machines.iter().any(|&other| node.domain.shares_machine(other)) {
@@ -114,6 +115,11 @@ impl Evidence {
         let members = BTreeSet::from_iter(roster.members().map(|member| member.addr.clone()));
         Verdict::Open { nodes: members.difference(&self.asked).cloned().collect(), giver: None }
     }
+}
+
+/// Whether this node could lead its shards once another has gone.
+fn could_carry_on(node: &NodeStatus) -> bool {
+    node.condition != Condition::Leaving && !node.facts.lacks_lease() && node.archive_trouble.is_none()
 }
 
 /// A voter that has yet to hear of the end of a repair would, without its leader, wait for the vote of the one that was replaced.
@@ -167,6 +173,7 @@ mod tests {
         assert!(!is_whole(|nodes| nodes[1].replicas[0].term += 1));
         assert!(!is_whole(|nodes| nodes[1].replicas[0].roster.voters[2].replica = ReplicaId(9)));
         assert!(!is_whole(|nodes| nodes[1].condition = Condition::Leaving));
+        assert!(!is_whole(|nodes| nodes[1].archive_trouble = Some("it is away".into())));
         assert!(!is_whole(|nodes| nodes[1].domain = "a".into()));
         assert!(!is_whole(|nodes| nodes[1].domain = "a in zone east".into()));
     }
