@@ -189,8 +189,10 @@ impl Memory {
             let records = Record::scan(segment.salt, &contents.synced);
             // What follows a missing record is left over from a torn write, whose sync never ended.
             let mut next = None;
-            let records =
-                records.take_while(|(_, it)| next.replace(it.number + 1).is_none_or(|next| it.number == next));
+            let first = crate::format::LABEL_BYTES.next_multiple_of(<Self as Folder>::File::BLOCK_BYTES);
+            let records = records.take_while(|(offset, it)| {
+                next.replace(it.number + 1).map_or(*offset <= first, |next| it.number == next)
+            });
             let places = Vec::from_iter(records.map(|(offset, it)| (it.synced, offset, offset + it.size())));
             if let Some(last) = places.chunk_by(|a, b| a.0 == b.0).next_back() {
                 return harm(&mut contents.synced[last[0].1..last[last.len() - 1].2]);
