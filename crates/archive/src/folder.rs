@@ -209,13 +209,17 @@ impl OpenFolder {
         Ok(())
     }
 
-    /// Whoever has made a copy may not have synced it.
-    pub fn adopt_copy(&self) -> io::Result<()> {
-        if self.is_original()? != Some(true) {
+    /// Whoever has made a copy may not have synced it. Returns whether it may be one.
+    pub fn sync_copy(&self) -> io::Result<bool> {
+        let is_copy = self.is_original()? != Some(true);
+        if is_copy {
             syncfs(&self.0)?;
-            self.mark_as_original()?;
         }
-        Ok(())
+        Ok(is_copy)
+    }
+
+    pub fn adopt_copy(&self) -> io::Result<()> {
+        if self.sync_copy()? { self.mark_as_original() } else { Ok(()) }
     }
 
     /// Returns whether the folder is marked.

@@ -156,6 +156,11 @@ impl Archive {
         self.store.adopt_copy().await
     }
 
+    /// Makes a copy of the archive's folder durable, and leaves it a copy.
+    pub async fn sync_copy(&self) -> Result<(), Error> {
+        self.store.sync_copy().await
+    }
+
     /// Some servers ignore the condition of a write. On those a file, a claim or a fence could replace another.
     async fn check_conditional_writes(&self) -> Result<(), Error> {
         if let Location::Bucket { .. } = self.location {

@@ -116,6 +116,11 @@ impl Store {
         }
     }
 
+    pub async fn sync_copy(&self) -> Result<(), Error> {
+        let Place::Folder(folder) = &self.place else { return Ok(()) };
+        folder.with("", |root, _| root.sync_copy().map(drop)).await
+    }
+
     /// It takes as long as the copy's disk needs.
     pub async fn adopt_copy(&self) -> Result<(), Error> {
         match &self.place {

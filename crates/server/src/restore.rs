@@ -174,9 +174,10 @@ impl Successor<'_> {
             }
         };
         let found_folder = async {
-            if self.replaces.is_some() {
+            if let Some(ClusterId(replaced)) = self.replaces {
                 // The new cluster reads its backup and its history there, and it may have been copied a moment ago.
-                source.adopt_copy().await?;
+                // An earlier cluster's copy keeps its mark, or it could pass for that one's fence at the end of the wait.
+                if source.cluster() == replaced { source.adopt_copy().await } else { source.sync_copy().await }?;
                 // Any that come later are read when the wait for the old leases ends.
                 revoked.extend(source.revocations().await?);
             }

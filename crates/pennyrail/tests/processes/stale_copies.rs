@@ -216,6 +216,22 @@ fn a_copy_in_the_place_of_the_old_fence_does_not_end_the_wait() {
     }
 }
 
+#[test]
+#[ignore = "long"]
+fn a_second_restore_does_not_make_a_copy_pass_for_the_old_fence() {
+    let ([first, second], mut bench) = ([(); 2].map(|()| tempdir().unwrap()), Bench::start(1));
+    let (name, id, source) = (back_up(&bench), cluster_of(&archive(&bench)), archive(&bench));
+    bench.cluster.nodes[0].kill();
+    said(replace_from(&source, &bench, &name, &id, &first, &[]).0);
+    let (copy, away) = (crate::leases::copy(&source), bench.dir.path().join("away"));
+    fs::rename(&source, &away).and_then(|()| fs::rename(&copy, &source)).unwrap();
+    said(replace_from(&source, &bench, &name, &cluster_of(&first.path().join("archive")), &second, &[]).0);
+    let end_wait = || fence(&second.path().join("archive"), &["--stopped", &id]);
+    assert_fails(&end_wait(), "only a copy");
+    fs::rename(&source, &copy).and_then(|()| fs::rename(&away, &source)).unwrap();
+    said(end_wait());
+}
+
 /// The revocation appears in `folder` after a restore from a copy. `start` is given the new node's command, and the backup's name.
 fn assert_a_late_revocation_holds(folder: &str, start: impl FnOnce(&mut Bench, Vec<String>, &str)) {
     let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=3s"));
