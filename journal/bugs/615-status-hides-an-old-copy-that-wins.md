@@ -9,6 +9,6 @@
 **Fix.** A winner in doubt that has seen another history in a ballot, and has committed nothing since, says that it is outdated. The stop stays until the operator replaces or wipes that folder:
 one latest folder beside two old copies looks the same to the three of them, so none may be erased.
 
-**Test.** `an_old_copy_that_has_led_in_doubt_is_shown_as_outdated_*` and the test of bug 503 failed without it.
+**Test.** `an_old_copy_that_has_led_in_doubt_is_shown_as_outdated_*` and the test of bug 503 failed without it. **The stop is open,** and `known_bug_615_*` shows it.
 
 **Cost.** None.

@@ -11,4 +11,5 @@ To end the entries of format 4 with the digest too would be simpler, and `158f40
 
 **Test.** `a_reverted_leader_that_repeats_an_entry_after_a_rival_*` failed under each seed of format 4. The script is [617_twice_in_format_4.py](scripts/core/617_twice_in_format_4.py).
 
-**Cost.** Each half has 32 bits. In format 4 a follower that has started from a snapshot of the present term may lack the chain until the next term, and then compares only the last entry. That case is left, by reading, until `pennyrail upgrade`.
+**Cost.** Each half has 32 bits. In format 4 a follower that has started from a snapshot of the present term may lack the chain until the next term, and then compares only the last entry. **That case is open** until `pennyrail upgrade`.
+In `known_bug_617_*` it spends a balance twice, and the same story passes in format 5. A command that does nothing might carry the chain in format 4. That has not been tried.

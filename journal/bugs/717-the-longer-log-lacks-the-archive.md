@@ -14,6 +14,6 @@ And a follower deposes a second winner of its term who would replace that term's
 
 **What lost,** on paper. To ask the archive on the winner's behalf takes a new message. To vote for the shorter log is unsafe if that one is reverted, since the archive knows nothing of what every voter has had.
 
-**Test.** `a_shard_serves_if_only_its_shorter_log_is_beside_the_archive` and `so_it_does_if_that_log_needs_a_slow_snapshot` failed without it. `nodes_that_do_not_share_the_archive_*` is as it was.
+**Test.** `a_shard_serves_if_only_its_shorter_log_is_beside_the_archive` and `so_it_does_if_that_log_needs_a_slow_snapshot` failed without it. `nodes_that_do_not_share_the_archive_*` is as it was, and passed 64 runs of 64 on busy cores.
 
 **Cost.** Such a failover waits 0.5 s for the first winner to give up.

@@ -8,6 +8,6 @@
 
 **Fix.** A taken number is an answer, and the leader reads again at once. It is a failure only if the same number is refused again, as when a node's listings are stale.
 
-**Test.** `a_winner_whose_number_was_taken_by_its_predecessor_*` failed without it.
+**Test.** `a_winner_whose_number_was_taken_by_its_predecessor_*` failed without it. The script confirmed 23 to 25 payments in three runs, and none in two runs without the fix.
 
 **Cost.** None.

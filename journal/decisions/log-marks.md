@@ -50,7 +50,7 @@ The first form let a leader that was in doubt or overruled commit as plain Raft 
 ([bugs 610](../bugs/610-a-stale-waiver-spends-twice.md) and [612](../bugs/612-a-provisional-laggard-outdates-the-shard.md)). Now every winner is withheld, and nothing that lacks backing is told to a caller, unless a quorum is overruled and the archive has just failed.
 
 To have even a group of old copies store marks would need no case at all. It lost on paper: their tip would shut out the latest folders, and a *tentative* tip needs rules of its own for being withdrawn.
-The search now begins with an overruling or a power cut under three seeds of five, keeps short logs under half, and ruins the newest mark under one of seven.
+The search now begins with an overruling or a power cut under three seeds of five, keeps short logs under half, and ruins the newest mark at one step in 36, and after the revert under one seed of seven.
 
 ## Cost
 

@@ -2242,3 +2242,23 @@ It never asked that a rebuilt debit leave nothing, but the excuse drops that pay
 
 The outside check's N49 still demanded a conflict for every rebuilt closing's retry, which the fixes of bugs 419 and 558 had changed. It now demands a replay of the amount and a closed account, or the conflict if the account was open and had money.
 That is as strict, and it now catches bug 713 too. No second reader has checked that.
+
+## A second reading of the tests of bugs 614 to 619
+
+These verdicts are model-labelled, and come from the diffs at `56818b3e`. No second reader has checked what was done about them.
+
+| test | verdict | since then |
+| --- | --- | --- |
+| the small follower; bug 94 | stricter | |
+| bug 503 | stricter, but **looser** in two corners: it waits 3 s more, and excuses an outdated third replica of an idle shard that serves | unchanged |
+| bug 614 | Nothing showed that the entry was repeated, and the salt had no test. | The story also runs with echoed acknowledgements, and must then fail in format 4. |
+| bug 616 | It allowed 4 s. | It allows 1 s. |
+| bug 617 | A build that confirmed nothing passed. | The first payment must be confirmed, and the shard must serve again. |
+| the random search's ruined mark (`81f68fa8`) | **looser**: marks were ruined less often, and one seed in seven could stop for any reason | Marks are again ruined at any step. A stop is excused only while the mark is still ruined, and under one seed in 150 at most. 4 of 2,500 stop. |
+
+The reader also proposed to end such a stop with `trust --without-archive`. Three of those four shards still did not serve, and the fourth (seed 2422) spent a balance twice. The guide forbids that command after a revert, so the search does not give it.
+
+## Two scenes that paid with a bare majority and no archive
+
+Log marks made `zeroed_end_of_log` and `rolled_back_to_an_uncommitted_entry` impossible to stage. The archive now takes log marks meanwhile, and nothing else. They are deleted before the old folders start,
+so the same defences are tested as before, by the same claims. No second reader has checked that.

@@ -154,12 +154,13 @@ async def rolled_back_to_an_uncommitted_entry(stage):
     for node in nodes:
         node.flag("drag").unlink(missing_ok=True)
         node.back_up()
-    with stage.without_archive():
+    with stage.with_log_marks_only():
         await stage.start(*followers)
         await stage.pay(payer, payee, WALLET)
     await stage.start(leader)
     await stage.await_archive()
     await roll_back(stage, nodes)
+    stage.delete_log_marks()
     before = stored(stage)
     async with spending_again(stage, "B17 G24", "an outdated shard answers nothing", payer, thief):
         await stage.start(leader, followers[0])

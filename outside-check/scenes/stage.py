@@ -6,6 +6,7 @@ A claim names the promises that it tests by their numbers in journal/verificatio
 import asyncio
 import os
 import re
+import shutil
 import subprocess
 import time
 from asyncio import sleep
@@ -312,6 +313,25 @@ class Stage(Episodes):
             self.archive.chmod(0)
             yield
             self.archive.chmod(0o777)
+
+    @contextmanager
+    def with_log_marks_only(self):
+        """A bare majority can still pay, and nothing else is archived."""
+        logs = self.archive / "marks" / "logs"
+        for folder in (logs.parent, logs):
+            folder.mkdir(exist_ok=True)
+            folder.chmod(0o777)
+        folders = [path for path in (self.archive, *self.archive.rglob("*")) if path.is_dir() and not path.is_relative_to(logs)]
+        with self.fault("lose_archive", "all", []):
+            for folder in folders:
+                folder.chmod(0o555)
+            yield
+            for folder in folders:
+                folder.chmod(0o777)
+
+    def delete_log_marks(self):
+        """They would give a lost payment away before the defence that a scene is about."""
+        shutil.rmtree(self.archive / "marks" / "logs")
 
     @asynccontextmanager
     async def repeating(self, action, rate):

@@ -24,11 +24,12 @@ async def zeroed_end_of_log(stage: Stage) -> None:
         await sleep(3)
     await stage.await_archive()
     holder, zeroed, behind = await stage.holders("")
-    with stage.without_archive():
+    with stage.with_log_marks_only():
         await stage.kill(behind, reboot=True)
         before = records_of(zeroed)
         await stage.pay(payer, payee, WALLET)
         await stage.kill(holder, zeroed, reboot=True)
+    stage.delete_log_marks()
     if not (blocks := records_of(zeroed).keys() - before.keys()):
         raise Unstaged("the payment was not found in the log")
     for path, offset in blocks:

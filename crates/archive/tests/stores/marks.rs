@@ -279,7 +279,7 @@ async fn a_log_mark_outlasts_any_flipped_bit_and_one_that_is_ruined_is_named() {
 /// Bug 616.
 #[tokio::test]
 async fn no_log_mark_waits_for_a_request_that_hangs() {
-    let (memory, group, limit) = (Memory::start().await, GroupId(1), std::time::Duration::from_secs(4));
+    let (memory, group, limit) = (Memory::start().await, GroupId(1), std::time::Duration::from_secs(1));
     let (archive, mark) = (memory.archive(), LogMark { number: 0, term: 2, leader: ReplicaId(3), tip: Tip::default() });
     memory.state().hangs = 1;
     assert!(tokio::time::timeout(limit, archive.put_log_mark(group, mark)).await.unwrap().unwrap());

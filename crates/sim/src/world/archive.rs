@@ -263,6 +263,10 @@ impl World {
         self.damaged_log_marks = self.log_marks.iter().flat_map(|marks| marks.keys().copied()).collect();
     }
 
+    pub fn has_damaged_log_mark(&self) -> bool {
+        !self.damaged_log_marks.is_empty()
+    }
+
     /// From now on the archive takes every log mark at once, whatever its other faults, and keeps none. A bare majority then
     /// goes on and leaves no trace, as under a leader of the version before. That lets a story test the other defences.
     pub fn discard_log_marks(&mut self) {

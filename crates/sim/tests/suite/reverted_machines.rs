@@ -413,28 +413,44 @@ fn a_ruined_mark_is_superseded_once_every_voter_is_back_or_an_operator_says_so()
 /// Bug 614. A read's entry holds only its date, so the reverted leader may write the very same one again.
 #[test]
 fn a_reverted_leader_that_repeats_an_entry_reads_nothing_stale() {
-    assert_spends_once(|seed| {
-        let prepare = || {
-            let (mut world, nodes) = cluster(seed);
-            // The followers then hear of no commit before the payment's own.
-            nodes.into_iter().try_for_each(|node| world.inject(Fault::SlowDisk { node, delay: 5 * MS }).map(drop))?;
-            pays(&mut world).and_then(|_| world.run_for(SECOND)).map(|()| (world, nodes[0]))
-        };
-        let (mut world, leader) = prepare()?;
-        let read = Ask::Read(AccountId::reserve("PNY".parse().unwrap()));
-        world.allow_forks();
-        world.ask(0, read.clone()).and_then(|_| world.run_for(2 * MS))?;
-        assert!(pays(&mut world)?);
-        world.revert_machine(leader, prepare()?.0)?;
-        let call = world.ask(0, read)?;
-        world.run_for(3 * SECOND)?;
-        let reply = &world.calls()[call].reply;
-        assert!(
-            matches!(reply, Some((_, Reply::Read(Ok(Some(it))))) if it.balance == 999_998),
-            "seed {seed}: {reply:?}"
-        );
-        Ok(world)
-    });
+    assert_spends_once(|seed| read_after_a_revert(seed, false));
+}
+
+#[test]
+fn nor_does_one_that_hears_the_old_acknowledgements_again() {
+    assert_spends_once(|seed| read_after_a_revert(2 * seed, true));
+}
+
+#[test]
+#[should_panic(expected = "balance: 999999")]
+fn known_bug_614_nor_does_one_that_hears_them_in_format_4() {
+    assert_spends_once(|seed| read_after_a_revert(2 * seed + 1, true));
+}
+
+fn read_after_a_revert(seed: u64, with_echo: bool) -> Result<World, Failure> {
+    let prepare = || {
+        let (mut world, nodes) = cluster(seed);
+        // The followers then hear of no commit before the payment's own.
+        nodes.into_iter().try_for_each(|node| world.inject(Fault::SlowDisk { node, delay: 5 * MS }).map(drop))?;
+        pays(&mut world).and_then(|_| world.run_for(SECOND)).map(|()| (world, nodes[0]))
+    };
+    let (mut world, leader) = prepare()?;
+    let read = Ask::Read(AccountId::reserve("PNY".parse().unwrap()));
+    world.allow_forks();
+    let to = Parties::node(leader);
+    let echo = with_echo.then(|| world.inject(Fault::Echo { from: Parties::NODES.without(to), to })).transpose()?;
+    world.ask(0, read.clone()).and_then(|_| world.run_for(2 * MS))?;
+    assert!(pays(&mut world)?);
+    world.revert_machine(leader, prepare()?.0)?;
+    if with_echo {
+        world.inject(Fault::Cut { from: to, to: Parties::NODES.without(to), both_ways: false })?;
+    }
+    let call = world.ask(0, read)?;
+    echo.into_iter().try_for_each(|echo| world.run_for(8 * MS).and_then(|()| world.heal(echo)))?;
+    world.run_for(3 * SECOND)?;
+    let reply = &world.calls()[call].reply;
+    assert!(matches!(reply, Some((_, Reply::Read(Ok(Some(it))))) if it.balance == 999_998), "seed {seed}: {reply:?}");
+    Ok(world)
 }
 
 /// Bug 617. In format 4 the two logs then end in the same bytes.
@@ -447,35 +463,83 @@ fn a_reverted_leader_that_repeats_an_entry_after_a_rival_gets_no_second_mark() {
         };
         let (mut world, [leader, followers @ ..]) = prepare()?;
         world.allow_forks();
+        let first = world.calls().len();
         for away in followers {
             let absence = isolate(&mut world, away);
             world.revert_machine(leader, prepare()?.0)?;
             pay(&mut world);
             world.run_for(3 * MS).and_then(|()| world.ask(0, Ask::Read(1.into())))?;
             world.run_for(30 * MS).and_then(|()| world.heal(absence))?;
+            assert!(world.calls()[first].paid().is_some(), "with seed {seed} the first payment was not confirmed");
         }
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve again");
         Ok(world)
     });
+}
+
+/// In format 4 the follower then compares only the last entry, and takes a third one after the two that it has missed.
+fn rewrite_beside_a_follower_that_started_from_a_snapshot(seed: u64) -> Result<World, Failure> {
+    let prepare = || {
+        let (mut world, nodes) = cluster(seed);
+        keep_short_logs(&mut world);
+        for payments in [0, 200] {
+            (0..payments).try_for_each(|_| pays(&mut world).map(drop))?;
+            crash(&mut world, nodes[1]).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND))?;
+        }
+        Ok::<_, Failure>((world, nodes))
+    };
+    let pay_and_read = |world: &mut World| {
+        pay(world);
+        world.run_for(3 * MS).and_then(|()| world.ask(0, Ask::Read(1.into()))).and_then(|_| world.run_for(5 * MS))
+    };
+    let (mut world, [leader, follower, laggard]) = prepare()?;
+    world.allow_forks();
+    let lag = isolate(&mut world, laggard);
+    pay_and_read(&mut world)?;
+    let absence = isolate(&mut world, follower);
+    world.run_for(30 * MS)?;
+    world.revert_machine(leader, prepare()?.0).and_then(|()| world.heal(lag))?;
+    pay_and_read(&mut world).and_then(|()| world.heal(absence))?;
+    pays(&mut world).map(|_| world)
+}
+
+#[test]
+fn a_follower_that_has_started_from_a_snapshot_takes_no_rival_log_for_its_own() {
+    assert_spends_once(|seed| rewrite_beside_a_follower_that_started_from_a_snapshot(2 * seed));
+}
+
+#[test]
+#[should_panic(expected = "a balance was spent twice")]
+fn known_bug_617_nor_does_one_in_format_4() {
+    assert_spends_once(|seed| rewrite_beside_a_follower_that_started_from_a_snapshot(2 * seed + 1));
 }
 
 /// Bug 615. It has been through more terms than the latest folders, so it wins every election.
 #[test]
 fn an_old_copy_that_has_led_in_doubt_is_shown_as_outdated_beside_the_latest_folders() {
-    assert_spends_once(|seed| {
-        let (mut world, nodes) = cluster(seed);
-        world.discard_log_marks();
-        nodes.into_iter().for_each(|node| world.back_up(node));
-        (0..10).try_for_each(|_| pays(&mut world).map(drop))?;
-        let outage = world.inject(cut(Parties::NODES))?;
-        for exchanged in [&[0, 1, 2][..], &[], &[0, 1]] {
-            let cuts = nodes.map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: None }));
-            world.exchange_folders(exchanged);
-            cuts.into_iter().try_for_each(|cut| world.heal(cut?)).and_then(|()| world.run_for(3 * SECOND))?;
-        }
-        world.heal(outage).and_then(|()| world.run_for(3 * SECOND))?;
-        assert_eq!([0, 1, 2].map(|node| world.replicas(node)[0].outdated), [false, false, true], "with seed {seed}");
-        Ok(world)
-    });
+    assert_spends_once(put_back_two_latest_folders);
+}
+
+#[test]
+#[should_panic(expected = "the latest folders do not serve")]
+fn known_bug_615_two_latest_folders_serve_beside_an_old_copy_that_has_led_in_doubt() {
+    assert!(pays_within(60 * SECOND, &mut put_back_two_latest_folders(0).unwrap()), "the latest folders do not serve");
+}
+
+fn put_back_two_latest_folders(seed: u64) -> Result<World, Failure> {
+    let (mut world, nodes) = cluster(seed);
+    world.discard_log_marks();
+    nodes.into_iter().for_each(|node| world.back_up(node));
+    (0..10).try_for_each(|_| pays(&mut world).map(drop))?;
+    let outage = world.inject(cut(Parties::NODES))?;
+    for exchanged in [&[0, 1, 2][..], &[], &[0, 1]] {
+        let cuts = nodes.map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: None }));
+        world.exchange_folders(exchanged);
+        cuts.into_iter().try_for_each(|cut| world.heal(cut?)).and_then(|()| world.run_for(3 * SECOND))?;
+    }
+    world.heal(outage).and_then(|()| world.run_for(3 * SECOND))?;
+    assert_eq!([0, 1, 2].map(|node| world.replicas(node)[0].outdated), [false, false, true], "with seed {seed}");
+    Ok(world)
 }
 
 /// Pays among random cuts, restarts, and troubles of the archive. If the revert's `target` is known, the other machines reboot too.
@@ -499,6 +563,7 @@ fn stir(
                 world.inject(Fault::Crash { node, loses_power: true, damage: None }).and_then(|it| world.heal(it))?;
                 world.run_for(SECOND.mul_f64(2.0 * rng.random::<f64>()))?;
             }
+            9 if node == other && target.is_none() => world.damage_log_marks(),
             6..9 if !faults.is_empty() => world.heal(faults.remove(0))?,
             _ => {}
         }
@@ -509,7 +574,8 @@ fn stir(
 }
 
 /// The snapshot is of any moment, and of any node. Once the faults have ended, the shard must serve with no operator.
-fn revert_at_random(seed: u64, with_reboots: bool) -> Result<World, Failure> {
+/// Gives false for a stop that is excused.
+fn revert_at_random(seed: u64, with_reboots: bool) -> Result<bool, Failure> {
     let target = with_reboots.then_some(seed as usize % 3);
     let begin = || {
         let (mut world, mut faults, mut rng) = (cluster(seed).0, Vec::new(), SmallRng::seed_from_u64(seed));
@@ -536,8 +602,7 @@ fn revert_at_random(seed: u64, with_reboots: bool) -> Result<World, Failure> {
         faults.push(isolate(&mut world, rng.random_range(0..3)));
     }
     world.revert_machine(target.unwrap_or_else(|| rng.random_range(0..3)), begin()?.0)?;
-    let is_mark_ruined = seed.is_multiple_of(7);
-    if is_mark_ruined {
+    if seed.is_multiple_of(7) {
         world.damage_log_marks();
     }
     stir(&mut world, &mut faults, target, &mut rng)?;
@@ -545,13 +610,10 @@ fn revert_at_random(seed: u64, with_reboots: bool) -> Result<World, Failure> {
     world.run_for(5 * SECOND)?;
     let serves = pays(&mut world)?;
     // That is beyond the fault model, and only the mark may have told which of two rival logs was committed.
-    if is_mark_ruined && !serves && !has_spent_twice(&world) {
-        return Ok(world);
-    }
+    let is_ruined = world.has_damaged_log_mark();
     let is_outdated = world.nodes().any(|node| world.replicas(node).iter().any(|it| it.outdated));
-    if with_reboots && is_outdated && !serves && !has_spent_twice(&world) {
-        println!("seed {seed}: the shard is outdated (bug 742)");
-        return Ok(world);
+    if (is_ruined || with_reboots && is_outdated) && !serves && !has_spent_twice(&world) {
+        return Ok(false);
     }
     assert!(
         serves || has_spent_twice(&world),
@@ -569,7 +631,7 @@ fn revert_at_random(seed: u64, with_reboots: bool) -> Result<World, Failure> {
         pays(&mut world).and_then(|_| world.heal(absence)).and_then(|()| world.run_for(SECOND))?;
     }
     assert!(!has_spent_twice(&world), "seed {seed}: a balance was spent twice");
-    Ok(world)
+    Ok(true)
 }
 
 #[test]
@@ -587,10 +649,13 @@ fn known_bug_742_any_machine_may_be_reverted_among_reboots_without_the_archive()
 
 fn search(with_reboots: bool) {
     let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..2500);
-    let play = |seed| _ = revert_at_random(seed, with_reboots).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
-    let failed: Vec<u64> =
-        seeds.into_par_iter().filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err()).collect();
+    let play = |seed| revert_at_random(seed, with_reboots).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    let ends: Vec<_> = seeds.into_par_iter().map(|seed| (seed, std::panic::catch_unwind(|| play(seed)).ok())).collect();
+    let [failed, excused] =
+        [None, Some(false)].map(|end| Vec::from_iter(ends.iter().filter(|it| it.1 == end).map(|it| it.0)));
     assert!(failed.is_empty(), "it failed under the seeds {failed:?}");
+    // Either excuse takes rival logs, which no status shows, and which about one seed in 600 ends with.
+    assert!(excused.len() <= 1 + ends.len() / 150, "too many seeds have stopped: {excused:?}");
 }
 
 #[test]
