@@ -164,6 +164,7 @@ That includes zeroing the log's segments before each use.
 - [final-seeds.md](verification/final-seeds.md): fresh seeds on the final code of format 4.
 - [independent-check-final.md](verification/independent-check-final.md): the check from outside, with rules, rotation and reboots.
 - [independent-check-format-5.md](verification/independent-check-format-5.md): a verdict on every promise, after the first fixes of format 5.
+- [seeds-that-still-fail.md](verification/seeds-that-still-fail.md): a sweep of all kinds of seeds, and the cause of each failure.
 - [test-changes-format-5.md](verification/test-changes-format-5.md): a second reading of the tests that changed with them.
 - [what-the-fixes-cost.md](measurements/what-the-fixes-cost.md): the short rush, in turn with `158f405f`.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.

@@ -38,3 +38,12 @@ Every log and clock is the same in both, unless the leader has asked after the c
 | 25, known limits | After a step forward that the store shares, a capture waits, where it was paid by the counted time. | the cost of bug 263, and within the promise |
 | fault model | "Most clocks are wrong" needs "alike", and the store. A pause of all nodes is no exception, and is bug 55. | wider |
 | fault model | Clocks also decide whether a new key must wait. | a correction: it was so before |
+
+**What is left.** These checks still ask less than the promises:
+
+- The judge of lifetimes excuses a run that has skipped time. Those of a salvage and of a drill excuse wrong clocks.
+- `is_last_of_two` excuses a crowded zone for the rest of a run, once a drain of the other has been asked for.
+- The outside scenes of leaps try a payment 120 times, which hides bug 55. `known_bug_55_*` asserts that promise.
+- The seeds' operator sets tied clocks, and nothing judges whether the tie was needed.
+
+`known_bug_396_*` shows the first, and is expected to fail.

@@ -12,6 +12,7 @@
 
 **What was tried.** To make all entries wait out that lead lost on paper, since one fast clock would delay every payment.
 
-**What is left.** By reading, a node that does not answer that check can still have such a count.
+**What is left.** A node that does not answer that check can still have such a count. `known_bug_652_*` shows it, and is expected to fail.
+No fix of that was built. Holds could keep their timers until every node has answered, but beside a dead node they would then all have [bug 445](445-a-hold-from-a-minority-outlasts-an-outage.md), and a restart would forget the reason.
 
 **Test.** `a_hold_is_whole_though_most_clocks_are_a_little_behind_*` failed without the fix.

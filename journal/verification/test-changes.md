@@ -2262,3 +2262,7 @@ The reader also proposed to end such a stop with `trust --without-archive`. Thre
 
 Log marks made `zeroed_end_of_log` and `rolled_back_to_an_uncommitted_entry` impossible to stage. The archive now takes log marks meanwhile, and nothing else. They are deleted before the old folders start,
 so the same defences are tested as before, by the same claims. No second reader has checked that.
+## Damage to a last sync
+
+`harm_last_sync` passed over what a torn write had left, unless that began a segment. In seed 2002300 of `broken-logs` it so harmed a record that was never synced, and the judge took a sound replica for harmed.
+It now harms the last sync that ended there too, which is the harder fault. No second reader has checked that.

@@ -246,7 +246,11 @@ fn time_a_hold(world: &mut World, key_age: Duration, story: impl FnOnce(&mut Wor
 }
 
 fn held(world: &mut World) -> u64 {
-    let call = world.ask(0, Ask::Read(RIDER.into())).unwrap();
+    held_of(world, RIDER)
+}
+
+fn held_of(world: &mut World, account: u128) -> u64 {
+    let call = world.ask(0, Ask::Read(account.into())).unwrap();
     await_answers(world);
     let Some((_, Reply::Read(Ok(Some(account))))) = &world.calls()[call].reply else { panic!("no account was read") };
     account.held

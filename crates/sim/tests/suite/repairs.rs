@@ -214,3 +214,40 @@ fn no_split_chooses_an_idle_node_whose_disk_hangs() {
     cluster.split_all();
     assert!(cluster.world.handoffs().iter().all(|it| !it.aborted));
 }
+
+/// The new group names a placeholder on the leaving node. Its other voters are stopped before they can replace that.
+fn lose_a_disk_beside_a_placeholder(may_leave: bool) {
+    let mut cluster = Cluster::of(Shape { zones: 3, ..shape(9) }, 1, 1).with_accounts();
+    let (leavers, spares): (Vec<_>, Vec<_>) = [2, 5, 8].into_iter().partition(|&node| cluster.held(node) > 0);
+    let outages = Vec::from_iter(spares.into_iter().map(|node| cluster.world.inject(kill(node)).unwrap()));
+    cluster.world.set_notice(leavers[0], true);
+    cluster.run(3 * SECOND);
+    let givers = cluster.nodes_in_use();
+    let failpoint = wire::Failpoint { prefix: Prefix::ROOT, stage: wire::Stage::Sealed };
+    let hold = cluster.world.inject(Fault::Hold(failpoint)).unwrap();
+    cluster.world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
+    cluster.run(5 * SECOND);
+    let receivers = Vec::from_iter(cluster.nodes_in_use().into_iter().filter(|node| !givers.contains(node)));
+    let crash = |node, damage| Fault::Crash { node, loses_power: true, damage: Some(damage) };
+    cluster.world.inject(crash(receivers[0], sim::Damage::Destroy)).unwrap();
+    let pause = cluster.world.inject(kill(receivers[1])).unwrap();
+    outages.into_iter().filter(|_| may_leave).for_each(|outage| cluster.world.heal(outage).unwrap());
+    cluster.run(10 * SECOND);
+    if cluster.world.has_left(leavers[0]).unwrap() {
+        cluster.world.inject(crash(leavers[0], sim::Damage::Destroy)).unwrap();
+    }
+    [pause, hold].into_iter().for_each(|fault| cluster.world.heal(fault).unwrap());
+    cluster.run(30 * SECOND);
+    assert_eq!(cluster.shards().len(), 2, "the range is served by nobody");
+}
+
+#[test]
+fn a_new_shard_with_a_placeholder_outlasts_the_loss_of_a_disk() {
+    lose_a_disk_beside_a_placeholder(false);
+}
+
+#[test]
+#[should_panic(expected = "the range is served by nobody")]
+fn known_bug_783_so_it_does_once_the_placeholders_node_has_left() {
+    lose_a_disk_beside_a_placeholder(true);
+}

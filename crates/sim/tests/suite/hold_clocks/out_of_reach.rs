@@ -7,7 +7,7 @@ pub fn cut_off(world: &mut World, nodes: &[usize]) -> Vec<FaultId> {
     vec![world.inject(Fault::Cut { from, to: Parties::NODES.without(from), both_ways: true }).unwrap()]
 }
 
-fn pause_all(world: &mut World, span: Duration) {
+pub fn pause_all(world: &mut World, span: Duration) {
     let running = Vec::from_iter(world.nodes().filter(|&node| world.is_running(node)));
     let pause = |node| world.inject(Fault::Pause { node, suspended: false }).unwrap();
     let pauses = Vec::from_iter(running.into_iter().map(pause));

@@ -127,3 +127,34 @@ fn known_bug_445_a_hold_that_was_opened_without_most_nodes_keeps_no_payment_wait
     restart_all(&mut world, |_| {});
     assert_paid_within(&mut world, hold, 5 * SECOND);
 }
+
+fn open_after_a_pause(is_moved: bool) {
+    let half: Prefix = "1".parse().unwrap();
+    let rider = (3..).find(|&id| half.contains(AccountId::from(id).key())).unwrap();
+    let mut world = one_shard::with_accounts(World::new(one_shard::shape(3), 0, 0).unwrap(), rider, GATE, 1000);
+    world.run_for(5 * SECOND).unwrap();
+    out_of_reach::pause_all(&mut world, 3 * SECOND);
+    world.run_for(SECOND).unwrap();
+    let (id, amount) = (TransferId::new(world.date(), 1), 1.try_into().unwrap());
+    world.ask(0, Ask::Hold(Hold { id, account: rider.into(), amount, expires_in: 15.try_into().unwrap() })).unwrap();
+    let end = world.now() + 20 * SECOND;
+    for ask in [Ask::Split(Prefix::ROOT), Ask::Merge(half)].into_iter().cycle().take(40) {
+        if is_moved {
+            world.ask(0, ask).unwrap();
+        }
+        world.run_for(400 * MS).unwrap();
+    }
+    world.run_for(end - world.now()).unwrap();
+    assert_eq!(held_of(&mut world, rider), 0, "the hold is long");
+}
+
+#[test]
+fn a_hold_from_just_after_a_pause_of_all_nodes_is_on_time() {
+    open_after_a_pause(false);
+}
+
+#[test]
+#[should_panic(expected = "the hold is long")]
+fn known_bug_799_so_is_it_if_its_account_keeps_moving() {
+    open_after_a_pause(true);
+}

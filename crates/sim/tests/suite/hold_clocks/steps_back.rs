@@ -70,3 +70,28 @@ fn a_hold_is_whole_though_most_clocks_are_a_little_behind_the_count_of_its_next_
         assert_eq!(held(&mut world), 0, "the hold is long");
     }
 }
+
+/// The third node keeps the right count while it is cut off, and the others take that over once their clocks are right again.
+fn open_while_a_node_is_cut_off(skew_ms: i64) {
+    let mut world = cluster(0, 3);
+    let [node, other, away] = roles(&world);
+    let cut = out_of_reach::cut_off(&mut world, &[away])[0];
+    set_clocks(&mut world, &[node, other], skew_ms);
+    world.run_for(5 * SECOND).unwrap();
+    let asked = world.now();
+    open_briefly(&mut world, 1);
+    set_clocks(&mut world, &[node, other], 0);
+    world.heal(cut).and_then(|()| world.run_for(asked + 2990 * MS - world.now())).unwrap();
+    assert_eq!(held(&mut world), 1, "the hold is short");
+}
+
+#[test]
+fn a_hold_is_whole_though_a_node_was_cut_off_at_its_opening() {
+    open_while_a_node_is_cut_off(0);
+}
+
+#[test]
+#[should_panic(expected = "the hold is short")]
+fn known_bug_652_so_is_it_if_that_node_has_missed_a_small_step_back_of_most_clocks() {
+    open_while_a_node_is_cut_off(-800);
+}

@@ -376,3 +376,20 @@ fn a_mark_that_a_seal_has_refused_outdates_no_shard() {
         assert!(output.as_ref().is_ok_and(|it| it.contains("fare: committed")), "with seed {seed}: {output:?}");
     });
 }
+
+/// A sealed split's new group has had a power cut, and one of its five voters is away. Another, which may lead, stops around the activation.
+#[test]
+fn a_new_group_in_doubt_serves_though_its_leader_changes_at_the_activation() {
+    (0..160).into_par_iter().for_each(|run| {
+        let (ms, stopped, seed) = (5 + run % 20, ["first", "second"][run / 20 % 2], run as u64 / 40);
+        let script = format!(
+            "cluster nodes=10 replicas=5\nopen alice under=1 balance=100\nopen shop under=1\nhold sealed\nsplit root\n\
+             name first receiver 1\nname second newcomer 1\nname third newcomer 1\nname fourth newcomer 1\n\
+             name fifth newcomer 1\nunplug fourth\nunplug fifth\nunplug first\nunplug second\nunplug third\n\
+             heal unplug\nrun 4s\nunplug third\nheal hold\nrun {ms}ms\nkill {stopped}\nrun 100ms\nheal kill\n\
+             pay t1 alice shop 30 wait=8s\n---\n"
+        );
+        let output = goldenscript::generate(&mut Runner::new(seed), &script);
+        assert!(output.as_ref().is_ok_and(|it| it.contains("t1: committed")), "in run {run}: {output:?}");
+    });
+}
