@@ -205,9 +205,20 @@ impl Fence {
         self.place.store.clone().read_clock()
     }
 
+    /// Whether the fence is in a bucket that fails a request outright, as opposed to one that is slow.
+    pub async fn is_refused(&self) -> bool {
+        !matches!(self.place.location, Location::Folder(_))
+            && self.place.store.owner().await.is_err_and(|error| !matches!(error, Error::TimedOut(_)))
+    }
+
+    /// Makes the next [reading](Fence::read_clock) one from after this call.
+    pub fn forget_clock(&self) {
+        self.place.store.forget_clock();
+    }
+
     /// If it succeeds, the [state](Fence::state) was the last link at some moment during the call.
     pub async fn refresh(&mut self) -> Result<(), Error> {
-        self.place.store.forget_clock();
+        self.forget_clock();
         while self.state.successor.is_none() {
             let number = self.state.number;
             let held = path(number);

@@ -3,6 +3,7 @@
 
 use std::{
     collections::BTreeSet,
+    convert::Infallible,
     io,
     ops::RangeInclusive,
     sync::{
@@ -22,7 +23,7 @@ use tokio::{
     runtime::Builder,
     sync::OnceCell,
     task::{JoinHandle, spawn_blocking},
-    time::timeout,
+    time::{sleep, timeout},
 };
 use wire::{Addr, ClusterId, Fingerprint};
 
@@ -38,6 +39,8 @@ const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_LOOK_TIMEOUT: Duration = Duration::from_secs(160);
 /// A folder's clock is read by a write, which may hang while reads do not. It may take this much longer than they did.
 const CLOCK_TIMEOUT: Duration = Duration::from_millis(400);
+/// The pause before each request that asks whether a bucket refuses a look. Nearly every other look has ended by then.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The store's clock and this machine's agree if they differ by no more.
 const MAX_SKEW: Duration = Duration::from_secs(1);
 /// Between warnings in the log while looks fail.
@@ -67,6 +70,8 @@ impl FencePlan {
 pub struct Look {
     pub cluster: ClusterId,
     pub since: Now,
+    /// What the node's clocks are [read](crate::clock::read) with.
+    pub clocks: (Instant, i64),
     /// The address of each node that this one knows, and whether that node is on.
     pub nodes: Vec<(Addr, bool)>,
 }
@@ -139,7 +144,14 @@ pub fn spawn(
     thread::Builder::new().name("fence".into()).spawn(move || {
         for look in looks {
             let Look { since, .. } = look;
-            let result = runtime.block_on(lookout.look(look));
+            let refusals = report_refusals(lookout.fence.as_ref().map(Fence::for_task), look.clocks, &tell);
+            let result = runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    result = lookout.look(look) => result,
+                    never = refusals => match never {},
+                }
+            });
             let has_read = matches!(result, ArchiveResult::Lease(Ok(_)));
             tell(ArchiveResult::StoreTime { since, shown: runtime.block_on(lookout.read_clock(since, has_read)) });
             if let Some(revoked) = lookout.inherited.as_mut().filter(|it| !it.is_empty()) {
@@ -149,6 +161,35 @@ pub fn spawn(
         }
     })?;
     Ok(sender)
+}
+
+/// Runs beside a look, which retries a bucket's errors until it times out. A check of the clocks may be waiting for that look,
+/// so this tells the node the time in each refusal, or that there is none.
+async fn report_refusals(
+    fence: Option<Fence>,
+    (start, skew_ms): (Instant, i64),
+    tell: impl Fn(ArchiveResult),
+) -> Infallible {
+    sleep(PROBE_INTERVAL).await;
+    // A store that is only slow must keep the time that it has shown to the look.
+    if let Some(fence) = fence
+        && fence.is_refused().await
+    {
+        loop {
+            let since = crate::clock::read(start, skew_ms);
+            fence.forget_clock();
+            let is_refused = fence.is_refused().await;
+            let shown = fence.read_clock().await;
+            if is_refused || shown.is_some() {
+                tell(ArchiveResult::StoreTime { since, shown });
+            }
+            if !is_refused {
+                break;
+            }
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+    std::future::pending().await
 }
 
 impl Lookout {
