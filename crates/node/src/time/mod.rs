@@ -369,14 +369,14 @@ impl Clock {
         if let Some(majority) = majority {
             self.estimate.bound_outage(majority.time, own);
         }
+        let is_over = is_late || check.unanswered().next().is_none();
         let store = self.store.time(own, env.now);
         if let Some(store) = store {
             let walls = majority.map_or_else(|| check.earliest(own), |it| it.time.low);
-            self.estimate.count_stops(store, walls, majority.is_some(), own);
+            self.estimate.count_stops(store, walls, majority.is_some(), is_over, own);
         }
         let readings = check.readings(self.estimate.own_reading(own), members, env);
         let majority = majority.filter(|it| !check.is_sample(members) || !is_contested(it.time, &readings));
-        let is_over = is_late || check.unanswered().next().is_none();
         let is_confirmed = majority.is_some_and(|it| {
             (is_over || it.spread <= MAX_JITTER)
                 && is_vouched(it.time, &readings)
@@ -392,6 +392,12 @@ impl Clock {
         let is_patient = self.store.contradicts()
             || !self.estimate.may_have_reached(own) && !readings.iter().any(|it| is_vouched(it.wall, &readings));
         if needs_store && (is_over || self.standing() != Standing::Confirmed) && self.store.want(is_patient, env.now) {
+            // A look may hang for minutes, and a tie lets reads go on meanwhile.
+            self.estimate.is_tied |= is_late
+                && is_patient
+                && store.is_none()
+                && self.estimate.keeps_time
+                && self.standing() == Standing::Unknown;
             return;
         }
         let have_all_started = readings.iter().all(|it| it.kept.is_none());

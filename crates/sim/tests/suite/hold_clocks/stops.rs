@@ -16,7 +16,7 @@ fn leap_with_the_store(world: &mut World, span: Duration) {
     leap.and_then(|leap| world.heal(leap)).unwrap();
 }
 
-fn pause_all(world: &mut World, suspended: bool, span: Duration, meanwhile: impl FnOnce(&mut World)) {
+pub(super) fn pause_all(world: &mut World, suspended: bool, span: Duration, meanwhile: impl FnOnce(&mut World)) {
     let pauses = [0, 1, 2].map(|node| world.inject(Fault::Pause { node, suspended }).unwrap());
     world.run_for(span).unwrap();
     meanwhile(world);
@@ -131,6 +131,29 @@ fn a_hold_is_whole_though_the_machines_boot_in_turn_between_the_stores_step_and_
         }
         world.run_for(20 * SECOND).unwrap();
         assert_eq!(held(&mut world), 900, "the hold is short, in seed {seed}");
+    }
+}
+
+/// The third node starts with the others, or after their first checks have ended.
+#[test]
+fn one_clock_that_the_store_shares_twice_does_not_outvote_two_right_ones_after_a_restart() {
+    for (seed, wrong, late) in [(0, 0, 0), (0, 1, 0), (1, 2, 0), (0, 0, 2), (0, 1, 2), (1, 0, 2), (2, 1, 2)] {
+        println!("seed {seed}, with node {wrong} wrong and node 2 late by {late} s");
+        let mut world = cluster(seed, 3);
+        tap_in(&mut world);
+        set_clocks_of_nodes(&mut world, &[wrong], -60_000);
+        set_stores_clock(&mut world, -60_000);
+        world.run_for(12 * SECOND).unwrap();
+        let outages = [0, 1, 2].map(|node| world.inject(kill(node)).unwrap());
+        for (outage, seconds) in outages.into_iter().zip([70, 0, late]) {
+            world.run_for(seconds * SECOND).and_then(|()| world.heal(outage)).unwrap();
+        }
+        for skew_ms in [-60_000, 0, -60_000] {
+            set_stores_clock(&mut world, skew_ms);
+            world.run_for(3 * SECOND).unwrap();
+        }
+        let has_waited = assert_right_answers(&mut world);
+        assert!(!has_waited || late > 0, "the nodes have not counted their whole stop");
     }
 }
 

@@ -112,3 +112,30 @@ fn a_hold_that_is_asked_for_as_all_machines_wake_outlasts_a_power_cut_that_sets_
         assert_eq!(held(&mut world), 900, "the hold is short");
     }
 }
+
+/// Every clock is right. Gives the world two seconds after the pause.
+fn pause_beside_a_store_that_hangs() -> World {
+    let mut world = cluster(0, 3);
+    world.keep_fence_in_the_archive();
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 600 * SECOND, failing: 1.0 }).unwrap();
+    stops::pause_all(&mut world, false, 3 * SECOND, |_| ());
+    world.run_for(2 * SECOND).unwrap();
+    world
+}
+
+#[test]
+fn reads_go_on_after_a_pause_of_every_node_beside_a_store_that_hangs() {
+    let mut world = pause_beside_a_store_that_hangs();
+    let call = world.ask(0, Ask::Read(RIDER.into())).unwrap();
+    world.run_for(SECOND).unwrap();
+    assert!(matches!(world.calls()[call].reply, Some((_, Reply::Read(Ok(Some(_)))))), "the read waits for the store");
+}
+
+/// To the nodes, that is just like a leap of all their clocks beside a slow store.
+#[test]
+#[should_panic(expected = "the payment waits for the store")]
+fn known_bug_822_payments_go_on_after_that_pause_too() {
+    let mut world = pause_beside_a_store_that_hangs();
+    keep_paying(&mut world, 1, 3 * SECOND);
+    assert!(is_paid(&world, world.calls().len() - 1), "the payment waits for the store");
+}
