@@ -38,6 +38,7 @@ fn answer(mut stream: TcpStream, folder: &Path, delay: Delay) -> io::Result<()> 
         _ if folder.with_extension("refuses").exists() => (503, Vec::new()),
         Some(prefix) => (200, list(folder, prefix).into()),
         None if target.contains("list-type=2") => (200, list(folder, "").into()),
+        None if head.iter().any(|line| line == "if-none-match: *") && path.exists() => (412, Vec::new()),
         None if head[0].starts_with("PUT") => {
             fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, body))?;
             (200, Vec::new())
