@@ -1,0 +1,21 @@
+# 822. A pause of all nodes without the store stops the ledger
+
+**Open in part:** new transfers still wait beside a store that hangs.
+
+**Found by** independent testing on real processes (`scripts/stand-ins/pause_without_archive.py`). `158f405f` does not have it.
+
+**How it showed.** The fence's bucket answered 503, and all nodes were paused for 3 s. Payments and reads then got 503 for over 20 s, though every clock was right.
+
+**Cause.** Such a pause looks like a leap of every clock, so the check of the clocks waits until a look at the fence ends. A look retries a bucket's errors for 20 s on each way to the fence, and longer each time. The simulator's look fails at once, so no script showed it. Reads ride on entries, and waited too.
+
+**Fix.** Once a look has lasted half a second, the fence's thread sends the bucket a prompt request. While those are refused, it tells the node the time in each refusal, or that there is none.
+A node that has waited half a second for a look calls its clocks tied, so that reads go on.
+
+**Test.** `payments_go_on_after_a_pause_of_every_node_while_the_bucket_refuses_requests`, on a real process, and `reads_go_on_after_a_pause_of_every_node_*` in the simulator. The second failed without the fix. The first passes without it too, since its bucket sends no `Date`. `known_bug_822_*` shows what is left.
+
+**Cost.** One more request beside a slow look, and a few each second from each node to a bucket that refuses. Status reports `clocks_tied` during the wait, though the clocks may be right.
+The probe keeps a drill's `skew_ms` as it was when the look began, so a drill that changes it during refusals gets a wider reading of the store's clock.
+
+**What was tried against it.** The tester's script waited 1.5 s at most in eight runs. In a ninth the cluster did not start, on a busy machine, and that was not traced.
+
+**What is left.** A store that hangs looks like a slow one, which may yet refute a leap. To date entries without it would break promise 30, so we did not try that.
