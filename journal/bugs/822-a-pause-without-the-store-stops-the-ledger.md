@@ -11,7 +11,7 @@
 **Fix.** Once a look has lasted half a second, the fence's thread sends the bucket a prompt request. While those are refused, it tells the node the time in each refusal, or that there is none.
 A node that has waited half a second for a look calls its clocks tied, so that reads go on.
 
-**Test.** `payments_go_on_after_a_pause_of_every_node_while_the_bucket_refuses_requests`, on a real process, and `reads_go_on_after_a_pause_of_every_node_*` in the simulator. The second failed without the fix. The first passes without it too, since its bucket sends no `Date`. `known_bug_822_*` shows what is left.
+**Test.** `payments_go_on_after_a_pause_of_every_node_while_the_bucket_refuses_requests`, on a real process, and `reads_go_on_after_a_pause_of_every_node_*` in the simulator. Both failed without the fix, the first only once its bucket sent a `Date`. `known_bug_822_*` shows what is left.
 
 **Cost.** One more request beside a slow look, and a few each second from each node to a bucket that refuses. Status reports `clocks_tied` during the wait, though the clocks may be right.
 The probe keeps a drill's `skew_ms` as it was when the look began, so a drill that changes it during refusals gets a wider reading of the store's clock.

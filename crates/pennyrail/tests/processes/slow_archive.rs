@@ -45,7 +45,9 @@ fn answer(mut stream: TcpStream, folder: &Path, delay: Delay) -> io::Result<()> 
         }
         None => fs::read(path).map_or((404, "<Code>NoSuchKey</Code>".into()), |object| (200, object)),
     };
-    write!(stream, "HTTP/1.1 {status} \r\nETag: \"1\"\r\nContent-Length: {}\r\nConnection: close\r\n\r\n", body.len())?;
+    let date = Command::new("date").env("LC_ALL", "C").args(["-u", "+%a, %d %b %Y %T GMT"]).output()?.stdout;
+    write!(stream, "HTTP/1.1 {status} \r\nDate: {}\r\n", String::from_utf8_lossy(&date).trim())?;
+    write!(stream, "ETag: \"1\"\r\nContent-Length: {}\r\nConnection: close\r\n\r\n", body.len())?;
     stream.write_all(&body)
 }
 
