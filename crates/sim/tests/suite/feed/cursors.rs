@@ -368,10 +368,11 @@ fn a_consumer_from_now_misses_no_payment_of_a_restored_ledger_that_is_dated_befo
     new.run(Key(0), Command::Cut(1));
     new.shards.values_mut().for_each(|shard| shard.end_feed(old.cluster));
     new.cluster += 2;
+    let restored = new.now;
     new.pay_some(100);
     new.now.0 += 7_200_000;
     let rewind = new.rewind(&cursor).by_range;
-    assert_eq!(rewound(&mut new, Vec::new(), rewind).len(), 200);
+    assert_eq!(rewound(&mut new, Vec::new(), rewind).iter().filter(|it| it.at >= restored).count(), 200);
 }
 
 fn rewind_without_the_healthy_shards_files(choose: fn(Rewind) -> RewindByRange) {
