@@ -1,6 +1,6 @@
 # 822. A pause of all nodes without the store stops the ledger
 
-**Open in part:** new transfers still wait beside a store that hangs.
+**Open in part:** payments and reads still wait beside a store that hangs.
 
 **Found by** independent testing on real processes (`scripts/stand-ins/pause_without_archive.py`). `158f405f` does not have it.
 
@@ -9,9 +9,10 @@
 **Cause.** Such a pause looks like a leap of every clock, so the check of the clocks waits until a look at the fence ends. A look retries a bucket's errors for 20 s on each way to the fence, and longer each time. The simulator's look fails at once, so no script showed it. Reads ride on entries, and waited too.
 
 **Fix.** Once a look has lasted half a second, the fence's thread sends the bucket a prompt request. While those are refused, it tells the node the time in each refusal, or that there is none.
-A node that has waited half a second for a look calls its clocks tied, so that reads go on.
 
-**Test.** `payments_go_on_after_a_pause_of_every_node_while_the_bucket_refuses_requests`, on a real process, and `reads_go_on_after_a_pause_of_every_node_*` in the simulator. Both failed without the fix, the first only once its bucket sent a `Date`. `known_bug_822_*` shows what is left.
+**What lost.** In `e61c37fc` a node that had waited half a second for a look called its clocks tied, so that reads went on. That caused bug 824. It is also the likely cause of 33 openings and freezes that were dated up to 7 s early, with right clocks and an unreliable store, in [the last check](../verification/the-last-check.md). So it was undone.
+
+**Test.** `payments_go_on_after_a_pause_of_every_node_while_the_bucket_refuses_requests` failed without the fix, though only once its bucket sent a `Date`. `known_bug_822_*` shows what is left.
 
 **Cost.** One more request beside a slow look, and a few each second from each node to a bucket that refuses. Status reports `clocks_tied` during the wait, though the clocks may be right.
 The probe keeps a drill's `skew_ms` as it was when the look began, so a drill that changes it during refusals gets a wider reading of the store's clock.

@@ -392,12 +392,6 @@ impl Clock {
         let is_patient = self.store.contradicts()
             || !self.estimate.may_have_reached(own) && !readings.iter().any(|it| is_vouched(it.wall, &readings));
         if needs_store && (is_over || self.standing() != Standing::Confirmed) && self.store.want(is_patient, env.now) {
-            // A look may hang for minutes, and a tie lets reads go on meanwhile.
-            self.estimate.is_tied |= is_late
-                && is_patient
-                && store.is_none()
-                && self.estimate.keeps_time
-                && self.standing() == Standing::Unknown;
             return;
         }
         let have_all_started = readings.iter().all(|it| it.kept.is_none());
