@@ -109,3 +109,24 @@ fn a_winner_whose_number_was_taken_by_its_predecessor_waits_for_a_slow_archive()
         Ok(world)
     });
 }
+
+#[test]
+#[should_panic(expected = "the shard waits for an archive that hangs")]
+fn known_bug_621_a_shard_serves_after_a_reboot_though_the_archive_hangs() {
+    let (mut world, [.., node]) = cluster(0);
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 600 * SECOND, failing: 1.0 }).unwrap();
+    assert!(pays(&mut world).unwrap());
+    world.inject(Fault::Crash { node, loses_power: true, damage: None }).and_then(|it| world.heal(it)).unwrap();
+    assert!(pays_within(5 * SECOND, &mut world), "the shard waits for an archive that hangs");
+}
+
+#[test]
+#[should_panic(expected = "the shard waits beside an empty disk")]
+fn known_bug_621_a_shard_serves_after_a_machine_returns_empty_though_the_archive_is_away() {
+    let (mut world, [.., node]) = cluster(0);
+    world.inject(cut(Parties::NODES)).unwrap();
+    assert!(pays(&mut world).unwrap());
+    let wipe = Fault::Crash { node, loses_power: true, damage: Some(Damage::Wipe) };
+    world.inject(wipe).and_then(|it| world.heal(it)).unwrap();
+    assert!(pays_within(30 * SECOND, &mut world), "the shard waits beside an empty disk");
+}

@@ -250,3 +250,52 @@ fn right_clocks_do_not_wait_for_a_store_that_hangs_when_all_nodes_restart() {
     world.run_for(3 * SECOND).unwrap();
     assert!(is_paid(&world, call));
 }
+
+/// The machines boot with right clocks while the store is away. Every clock steps while all nodes run.
+#[test]
+#[should_panic(expected = "the hold is short")]
+fn known_bug_823_a_hold_is_whole_though_one_node_restarts_after_a_power_cut_and_a_shared_step() {
+    for (seed, node) in (0..8).flat_map(|seed| [0, 1, 2].map(|node| (seed, node))) {
+        let mut world = cluster(seed, 3);
+        tap_in(&mut world);
+        world.run_for(10 * SECOND).unwrap();
+        let cut = cut_off_the_store(&mut world);
+        restart_these(&mut world, &[0, 1, 2], true, |_| ());
+        world.run_for(6 * SECOND).unwrap();
+        set_clocks(&mut world, &[0, 1, 2], 3 * HOUR_MS);
+        world.run_for(4 * SECOND).unwrap();
+        restart(&mut world, node, 100 * MS);
+        world.run_for(3 * SECOND).and_then(|()| world.heal(cut)).unwrap();
+        world.run_for(20 * SECOND).unwrap();
+        assert_eq!(held(&mut world), 900, "the hold is short, in seed {seed} with node {node}");
+    }
+}
+
+/// Node 2 has a right clock, and starts after the others' first checks have ended.
+#[test]
+#[should_panic(expected = "the hold's date is wrong")]
+fn known_bug_826_one_clock_that_the_store_shares_twice_dates_nothing_though_a_right_node_starts_late() {
+    for (seed, wrong) in (0..20).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        println!("seed {seed}, with node {wrong} wrong");
+        let mut world = cluster(seed, 3);
+        tap_in(&mut world);
+        set_clocks_of_nodes(&mut world, &[wrong], -10_000);
+        set_stores_clock(&mut world, -10_000);
+        world.run_for(12 * SECOND).unwrap();
+        let outages = [0, 1, 2].map(|node| world.inject(kill(node)).unwrap());
+        for (outage, seconds) in outages.into_iter().zip([15, 0, 2]) {
+            world.run_for(seconds * SECOND).and_then(|()| world.heal(outage)).unwrap();
+        }
+        for skew_ms in [-10_000, 0, -10_000] {
+            set_stores_clock(&mut world, skew_ms);
+            world.run_for(3 * SECOND).unwrap();
+        }
+        let (asked, amount, expires_in) = (world.date(), 1.try_into().unwrap(), 7200.try_into().unwrap());
+        let hold = Hold { id: TransferId::new(asked.minus(10 * SECOND), 9), account: RIDER.into(), amount, expires_in };
+        let call = world.ask(0, Ask::Hold(hold)).unwrap();
+        world.run_for(3 * SECOND).unwrap();
+        if let Some(Outcome::Held { expires }) = world.calls()[call].paid().map(|paid| paid.outcome) {
+            assert!(expires >= expires_in.end(asked).minus(3 * SECOND), "the hold's date is wrong");
+        }
+    }
+}

@@ -140,3 +140,18 @@ fn known_bug_822_payments_go_on_after_that_pause_too() {
     keep_paying(&mut world, 1, 3 * SECOND);
     assert!(is_paid(&world, world.calls().len() - 1), "the payment waits for the store");
 }
+
+/// Bug 824. The store no longer hangs, but refuses, so no look is waited for.
+#[test]
+fn payments_go_on_if_all_nodes_restart_after_that_pause() {
+    let mut world = cluster(0, 3);
+    world.keep_fence_in_the_archive();
+    let hang = world.inject(Fault::Archive { nodes: Parties::NODES, delay: 600 * SECOND, failing: 1.0 }).unwrap();
+    stops::pause_all(&mut world, false, 6 * SECOND, |_| ());
+    keep_paying(&mut world, 12, SECOND);
+    world.heal(hang).unwrap();
+    cut_off_the_store(&mut world);
+    bounce(&mut world);
+    keep_paying(&mut world, 1, 5 * SECOND);
+    assert!(is_paid(&world, world.calls().len() - 1), "right clocks are tied");
+}
