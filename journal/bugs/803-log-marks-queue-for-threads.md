@@ -8,6 +8,8 @@
 
 **Fix.** Log marks have up to 256 threads of their own, as the limit on open files allows. A mark after its group's first syncs only itself and its folder.
 
+In one run of the script, the 12 s after the kill then had 6,023 payments in place of about 1,300, and the longest wait was 0.14 s. `158f405f` had 6,838. The two changes were not measured apart.
+
 **Cost.** One more idle thread on each node, and one for each waiting shard while a voter is away.
 
 **What was tried.** To remember which folders have been synced lost on paper: a path may come to lead to another folder, and a mark's number already shows that its folder has had a file.

@@ -33,3 +33,16 @@ Latencies are in milliseconds. The median commit p99 rose from 13.5 to 14.8, and
 Between runs whose hosts were alike, the commit p99 is 2 to 2.8 times what it was. Each comparison rests on one run, and the cause was not traced.
 
 **Opening 40 million accounts takes 44 s longer.** That is probably the fix of bug 317, and the 17 s above.
+
+The same six runs were then made with `56818b3e`, which has both of those changes, but not the fix of bug 803.
+
+| build | cores' wait for their host, s | commit p50; p99; longest | nodes' CPU, s | opening the accounts, s | late writes |
+| --- | --- | --- | --- | --- | --- |
+| `158f405f` | 124 | 16; 931; 5,296 | 1,721 | 58.8 |  |
+| `56818b3e` | 28 | 26; 612; 3,183 | 1,894 | 98.6 | 6 |
+| `158f405f` | 86 | 16; 434; 2,152 | 1,718 | 53.4 |  |
+| `56818b3e` | 68 | 30; 1,055; 5,456 | 1,804 | 93.8 | 1,005 |
+| `158f405f` | 31 | 14; 242; 2,615 | 1,742 | 54.0 |  |
+| `56818b3e` | 326 | 42; 1,674; 6,255 | 1,774 | 97.5 | 2,867 |
+
+All three of `56818b3e` failed by their late writes. All three of `158f405f` had a wait of over 2 s too.

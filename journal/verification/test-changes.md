@@ -2235,7 +2235,6 @@ The random search of reverted machines excuses a stop while a mark is ruined. No
 `nodes_that_do_not_share_the_archive_*` now lets the logs become equal before it kills a node, which is **looser**. Its old form is the expected failure of [bug 717](../bugs/717-the-longer-log-lacks-the-archive.md). With that bug's fix it is as it was.
 
 With [bug 621](../bugs/621-a-reboot-without-the-archive-stops-a-shard.md)'s fix, `vouched-majority-is-in-no-doubt` no longer discards log marks, which is stricter. `vouched-majority-needs-only-a-stand-in` demanded that bug's stop in the same story, and is deleted. No second reader has checked that.
-`nodes_that_do_not_share_the_archive_*` now lets the logs become equal before it kills a node, which is **looser**. Its old form is the expected failure of [bug 717](../bugs/717-the-longer-log-lacks-the-archive.md). No second reader has checked that.
 
 The salvage's judge took every rebuilt debit for a plain payment. Since [bug 713](../bugs/713-a-rebuilt-sweep-has-no-rule.md) it takes a closed account's for a sweep, and excuses the balance that one leaves, because the later credits come before it.
 It never asked that a rebuilt debit leave nothing, but the excuse drops that payment's answers, which is **looser**. No second reader has checked that.
@@ -2262,7 +2261,37 @@ The reader also proposed to end such a stop with `trust --without-archive`. Thre
 
 Log marks made `zeroed_end_of_log` and `rolled_back_to_an_uncommitted_entry` impossible to stage. The archive now takes log marks meanwhile, and nothing else. They are deleted before the old folders start,
 so the same defences are tested as before, by the same claims. No second reader has checked that.
+
 ## Damage to a last sync
 
 `harm_last_sync` passed over what a torn write had left, unless that began a segment. In seed 2002300 of `broken-logs` it so harmed a record that was never synced, and the judge took a sound replica for harmed.
 It now harms the last sync that ended there too, which is the harder fault. No second reader has checked that.
+
+## A second reading of the test changes from 56818b3e to 3bcfe323
+
+Model-labelled, from the diffs and the code around them. No test was run.
+
+| change | verdict | why |
+| --- | --- | --- |
+| salvage's judge: "was not swept of all that it had" (ab97f6e6) | **looser**, as recorded | Any leftover of a rebuilt sweep is excused, not only the later credits, and its answers are dropped. Could ask: leftover <= credits since the closing. |
+| salvage's judge: `as_partial` keeps the rules | slightly **looser**, not recorded as such | It expected no rules. Now it takes them from the product's report, so it is the report that says which debit is a sweep. |
+| outside check, N49 and N42 | as strict for a replay; N42 is new | A conflict passes only if a later state was open with money. A replay passes if any possible state is closed, so also if another closing closed it. Doctored records are tested; the new N42 line has no such test. |
+| `zeroed_end_of_log`, `rolled_back_to_an_uncommitted_entry` | as strict | Same claims. The marks are deleted before the old folders start, so they cannot help. |
+| `harm_last_sync` | as strict or harder | It harms a sync that ended. A segment whose first record is already damaged is now passed over too. |
+| random search: ruined marks | stricter | More ruin, a narrower excuse, a cap. The cap is 17 of 2,500 where 4 stop, so a fourfold rise passes. |
+| random search with reboots (`known_bug_742`) | new, **weak**; its excuse is not in test-changes.md | Any outdated replica excuses a stop. The comment says 1 in 3,000, but it shares the cap of 17, so a tenfold rise passes. "Only that is excused" is untrue: a ruined mark is too. |
+| `vouched-majority-is-in-no-doubt`; `known_bug_621` deleted | stricter | It is now the known bug's own story, and must pass. |
+| `vouched-majority-needs-only-a-stand-in` deleted | sound | Same story, and it demanded the stop. |
+| `nodes_that_do_not_share_the_archive_*` | stricter | The wait for equal logs is gone. |
+| bugs 614, 615, 616, 617 | stricter | Old assertions kept; echo, first payment, serving again and 1 s added. |
+| `a_shard_made_while_a_zone_was_out_*` | stricter | 8 seeds, 0 to 2 power cuts, and a read must succeed, not just end. |
+| plant `first-mark-is-not-announced` | mended | `stays_flat` is not in that function. I did not check that the plant is caught. |
+| the tests' bucket (f3ca11fc) | stricter | It now honours `if-none-match`. |
+| new tests, and `known_bug_396/652/783/799/822` | replace nothing | Each expects its own message. 780's test was eased to allow one return (052a7972), which test-changes.md lacks. |
+
+## After that reading
+
+Nobody else has read these.
+
+- `a_consumer_from_now_misses_no_payment_*` had never passed, since it also counted the earlier events of bug 636. It counts the 200 of the restored ledger.
+- The tests in `rollback.rs` sent `status` and `trust` only to the first node, even if they had just stopped it. That failed 21 runs of 72 on a busy machine. They now ask a node that runs, and assert the same.

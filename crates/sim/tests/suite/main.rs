@@ -14,6 +14,7 @@ mod dead_shards;
 mod distant_spare;
 mod early_commands;
 mod elections;
+mod failing_seeds;
 mod feed;
 mod fees;
 mod fixtures;

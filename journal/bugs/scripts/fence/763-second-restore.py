@@ -16,7 +16,9 @@ a.open(1, 100), a.open(2)
 text = a.must("token", "create", "gate", "--scopes", "pay", "--json")
 token = json.loads(text[text.index("{") :])
 name, original = a.backup(), a.archive
-code, text = b.init("--restore", name, "--from", original, "--replace", a.id, "--nodes", "3")
+code, text = b.init(
+    "--restore", name, "--from", original, "--replace", a.id, "--nodes", "3"
+)
 need(code == 0, text)
 until(lambda: run(["cp", "-aT", original, copy])[0] == 0, 10, "no copy")
 say(a.must("token", "revoke", token["id"]))
@@ -27,10 +29,14 @@ if not CONTROL:
 b.start()
 say("the first replacement serves:", bool(until(lambda: b.cli("audit")[0] == 0, 45)))
 b.kill()
-code, text = c.init("--restore", name, "--from", original, "--replace", b.id, "--nodes", "3")
+code, text = c.init(
+    "--restore", name, "--from", original, "--replace", b.id, "--nodes", "3"
+)
 say(text), need(code == 0, text)
 c.start()
-until(lambda: c.cli("audit")[0] == 0, 60) or verdict(False, "the second replacement waits")
+until(lambda: c.cli("audit")[0] == 0, 60) or verdict(
+    False, "the second replacement waits"
+)
 time.sleep(5)
 code, text = c.cli("pay", 1, 2, 1, env={"PENNYRAIL_TOKEN": token["token"]})
 say(text)

@@ -21,6 +21,18 @@ errors = []
 for _ in range(12):
     asked = time.time()
     if c.pay(0, rider, shop, 1, key(-5))[0] == 201:
-        errors.append(round(seconds_of(c.api(0, "GET", f"/v1/accounts/{rider}/entries")[1]["entries"][0]["time"]) - asked, 1))
+        errors.append(
+            round(
+                seconds_of(
+                    c.api(0, "GET", f"/v1/accounts/{rider}/entries")[1]["entries"][0][
+                        "time"
+                    ]
+                )
+                - asked,
+                1,
+            )
+        )
     time.sleep(1)
-verdict(any(abs(it) > 3 for it in errors), f"entries are dated {errors} s from their calls")
+verdict(
+    any(abs(it) > 3 for it in errors), f"entries are dated {errors} s from their calls"
+)

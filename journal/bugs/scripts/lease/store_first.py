@@ -24,7 +24,17 @@ for n in range(3):
     c.start(n), time.sleep(3)
     until(lambda: c.api(n, "GET", "/readyz")[0] == 200, 40, "a node is not ready")
 c.set_store(3600), time.sleep(3)
-say("before any node's clock has moved:", c.account(2, rider)["available"], "available; a payment gets", c.pay(2, c.reserve, other, 1)[0], "; leader", c.root()[0])
+say(
+    "before any node's clock has moved:",
+    c.account(2, rider)["available"],
+    "available; a payment gets",
+    c.pay(2, c.reserve, other, 1)[0],
+    "; leader",
+    c.root()[0],
+)
 c.shift(range(3), 3600)
 paid = until(lambda: c.pay(0, rider, other, 100, key(3600))[0] == 201, 15)
-verdict(paid, f"{time.time() - asked:.0f} s after the call for a hold of 600 s its money is {'spent by another payment' if paid else 'still held'}")
+verdict(
+    paid,
+    f"{time.time() - asked:.0f} s after the call for a hold of 600 s its money is {'spent by another payment' if paid else 'still held'}",
+)

@@ -1,5 +1,6 @@
 """All nodes are paused for 3 s. Afterwards a hold of 15 s is opened, and its account is moved by splits and merges.
 Usage: SCRIPT BINARY [--control]. The control has no handoffs."""
+
 import os
 import sys
 
@@ -19,7 +20,10 @@ for seconds, number in [(2, signal.SIGSTOP), (3, signal.SIGCONT)]:
 time.sleep(1)
 began = time.time()
 need(c.hold(0, 2, 100, 15)[0] == 201, "no hold")
-while c.api(0, "GET", "/v1/accounts/2")[1].get("available") != 100 and time.time() < began + 32:
+while (
+    c.api(0, "GET", "/v1/accounts/2")[1].get("available") != 100
+    and time.time() < began + 32
+):
     if not CONTROL:
         (c.split if "" in c.shards() else c.merge)("")
     time.sleep(0.3)

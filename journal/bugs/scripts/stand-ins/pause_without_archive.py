@@ -1,5 +1,6 @@
 """The archive is away, and all three nodes are paused for 3 s. Every clock is right. Then a payment, a hold and a read are tried for 20 s.
 Usage: SCRIPT BINARY [--control], with journal/bugs/scripts/stand-ins on PYTHONPATH. The control leaves the pause out."""
+
 import os
 import sys
 
@@ -32,6 +33,12 @@ def wait_for(name, call):
     return time.time() - woke
 
 
-calls = {"payment": lambda: c.pay(0, a, b, 1), "hold": lambda: c.hold(0, d, 1, 15), "read": lambda: c.api(0, "GET", f"/v1/accounts/{b}")}
+calls = {
+    "payment": lambda: c.pay(0, a, b, 1),
+    "hold": lambda: c.hold(0, d, 1, 15),
+    "read": lambda: c.api(0, "GET", f"/v1/accounts/{b}"),
+}
 longest = max(ThreadPoolExecutor(3).map(wait_for, calls, calls.values()))
-verdict(longest > 5, f"the longest wait was {longest:.1f} s; status finds {c.findings(0)}")
+verdict(
+    longest > 5, f"the longest wait was {longest:.1f} s; status finds {c.findings(0)}"
+)

@@ -1,7 +1,7 @@
 """Three zones have a power cut, and recover fully. Later z2's node is stopped, and a shard splits. Then z1 fails, and z2's node
 is started again, with no reboot. --control restarts the nodes in place of the power cut.
 --archive loses the archive in place of z1, as in bug 618.
-Usage: SCRIPT PENNYRAIL [--control]. It goes beside the harness in journal/bugs/scripts/stand-ins."""
+Usage: SCRIPT PENNYRAIL [--control]."""
 
 import os
 import sys

@@ -1,6 +1,7 @@
 """The store stops answering, and a follower is rebooted. All three nodes are then up. With --control the store gives 503 instead.
 With --old the store gives 503, and the node comes back on a folder from before a split (with --control, from after it).
 Usage: SCRIPT PENNYRAIL [--old] [--control]."""
+
 import os
 import sys
 import time
@@ -36,4 +37,6 @@ c.start(follower)
 began = time.time()
 paid = until(lambda: c.pay(lead, a, c.reserve, 1)[0] == 201, 15)
 took = time.time() - began
-verdict(took > 5, f"{'a' if paid else 'no'} payment after {took:.1f} s, {c.findings(lead)}")
+verdict(
+    took > 5, f"{'a' if paid else 'no'} payment after {took:.1f} s, {c.findings(lead)}"
+)
