@@ -170,6 +170,8 @@ That includes zeroing the log's segments before each use.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [independent-check-e31273d2.md](verification/independent-check-e31273d2.md): each promise as held, broken or not exercised, on up to 54 nodes.
 - [independent-check-8671ccd4.md](verification/independent-check-8671ccd4.md): the same, with changes of the number of replicas, on up to 150 nodes.
+- [independent-check-56818b3e.md](verification/independent-check-56818b3e.md): the same, with log marks.
+- [the-last-check.md](verification/the-last-check.md): every check on the final code of format 5, and what failed.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.
 - [test-changes.md](verification/test-changes.md): each test that was changed after it failed, and whether it is as strict.

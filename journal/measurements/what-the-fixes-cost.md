@@ -46,3 +46,19 @@ The same six runs were then made with `56818b3e`, which has both of those change
 | `56818b3e` | 326 | 42; 1,674; 6,255 | 1,774 | 97.5 | 2,867 |
 
 All three of `56818b3e` failed by their late writes. All three of `158f405f` had a wait of over 2 s too.
+
+## The production rush, with all the fixes
+
+`pennyrail drill scenarios/production-rush.toml --tls --http` ran six times on 32 cores, with release builds in turn. The callers had no cores of their own. All six passed.
+
+| build | cores' wait for their host, s | commit p50; p99 | moving p99 | settle p99 | generator's lag, p99 | nodes' CPU, s | memory, MiB | opening the accounts, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `158f405f` | 115 | 19; 480 | 382 | 671 | 255 | 1,843 | 10,999 | 64 |
+| `f3ca11fc` | 110 | 25; 557 | 481 | 723 | 285 | 1,862 | 10,976 | 104 |
+| `158f405f` | 3 | 12; 20 | 19 | 43 | 1 | 1,706 | 10,792 | 54 |
+| `f3ca11fc` | 61 | 23; 383 | 490 | 565 | 161 | 1,866 | 11,220 | 94 |
+| `158f405f` | 48 | 14; 723 | 20 | 854 | 374 | 1,808 | 10,771 | 53 |
+| `f3ca11fc` | 68 | 26; 442 | 780 | 693 | 140 | 1,842 | 11,346 | 98 |
+
+**The median commit went from 14 ms to 25.** That is probably the wait for the third voter, which a full machine makes late. CPU and memory rose by 3 to 4%.
+Only one run had a quiet host, and it was of `158f405f`. So the tails cannot be compared, and nothing shows that `f3ca11fc` still meets the 25 ms for a moving payer.

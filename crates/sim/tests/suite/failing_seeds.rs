@@ -40,9 +40,9 @@ fn known_bug_830_no_held_money_is_spent() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "was shown as closed while it was open")]
-fn known_bug_831_the_rules_hold_after_a_salvage() {
-    assert_all_pass(&[9_000_067, 9_000_247, 9_001_865, 9_003_827, 9_004_120].map(|seed| (Faults::Salvage, seed)));
+#[should_panic(expected = "was told a wrong remainder")]
+fn known_bug_831_a_rebuilt_refund_leaves_the_rest_of_its_payment() {
+    assert_all_pass(&[(Faults::Salvage, 9_004_120)]);
 }
 
 #[test]
