@@ -11,5 +11,6 @@ One run of `8671ccd4` on that machine had 57 late writes. [Three of `6ba830b7`](
 
 **What was tried.** That run's build had no link-time optimisation, and its generator took 30% more CPU. [Three runs of a true release build](../measurements/what-the-fixes-cost.md#a-zones-loss-with-log-marks) had 6 to 2,867 late writes, and a longest wait of 6.3 s.
 At `--scale 0.05` on six shared cores, the archive's threads took 11 of about 38 CPU-seconds in each 10 s without a zone, or about 1 ms a mark. [Bug 803](803-log-marks-queue-for-threads.md) has since taken three syncs of five from each.
+That did not end it. On the first machine, beside a little other work, a true release build of `f3ca11fc` had 4.6 million late writes, and a longest wait of 37 s.
 
 **Test.** `by_hand_known_bug_352_*` plays the drill. CI skips it.

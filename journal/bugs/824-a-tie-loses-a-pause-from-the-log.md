@@ -8,6 +8,6 @@
 
 **Fix.** `8da229f0` undid that tie. `Gaps::with_step` is unchanged.
 
-**Test.** `payments_go_on_if_all_nodes_restart_after_that_pause` in the simulator failed without the fix. The script was not run again with it.
+**Test.** `payments_go_on_if_all_nodes_restart_after_that_pause` in the simulator failed without the fix. The script then got its payment after 20 s, which is bug 822, so it still exits with 1.
 
 **Cost.** Reads wait again for a store that hangs (bug 822). Before that tie existed, the script's payments and reads both waited 20 s.

@@ -14,7 +14,7 @@ Most checks shared 32 cores with each other, at a load average of up to 190, whi
 | planted bugs | 337 of 346 were caught |
 | the 119 scripts that first showed the bugs of `158f405f` | 99 saw nothing, six show, and 14 gave no verdict |
 | `sleeping-leader`, `lagging-merge` and `hot-prefix` at full size | passed, with longest waits of 1,130, 140 and 166 ms |
-| `zone-out --tls --http` at full size | **failed** by its waits, with no wrong answer. Beside compilers and other checks it never kept up, and the longest was 94 s. ZONE |
+| `zone-out --tls --http` at full size | **failed** by its waits, with no wrong answer. Beside compilers and other checks it never kept up, and the longest was 94 s. With only a little other work on the machine, 4.6 million writes were late, and the longest took 37 s: bug 716 |
 | `production-rush --tls --http` | [passed three times](../measurements/what-the-fixes-cost.md#the-production-rush-with-all-the-fixes) |
 | `bench/rolling-upgrade` from a real `158f405f` | passed, with that build's Rust library as the callers. Its Python and TypeScript packages were not run |
 | folders and backups of formats 1 to 4 | only the samples, in `.ci/run` |

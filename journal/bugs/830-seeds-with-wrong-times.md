@@ -1,0 +1,3 @@
+# 830. Seeds that fail
+
+[The last check](../verification/the-last-check.md#the-seeds) lists them.
