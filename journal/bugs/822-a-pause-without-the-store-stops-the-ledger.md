@@ -14,7 +14,7 @@
 
 **Test.** `payments_go_on_after_a_pause_of_every_node_while_the_bucket_refuses_requests` failed without the fix, though only once its bucket sent a `Date`. `known_bug_822_*` shows what is left.
 
-**Cost.** One more request beside a slow look, and a few each second from each node to a bucket that refuses. Status reports `clocks_tied` during the wait, though the clocks may be right.
+**Cost.** One more request beside a slow look, and a few each second from each node to a bucket that refuses.
 The probe keeps a drill's `skew_ms` as it was when the look began, so a drill that changes it during refusals gets a wider reading of the store's clock.
 
 **What was tried against it.** The tester's script waited 1.5 s at most in eight runs. In a ninth the cluster did not start, on a busy machine, and that was not traced.

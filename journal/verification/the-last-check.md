@@ -10,7 +10,7 @@ Most checks shared 32 cores with each other, at a load average of up to 190, whi
 | the record against every promise | 10 runs of 13 passed, two failed, and one's harness crashed |
 | the outside check's runs | 7 of 9 held, in 4.2 million requests |
 | its scenes | 137 of 144 held, six broke, and one could not be staged |
-| seeds | SEEDS |
+| seeds | 35 of 100,100 failed. Ten of the kinds ran again on `8da229f0`, with the same failures |
 | planted bugs | 337 of 346 were caught |
 | the 119 scripts that first showed the bugs of `158f405f` | 99 saw nothing, six show, and 14 gave no verdict |
 | `sleeping-leader`, `lagging-merge` and `hot-prefix` at full size | passed, with longest waits of 1,130, 140 and 166 ms |
@@ -18,7 +18,7 @@ Most checks shared 32 cores with each other, at a load average of up to 190, whi
 | `production-rush --tls --http` | [passed three times](../measurements/what-the-fixes-cost.md#the-production-rush-with-all-the-fixes) |
 | `bench/rolling-upgrade` from a real `158f405f` | passed, with that build's Rust library as the callers. Its Python and TypeScript packages were not run |
 | folders and backups of formats 1 to 4 | only the samples, in `.ci/run` |
-| the README's two commands, in a fresh clone on two cores | FRESH |
+| the README's two commands, in a fresh clone on two cores | both passed, in 14 and 31 minutes with their compiling. The tests were those of `a29ab5ce` |
 
 ## The record
 
@@ -45,7 +45,7 @@ Of [its 129 promises](promises.md), B12, B13, B19, N14, N16, N17 and N37 were no
 | G10, G11, D17 | `power_cut_without_archive`, `old_copy_and_an_absent_node` | They ask for [what was weakened](promises.md#what-has-been-weakened) before `158f405f`. |
 | B17, B18 | `old_folders_that_nothing_outdates`, `trusted_old_copy` | So do these. Old folders under most of a shard undo payments: bugs 5 and 17. |
 | G25, D12, D13 | `holds_through_restarts`, in two runs of four | A hold was still open 2 to 3 s late, after a pause of all nodes of 3 s: bug 55. |
-| G8, G12, G21, D29 | `refunds_all_at_once` | Payments waited over 2 s, and not every refund was answered. It held on `56818b3e`, on a quieter machine. REFUNDS |
+| G8, G12, G21, D29 | `refunds_all_at_once` | Payments waited over 2 s, and not every refund was answered. It held when it was played again beside less work. |
 
 `zone_cut_off_in_a_split` could not be staged at first, and then held three times.
 
