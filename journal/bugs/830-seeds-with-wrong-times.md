@@ -4,10 +4,11 @@
 
 | seeds | what happens | cause |
 | --- | --- | --- |
-| six, of `clocks`, `notices`, `orders` and `slow` | An entry is dated before its call, by about a second in `clocks` 9003478. | Not traced. |
-| `witnessed-leaps` 9000917 | An overdue hold is captured. | Not traced. |
+| `orders` 9002016, `slow` 9003372, `clocks` 9003023, `notices` 9001211 | With right clocks, an entry is dated 1 to 37 ms before its call. | A repeated check takes answers of up to a second old, and `Estimate::follow` holds the date to 750 ms after them. The numbers were matched only for the first. |
+| `clocks` 9003478, 9001692 | Beside one wrong clock, an entry is 1,041 or 625 ms early. | The leader dated by its kept time, which pauses had left behind, while the third node was stalled. |
+| `witnessed-leaps` 9000917 | A timely capture is dated after its hold's expiry. | Probably a leap had taken the shard's date ahead of the time by which its leader judged. |
 | `replicas` 9004330 | A hold of an hour is gone within 17 s. | By its trace, three machines of six were back from a power cut when all clocks and the store's stepped ahead. The first majority then trusted that date. Promise 25 does not excuse it, since those three ran. |
-| two of `upgrade` | An amount held is not what the holds explain. | Such a seed has been bug 446. |
+| two of `upgrade` | Holds expire early. | Bug 446: all nodes restart in format 4, during a step that the store shares. |
 
 On real processes, one `up_to` capture in [the record](../verification/the-last-check.md#the-record) was cut by overdue holds. That has no test.
 
