@@ -7,6 +7,9 @@ If the new group loses one more disk before it has replaced the placeholder, it 
 
 **Cause.** A node has left once it holds no replica, and a placeholder that has not been made is none.
 
-**Open.** No fix was tried. The node would have to remember each split whose roster names its disk, since a sealed split's group has no route to show that.
+**Fix.** A sealed half keeps its giver's route from before the seal, and a placeholder is always on the disk of one of the giver's voters. So a node does not leave while that route names it,
+unless its own replica of the giver showed that the split has no placeholder there. For that route to name it, a giver seals only while each placeholder's node is still its voter, and otherwise aborts.
 
-**Test.** `known_bug_783_*` is expected to fail.
+**Cost.** A node that has restarted since its replica moved waits until the sealed split has ended.
+
+**Tests.** Two in `crates/sim/tests/suite/repairs.rs`, each with a planted bug.

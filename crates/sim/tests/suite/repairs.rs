@@ -5,8 +5,8 @@ use std::time::Duration;
 use client::{Ask, Reply};
 use ledger::Prefix;
 use node::Limits;
-use sim::{Capacity, Fault, Party, Shape};
-use wire::Intent;
+use sim::{Capacity, Damage, Fault, FaultId, Parties, Party, Shape};
+use wire::{Failpoint, Intent, Stage};
 
 use crate::placement::{Cluster, shape};
 
@@ -215,28 +215,52 @@ fn no_split_chooses_an_idle_node_whose_disk_hangs() {
     assert!(cluster.world.handoffs().iter().all(|it| !it.aborted));
 }
 
-/// The new group names a placeholder on the leaving node. Its other voters are stopped before they can replace that.
+/// A split whose new group names a placeholder on a leaving node, since the rest of that zone is out.
+struct SplitBesideLeaver {
+    cluster: Cluster,
+    leaver: usize,
+    spares: Vec<usize>,
+    outages: Vec<FaultId>,
+    receivers: Vec<usize>,
+    hold: FaultId,
+}
+
+fn hold(stage: Stage) -> Fault {
+    Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage })
+}
+
+fn destroy(node: usize) -> Fault {
+    Fault::Crash { node, loses_power: true, damage: Some(Damage::Destroy) }
+}
+
+impl SplitBesideLeaver {
+    fn held_at(stage: Stage) -> SplitBesideLeaver {
+        let mut cluster = Cluster::of(Shape { zones: 3, ..shape(9) }, 1, 1).with_accounts();
+        let (leavers, spares): (Vec<_>, Vec<_>) = [2, 5, 8].into_iter().partition(|&node| cluster.held(node) > 0);
+        let outages = Vec::from_iter(spares.iter().map(|&node| cluster.world.inject(kill(node)).unwrap()));
+        cluster.world.set_notice(leavers[0], true);
+        cluster.run(3 * SECOND);
+        let givers = cluster.nodes_in_use();
+        let hold = cluster.world.inject(hold(stage)).unwrap();
+        cluster.world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
+        cluster.run(5 * SECOND);
+        let receivers = Vec::from_iter(cluster.nodes_in_use().into_iter().filter(|node| !givers.contains(node)));
+        SplitBesideLeaver { cluster, leaver: leavers[0], spares, outages, receivers, hold }
+    }
+}
+
+/// The new group's other voters are stopped before they can replace the placeholder.
 fn lose_a_disk_beside_a_placeholder(may_leave: bool) {
-    let mut cluster = Cluster::of(Shape { zones: 3, ..shape(9) }, 1, 1).with_accounts();
-    let (leavers, spares): (Vec<_>, Vec<_>) = [2, 5, 8].into_iter().partition(|&node| cluster.held(node) > 0);
-    let outages = Vec::from_iter(spares.into_iter().map(|node| cluster.world.inject(kill(node)).unwrap()));
-    cluster.world.set_notice(leavers[0], true);
-    cluster.run(3 * SECOND);
-    let givers = cluster.nodes_in_use();
-    let failpoint = wire::Failpoint { prefix: Prefix::ROOT, stage: wire::Stage::Sealed };
-    let hold = cluster.world.inject(Fault::Hold(failpoint)).unwrap();
-    cluster.world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
-    cluster.run(5 * SECOND);
-    let receivers = Vec::from_iter(cluster.nodes_in_use().into_iter().filter(|node| !givers.contains(node)));
-    let crash = |node, damage| Fault::Crash { node, loses_power: true, damage: Some(damage) };
-    cluster.world.inject(crash(receivers[0], sim::Damage::Destroy)).unwrap();
+    let SplitBesideLeaver { mut cluster, leaver, outages, receivers, hold, .. } =
+        SplitBesideLeaver::held_at(Stage::Sealed);
+    cluster.world.inject(destroy(receivers[0])).unwrap();
     let pause = cluster.world.inject(kill(receivers[1])).unwrap();
     outages.into_iter().filter(|_| may_leave).for_each(|outage| cluster.world.heal(outage).unwrap());
     cluster.run(10 * SECOND);
-    if cluster.world.has_left(leavers[0]).unwrap() {
-        cluster.world.inject(crash(leavers[0], sim::Damage::Destroy)).unwrap();
+    if cluster.world.has_left(leaver).unwrap() {
+        cluster.world.inject(destroy(leaver)).unwrap();
     }
-    [pause, hold].into_iter().for_each(|fault| cluster.world.heal(fault).unwrap());
+    cluster.heal(&[pause, hold]);
     cluster.run(30 * SECOND);
     assert_eq!(cluster.shards().len(), 2, "the range is served by nobody");
 }
@@ -247,7 +271,25 @@ fn a_new_shard_with_a_placeholder_outlasts_the_loss_of_a_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the range is served by nobody")]
-fn known_bug_783_so_it_does_once_the_placeholders_node_has_left() {
+fn so_it_does_though_the_placeholders_node_could_leave() {
     lose_a_disk_beside_a_placeholder(true);
+}
+
+/// The new group cannot reach the spares, so only the giver moves its voter there.
+#[test]
+fn a_split_is_not_sealed_once_its_placeholders_node_has_left() {
+    let SplitBesideLeaver { mut cluster, leaver, spares, outages, receivers, hold: copying } =
+        SplitBesideLeaver::held_at(Stage::Copying);
+    for (&receiver, &spare) in receivers.iter().flat_map(|it| spares.iter().map(move |spare| (it, spare))) {
+        let (from, to) = (Parties::node(receiver), Parties::node(spare));
+        cluster.world.inject(Fault::Cut { from, to, both_ways: true }).unwrap();
+    }
+    cluster.heal(&outages);
+    cluster.run(10 * SECOND);
+    assert!(cluster.world.has_left(leaver).unwrap());
+    cluster.world.inject(destroy(leaver)).unwrap();
+    cluster.world.inject(hold(Stage::Sealed)).unwrap();
+    cluster.heal(&[copying]);
+    cluster.run(2 * SECOND);
+    assert_eq!(cluster.shards(), [Prefix::ROOT], "the range has gone to a group that cannot lose a disk");
 }

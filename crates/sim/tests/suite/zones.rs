@@ -42,7 +42,7 @@ impl Cluster {
         vec![self.world.inject(Fault::Cut { from, to: Parties::NODES.without(from), both_ways: true }).unwrap()]
     }
 
-    fn heal(&mut self, faults: &[FaultId]) {
+    pub fn heal(&mut self, faults: &[FaultId]) {
         faults.iter().for_each(|&fault| self.world.heal(fault).unwrap());
     }
 
