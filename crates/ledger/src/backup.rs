@@ -121,8 +121,12 @@ impl Restored {
 
     /// Whether the account's entry with this sequence number was made before the cut.
     pub fn has_entry(&self, id: AccountId, sequence: u64) -> bool {
-        let owner = &self.shards[self.shards.partition_point(|shard| shard.anchor().0 <= id.key()) - 1];
-        matches!(owner.account(id), Ok(Some(account)) if account.sequence >= sequence)
+        matches!(self.owner(id).account(id), Ok(Some(account)) if account.sequence >= sequence)
+    }
+
+    /// The shard that serves this account's key.
+    pub fn owner(&self, id: AccountId) -> &Shard {
+        &self.shards[self.shards.partition_point(|shard| shard.anchor().0 <= id.key()) - 1]
     }
 
     /// Every account, with the sequence number of its last entry before the cut.

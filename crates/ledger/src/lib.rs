@@ -44,7 +44,7 @@ pub use outbox::Outbox;
 pub use refund::{Mark, Original};
 pub use salvage::{
     Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, WholeFile,
-    salvage,
+    in_causal_order, salvage,
 };
 pub use secret::HashSecret;
 pub use shard::Shard;

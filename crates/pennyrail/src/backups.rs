@@ -1,7 +1,7 @@
 //! `pennyrail backups`. It reads the archive itself, so it works when no node does.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io::{BufWriter, Write, stdout},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -10,12 +10,12 @@ use anyhow::Result;
 use archive::{Archive, Error, Location, Scrutiny};
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar};
-use ledger::{Fact, Record, Shard, Timestamp, Transfer};
+use ledger::Timestamp;
 use server::restore::AuditedBackup;
 use uuid::Uuid;
 use wire::BackupName;
 
-use crate::restore;
+use crate::{lost, restore};
 
 /// An incomplete backup that is younger may still be under way, and is not pruned.
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -41,7 +41,7 @@ enum Command {
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
         keep: u32,
     },
-    /// List, as CSV, the archived payments that came after a backup, and that restoring it would lose
+    /// List, as CSV, the archived requests that came after a backup, and that restoring it would lose
     Lost { name: BackupName },
     /// List, as CSV, each account's last sequence number in a backup. Restoring it loses the entries beyond that
     Cut { name: BackupName },
@@ -56,7 +56,7 @@ impl Args {
                 Command::List => list(&archive).await,
                 Command::Check { name } => check(&archive, name).await,
                 Command::Prune { keep } => prune(&archive, keep).await,
-                Command::Lost { name } => lost(&archive, name).await,
+                Command::Lost { name } => lost::list(&archive, name).await,
                 Command::Cut { name } => cut(&archive, name).await,
             }
         })
@@ -223,42 +223,6 @@ async fn has_history_since(archive: &Archive, later: &AuditedBackup, earlier: &A
         }
         checked => Ok(checked.map(|()| true)?),
     }
-}
-
-/// A payment is lost if its debit's sequence number is beyond its payer's in the backup. No clock decides that.
-///
-/// Shards archive on their own schedules, so only its credits may be there. A credit that is beyond its payee's sequence
-/// number is of a lost payment, unless the backup has that payment's receipt.
-async fn lost(archive: &Archive, name: BackupName) -> Result<()> {
-    let ledger = restore::read(archive, name).await?.ledger;
-    let unacknowledged = ledger.unacknowledged();
-    // A record can be in several files.
-    let (mut rows, mut debited) = (BTreeMap::new(), BTreeSet::new());
-    for file in archive.files_beyond(ledger.shards().iter().flat_map(Shard::links)).await? {
-        for record in archive.records(file).await? {
-            let Record { at, transfer, fact, .. } = record;
-            let (entry, fees) = match fact {
-                Fact::Debited(entry, _) => (entry, Some(-record.signed_amount() as u64 - transfer.amount.get())),
-                Fact::Credited(entry) if !unacknowledged.contains(&(transfer.from, transfer.id)) => (entry, None),
-                _ => continue,
-            };
-            if !ledger.has_entry(record.account(), entry.sequence) {
-                rows.insert((at, record.account(), entry.sequence), (transfer, fees, entry.currency));
-                debited.extend(fees.map(|_| (transfer.from, transfer.id)));
-            }
-        }
-    }
-    let mut out = BufWriter::new(stdout());
-    writeln!(out, "time,key,from,to,amount,fees,currency,sequence")?;
-    for ((at, _, sequence), (Transfer { id, from, to, amount }, fees, currency)) in rows {
-        let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at.0));
-        match fees {
-            Some(fees) => writeln!(out, "{time},{id},{from},{to},{},{fees},{currency},{sequence}", amount.get())?,
-            None if debited.contains(&(from, id)) => {}
-            None => writeln!(out, "{time},{id},{from},{to},{},,{currency},", amount.get())?,
-        }
-    }
-    Ok(out.flush()?)
 }
 
 /// Accounts are written as UUIDs, as in the archive's files.

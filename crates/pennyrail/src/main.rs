@@ -10,6 +10,7 @@ mod init;
 mod key;
 mod leave;
 mod logs;
+mod lost;
 mod remote;
 mod restore;
 mod rotate;

@@ -23,8 +23,8 @@ mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use self::window::Exposure;
 use self::{baseline::Baseline, pieces::Pieces};
+pub use self::{order::in_causal_order, window::Exposure};
 use crate::{
     AccountId, BACKUP_CUT_STRIDE, Command, Contents, Currency, Excerpt, FileId, GroupId, HashSecret, Instruction,
     Invalid, Key, Link, Restore, Restored, Row, Shard, Timestamp, Wanted,

@@ -28,6 +28,7 @@ mod leaving;
 mod limits;
 mod links;
 mod logs;
+mod lost_requests;
 mod migration;
 mod narrow_tokens;
 mod nodes;

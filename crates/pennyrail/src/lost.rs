@@ -1,0 +1,182 @@
+//! `pennyrail backups lost`: the archived requests that came after a backup.
+//!
+//! **Invariant:** a row has all that its request had, and the rows are in an order in which they can be sent again. What is lost is
+//! decided by the backup's own state, and by no clock.
+
+use std::{
+    collections::BTreeSet,
+    io::{Write, stdout},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+use archive::Archive;
+use ledger::{
+    Absence, AccountId, Breakdown, Cap, Fact, Fee, HoldEnd, Progress, Query, Record, Restored, Shard, Terms, Transfer,
+    TransferId, in_causal_order,
+};
+use serde::Serialize;
+use wire::BackupName;
+
+use crate::restore;
+
+/// The fields of a [`Row`], which are printed even if there is none.
+const HEADER: &str = "time,key,from,to,amount,fees,currency,sequence,request,reference,fee,refund_of,partial,hold,up_to,cap,\
+                      if_sequence,expires_in";
+
+/// One request. Where a column has the name of an option, it has that option's value.
+#[derive(Default, Serialize)]
+struct Row {
+    time: String,
+    key: Option<String>,
+    from: String,
+    to: Option<String>,
+    /// What was paid, held or issued.
+    amount: Option<u64>,
+    /// Their sum.
+    fees: Option<u64>,
+    currency: Option<String>,
+    /// The payer's. A payment has none if only its credits were archived.
+    sequence: Option<u64>,
+    /// The command that sends it.
+    request: &'static str,
+    reference: Option<String>,
+    /// Each as `ACCOUNT=AMOUNT`, with spaces between them.
+    fee: Option<String>,
+    refund_of: Option<String>,
+    partial: Option<bool>,
+    hold: Option<String>,
+    /// The amount that was asked for.
+    up_to: Option<u64>,
+    cap: Option<String>,
+    if_sequence: Option<u64>,
+    /// In seconds.
+    expires_in: Option<u64>,
+}
+
+pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
+    let ledger = restore::read(archive, name).await?.ledger;
+    let mut files = Vec::new();
+    for file in archive.files_beyond(ledger.shards().iter().flat_map(Shard::links)).await? {
+        files.push(archive.whole_file(file).await?);
+    }
+    let mut records = in_causal_order(files);
+    // A payment needs its payee's opening, which only their dates would put before it.
+    records.sort_by_key(|it| (!matches!(it.fact, Fact::Issued(_)), !matches!(it.fact, Fact::Opened(_))));
+
+    let mut backup = Backup { archive, accounted_for: ledger.unacknowledged(), ledger, lost_holds: BTreeSet::new() };
+    let mut out = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    out.write_record(HEADER.split(','))?;
+    for record in records {
+        if backup.lacks_request_of(&record).await? {
+            Row::of(&record).into_iter().try_for_each(|row| out.serialize(row))?;
+        }
+    }
+    Ok(stdout().write_all(&out.into_inner()?)?)
+}
+
+struct Backup<'a> {
+    archive: &'a Archive,
+    ledger: Restored,
+    /// The payments whose credits need no rows: the backup has their receipts, or they have a row already.
+    accounted_for: BTreeSet<(AccountId, TransferId)>,
+    lost_holds: BTreeSet<(AccountId, TransferId)>,
+}
+
+impl Backup<'_> {
+    /// Whether the record shows a request that came after the backup, and that no earlier record has shown.
+    async fn lacks_request_of(&mut self, record: &Record) -> Result<bool> {
+        let (id, key) = (record.account(), (record.transfer.from, record.transfer.id));
+        let shard = self.ledger.owner(id);
+        let account = shard.account(id)?;
+        Ok(match record.fact {
+            Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry)
+                if self.ledger.has_entry(id, entry.sequence) =>
+            {
+                false
+            }
+            Fact::Issued(_) => true,
+            Fact::Debited(..) => {
+                self.accounted_for.insert(key);
+                true
+            }
+            // Shards archive on their own schedules, so the debit may be missing. Each credit with a breakdown shows the whole.
+            Fact::Credited(_) if record.terms().breakdown.is_some() => self.accounted_for.insert(key),
+            Fact::Credited(_) => !self.accounted_for.contains(&key),
+            Fact::Opened(_) => account.is_none() && !id.is_reserve(),
+            Fact::Frozen | Fact::Thawed => record.version() > account.map(|it| it.version),
+            Fact::Held => !self.has_outcome(key).await? && self.lost_holds.insert(key),
+            Fact::NothingSwept { .. } => !self.has_outcome(key).await?,
+            Fact::HoldClosed(_) => shard.has_open_hold(id, key.1) || self.lost_holds.contains(&key),
+            Fact::Rejected(_) | Fact::Refunded | Fact::Closed => false,
+        })
+    }
+
+    async fn has_outcome(&self, (payer, id): (AccountId, TransferId)) -> Result<bool> {
+        let mut progress = self.ledger.owner(payer).search(Query::Outcome { payer, id }, Absence::default())??;
+        while let Progress::Unfinished(search) = progress {
+            let excerpts = self.archive.read_all(search.wants()).await?;
+            progress = search.absorb(excerpts)?;
+        }
+        Ok(matches!(progress, Progress::Found(_)))
+    }
+}
+
+impl Row {
+    /// None for a record that only follows from another.
+    fn of(record: &Record) -> Option<Row> {
+        let Transfer { id, from, to, amount } = record.transfer;
+        let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(record.at.0)).to_string();
+        let currency = record.currency().map(|it| it.to_string());
+        let row = Row { time, from: from.to_string(), currency, ..Row::default() };
+        let (key, amount, terms) = (Some(id.to_string()), Some(amount.get()), record.terms());
+        Some(match record.fact {
+            Fact::Issued(_) => Row { request: "currency", amount, ..row },
+            Fact::Opened(_) => Row { request: "open", ..row },
+            Fact::Frozen => Row { request: "freeze", ..row },
+            Fact::Thawed => Row { request: "thaw", ..row },
+            Fact::Held => Row { request: "hold", key, amount, expires_in: terms.opens_hold().map(u64::from), ..row },
+            Fact::HoldClosed(HoldEnd::Released | HoldEnd::Expired) => Row { request: "release-hold", key, ..row },
+            Fact::NothingSwept { .. } => {
+                Row { request: "close", key, to: Some(to.to_string()), amount: Some(0), ..row }
+            }
+            Fact::Debited(entry, _) => {
+                Row { sequence: Some(entry.sequence), ..row.with_payment(record.transfer, terms) }
+            }
+            Fact::Credited(_) => match terms.breakdown.as_deref().cloned() {
+                Some(Breakdown { own: Fee { to, amount }, fees, refund_of, .. }) => {
+                    let terms = Terms { fees, refund_of, ..terms.clone() };
+                    row.with_payment(Transfer { id, from, to, amount }, &terms)
+                }
+                None => Row { fees: None, ..row.with_payment(record.transfer, terms) },
+            },
+            Fact::HoldClosed(HoldEnd::Captured) | Fact::Rejected(_) | Fact::Refunded | Fact::Closed => return None,
+        })
+    }
+
+    fn with_payment(self, paid: Transfer, terms: &Terms) -> Row {
+        let (rules, fees) = (terms.rules(), terms.fees.iter().map(|it| format!("{}={}", it.to, it.amount.get())));
+        Row {
+            request: if rules.closes { "close" } else { "pay" },
+            key: Some(paid.id.to_string()),
+            to: Some(paid.to.to_string()),
+            amount: Some(paid.amount.get()),
+            fees: Some(terms.total(paid.amount) - paid.amount.get()),
+            reference: terms.reference.as_ref().map(|it| as_text(it.to_string())),
+            fee: Some(Vec::from_iter(fees).join(" ")),
+            refund_of: terms.refund_of.map(|it| it.to_string()),
+            partial: rules.partial.then_some(true),
+            hold: terms.captures_hold().map(|it| it.to_string()),
+            up_to: rules.up_to.then(|| terms.request(paid).transfer.amount.get()),
+            cap: rules.cap.as_ref().map(|Cap { name, period, max }| as_text(format!("{name}:{period}:{}", max.get()))),
+            if_sequence: rules.if_sequence,
+            ..self
+        }
+    }
+}
+
+/// Puts an apostrophe before a user's text unless that begins with a letter, so that no spreadsheet takes it for a formula or a number.
+/// That also tells an empty text from none.
+fn as_text(text: String) -> String {
+    if text.starts_with(char::is_alphabetic) { text } else { format!("'{text}") }
+}
