@@ -134,7 +134,8 @@ Older entries also use these words:
 ## The bugs
 
 [bugs/](bugs) has one file for each bug of `c61c1d0` (1 to 39, worst first), and for each that was found while those were fixed: how it showed, its cause, its fix, its test, and what was tried to break the fix.
-Those from 260 on are of `158f405f`, or were found while its bugs were fixed, and [their fixes did have a cost](measurements/what-the-fixes-cost.md). [bugs/scripts](bugs/scripts) shows many of them on real processes.
+Those from 260 on are of `158f405f`, or were found while its bugs were fixed, and [their fixes did have a cost](measurements/what-the-fixes-cost.md).
+Many were first shown on real processes by a script, which these files name as `scripts/…`. No test ran those scripts, so they have been removed. Commit `7e23de0a` holds them all: `git archive 7e23de0a:journal/bugs/scripts | tar -x -C DIR`.
 Those that are still open are in [the known issues](../docs/reference/known-issues.md). A number with a K, such as K1, is a limit that `158f405f` had documented.
 
 Together the fixes of `c61c1d0` cost no throughput that we could measure: `pennyrail bench --shards 4 --accounts 10000000` made

@@ -8,7 +8,7 @@
 
 **Fix.** Readers sync a link, a manifest, a revocation or the object `fence` that they found. Each look checks that the held link is still there, and puts it back.
 
-**Test.** `a_link_is_not_believed_until_its_reader_has_synced_it`. Neither case of a restore shows any more. The case of a move stops before its verdict, because the nodes have synced the link and the move now outlasts the power cut. [Without that precondition](scripts/power) it runs on, and the old nodes stop. All three were run again after [570](570-a-plain-copy-passes-for-the-fence.md), and in each only the new cluster pays. The test has not been run without the fix.
+**Test.** `a_link_is_not_believed_until_its_reader_has_synced_it`. Neither case of a restore shows any more. The case of a move stops before its verdict, because the nodes have synced the link and the move now outlasts the power cut. Without that precondition (`scripts/power`) it runs on, and the old nodes stop. All three were run again after [570](570-a-plain-copy-passes-for-the-fence.md), and in each only the new cluster pays. The test has not been run without the fix.
 
 **Cost.** One more read for each look, and a few syncs.
 

@@ -16,5 +16,5 @@ Beyond eight holds, only those of the replay or the tail are closed. The loss ac
 
 **The tests** are `an_archived_payment_that_leaves_no_room_for_a_tails_hold_refutes_the_tail` and `holds_whose_releases_were_not_recorded_do_not_push_out_an_older_one`. 600 seeds of `salvage` pass.
 
-`old_hold.py` in [scripts/salvage](scripts/salvage) is the first script, with `resume` added. It no longer shows the bug. Its case of format 3 cannot be run, since no cluster serves in that.
+`old_hold.py` in `scripts/salvage` is the first script, with `resume` added. It no longer shows the bug. Its case of format 3 cannot be run, since no cluster serves in that.
 `158f405f` still shows it by that script.

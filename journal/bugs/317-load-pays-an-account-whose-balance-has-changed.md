@@ -22,4 +22,4 @@ I had thought that other payers would hide an older load's payments in flight. T
 **Cost.** Once a currency has had couriers, each of its loads makes those look-ups. The `load` of 158f405f stops at a small shard, with a message that names the remedy. On a cluster of format 4 it keeps the bug.
 
 **The tests** are `a_load_passes_over_an_account_that_has_been_used_since_it_was_opened`, and the two in `crates/pennyrail/tests/processes/bulk.rs`.
-`couriers.py` in [scripts/salvage](scripts/salvage) kills six loads among small shards, and runs two more at once. Those took 6 to 9 s for 20,000 accounts, on shared cores.
+`couriers.py` in `scripts/salvage` kills six loads among small shards, and runs two more at once. Those took 6 to 9 s for 20,000 accounts, on shared cores.

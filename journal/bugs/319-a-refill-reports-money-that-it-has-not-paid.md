@@ -16,5 +16,5 @@ The replay takes any freeze or thaw with a later version, which also keeps a car
 
 **The tests** are `a_refill_pays_what_it_reports_though_the_logbook_is_back_at_an_old_version`, from each of four versions, and `an_archived_freeze_is_replayed_though_the_change_before_it_was_not_recorded`.
 The first case cannot be run again on processes, since no cluster serves in format 3.
-`refill.py` in [scripts/salvage](scripts/salvage) runs it from `158f405f` in format 4, with `resume` added, and does not show the bug.
+`refill.py` in `scripts/salvage` runs it from `158f405f` in format 4, with `resume` added, and does not show the bug.
 Nor does `158f405f` itself in that format, so only the tests show the fix.

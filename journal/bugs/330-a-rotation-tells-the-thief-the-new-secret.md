@@ -17,4 +17,4 @@ and now also check that a node refuses the old certificate. It is all in the fil
 Both put the rule in each of the three places that dial or admit, where the next one can forget it, and neither helps a node of the released version.
 
 **Tests.** `no_step_of_a_rotation_shows_the_new_secret_to_whoever_has_the_old_credentials` has every caller of every step greet a listener with the old certificate.
-The script that first showed it gives no verdict, since it takes the four old steps and is refused at `retire`. [With the fifth step](scripts/rotation) the holder of the old credentials is shut out, in both of its forms.
+The script that first showed it gives no verdict, since it takes the four old steps and is refused at `retire`. With the fifth step (`scripts/rotation`) the holder of the old credentials is shut out, in both of its forms.

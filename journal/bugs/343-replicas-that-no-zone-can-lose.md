@@ -12,7 +12,7 @@
 
 **Test.** `a_number_of_which_one_of_three_zones_would_hold_half_is_refused` and `more_replicas_that_would_rely_on_a_machine_that_is_gone_are_refused`. Both fail without the fix.
 
-**What that left, and its fix.** `init --replicas 4` was accepted. So was four in one zone or in four, which can become three, and a dead *voter* still counted as a machine, as independent testing of the core [showed](scripts/core/343.py).
+**What that left, and its fix.** `init --replicas 4` was accepted. So was four in one zone or in four, which can become three, and a dead *voter* still counted as a machine, as independent testing of the core showed (`scripts/core/343.py`).
 
 - If the founder, or any node, names a zone, `init` and `policy` refuse one, two and four.
 - Zones that are named later, a restore and an older cluster can still have such a number. To refuse those would keep a ledger from starting, so status warns with `replicas_unfit_for_zones`.

@@ -1,6 +1,6 @@
 # 353. A long overload cuts the rate
 
-**Found by** independent testing of the engine, on `158f405f`, with [this drill](scripts/353-long-overload.toml).
+**Found by** independent testing of the engine, on `158f405f`, with this drill (`scripts/353-long-overload.toml`).
 
 **How it showed.** The rate fell from about 350,000 a second to under 80,000, and the backlog outlasted the load by over 40 s.
 

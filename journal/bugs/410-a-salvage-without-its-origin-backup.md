@@ -13,4 +13,4 @@ If every key has a replica it goes on, and asks the payee's own history, which l
 
 **Cost.** One look-up for each such payment that a survivor remembers. The refusal leaves a cluster that cannot be salvaged, which is [bug 420](420-a-restored-cluster-cannot-be-salvaged.md).
 
-**Tests.** `a_restored_cluster_whose_backup_is_gone_is_not_taken_for_an_empty_one` and `without_its_backup_a_restored_cluster_credits_no_inherited_payment_again`. The first scripts are `pruned_origin.py` and `second_credit.py` in [scripts/salvage](scripts/salvage).
+**Tests.** `a_restored_cluster_whose_backup_is_gone_is_not_taken_for_an_empty_one` and `without_its_backup_a_restored_cluster_credits_no_inherited_payment_again`. The first scripts are `pruned_origin.py` and `second_credit.py` in `scripts/salvage`.

@@ -13,4 +13,4 @@ The pure function now asks for the backup's shards itself, after the tails and t
 
 **Cost.** A shard most of whose nodes reboot between the halt and the copy is named as exposed, though it has lost nothing. The backup's shards are read one at a time.
 
-**Tests.** `the_backup_takes_the_place_of_a_majority_that_is_older_than_it`, the two after it, and `disks_that_may_be_old_copies_are_no_majority`. The first script is `old_disks.py` in [scripts/salvage](scripts/salvage).
+**Tests.** `the_backup_takes_the_place_of_a_majority_that_is_older_than_it`, the two after it, and `disks_that_may_be_old_copies_are_no_majority`. The first script is `old_disks.py` in `scripts/salvage`.

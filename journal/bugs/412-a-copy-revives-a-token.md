@@ -8,7 +8,7 @@
 
 **Fix.** Nodes, and a move of the fence, keep the revocations at the fence's place too. A replacement takes them into its source before and after it closes the fence. A rehearsal reads them there if it can within 10 s.
 
-**Test.** `a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy`, which fails without the fix, and `copy_revives.py` in [scripts/salvage](scripts/salvage).
+**Test.** `a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy`, which fails without the fix, and `copy_revives.py` in `scripts/salvage`.
 
 **Cost.** A few more requests at each revocation, and at each start of a node.
 

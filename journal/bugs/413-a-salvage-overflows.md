@@ -10,4 +10,4 @@
 
 **What is left,** by reading: a salvage that must raise a supply which is the largest already. That takes an empty reserve and empty cashiers, with 2^53 in wallets.
 
-**Test.** `a_salvage_of_the_largest_supply_finishes`. The first script is `overflow.py` in [scripts/salvage](scripts/salvage).
+**Test.** `a_salvage_of_the_largest_supply_finishes`. The first script is `overflow.py` in `scripts/salvage`.

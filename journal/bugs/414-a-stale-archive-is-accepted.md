@@ -8,7 +8,7 @@
 
 **Fix.** A copy of a folder takes nothing until it is adopted ([86](86-an-unmount-swallows-history.md)). For a bucket or an adopted folder, each new leader has its newest files looked for, and each node the last that it wrote. One that is missing makes status critical. Two designs lost on paper. Marks cannot show it, since one may be committed and never stored. And to stop archiving or backups until the file is back would let one file that is lost for good stop payments, or leave the balances with no backup.
 
-**Test.** `status_is_critical_while_the_archive_lacks_the_latest_history`, which fails without the fix, and `moved.py` in [scripts/salvage](scripts/salvage).
+**Test.** `status_is_critical_while_the_archive_lacks_the_latest_history`, which fails without the fix, and `moved.py` in `scripts/salvage`.
 
 **Cost.** One request every 3 s at each node that has written a file, one for each write, and up to 8 and a pass over the buckets at each election.
 

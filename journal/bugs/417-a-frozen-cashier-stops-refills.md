@@ -8,4 +8,4 @@
 
 **Fix.** That of [bug 387](387-one-dead-shard-stops-every-refill.md): a failure takes only its own cashier out of the run.
 
-**Test.** `a_refill_funds_the_other_cashiers_though_a_frozen_one_cannot_return_its_surplus`. The first script, `frozen_cashier.py` in [scripts/salvage](scripts/salvage), no longer shows it.
+**Test.** `a_refill_funds_the_other_cashiers_though_a_frozen_one_cannot_return_its_surplus`. The first script, `frozen_cashier.py` in `scripts/salvage`, no longer shows it.

@@ -15,5 +15,5 @@ So this takes damage to the archive as well as the loss of every replica. It cos
 Noting the cut elsewhere would bring back the archived part, but that note would be one more partial backup. A restored cluster takes a whole one as soon as it serves.
 
 **The test** is `a_restored_cluster_whose_backup_is_gone_is_salvaged_only_on_the_operators_word_and_pays_no_key_again`.
-The script is `pruned_origin.py --without-backup` in [scripts/salvage](scripts/salvage).
+The script is `pruned_origin.py --without-backup` in `scripts/salvage`.
 `known_bug_420_*` is the rest.

@@ -15,5 +15,5 @@
 **What cannot be fixed.** A safe payer pays one of two shops in a shard that is then lost, and so is the file with the debit. The payer's balance and its stream's number are the same whichever shop it paid, and promise 35 wants another credit in each case.
 One more copy would only change which files must be lost, and the fault model trusts the archive. The loss account holds the money.
 
-**The tests** are `a_salvage_names_a_missing_file_and_must_be_run_again_once_that_is_back` and `a_key_does_not_pay_again_though_its_debit_and_the_file_with_its_credit_are_lost`. The first script is `salvage_without_a_credits_file_pays_twice.py` in [scripts/salvage](scripts/salvage).
+**The tests** are `a_salvage_names_a_missing_file_and_must_be_run_again_once_that_is_back` and `a_key_does_not_pay_again_though_its_debit_and_the_file_with_its_credit_are_lost`. The first script is `salvage_without_a_credits_file_pays_twice.py` in `scripts/salvage`.
 `known_bug_421_*` is the rest.

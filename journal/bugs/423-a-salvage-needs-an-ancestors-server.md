@@ -6,4 +6,4 @@
 
 **Fix.** That walk opens only the cluster's own files, since an ancestor's lead to none of those. A look-up that cannot read an ancestor's file, for any reason, names it and goes on. It costs one more listing.
 
-**The test** is `the_files_beyond_a_backup_are_found_without_the_ancestors`. The first script is `salvage_halts_without_the_ancestors_server.py` in [scripts/salvage](scripts/salvage).
+**The test** is `the_files_beyond_a_backup_are_found_without_the_ancestors`. The first script is `salvage_halts_without_the_ancestors_server.py` in `scripts/salvage`.

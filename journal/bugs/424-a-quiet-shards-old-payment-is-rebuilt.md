@@ -10,4 +10,4 @@
 
 **Fix.** A debit that an unreadable file may hold is never rebuilt, and its key is left undecided. No date is compared. [The decision](../decisions/gaps-in-history.md) has the cost.
 
-**The test** is `a_missing_file_gives_a_surviving_payment_no_second_outcome_and_a_lost_one_no_second_credit`. The first script is `quiet_shard.py` in [scripts/salvage](scripts/salvage).
+**The test** is `a_missing_file_gives_a_surviving_payment_no_second_outcome_and_a_lost_one_no_second_credit`. The first script is `quiet_shard.py` in `scripts/salvage`.

@@ -10,4 +10,4 @@
 
 A file to which nothing leads, such as a lost shard's last, looks like one that was never written. Its records lie within the window.
 
-**The test** is `a_missing_file_of_a_shard_with_no_replica_is_named`. The first script is `unlinked_file.py` in [scripts/salvage](scripts/salvage).
+**The test** is `a_missing_file_of_a_shard_with_no_replica_is_named`. The first script is `unlinked_file.py` in `scripts/salvage`.

@@ -10,4 +10,4 @@
 
 **Fix.** `resume --only FILE` lets the listed keys through the pause, so every request is sent in its first order while nobody else can pay. [The decision](../decisions/pause-after-a-salvage.md) has the options. It costs the operator one more step.
 
-**The test** is `an_exposed_account_pays_nothing_new_until_it_is_resumed`. `order_of_steps.py` in [scripts/salvage](scripts/salvage) follows the whole guide, while a thief taps the card after each step.
+**The test** is `an_exposed_account_pays_nothing_new_until_it_is_resumed`. `order_of_steps.py` in `scripts/salvage` follows the whole guide, while a thief taps the card after each step.

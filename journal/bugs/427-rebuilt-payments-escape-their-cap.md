@@ -8,4 +8,4 @@
 
 **Fix.** There is one bit set for each block, and they count as no names. They are known by a period that no caller can give, so none can reach them by a name either. Each costs the memory of one cap, until the account is closed. [The decision](../decisions/what-a-credit-keeps.md) says why credits do not keep the cap.
 
-**The tests** are `a_cap_counts_each_of_many_rebuilt_payments_once_in_any_order` and `the_last_name_of_a_cap_counts_a_rebuilt_payment`. The first scripts are `batch_cap.py` and `cap_names.py` in [scripts/salvage](scripts/salvage).
+**The tests** are `a_cap_counts_each_of_many_rebuilt_payments_once_in_any_order` and `the_last_name_of_a_cap_counts_a_rebuilt_payment`. The first scripts are `batch_cap.py` and `cap_names.py` in `scripts/salvage`.

@@ -10,4 +10,4 @@
 
 **Second fix.** Status has the critical finding `paused`. A node's status is a struct of format 4, so this takes one more call to each leading node, in a restored cluster only.
 
-**The test** is `an_exposed_account_pays_nothing_new_until_it_is_resumed`. The first scripts are `silent_pause.py` and `resume_past_a_dead_shard.py` in [scripts/salvage](scripts/salvage).
+**The test** is `an_exposed_account_pays_nothing_new_until_it_is_resumed`. The first scripts are `silent_pause.py` and `resume_past_a_dead_shard.py` in `scripts/salvage`.

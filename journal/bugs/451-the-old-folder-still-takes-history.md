@@ -15,6 +15,6 @@
 | The fence notes the archive's inode or server | Inodes repeat ([570](570-a-plain-copy-passes-for-the-fence.md)), and machines may name one server differently. |
 | A random id in place of a number | A move of the fence alone would stop running nodes between its two writes. |
 
-**Test.** `the_folder_that_an_archive_has_left_takes_no_history`, which fails without the fix, and `old_place.py` in [scripts/fence](scripts/fence).
+**Test.** `the_folder_that_an_archive_has_left_takes_no_history`, which fails without the fix, and `old_place.py` in `scripts/fence`.
 
 **Cost.** About eight small requests at each node every 30 s. A node that starts while the fence's place is away archives nothing until it is back. A node that was not stopped for the move writes to the old place for up to 30 s, as it did since the copy was made. Status then names the missing files. Nodes of `158f405f` do not compare.

@@ -9,7 +9,7 @@
 **Fix.** A node no longer leaves a place by itself. It copies the archive's next link there, and follows that like any move. The link is created only if it is absent, so either a restore follows it too, or the restore's closing link wins and stops the node.
 To watch both places lost on paper: a node would have to remember the old one across restarts, and a restore at each would succeed.
 
-**Test.** `a_restore_from_a_copy_that_is_older_than_a_new_fence_stops_the_nodes`, which fails without the fix, and `returned_place.py` in [scripts/fence](scripts/fence).
+**Test.** `a_restore_from_a_copy_that_is_older_than_a_new_fence_stops_the_nodes`, which fails without the fix, and `returned_place.py` in `scripts/fence`.
 
 **Cost.** One write at the old place.
 

@@ -9,7 +9,7 @@
 **Fix.** A restore notes where the replaced fences are. Whoever ends the wait, a node or `pennyrail fence`, first copies their revocations to the new fence's place. Each node lists that place before its first lease, and a lease that is lent carries them too.
 Until then a restored cluster lets no token see or change tokens, since a thief could have made a new one. A fenced archive now takes revocations, so those of the old nodes' last three seconds are kept as well.
 
-**Tests.** `a_token_that_is_revoked_just_after_a_restore_from_a_copy_stays_revoked` and `a_replacement_that_waits_out_the_lease_*`, which fail without the fix, and `late_revocation.py` in [scripts/fence](scripts/fence).
+**Tests.** `a_token_that_is_revoked_just_after_a_restore_from_a_copy_stays_revoked` and `a_replacement_that_waits_out_the_lease_*`, which fail without the fix, and `late_revocation.py` in `scripts/fence`.
 
 **Cost.** A replacement whose old fence's place is lost during the wait needs `fence --destroyed`. During the wait such a token still sees status, since it may not have been revoked yet.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The task that answers follows the chain before each poll.
 
-**Test.** `a_node_answers_a_roll_call_just_after_its_fence_has_moved`, which fails without the fix, and `roll_call.py` in [scripts/fence](scripts/fence).
+**Test.** `a_node_answers_a_roll_call_just_after_its_fence_has_moved`, which fails without the fix, and `roll_call.py` in `scripts/fence`.
 
 **Cost.** A second small read at each node every 2 s.

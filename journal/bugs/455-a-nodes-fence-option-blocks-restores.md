@@ -8,6 +8,6 @@
 
 **Fix.** A look at the fence makes no folder. A restore names an empty one too, which an earlier version may have left.
 
-**Tests.** `a_node_whose_fence_option_is_wrong_blocks_no_restore` and `a_restore_names_an_empty_folder_that_is_in_its_way`, which fail without the fix, and `hint.py` in [scripts/fence](scripts/fence).
+**Tests.** `a_node_whose_fence_option_is_wrong_blocks_no_restore` and `a_restore_names_an_empty_folder_that_is_in_its_way`, which fail without the fix, and `hint.py` in `scripts/fence`.
 
 **Cost.** None.

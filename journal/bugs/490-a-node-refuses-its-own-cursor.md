@@ -15,4 +15,4 @@ Each takes a place in the token's share, which is what mended 332. The search fo
 **What lost.** Neither was built. A limit by the present number of shards would refuse a true cursor after merges. Finishing quiet shards at once leaves a stretch for each busy one instead.
 
 **Tests.** `a_cursor_stays_small_behind_a_busy_shard_while_every_other_one_is_quiet`, `a_stored_cursor_of_thousands_of_stretches_is_read_on_and_becomes_short` and `a_few_long_cursors_use_up_their_tokens_share`.
-The finder's script is [node_refuses_its_own_cursor.py](scripts/access/node_refuses_its_own_cursor.py).
+The finder's script is `scripts/access/node_refuses_its_own_cursor.py`.

@@ -12,4 +12,4 @@
 
 **What lost.** Making `ca.pem` always 0644 was not built: it would not keep `node/` readable by the nodes' user after root has rotated it.
 
-**Tests.** `a_new_file_is_private_and_a_rewritten_one_keeps_its_readers`. The finder's script is [rotate_makes_the_authority_unreadable.py](scripts/access/rotate_makes_the_authority_unreadable.py).
+**Tests.** `a_new_file_is_private_and_a_rewritten_one_keeps_its_readers`. The finder's script is `scripts/access/rotate_makes_the_authority_unreadable.py`.

@@ -12,4 +12,4 @@
 
 **What lost.** `leave` could set the mode. That was not built, since a notice of the older program would still stop a start.
 
-**Tests.** `a_node_starts_with_a_notice_that_it_may_not_read`. The finder's script is [unreadable_notice_stops_the_node.py](scripts/salvage/unreadable_notice_stops_the_node.py).
+**Tests.** `a_node_starts_with_a_notice_that_it_may_not_read`. The finder's script is `scripts/salvage/unreadable_notice_stops_the_node.py`.

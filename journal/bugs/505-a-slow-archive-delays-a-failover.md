@@ -2,7 +2,7 @@
 
 **Found by** independent testing of the fix of bug 17, which caused it. It is open.
 
-**How it shows.** With an archive that takes 0.25 s and round trips of 60 ms, a leader whose disk hangs is replaced in 1.06 to 1.10 s, where `158f405f` took 0.60 to 0.65. The script is [failover.py](scripts/stand-ins/failover.py).
+**How it shows.** With an archive that takes 0.25 s and round trips of 60 ms, a leader whose disk hangs is replaced in 1.06 to 1.10 s, where `158f405f` took 0.60 to 0.65. The script is `scripts/stand-ins/failover.py`.
 
 **Cause.** A winner waits for the archive. The first fix gave up after 0.5 s, which let a balance be spent twice. [Log marks](../decisions/log-marks.md) never give up, so this is now worse:
 two requests to read, and two each for the vote, the first entry and the first payment.

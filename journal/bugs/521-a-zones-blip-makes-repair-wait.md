@@ -2,7 +2,7 @@
 
 **Found by** independent testing of the fix of bug 348.
 
-**How it showed.** One node of a zone was destroyed while the other two paused for 3 s. `158f405f` repaired that in 10 s. The script is [521.py](scripts/machines/521.py).
+**How it showed.** One node of a zone was destroyed while the other two paused for 3 s. `158f405f` repaired that in 10 s. The script is `scripts/machines/521.py`.
 
 **Cause.** The early survey counted as proof that the zone was returning, even when most of it was back before the repair was due.
 

@@ -2,7 +2,7 @@
 
 **Found by** independent testing of the fix of bug 347.
 
-**How it showed.** Eight splits of eight were aborted, on two groups in turn. The script is [522.py](scripts/machines/522.py).
+**How it showed.** Eight splits of eight were aborted, on two groups in turn. The script is `scripts/machines/522.py`.
 
 **Cause.** A failed group that shared no node with the last one cleared that one.
 

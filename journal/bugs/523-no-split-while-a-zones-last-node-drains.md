@@ -2,7 +2,7 @@
 
 **Found by** independent testing of the fix of bug 344.
 
-**How it showed.** 23 splits of 23 found no place. The script is [523.py](scripts/machines/523.py).
+**How it showed.** 23 splits of 23 found no place. The script is `scripts/machines/523.py`.
 
 **Cause.** A voter got a placeholder if it had a notice, but not if it was merely drained.
 

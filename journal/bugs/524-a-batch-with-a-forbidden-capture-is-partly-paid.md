@@ -2,7 +2,7 @@
 
 **Found by** independent testing of the fix of bug 337.
 
-**How it showed.** The batch got 200, with the outcomes 201 and 403, where the guide said that it gets 403 as a whole. Each outcome was true. The script is [524.py](scripts/batches/524.py).
+**How it showed.** The batch got 200, with the outcomes 201 and 403, where the guide said that it gets 403 as a whole. Each outcome was true. The script is `scripts/batches/524.py`.
 
 **Cause.** Only the hold's shard knows its amount, and by then the batch's other transfers are on their way.
 

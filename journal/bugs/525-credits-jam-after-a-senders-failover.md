@@ -2,7 +2,7 @@
 
 **Found by** independent testing of the fix of bug 340.
 
-**How it showed.** The senders' leader died as the outage ended, and the backlog lasted 20 s or more in 7 runs of 8. The script is [525.py](scripts/repair/525.py).
+**How it showed.** The senders' leader died as the outage ended, and the backlog lasted 20 s or more in 7 runs of 8. The script is `scripts/repair/525.py`.
 
 **Cause.** A new leader began with deliveries of the full size.
 

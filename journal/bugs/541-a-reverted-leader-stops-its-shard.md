@@ -8,6 +8,6 @@
 
 **Fix.** It raises its term instead. That deposes the leader, which retracts the entry.
 
-**Test.** `a_reverted_leader_confirms_nothing_with_a_follower_that_has_the_payment` now wants the shard to serve again. [The tester's script](scripts/core/541_reverted_leader.py) no longer shows the bug.
+**Test.** `a_reverted_leader_confirms_nothing_with_a_follower_that_has_the_payment` now wants the shard to serve again. The tester's script (`scripts/core/541_reverted_leader.py`) no longer shows the bug.
 
 **Cost.** None.

@@ -6,4 +6,4 @@
 
 **Fix.** A file that fails twice, while the store gives its owner's object, is passed over and named. A restore refuses that backup unless it is told otherwise, so a passing error costs one more run.
 
-**The test** is `a_salvage_finishes_though_every_read_of_one_file_fails`. The script is `unlinked_file.py --unreadable` in [scripts/salvage](scripts/salvage).
+**The test** is `a_salvage_finishes_though_every_read_of_one_file_fails`. The script is `unlinked_file.py --unreadable` in `scripts/salvage`.

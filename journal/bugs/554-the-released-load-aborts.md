@@ -8,4 +8,4 @@
 
 **Fix.** The answer is that the payment is done and has moved nothing, as for the closing of an empty account. A look-up still shows the rejection. `insufficient_funds` would not do: the load would draw on the reserve 100 times, and then fail.
 
-**The test** is `a_loads_payment_moves_nothing_if_its_payee_has_been_used_meanwhile`. The script is `released_load.py` in [scripts/salvage](scripts/salvage).
+**The test** is `a_loads_payment_moves_nothing_if_its_payee_has_been_used_meanwhile`. The script is `released_load.py` in `scripts/salvage`.

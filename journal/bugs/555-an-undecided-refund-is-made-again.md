@@ -13,4 +13,4 @@ A refund learns that its payment is undecided as a finding, so one that has been
 **Cost.** A key from before that date that was never used cannot be looked up either. A refill's logbook is exempt, or no refill could begin.
 So are a load's keys. The fix first forgot those, and independent testing of it found that no `load --balance` could begin. The test on real processes now ends with one.
 
-**The tests** are `a_payment_that_an_undecided_key_may_have_refunded_is_not_refunded_again`, `a_look_up_calls_neither_*`, and `an_undecided_key_its_look_up_and_its_refund_*` on real processes. The random ledgers with missing files now look every credited key up. The script is `undecided.py` in [scripts/salvage](scripts/salvage).
+**The tests** are `a_payment_that_an_undecided_key_may_have_refunded_is_not_refunded_again`, `a_look_up_calls_neither_*`, and `an_undecided_key_its_look_up_and_its_refund_*` on real processes. The random ledgers with missing files now look every credited key up. The script is `undecided.py` in `scripts/salvage`.

@@ -32,4 +32,4 @@ For an amount, `resume --only` would have to carry it to the leader and into the
 
 The guide did not list closings in step 4, so one that came before a lost release was rejected for good. It now does.
 
-**The tests** are the two `an_admitted_payment_*`, and those three. The script is `resent_in_order.py` in [scripts/salvage](scripts/salvage), which now follows the guide's new step 5.
+**The tests** are the two `an_admitted_payment_*`, and those three. The script is `resent_in_order.py` in `scripts/salvage`, which now follows the guide's new step 5.

@@ -15,4 +15,4 @@ Independent testing of that found that a merge undid it, since a shard told only
 **What is left.** A consumer that never read the file, or has dropped its events, cannot be given them. To pass over them would break the promise of every event, so it waits.
 The rewind to one time stays, since events do not show their keys, and it is right whenever the archive is whole. A cursor has room for 33 ranges, and with more, or with none to spare, both rewinds are the same.
 
-**The tests** are `a_rewind_by_range_reads_no_file_of_a_healthy_shard_again`, and `known_bug_557_*`, which is the same with the old rewind. The script is `undecided.py` in [scripts/salvage](scripts/salvage).
+**The tests** are `a_rewind_by_range_reads_no_file_of_a_healthy_shard_again`, and `known_bug_557_*`, which is the same with the old rewind. The script is `undecided.py` in `scripts/salvage`.

@@ -8,7 +8,7 @@
 
 **Fix.** The file `original` also records its birth, which no copy can set, and a folder in which it does not fit is no fence. Since NFS may tell no birth, it also skips a random number of inodes. Its time of change lost on paper, since a `chown -R` would stop the ledger.
 
-**Test.** `a_copy_with_the_same_path_and_inodes_does_not_pass_for_the_fence`, which has not been run without the fix, and `copy_has_same_inodes.py` in [scripts/fence](scripts/fence).
+**Test.** `a_copy_with_the_same_path_and_inodes_does_not_pass_for_the_fence`, which has not been run without the fix, and `copy_has_same_inodes.py` in `scripts/fence`.
 
 **Cost.** Two small reads for each look. A clone of the whole volume still passes, and so does a copy with the same inodes that was made under `158f405f`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It tries that first. To move the fence to the copy lost on paper, since the original would then take no history.
 
-**Test.** `a_copy_of_a_local_cluster_keeps_to_the_fence_that_a_restore_would_close`, which fails without the fix, and `up_fence.py` in [scripts/fence](scripts/fence).
+**Test.** `a_copy_of_a_local_cluster_keeps_to_the_fence_that_a_restore_would_close`, which fails without the fix, and `up_fence.py` in `scripts/fence`.
 
 **Cost.** A copy whose original is deleted while it runs needs a restart within its lease. One that starts without its original still takes that to be gone, since a folder that was moved must start.
 

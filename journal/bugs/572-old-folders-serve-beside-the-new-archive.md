@@ -8,6 +8,6 @@
 
 **Fix.** That archive's `leases/replaced` leads the node to its own fence, and it stops if that is closed. The note alone would not do, since a restore writes it before it closes the fence.
 
-**Test.** `an_old_folder_that_is_started_with_its_replacements_archive_stops_for_good`, which fails without the fix, and `old_folder_serves.py` in [scripts/fence](scripts/fence).
+**Test.** `an_old_folder_that_is_started_with_its_replacements_archive_stops_for_good`, which fails without the fix, and `old_folder_serves.py` in `scripts/fence`.
 
 **Cost.** A few reads after a look that has failed.

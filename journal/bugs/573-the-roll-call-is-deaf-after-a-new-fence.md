@@ -8,6 +8,6 @@
 
 **Fix.** They list their addresses in the archive too, and a new fence takes that list. So the second check of [400](400-a-false-declaration.md) finds them.
 
-**Test.** `a_node_that_has_not_yet_found_a_fence_that_was_made_anew_is_waited_for`, which fails without the fix, and `roll_call_after_new_fence.py` in [scripts/fence](scripts/fence).
+**Test.** `a_node_that_has_not_yet_found_a_fence_that_was_made_anew_is_waited_for`, which fails without the fix, and `roll_call_after_new_fence.py` in `scripts/fence`.
 
 **Cost.** One read after each look.

@@ -8,7 +8,7 @@
 
 **Fix.** A node that has seen the mark refuses a folder without one. For a node that starts on the copy, nodes give the archive its first [generation](451-the-old-folder-still-takes-history.md), which the copy lacks, and refuse a folder that is only a copy of the fence.
 
-**Test.** `a_copy_that_was_made_under_an_earlier_version_takes_no_history`, which fails without the fix, and `copy_from_before_the_upgrade.py` in [scripts/fence](scripts/fence).
+**Test.** `a_copy_that_was_made_under_an_earlier_version_takes_no_history`, which fails without the fix, and `copy_from_before_the_upgrade.py` in `scripts/fence`.
 
 **Cost.** One more `open` for each request of a folder.
 
@@ -26,7 +26,7 @@ An archive with no generation that has those files, and more, takes the next gen
 | Only the first write of history gives it | Under load that comes in seconds. And in an idle ledger a stale copy could be first. |
 | Whichever has more files wins | Old nodes may have written many to a copy beneath their mount point. |
 
-Independent testing broke it: `old_folder_displaces.py` in [scripts/fence](scripts/fence). A node of `158f405f` wrote one file to a wrong folder, while the true archive took 15. Both had outgrown the note, and the wrong one took over. That sends history to the wrong place, which is worse than a stop.
+Independent testing broke it: `old_folder_displaces.py` in `scripts/fence`. A node of `158f405f` wrote one file to a wrong folder, while the true archive took 15. Both had outgrown the note, and the wrong one took over. That sends history to the wrong place, which is worse than a stop.
 To renew the note, or end it at the holder's first write, only narrows that, since old nodes write to both folders and heed no note.
 
 So in one history the first folder is true and an old node has written to the second, and in the other the second is true and an old node has written there. Both have the same files. Only an operator can say which, and `known_bug_574_*` is expected to fail.

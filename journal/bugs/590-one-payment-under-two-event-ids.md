@@ -1,6 +1,6 @@
 # 590. After a restore or a salvage, a consumer counted one payment twice
 
-**Found by** independent testing of the feed, on real processes: [the script](scripts/salvage/one_payment_under_two_ids.py).
+**Found by** independent testing of the feed, on real processes: the script (`scripts/salvage/one_payment_under_two_ids.py`).
 
 **How it showed.** A consumer got `cursor_lost`, went on from an old cursor, and skipped the ids that it had seen, as the guide said. After a salvage 20 rebuilt debits came under new ids, so the day's closing gave a shop 4,000 where it had 2,000. After a restore the credits that had been in flight did.
 

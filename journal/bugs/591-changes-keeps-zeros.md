@@ -1,6 +1,6 @@
 # 591. `pennyrail changes` kept zeros in its file after a power cut
 
-**Found by** independent testing of the fix of bug 325, on ext4: [the script](scripts/salvage/changes_keeps_zeros.py).
+**Found by** independent testing of the fix of bug 325, on ext4: the script (`scripts/salvage/changes_keeps_zeros.py`).
 
 **How it showed.** The file ended in a whole event, no line break, and 2 MB of zeros. The next run ended that line after the zeros, and DuckDB refused the file.
 

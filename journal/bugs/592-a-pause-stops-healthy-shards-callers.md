@@ -1,6 +1,6 @@
 # 592. A salvage's pause failed the callers of healthy shards
 
-**Found by** independent testing of the pause, on real processes: [over HTTP](scripts/salvage/pause_http.py), and [from Rust](scripts/salvage/pause_rate.py).
+**Found by** independent testing of the pause, on real processes: over HTTP (`scripts/salvage/pause_http.py`), and from Rust (`scripts/salvage/pause_rate.py`).
 
 **How it showed.** Each payment of a paused payer held its connection for 5 s. At 250 a second they used up the token's connections, and 110 of 150 payments of a healthy shard got 429. A Rust client's retries used up its token's rate. Python gave up before the node answered, and never named the pause.
 

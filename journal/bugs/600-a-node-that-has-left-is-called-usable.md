@@ -1,6 +1,6 @@
 # 600. A restarted pod stayed empty, and status called it usable
 
-**Found by** independent testing of the Kubernetes recipe, acted out with real processes: [the script](scripts/core/restarted_pod.py).
+**Found by** independent testing of the Kubernetes recipe, acted out with real processes: the script (`scripts/core/restarted_pod.py`).
 
 **How it showed.** Kubernetes runs `preStop` before a restart for a failed liveness probe too, and keeps the `emptyDir`. The node then stayed empty for good.
 Status said that splits and repairs could use it, and named no cure.

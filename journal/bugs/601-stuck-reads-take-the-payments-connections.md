@@ -1,6 +1,6 @@
 # 601. Stuck reads took the payments' connections
 
-**Found by** independent testing of the fix of bug 367, on real processes: [the script](scripts/clients/stuck_statements.py).
+**Found by** independent testing of the fix of bug 367, on real processes: the script (`scripts/clients/stuck_statements.py`).
 
 **How it showed.** Over HTTPS, with the archive away and 100 old statements a second, about 300 of an `AsyncClient`'s 400 payments took over 1 s. In TypeScript about 40 did.
 

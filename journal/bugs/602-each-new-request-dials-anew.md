@@ -1,6 +1,6 @@
 # 602. Each `clear_cap` dialled anew
 
-**Found by** independent testing of the fix of bug 371, on real processes: [the script](scripts/clients/many_clear_caps.py).
+**Found by** independent testing of the fix of bug 371, on real processes: the script (`scripts/clients/many_clear_caps.py`).
 
 **How it showed.** 1,500 calls at once used up 1,024 files.
 

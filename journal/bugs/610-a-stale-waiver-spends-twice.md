@@ -10,6 +10,6 @@
 Even then it does without the archive only from an error of the archive in its own term until it next stores a mark. The overruling ends only once a mark, or every voter, has all that was committed under it.
 A snapshot from *during* the overruling, put back beside a sleeper in another outage, looks just like the first outage going on. The operator's word has to cover that.
 
-**Test.** `a_laggard_that_is_still_overruled_waives_nothing` failed before the fix. A fifth of the seeds of the random search now begin so. The script is [sleeper.py](scripts/stand-ins/sleeper.py).
+**Test.** `a_laggard_that_is_still_overruled_waives_nothing` failed before the fix. A fifth of the seeds of the random search now begin so. The script is `scripts/stand-ins/sleeper.py`.
 
 **Cost.** An overruled shard's failover waits for one request to fail, which takes 5 s if the store hangs. If a bare majority has a voter that never heard of the overruling, the operator must give it again.

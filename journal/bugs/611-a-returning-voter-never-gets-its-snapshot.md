@@ -9,6 +9,6 @@
 **Fix.** A leader steps down only if it may hold calls, which a winner does not before its first commit, and only if its commit index has stood still. Status says `awaits_archive` for any leader that lacks a voter and the archive, even an idle one,
 and `trust --without-archive` reaches just those.
 
-**Test.** `a_voter_that_returns_while_the_archive_is_away_*` failed before the fix. The script is [catch_up.py](scripts/stand-ins/catch_up.py).
+**Test.** `a_voter_that_returns_while_the_archive_is_away_*` failed before the fix. The script is `scripts/stand-ins/catch_up.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ By reading, a new group in doubt also took parcels and its activation with no ba
 **Fix.** Every winner is withheld until it is endorsed. A leader in doubt stores marks like any other, if any of its voters is vouched for outright with no caveat, or once it has passed a comparison.
 Until then it only reads the mark, since old copies must not shut out the latest folders. That lets it commit its first entry and no other, and its doubt lasts until that entry has backing too.
 
-**Test.** `a_laggard_that_is_still_provisional_does_not_get_its_shard_outdated`. Two fifths of the seeds of the random search begin with a power cut. The script is [sleeper.py](scripts/stand-ins/sleeper.py) with `--provisional`.
+**Test.** `a_laggard_that_is_still_provisional_does_not_get_its_shard_outdated`. Two fifths of the seeds of the random search begin with a power cut. The script is `scripts/stand-ins/sleeper.py` with `--provisional`.
 
 **Cost.** A sealed split's new group that has had a power cut is no longer repaired without the archive. No other group is either.

@@ -1,6 +1,6 @@
 # 614. A reverted leader read a stale balance
 
-**Found by** a lead from independent testing of the log marks, which the simulator confirmed. Further testing showed it on real processes, with [614_stale_read.py](scripts/core/614_stale_read.py).
+**Found by** a lead from independent testing of the log marks, which the simulator confirmed. Further testing showed it on real processes, with `scripts/core/614_stale_read.py`.
 
 **How it showed.** A leader took a read, and a payment just behind it, and confirmed that. It was reverted at once, and answered a new read with the balance from before the payment.
 

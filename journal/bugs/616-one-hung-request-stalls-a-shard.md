@@ -1,6 +1,6 @@
 # 616. One hung request to the archive stalled a shard for 5 s
 
-**Found by** a lead from independent testing of the log marks. Further testing showed it on real processes, with [lost.py](scripts/stand-ins/lost.py).
+**Found by** a lead from independent testing of the log marks. Further testing showed it on real processes, with `scripts/stand-ins/lost.py`.
 
 **How it showed.** With one request left unanswered, a log mark was not stored within 4 s. A shard that lacks a voter commits nothing meanwhile.
 

@@ -9,6 +9,6 @@ That was only our first guess. A waiting winner also invited nobody, and a blank
 
 **Fix.** A node makes a placeholder without that, unless it has found another cluster's archive. If such a node is thrown away, the shard has what it had before. A winner that waits invites its silent voters.
 
-**Test.** `a_shard_made_while_a_zone_was_out_serves_without_the_archive_*` failed without it. The script is [placeholder.py](scripts/stand-ins/placeholder.py).
+**Test.** `a_shard_made_while_a_zone_was_out_serves_without_the_archive_*` failed without it. The script is `scripts/stand-ins/placeholder.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A winner that the archive has failed, and that hears every voter and is still not endorsed, steps down.
 
-**Test.** [back.py](scripts/stand-ins/back.py). The simulator has no old program, but a blank replica is as silent, so the test of bug 618 takes the same path.
+**Test.** `scripts/stand-ins/back.py`. The simulator has no old program, but a blank replica is as silent, so the test of bug 618 takes the same path.
 
 **Cost.** One more election.

@@ -1,6 +1,6 @@
 # 621. One reboot during an outage of the archive stopped a shard
 
-**Found by** independent testing of the lease, with [reboot_without_archive.py](scripts/lease/reboot_without_archive.py) `reboot`. It is a cost of [bug 17](17-old-folders-that-are-vouched-for.md)'s fix.
+**Found by** independent testing of the lease, with `scripts/lease/reboot_without_archive.py` `reboot`. It is a cost of [bug 17](17-old-folders-that-are-vouched-for.md)'s fix.
 
 **How it showed.** With all three nodes up, payments got 503 until the archive was back, or an operator overruled that. `158f405f` served.
 
@@ -16,6 +16,6 @@ It gives up after 5 s, and tries again 20 s later, since only a winner can be ov
 
 **Cost.** If an unvouched voter is heard and no election can be unanimous, the shard has no leader for 5 s in every 25. `trust --without-archive` does nothing in those.
 
-**What is left,** by independent testing of the fix, with [reboot.py](scripts/stand-ins/reboot.py). `known_bug_621_*` in the simulator shows the hang and the empty disk. `158f405f` served at once in both cases of the script.
+**What is left,** by independent testing of the fix, with `scripts/stand-ins/reboot.py`. `known_bug_621_*` in the simulator shows the hang and the empty disk. `158f405f` served at once in both cases of the script.
 Beside a store that hangs, the holdout waits for a request's timeout, so payments stop for 6 to 8 s. Beside one that answers after 40 s they stopped for over 35 s. To hold out once a mark has stalled has not been tried.
 And a folder from before a split has no replica of the new half, which therefore waits for the archive, as it does beside an empty disk.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [bug 555](555-an-undecided-refund-is-made-again.md): its look-ups now say that such a key is undecided. Its report also has the earlier date. The payer of such a key stays undebited.
 
-**The test** is `a_second_salvage_leaves_the_first_ones_keys_undecided_*`. The script is `second_salvage.py` in [scripts/salvage](scripts/salvage).
+**The test** is `a_second_salvage_leaves_the_first_ones_keys_undecided_*`. The script is `second_salvage.py` in `scripts/salvage`.

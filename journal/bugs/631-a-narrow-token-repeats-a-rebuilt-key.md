@@ -8,4 +8,4 @@
 
 **Fix.** Such a repeat is checked like a new capture, which costs nothing. A token may still release in that way what it may release anyway.
 
-**The test** is `a_narrow_token_releases_no_large_hold_*`. The script is `narrow_rebuilt.py` in [scripts/salvage](scripts/salvage).
+**The test** is `a_narrow_token_releases_no_large_hold_*`. The script is `narrow_rebuilt.py` in `scripts/salvage`.

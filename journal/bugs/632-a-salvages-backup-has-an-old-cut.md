@@ -8,4 +8,4 @@
 
 **Fix.** It is after the latest backup's too, which costs nothing.
 
-**The test** is `a_salvages_cut_is_after_the_backups_*`. The script is `old_cut.py` in [scripts/salvage](scripts/salvage).
+**The test** is `a_salvages_cut_is_after_the_backups_*`. The script is `old_cut.py` in `scripts/salvage`.

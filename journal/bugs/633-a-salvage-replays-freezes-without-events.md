@@ -8,4 +8,4 @@
 
 **Fix.** Any archived record of a later era shows it, which costs nothing.
 
-**The test** is `a_replayed_freeze_is_an_event_*`. The script is `feed_from_an_old_backup.py` in [scripts/salvage](scripts/salvage).
+**The test** is `a_replayed_freeze_is_an_event_*`. The script is `feed_from_an_old_backup.py` in `scripts/salvage`.

@@ -8,4 +8,4 @@
 
 **Fix.** It searches from each shard's cut, which costs nothing.
 
-**The test** is `events_between_the_cursor_and_the_cut_need_no_rewind`. The script is `unreadable_output.py --backlog` in [scripts/salvage](scripts/salvage).
+**The test** is `events_between_the_cursor_and_the_cut_need_no_rewind`. The script is `unreadable_output.py --backlog` in `scripts/salvage`.

@@ -15,4 +15,4 @@ These lost by argument:
 - Pass over only what lies before each range's own cut. That is safe, but the payments above lie beyond it.
 - Have the salvage store where its replay ends, and pass over no more. That needs a new stored value, and a new answer to carry it. It must also leave out a minority's tail, where an overwritten payment can have an earlier date than the retry that was confirmed.
 
-**The tests** are `known_bug_636_*`, and `a_consumer_from_now_misses_no_payment_*`, which any fix must pass too. The script is `before_now.py` in [scripts/salvage](scripts/salvage).
+**The tests** are `known_bug_636_*`, and `a_consumer_from_now_misses_no_payment_*`, which any fix must pass too. The script is `before_now.py` in `scripts/salvage`.

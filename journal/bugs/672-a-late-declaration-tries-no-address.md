@@ -12,5 +12,5 @@
 
 **Cost.** One more small object for each restore.
 
-**What was tried against it.** The first fix read that list in the old archive, and took an error for an empty list. Independent testing then ended the wait from a machine without that archive: `old_archive_unread.py` in [scripts/fence](scripts/fence).
+**What was tried against it.** The first fix read that list in the old archive, and took an error for an empty list. Independent testing then ended the wait from a machine without that archive: `old_archive_unread.py` in `scripts/fence`.
 A restore now copies the list to the new archive, and an error refuses the declaration. The first test has the old archive away.

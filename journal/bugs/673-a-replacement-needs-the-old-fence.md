@@ -12,4 +12,4 @@
 
 **Cost.** One more read after each look. After a restore from a copy, or of a cluster that only `158f405f` has run, the nodes or `pennyrail fence` must still reach the old fence.
 
-**What was tried against it.** Independent testing put an older copy at the original's path. The wait ended, and a revoked token paid: `copy_ends_the_wait.py` in [scripts/fence](scripts/fence). That archive now counts only if it is fenced, and is no copy by its mark or its server. The test has that step too.
+**What was tried against it.** Independent testing put an older copy at the original's path. The wait ended, and a revoked token paid: `copy_ends_the_wait.py` in `scripts/fence`. That archive now counts only if it is fenced, and is no copy by its mark or its server. The test has that step too.

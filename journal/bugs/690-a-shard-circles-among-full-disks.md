@@ -14,4 +14,4 @@ A node could instead report less room for accounts after it has been short. We d
 
 **Cost.** The leader's full disk is relieved last. A change of leader for another reason still starts the count again.
 
-**Tests.** `a_shard_does_not_circle_among_disks_that_are_all_too_small_for_it`, `a_shard_leaves_its_leaders_full_disk_too`, and [the script](scripts/salvage/690-circle.py), which now counts 9 copies.
+**Tests.** `a_shard_does_not_circle_among_disks_that_are_all_too_small_for_it`, `a_shard_leaves_its_leaders_full_disk_too`, and the script (`scripts/salvage/690-circle.py`), which now counts 9 copies.

@@ -13,4 +13,4 @@ We rejected two others. Rewriting the later policy's version could outbid a conf
 
 **Cost.** One small message for each comparison of hints, in such a cluster only. A node that missed the order learns of it by those comparisons, which takes seconds.
 
-**Tests.** `a_shard_that_has_shrunk_for_an_order_that_is_then_outbid_still_counts_as_formed`, and [the script](scripts/core/693-outbid.py).
+**Tests.** `a_shard_that_has_shrunk_for_an_order_that_is_then_outbid_still_counts_as_formed`, and the script (`scripts/core/693-outbid.py`).

@@ -1,6 +1,6 @@
 # 710. A client's idle connections locked its own payments out
 
-**Found by** independent testing of the fix of [bug 601](601-stuck-reads-take-the-payments-connections.md), which caused it: [the script](scripts/clients/idle_lanes.py).
+**Found by** independent testing of the fix of [bug 601](601-stuck-reads-take-the-payments-connections.md), which caused it: the script (`scripts/clients/idle_lanes.py`).
 
 **How it showed.** A token might have 20 connections. After a burst of reads, its client could not pay for 119 s in Python, and 30 s in TypeScript. With one connection, one read did it.
 

@@ -1,6 +1,6 @@
 # 711. A linked cursor file, and other saved input, were misread
 
-**Found by** independent testing of input as people save it: [the script](scripts/clients/saved_input.py).
+**Found by** independent testing of input as people save it: the script (`scripts/clients/saved_input.py`).
 
 **How it showed.** `changes --cursor-file LINK` replaced the link, and left its target blank. A container that made the link anew, and had `--cursor now`, skipped events.
 A node's name or a token's id with a carriage return was called unknown. `resume --only` refused UTF-16, and Python's `ca` refused that and two authorities with no line break between them.

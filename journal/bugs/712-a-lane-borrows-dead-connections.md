@@ -1,6 +1,6 @@
 # 712. A lane borrowed dead connections one after another
 
-**Found by** independent testing of the fix of [bug 710](710-idle-reads-lock-out-payments.md), which caused it: [the script](scripts/clients/dead_idle.py).
+**Found by** independent testing of the fix of [bug 710](710-idle-reads-lock-out-payments.md), which caused it: the script (`scripts/clients/dead_idle.py`).
 
 **How it showed.** After a burst of reads, a middlebox forgot their connections. The next payment took 30 s, in both packages.
 

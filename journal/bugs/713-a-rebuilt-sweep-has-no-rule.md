@@ -16,4 +16,4 @@ The first guess was that such a debit can only have been a sweep. Two more ways 
 **Cost.** A plain payment after an overwritten closing that nothing refutes is shown as a sweep, since a true sweep leaves the same evidence. Its retry is still a replay.
 Like any rebuilt debit, the sweep follows the credits that survive, so its entry can show a balance above 0. Seeds seldom get here: with about ten times the closings and top-ups, 4,200 seeds rebuilt 18 such sweeps.
 
-**The tests** are `a_closed_accounts_rebuilt_sweep_*`, `a_closing_from_beyond_a_missing_file_*` and `a_rebuilt_payment_that_is_no_sweep_*`. The script is `713-rebuilt-sweep.py` in [scripts/salvage](scripts/salvage).
+**The tests** are `a_closed_accounts_rebuilt_sweep_*`, `a_closing_from_beyond_a_missing_file_*` and `a_rebuilt_payment_that_is_no_sweep_*`. The script is `713-rebuilt-sweep.py` in `scripts/salvage`.

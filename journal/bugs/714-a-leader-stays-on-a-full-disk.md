@@ -1,6 +1,6 @@
 # 714. A leader stayed on a full disk beside an empty one
 
-**Found by** independent testing of the fix of [bug 690](690-a-shard-circles-among-full-disks.md), which caused it: [the script](scripts/salvage/714-leaders-disk.py).
+**Found by** independent testing of the fix of [bug 690](690-a-shard-circles-among-full-disks.md), which caused it: the script (`scripts/salvage/714-leaders-disk.py`).
 
 **How it showed.** A follower left a full disk, which was then enlarged. When the leader's filled, it would not go there for 30 minutes.
 

@@ -1,6 +1,6 @@
 # 715. Failovers on saturated nodes may have become slower
 
-**Found by** independent testing of the fixes of bugs 24 and 587, with [this scenario](scripts/715-congested-failover.toml) and all three nodes on one core. **It is open, and not traced.**
+**Found by** independent testing of the fixes of bugs 24 and 587, with this scenario (`scripts/715-congested-failover.toml`) and all three nodes on one core. **It is open, and not traced.**
 
 **How it showed.** In four pairs of runs, `daab039e` had 0 to 3,189 writes that waited for over 2 s, and `4996073f` had 5,165 to 81,160. The worst failovers took 2.9 and 7.7 s. No answer was wrong.
 

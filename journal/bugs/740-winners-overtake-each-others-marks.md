@@ -1,6 +1,6 @@
 # 740. Two winners overtook each other's log marks for ever
 
-**Found by** independent testing of the log marks, with [overtake.py](scripts/stand-ins/overtake.py). `158f405f` served.
+**Found by** independent testing of the log marks, with `scripts/stand-ins/overtake.py`. `158f405f` served.
 
 **How it showed.** One node of three was down, and the store took 0.6 s for a write. The leader was restarted during a payment, and nothing was confirmed for 180 s, while 148 marks were stored.
 

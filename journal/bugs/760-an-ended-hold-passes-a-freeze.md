@@ -10,4 +10,4 @@
 
 **Cost.** A capture that took more than its hold must be sent again before the later freeze, as any payment must. A key that is listed by mistake can still take the hold's amount.
 
-**The test** is `an_ended_hold_takes_an_admitted_capture_past_a_freeze_only_by_its_own_amount`. The script is `760-frozen-capture.py` in [scripts/salvage](scripts/salvage).
+**The test** is `an_ended_hold_takes_an_admitted_capture_past_a_freeze_only_by_its_own_amount`. The script is `760-frozen-capture.py` in `scripts/salvage`.

@@ -12,4 +12,4 @@
 
 **What is left.** The amount travels where a refund's payment does, since a place of its own would need a new format. So a refund still needs its hold to be open or remembered.
 
-**The tests** are `an_admitted_capture_is_paid_though_its_hold_has_ended_and_been_forgotten` and `known_bug_761_*`. The script is `761-forgotten-hold.py` in [scripts/salvage](scripts/salvage).
+**The tests** are `an_admitted_capture_is_paid_though_its_hold_has_ended_and_been_forgotten` and `known_bug_761_*`. The script is `761-forgotten-hold.py` in `scripts/salvage`.

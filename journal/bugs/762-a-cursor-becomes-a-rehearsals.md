@@ -12,4 +12,4 @@
 - `changes` stops at every change of cluster. That breaks the promise that a cursor from before the cut goes on, and guards no other consumer.
 - The answer names a rehearsal, and the consumer must agree to one. That is the fix, but it needs a new message and a new parameter.
 
-**The test** is `known_bug_762_*`. The script is `762-rehearsals-cursor.py` in [scripts/salvage](scripts/salvage).
+**The test** is `known_bug_762_*`. The script is `762-rehearsals-cursor.py` in `scripts/salvage`.

@@ -10,7 +10,7 @@
 
 **Cost.** If the old fence's folder is moved to another volume during the wait, the cluster waits for `fence --destroyed`. A clone of a volume, or a bucket's copy under the same name, still passes if it was made after the restore.
 
-**The test** is `a_copy_in_the_place_of_the_old_fence_does_not_end_the_wait`. The script is `763-copy-with-the-default-fence.py` in [scripts/fence](scripts/fence).
+**The test** is `a_copy_in_the_place_of_the_old_fence_does_not_end_the_wait`. The script is `763-copy-with-the-default-fence.py` in `scripts/fence`.
 
 **Second fix.** Independent testing of the first ran a second restore from the copy, which marked it as the original. A restore now only syncs an earlier cluster's copy.
 The test is `a_second_restore_does_not_make_a_copy_pass_for_the_old_fence`, and the script `763-second-restore.py`. A copy that is put in place between two attempts of one restore is still marked.

@@ -10,4 +10,4 @@
 
 **Cost.** One more read in a restore.
 
-**The test** is `a_restore_is_finished_though_it_must_wait_for_other_leases_than_at_its_first_attempt`. The script is `764-rerun-after-a-doubt.py` in [scripts/fence](scripts/fence).
+**The test** is `a_restore_is_finished_though_it_must_wait_for_other_leases_than_at_its_first_attempt`. The script is `764-rerun-after-a-doubt.py` in `scripts/fence`.

@@ -10,4 +10,4 @@
 
 **Cost.** `--stopped` is then refused while that archive cannot be read. An abandoned restore is no ancestor, so its nodes still go unchecked if `158f405f` has replaced it, which is part of bug 400.
 
-**The test** is `a_declaration_is_checked_though_an_earlier_version_has_made_the_restore`. The script is `765-released-restore.py` in [scripts/fence](scripts/fence).
+**The test** is `a_declaration_is_checked_though_an_earlier_version_has_made_the_restore`. The script is `765-released-restore.py` in `scripts/fence`.

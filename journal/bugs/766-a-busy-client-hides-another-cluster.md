@@ -10,4 +10,4 @@
 
 **Cost.** A busy client's follower now ends too if its whole cluster is silent, and one of its addresses is another cluster's. A client that fails fast is as before, since over HTTP a brief call's 503 would become a 403.
 
-**The test** is `calls_that_a_breaker_holds_name_another_cluster_unless_their_own_still_answers`. The script is `follower_after_restore.py` in [scripts/clients](scripts/clients).
+**The test** is `calls_that_a_breaker_holds_name_another_cluster_unless_their_own_still_answers`. The script is `follower_after_restore.py` in `scripts/clients`.

@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. A giver could log the ages before it seals.
 
-**Test.** `known_bug_799_*` is expected to fail. [The script](scripts/stand-ins/799-late-hold.py) shows it on real processes.
+**Test.** `known_bug_799_*` is expected to fail. The script (`scripts/stand-ins/799-late-hold.py`) shows it on real processes.

@@ -1,6 +1,6 @@
 # 800. `/readyz` passed while the archive was away
 
-**Found by** a check of the manual against the product, and by independent testing of the promises: [readyz_without_archive.py](scripts/stand-ins/readyz_without_archive.py).
+**Found by** a check of the manual against the product, and by independent testing of the promises: `scripts/stand-ins/readyz_without_archive.py`.
 
 **How it showed.** The archive had been away for 10 s, and every node was ready. One was stopped, as a rolling restart would, and no payment was confirmed. Status had said that no zone's loss would stop anything.
 

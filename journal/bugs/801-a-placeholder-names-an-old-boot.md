@@ -1,6 +1,6 @@
 # 801. After any power cut, a placeholder started unvouched
 
-**Found by** independent testing of the fix of [bug 618](618-a-placeholder-keeps-a-shard-stopped.md): [placeholder_after_power_cut.py](scripts/stand-ins/placeholder_after_power_cut.py). `158f405f` has it too.
+**Found by** independent testing of the fix of [bug 618](618-a-placeholder-keeps-a-shard-stopped.md): `scripts/stand-ins/placeholder_after_power_cut.py`. `158f405f` has it too.
 
 **How it showed.** A cluster had recovered from a power cut. Later a shard split while one zone's node was stopped. That node came back with no reboot, and another zone failed. The giver served, and the new half needed `trust`.
 

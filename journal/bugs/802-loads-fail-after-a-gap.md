@@ -1,6 +1,6 @@
 # 802. After a salvage without a file that had a load's keys, no load can pay
 
-**Found by** independent testing of the fix of bug 555: [load_after_gap.py](scripts/salvage/load_after_gap.py) and [refill_after_gap.py](scripts/salvage/refill_after_gap.py). **It is open.** No money is lost.
+**Found by** independent testing of the fix of bug 555: `scripts/salvage/load_after_gap.py` and `scripts/salvage/refill_after_gap.py`. **It is open.** No money is lost.
 
 **How it shows.** Each later `load --balance` of that currency ends in "try again", even for other accounts. If the file had a failed refill's notes, each later `cashiers` levels the cashiers and then exits with 1.
 

@@ -1,6 +1,6 @@
 # 803. Log marks queued for eight threads
 
-**Found by** independent testing of the promises: [slow_folder.py](scripts/stand-ins/slow_folder.py). It came with [log marks](../decisions/log-marks.md).
+**Found by** independent testing of the promises: `scripts/stand-ins/slow_folder.py`. It came with [log marks](../decisions/log-marks.md).
 
 **How it showed.** Three nodes had 64 shards, and each sync of the archive's folder took 10 ms. After one node was killed, payments waited 2 to 3 s, and the rate stayed at a fifth. With 20 ms they waited 8.6 s.
 

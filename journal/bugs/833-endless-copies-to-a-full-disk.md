@@ -1,6 +1,6 @@
 # 833. Shards copy to an emptied full disk without end
 
-**Found by** independent testing of the fix of bug 780: [endless_copies.py](scripts/stand-ins/endless_copies.py). **It is open.**
+**Found by** independent testing of the fix of bug 780: `scripts/stand-ins/endless_copies.py`. **It is open.**
 
 **How it shows.** One disk of six was left 2 MB, and its replicas moved off. Other shards then evened out its zone onto it, up to 109 times in 40 s. In two runs of four the node stopped for lack of space. No answer was wrong.
 `158f405f` made no copy, since its replicas stayed on the full disk.
