@@ -23,6 +23,14 @@ pub enum Error {
     Fenced(Location),
     #[error("the store at {0} ignores `If-None-Match`, so it could lose history; use one with conditional writes")]
     Overwrites(Location),
+    #[error(
+        "the store at {0} calls an object absent after it was written, so a closed fence could look open; bypass any cache"
+    )]
+    StaleReads(Location),
+    #[error(
+        "the fence has keys of its own in PENNYRAIL_FENCE_AWS_*, but nothing says where they go; set PENNYRAIL_FENCE={0}"
+    )]
+    UnnamedPlace(Location),
     #[error("there is no archive at {0}")]
     NoArchive(Location),
     #[error("the object `{1}` in the archive at {0} cannot be read")]
@@ -98,6 +106,7 @@ impl Error {
             Error::Foreign(_) => "the archive belongs to another cluster",
             Error::Fenced(_) => "the archive is fenced",
             Error::Overwrites(_) => "the archive's store has no conditional writes",
+            Error::StaleReads(_) => "the archive's store gives stale answers",
             Error::NoArchive(_) | Error::BadLineage(..) => "an earlier cluster's archive cannot be found",
             Error::NameTaken(_) => "a backup has the name of another",
             Error::NoBackup(..) | Error::BadBackup(..) | Error::LacksHistory(..) => {
@@ -120,6 +129,7 @@ impl Error {
             | Error::DamagedNote(..)
             | Error::WrongSuccessor(_)
             | Error::UnfitPlace(..)
+            | Error::UnnamedPlace(_)
             | Error::FenceIsFolder(_) => "the fence cannot be used",
             Error::RevocationsUnread(_) => "the revocations of an earlier cluster cannot be read",
             Error::Moved => {

@@ -21,7 +21,7 @@ use std::{
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Error, Location, OWNER, clock::Shown, compute, store::Store};
+use crate::{Archive, Error, Location, OWNER, clock::Shown, compute, store::Store, variables};
 
 const FOLDER: &str = "leases";
 
@@ -185,7 +185,7 @@ impl Fence {
     /// The same, but it fails if the chain is open, and ends at what may be a copy of the place that the nodes read.
     pub async fn find_original(archive: &Archive) -> Result<Fence, Error> {
         let fence = Fence { archive: Some(archive.patient()), ..Fence::find(archive).await? };
-        if fence.state.successor.is_none() && fence.place.describe().await? != fence.state.place {
+        if fence.state.successor.is_none() && !fence.is_at_its_place(true).await? {
             return Err(Error::CopiedFence(fence.place.location, fence.state.place.to_string()));
         }
         Ok(fence)
@@ -267,10 +267,19 @@ impl Fence {
 
     /// Nodes that took leases from a copy would not see a restore close the original.
     async fn check_identity(&self) -> Result<(), Error> {
-        if self.place.describe().await?.identity != self.state.place.identity {
+        if !self.is_at_its_place(false).await? {
             return Err(Error::CopiedFence(self.place.location.clone(), self.state.place.to_string()));
         }
         Ok(())
+    }
+
+    /// A folder that is mounted at another path passes by its inode, unless `needs_address`. One whose check is turned off has only its address.
+    async fn is_at_its_place(&self, needs_address: bool) -> Result<bool, Error> {
+        let (found, named) = (self.place.describe().await?, &self.state.place);
+        Ok(match (found.identity == named.identity, found.address == named.address) {
+            (true, has_address) => has_address || !needs_address,
+            (false, has_address) => has_address && self.place.store.is_unchecked().await?,
+        })
     }
 
     /// Fails if a restore has replaced the cluster.
@@ -336,6 +345,10 @@ impl Fence {
     async fn append(&mut self, mut next: FenceState) -> Result<(), Error> {
         self.check_open()?;
         if next != self.state {
+            // A fence must be able to leave a store that has turned out unfit.
+            if next.place == self.state.place {
+                self.place.check_conditional_writes().await?;
+            }
             next.number += 1;
             self.place.create_link(&next).await?;
             self.adopt(next).await?;
@@ -443,11 +456,6 @@ impl Archive {
         compute(move || Archive::connect(location, cluster, variables)).await
     }
 
-    pub(crate) async fn claim_other(&self, location: &Location) -> Result<Archive, Error> {
-        let place = self.vacant_place(location).await?;
-        place.claim().await.map(|()| place)
-    }
-
     pub(crate) async fn describe(&self) -> Result<Place, Error> {
         match self.location.clone() {
             Location::Folder(folder) => {
@@ -462,29 +470,15 @@ impl Archive {
                     .map_err(|why: io::Error| Error::Unreachable(format!("{}: {why}", self.location)))
             }
             Location::Bucket { endpoint, bucket, prefix } => {
-                let variables = variables_at(&self.location, &self.variables);
+                let variables = variables::at(&self.location, &self.variables);
                 let variable =
                     |name: &str| variables.get(name).map(|it| it.trim().to_owned()).filter(|it| !it.is_empty());
-                let names = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
-                let server = endpoint.or_else(|| names.into_iter().find_map(variable)).unwrap_or_default();
+                let server = endpoint.or_else(|| variables::SERVER.into_iter().find_map(variable)).unwrap_or_default();
                 let identity = format!("{}/{bucket}/{}", server.trim_end_matches('/'), prefix.trim_matches('/'));
                 Ok(Place { address: self.location.to_string(), identity })
             }
         }
     }
-}
-
-/// A third place may be in another region, or with another provider. So in the bucket that `PENNYRAIL_FENCE` names, each
-/// `PENNYRAIL_FENCE_AWS_*` takes the place of its `AWS_*`.
-pub(crate) fn variables_at(location: &Location, variables: &[(String, String)]) -> BTreeMap<String, String> {
-    let mut all = BTreeMap::from_iter(variables.iter().cloned());
-    if let Some(Ok(Location::Bucket { endpoint, bucket, .. })) = all.get("PENNYRAIL_FENCE").map(|it| it.trim().parse())
-        && matches!(location, Location::Bucket { endpoint: at, bucket: name, .. } if (at, name) == (&endpoint, &bucket))
-    {
-        let own = variables.iter().filter_map(|(name, value)| Some((name.strip_prefix("PENNYRAIL_FENCE_")?, value)));
-        all.extend(own.map(|(name, value)| (name.into(), value.clone())));
-    }
-    all
 }
 
 fn path(number: u64) -> Path {

@@ -7,10 +7,10 @@
 //! It may also lead to a copy of the archive. The file [`ORIGINAL`] gives that away, and a copy takes nothing from a node.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Metadata, Permissions},
     io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
     ops::Range,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{self, Path, PathBuf},
     sync::{
         Arc,
@@ -52,6 +52,30 @@ const ONLY_A_COPY: &str = "this folder is only a copy of the archive. Mount the 
 /// make its own name durable, so without this a power cut could take the folder and all that is in it.
 pub fn make_folder(folder: &Path) -> io::Result<PathBuf> {
     make_with(folder, |parent| File::open(parent)?.sync_all())
+}
+
+/// Makes what is missing of a folder for the users of `model`.
+pub(crate) fn make_folder_like(folder: &Path, model: &Path) -> io::Result<()> {
+    let folder = path::absolute(folder)?;
+    let missing = Vec::from_iter(folder.ancestors().take_while(|path| !path.exists()));
+    make_folder(&folder)?;
+    missing.into_iter().try_for_each(|made| hand_over(&File::open(made)?, &fs::metadata(model)?))
+}
+
+/// Lets a folder's users use what another user has just made for them, as root does with a command. Otherwise that user's umask
+/// could lock the nodes out. Where it cannot be given to the folder's owner, it gets the folder's group, or else the rights that the
+/// folder gives to everyone.
+fn hand_over(made: &File, folder: &Metadata) -> io::Result<()> {
+    let own = made.metadata()?;
+    if own.uid() != folder.uid() {
+        let has_group = fchown(made, Some(folder.uid()), Some(folder.gid()))
+            .or_else(|_| fchown(made, None, Some(folder.gid())))
+            .is_ok();
+        let shared = if has_group { 0o070 } else { 0o007 } & if own.is_dir() { 0o777 } else { 0o666 };
+        // Some network file systems fix the owner and the mode when they are mounted.
+        _ = made.set_permissions(Permissions::from_mode(own.mode() | folder.mode() & shared));
+    }
+    Ok(())
 }
 
 fn make_with(folder: &Path, mut sync: impl FnMut(&Path) -> io::Result<()>) -> io::Result<PathBuf> {
@@ -200,9 +224,14 @@ impl OpenFolder {
         found(self.open(path, OFlags::RDONLY))?.map(|file| Ok(file.metadata()?.len())).transpose()
     }
 
-    /// Fails if a file at `path` would be lost in a copy. An archive of an earlier version is marked at its first write.
+    /// Fails if a file at `path` would be lost in a copy.
     pub fn admit_write(&self, path: &str) -> io::Result<()> {
-        if is_written_by_nodes(path) && !self.refuse_copy()? {
+        if is_written_by_nodes(path) { self.refuse_copy().map(drop) } else { Ok(()) }
+    }
+
+    /// Marks a folder of an earlier version, which the caller knows to be no copy.
+    pub fn mark(&self) -> io::Result<()> {
+        if !self.refuse_copy()? {
             // A node may have the right to write only in the subfolders.
             _ = self.mark_as_original();
         }
@@ -237,6 +266,7 @@ impl OpenFolder {
         file.read_to_end(&mut named)?;
         // Only some of the machines that share a folder may be told a file's birth.
         let (named, own) = (String::from_utf8_lossy(&named), traits(&file)?);
+        let named = named.trim_start_matches('\u{feff}');
         Ok(Some(named.lines().take(1).flat_map(str::split_whitespace).zip(&own).all(|(named, own)| named == own)))
     }
 
@@ -244,6 +274,12 @@ impl OpenFolder {
     pub fn is_lookalike(&self) -> io::Result<bool> {
         let ending = format!("\n{}\n", self.owners_inode()?);
         Ok(self.is_original()? == Some(false) && self.read(ORIGINAL)?.is_some_and(|it| it.ends_with(ending.as_bytes())))
+    }
+
+    /// Whether an operator has emptied [`ORIGINAL`], and so turned off every check by inodes.
+    pub fn is_unchecked(&self) -> io::Result<bool> {
+        let is_blank = |it: Bytes| String::from_utf8_lossy(&it).trim_start_matches('\u{feff}').trim().is_empty();
+        Ok(self.read(ORIGINAL)?.is_some_and(is_blank))
     }
 
     fn owners_inode(&self) -> io::Result<u64> {
@@ -366,10 +402,12 @@ impl OpenFolder {
     fn make_parent<'a>(&self, path: &'a str) -> io::Result<(OpenFolder, &'a str)> {
         let Some((first, rest)) = path.split_once('/') else { return Ok((OpenFolder(self.0.try_clone()?), path)) };
         match mkdirat(&self.0, first, Mode::from(0o777)) {
-            // Whoever made it may not have synced its name.
-            Ok(()) | Err(Errno::EXIST) => self.0.sync_all()?,
+            Ok(()) => hand_over(&self.open(first, OFlags::DIRECTORY | OFlags::NOFOLLOW)?, &self.0.metadata()?)?,
+            Err(Errno::EXIST) => {}
             Err(error) => return Err(error.into()),
         }
+        // Whoever made it may not have synced its name.
+        self.0.sync_all()?;
         OpenFolder(self.open(first, OFlags::DIRECTORY)?).make_parent(rest)
     }
 
@@ -377,7 +415,8 @@ impl OpenFolder {
     fn stage(&self, name: &str, contents: &[u8], pace: Pace) -> io::Result<String> {
         let staged = staged_name(name);
         let mut file = self.open(&staged, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
-        let written = match pace {
+        let handed_over = self.0.metadata().and_then(|folder| hand_over(&file, &folder));
+        let written = handed_over.and_then(|()| match pace {
             Pace::AtOnce => file.write_all(contents),
             Pace::InPieces => contents.chunks(PIECE_BYTES).try_for_each(|piece| {
                 file.write_all(piece)?;
@@ -386,12 +425,12 @@ impl OpenFolder {
                 _ = fadvise(&file, 0, None, Advice::DontNeed);
                 Ok(())
             }),
-        };
+        });
         written.and_then(|()| file.sync_all()).inspect_err(|_| _ = unlinkat(&self.0, &staged, AtFlags::empty()))?;
         Ok(staged)
     }
 
-    /// The umask decides who may read a new file.
+    /// The umask decides who may read a new file, unless it is [handed over](hand_over).
     fn open(&self, path: &str, flags: OFlags) -> io::Result<File> {
         Ok(openat(&self.0, path, flags | OFlags::CLOEXEC, Mode::from(0o666))?.into())
     }

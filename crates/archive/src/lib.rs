@@ -15,6 +15,7 @@ mod fees;
 mod fence;
 mod file;
 mod filter;
+mod fitness;
 mod folder;
 mod gateway;
 mod holders;
@@ -36,6 +37,7 @@ mod sealed;
 mod store;
 mod timeouts;
 mod vacancy;
+mod variables;
 
 use std::{
     ffi::OsString,
@@ -115,7 +117,7 @@ impl Archive {
     }
 
     fn connect(location: Location, cluster: u64, variables: Vec<(String, String)>) -> Result<Archive, Error> {
-        let store = location.connect(Some(cluster), fence::variables_at(&location, &variables))?;
+        let store = location.connect(Some(cluster), variables::at(&location, &variables))?;
         Ok(Archive::in_store(store, location, cluster, variables))
     }
 
@@ -143,10 +145,20 @@ impl Archive {
     /// Marks the archive as this cluster's. Only founding does this, so that a node with a folder of its own
     /// finds no mark there.
     pub async fn claim(&self) -> Result<(), Error> {
+        let is_claimed = self.is_claimed().await?;
+        self.check_store().await?;
+        if is_claimed { Ok(()) } else { self.write_claim().await }
+    }
+
+    /// It fails if the claim is another cluster's, or is fenced.
+    async fn is_claimed(&self) -> Result<bool, Error> {
         match self.verify().await {
-            Err(Error::NotShared(_)) => self.check_conditional_writes().await?,
-            claimed => return claimed,
+            Err(Error::NotShared(_)) => Ok(false),
+            claimed => claimed.map(|()| true),
         }
+    }
+
+    async fn write_claim(&self) -> Result<(), Error> {
         let is_ours = self.store.claim(self.owner.clone()).await?;
         is_ours.then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
     }
@@ -159,18 +171,6 @@ impl Archive {
     /// Makes a copy of the archive's folder durable, and leaves it a copy.
     pub async fn sync_copy(&self) -> Result<(), Error> {
         self.store.sync_copy().await
-    }
-
-    /// Some servers ignore the condition of a write. On those a file, a claim or a fence could replace another.
-    async fn check_conditional_writes(&self) -> Result<(), Error> {
-        if let Location::Bucket { .. } = self.location {
-            let path = probe_path(self.cluster);
-            self.store.probe(&path, self.owner.clone()).await?;
-            if self.store.probe(&path, "a second write".into()).await? {
-                return Err(Error::Overwrites(self.location.clone()));
-            }
-        }
-        Ok(())
     }
 
     /// Checks that this is the archive which the cluster's founder claimed, and that it has not been fenced.

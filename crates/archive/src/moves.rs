@@ -26,11 +26,15 @@ impl Archive {
         // They are read in the opposite order to their writes, so a move of the fence alone never shows.
         let latest = fence.place().generation(LATEST).await?;
         // A fence in an archive already tells that one from its copies.
-        if latest < FIRST
-            && !fence.place().is_an_archive().await?
-            && self.store.create(&OWN.into(), format!("{FIRST}\n").into()).await.is_ok()
-        {
-            _ = fence.place().store.create(&LATEST.into(), format!("{FIRST}\n").into()).await;
+        if latest < FIRST && !fence.place().is_an_archive().await? {
+            // A folder of format 4 or earlier has no mark, so only an operator can say that it is no stale copy.
+            let is_unmarked = matches!(self.location, Location::Folder(_)) && self.store.is_original().await?.is_none();
+            if is_unmarked && !is_same(&fence.place().location, &self.location) {
+                return Ok(true);
+            }
+            if self.store.create(&OWN.into(), format!("{FIRST}\n").into()).await.is_ok() {
+                _ = fence.place().store.create(&LATEST.into(), format!("{FIRST}\n").into()).await;
+            }
         }
         Ok(latest > self.generation(OWN).await?)
     }
@@ -38,6 +42,7 @@ impl Archive {
     /// Claims the fence's new place. A move of the fence is also how an operator says that the archive has moved: to here, or to
     /// the new place if that is a copy of it. `present` is the fence's place, unless that is gone.
     pub(crate) async fn prepare_move(&self, location: &Location, present: Option<&Archive>) -> Result<Archive, Error> {
+        self.check_store().await?;
         let place = self.claim_other(location).await?;
         self.adopt_copy().await?;
         place.take_revocations(self).await?;

@@ -14,7 +14,7 @@ use object_store::{aws::AmazonS3Builder, path::Path};
 use tokio::time::timeout;
 
 use crate::{
-    Error, HISTORY, Location, OWNER,
+    Error, Location, OWNER,
     bucket::Bucket,
     clock::Shown,
     folder::{Folder, OpenFolder, Pace},
@@ -134,9 +134,14 @@ impl Store {
         self.send(Limit::Write, &Path::default(), |root, _| root.is_lookalike(), async |_, _| Ok(false)).await
     }
 
+    /// See [`OpenFolder::is_unchecked`].
+    pub async fn is_unchecked(&self) -> Result<bool, Error> {
+        self.send(Limit::Write, &Path::default(), |root, _| root.is_unchecked(), async |_, _| Ok(false)).await
+    }
+
     /// Marks a folder of an earlier version, so that its copies can be told from it.
     pub async fn mark(&self) -> Result<(), Error> {
-        self.send(Limit::Write, &Path::default(), |root, _| root.admit_write(HISTORY), async |_, _| Ok(())).await
+        self.send(Limit::Write, &Path::default(), |root, _| root.mark(), async |_, _| Ok(())).await
     }
 
     pub async fn get(&self, path: &Path) -> Result<Option<Bytes>, Error> {

@@ -2,28 +2,55 @@
 
 use std::{io, path};
 
-use crate::{Archive, Error, Location, OWNER, folder::ORIGINAL};
+use crate::{
+    Archive, Error, Location, OWNER,
+    folder::{ORIGINAL, make_folder_like},
+    variables,
+};
 
 impl Archive {
-    /// Connects to a place for this archive's fence. It fails unless that is this cluster's already, or else is empty, can be
-    /// written, and lies outside the archive, whose names it could take and with which it would be copied.
+    /// Connects to a place for this archive's fence. It fails unless its store is fit, and it is this cluster's already, or else is
+    /// empty, can be written, and lies outside the archive, whose names it could take and with which it would be copied.
     pub async fn vacant_place(&self, location: &Location) -> Result<Archive, Error> {
         if lies_within(location, &self.location)? {
             return Err(Error::UnfitPlace(location.clone(), "is inside an archive"));
         }
-        let place = Archive::with_variables(location.clone(), self.cluster, self.variables.clone())?;
-        match place.verify().await {
-            Err(Error::NotShared(_)) => {}
-            claimed => return claimed.map(|()| place),
+        let is_own = is_same(location, &self.location);
+        if !is_own {
+            variables::check_named(location, &self.variables)?;
         }
-        let names = place.store.try_unclaimed().await?;
+        if let (Location::Folder(folder), Location::Folder(archive)) = (location, &self.location) {
+            make_folder_like(folder, archive)?;
+        }
+        let place = Archive::with_variables(location.clone(), self.cluster, self.variables.clone())?;
+        // Whoever claims or moves the archive tests that.
+        if !is_own {
+            if !place.is_claimed().await? {
+                place.check_empty().await?;
+            }
+            place.check_store().await?;
+        }
+        Ok(place)
+    }
+
+    pub(crate) async fn claim_other(&self, location: &Location) -> Result<Archive, Error> {
+        let place = self.vacant_place(location).await?;
+        if !place.is_claimed().await? {
+            place.write_claim().await?;
+        }
+        Ok(place)
+    }
+
+    async fn check_empty(&self) -> Result<(), Error> {
+        let names = self.store.try_unclaimed().await?;
         // A new volume has the first, and a claim that was cut short leaves the others.
         let is_litter =
             |name: &String| ["lost+found", "probes", ORIGINAL].contains(&name.as_str()) || name.contains('#');
-        if !names.iter().all(is_litter) && !is_same(location, &self.location) {
-            return Err(Error::UnfitPlace(location.clone(), "is not empty"));
-        }
-        place.check_conditional_writes().await.map(|()| place)
+        names
+            .iter()
+            .all(is_litter)
+            .then_some(())
+            .ok_or_else(|| Error::UnfitPlace(self.location.clone(), "is not empty"))
     }
 }
 

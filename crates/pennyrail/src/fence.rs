@@ -63,6 +63,8 @@ impl Args {
         let stopped = self.stopped.iter().chain(&self.destroyed).map(|cluster| cluster.0).collect();
         let change = FenceChange { lease: self.lease, place: self.move_to.clone(), stopped };
         let mut fence = match Fence::find_original(archive).await {
+            // A place that refuses these keys is not gone.
+            Err(error @ Error::Denied(_)) if !self.old_place_gone => return Err(error.into()),
             Err(error @ Error::Fenced(_)) => return Err(error.into()),
             // The operator's word is taken only if the place cannot speak for itself.
             Err(_) if self.old_place_gone => {

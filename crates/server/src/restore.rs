@@ -200,6 +200,8 @@ impl Successor<'_> {
         let Replaced { archive: old, fence, state } = self.replaceable(source, holder, manifest, cluster).await?;
         let mut awaited = state.as_ref().map_or_else(BTreeMap::new, |state| state.leases(cluster.0));
         old.check_fenceable().await?;
+        // Of two restores at once, only a conditional write there refuses one.
+        fence.as_ref().map_or(&old, Fence::place).check_store().await?;
         let words = awaited.keys().filter_map(|&cluster| Declared::of(cluster, self.stopped, self.destroyed));
         let doubts = old.check_stopped(fence.as_ref(), words.clone(), &[]).await?;
         for earlier in words.filter(|word| word.0 != cluster.0) {

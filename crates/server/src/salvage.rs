@@ -63,6 +63,9 @@ impl Plan {
                 Err(Error::NoFence(_)) if format(&survivors) < Format::V4 => None,
                 found => Some(found.context("the fence cannot be used; see `pennyrail fence`")?),
             };
+            for place in fence.iter().map(Fence::place).chain([&archive]) {
+                place.check_store().await?;
+            }
             if let Some(config) = survivors.0.iter().find_map(|node| node.status.cluster_config) {
                 let backup =
                     latest_backup(&archive, config.origin).await.context("the latest backup cannot be read")?;

@@ -8,15 +8,15 @@ use crate::{CLUSTER, file, in_folder, oddities, on_s3, s3};
 
 const LEASE: Duration = Duration::from_secs(10);
 
-fn lasting(lease: Duration) -> FenceChange {
+pub fn lasting(lease: Duration) -> FenceChange {
     FenceChange { lease: Some(lease), ..Default::default() }
 }
 
-fn moving(place: Location) -> FenceChange {
+pub fn moving(place: Location) -> FenceChange {
     FenceChange { place: Some(place), ..Default::default() }
 }
 
-async fn found(archive: &Archive) -> Fence {
+pub async fn found(archive: &Archive) -> Fence {
     archive.claim().await.unwrap();
     Fence::found(archive, None, LEASE, BTreeMap::new()).await.unwrap();
     Fence::find_original(archive).await.unwrap()
@@ -235,6 +235,45 @@ async fn a_copy_at_the_archives_path_takes_no_history_until_the_operator_has_mov
     apart.archive.write(file(1), oddities()).await.unwrap();
     fs::write(path.join("original"), "\n").unwrap();
     apart.archive.write(file(2), oddities()).await.unwrap();
+}
+
+/// A remount of such a file system leaves what a copy at the same path does.
+#[tokio::test]
+async fn a_folder_whose_inodes_change_stays_the_fence_once_its_check_is_turned_off() {
+    let dir = tempfile::tempdir().unwrap();
+    let [path, unmounted] = ["archive", "unmounted"].map(|name| dir.path().join(name));
+    let (archive, mut fence) = (in_folder(&path, CLUSTER), found(&in_folder(&path, CLUSTER)).await);
+    fs::rename(&path, &unmounted).unwrap();
+    assert!(std::process::Command::new("cp").arg("-a").args([&unmounted, &path]).status().unwrap().success());
+    assert!(matches!(fence.refresh().await, Err(Error::CopiedFence(..))));
+    fs::write(path.join("original"), "").unwrap();
+    fence.refresh().await.unwrap();
+    assert!(Fence::find_original(&archive).await.is_ok() && !archive.is_left().await.unwrap());
+
+    // At another path it is still a copy.
+    let elsewhere = dir.path().join("elsewhere");
+    fs::rename(&path, &elsewhere).unwrap();
+    assert!(Fence::find_original(&in_folder(&elsewhere, CLUSTER)).await.is_err());
+}
+
+/// Only root can give a folder to another user, so for any other this checks nothing.
+#[tokio::test]
+async fn what_root_writes_belongs_to_the_owner_of_the_archive() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    const NODES: u32 = 65_534;
+    let dir = tempfile::tempdir().unwrap();
+    let [folder, third] = ["archive", "far/third"].map(|name| dir.path().join(name));
+    let archive = in_folder(&folder, CLUSTER);
+    if chown(&folder, Some(NODES), Some(NODES)).is_err() {
+        return;
+    }
+    let mut fence = found(&archive).await;
+    fence.change(&FenceChange { lease: Some(2 * LEASE), ..moving(Location::Folder(third)) }).await.unwrap();
+    let mut paths = vec![folder, dir.path().join("far")];
+    while let Some(path) = paths.pop() {
+        assert_eq!(fs::metadata(&path).unwrap().uid(), NODES, "{path:?}");
+        paths.extend(fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path()));
+    }
 }
 
 async fn assert_tells_the_time(archive: &Archive) {

@@ -37,9 +37,18 @@ async fn a_copy_gains_nothing_by_what_old_nodes_write_there() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the true archive is refused")]
-async fn known_bug_574_a_stale_copy_that_a_node_saw_first_displaces_no_archive() {
+async fn a_stale_copy_that_a_node_saw_first_displaces_no_archive() {
     let (_dir, [archive, copy]) = twins().await;
     add(&archive, 2).await;
-    assert!(!are_left(&copy, &archive).await[1], "the true archive is refused");
+    assert_eq!(are_left(&copy, &archive).await, [true, false]);
+}
+
+#[tokio::test]
+async fn of_two_folders_that_nothing_tells_apart_only_the_one_that_the_operator_names_takes_history() {
+    let (dir, [archive, copy]) = twins().await;
+    std::fs::remove_file(dir.path().join("first/original")).unwrap();
+    assert_eq!(are_left(&copy, &archive).await, [true, true]);
+    let place = crate::fences::moving(Location::Folder(dir.path().join("fence")));
+    Fence::find_original(&archive).await.unwrap().change(&place).await.unwrap();
+    assert_eq!(are_left(&copy, &archive).await, [true, false]);
 }

@@ -1,5 +1,7 @@
 //! The archive in a folder, and on a real S3 server.
 
+mod careless;
+mod credentials;
 mod dataset;
 mod disasters;
 mod fences;

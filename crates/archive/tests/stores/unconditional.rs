@@ -1,62 +1,84 @@
-//! Some servers that speak S3 ignore `If-None-Match`, and replace the object.
+//! Some servers that speak S3 ignore `If-None-Match`, and some caches remember that an object was absent.
 
-use std::{
-    collections::HashMap,
-    io::{self, BufRead, BufReader, Read, Write},
-    net::{TcpListener, TcpStream},
-    thread,
+use archive::{Archive, Error, Fence, FenceChange};
+
+use crate::{
+    CLUSTER,
+    careless::Server,
+    fences::{found, lasting, moving},
+    in_folder,
+    s3::CREDENTIALS,
 };
-
-use archive::{Archive, Error};
-
-use crate::s3::CREDENTIALS;
-
-type Objects = HashMap<String, Vec<u8>>;
-
-/// Starts such a server, which only gets and puts, and gives the URL of its bucket.
-fn start(mut objects: Objects) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}/ledger", listener.local_addr().unwrap());
-    thread::spawn(move || listener.incoming().for_each(|stream| _ = stream.and_then(|it| answer(it, &mut objects))));
-    url
-}
-
-fn answer(mut stream: TcpStream, objects: &mut Objects) -> io::Result<()> {
-    let mut reader = BufReader::new(&stream);
-    let head = Vec::from_iter(reader.by_ref().lines().map_while(|line| line.ok().filter(|it| !it.is_empty())));
-    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-    let mut body = vec![0; length.unwrap_or(0)];
-    reader.read_exact(&mut body)?;
-    let (status, body) = match Vec::from_iter(head[0].split(' '))[..] {
-        ["PUT", path, _] => {
-            objects.insert(path.into(), body);
-            (200, &[][..])
-        }
-        ["GET", path, _] => {
-            objects.get(path).map_or((404, &b"<Error><Code>NoSuchKey</Code></Error>"[..]), |object| (200, object))
-        }
-        _ => (501, &[][..]),
-    };
-    write!(stream, "HTTP/1.1 {status} \r\nETag: \"1\"\r\nContent-Length: {}\r\nConnection: close\r\n\r\n", body.len())?;
-    stream.write_all(body)
-}
 
 fn open(url: &str, cluster: u64) -> Archive {
     let credentials = CREDENTIALS.map(|(name, value)| (name.into(), value.into()));
     Archive::with_variables(url.parse().unwrap(), cluster, credentials).unwrap()
 }
 
+fn overwriting() -> Server {
+    let server = Server::start();
+    server.state().overwrites = true;
+    server
+}
+
+#[track_caller]
+fn assert_refused<T>(result: Result<T, Error>) {
+    assert!(result.is_err_and(|error| error.to_string().contains("If-None-Match")));
+}
+
 #[tokio::test]
 async fn the_archive_of_a_cluster_that_is_there_already_is_not_taken_by_another() {
-    let url = start([("/ledger/cluster".into(), b"0000000000000001\n".into())].into());
-    let claimed = open(&url, 2).claim().await;
-    open(&url, 1).verify().await.expect("another cluster has taken the archive");
+    let server = overwriting();
+    server.state().objects.insert("cluster".into(), b"0000000000000001\n".into());
+    let claimed = open(&server.url, 2).claim().await;
+    open(&server.url, 1).verify().await.expect("another cluster has taken the archive");
     assert!(matches!(claimed, Err(Error::Foreign(_))));
 }
 
 #[tokio::test]
 async fn no_cluster_is_founded_there() {
-    let archive = open(&start(Objects::new()), 1);
-    assert!(archive.claim().await.is_err_and(|error| error.to_string().contains("If-None-Match")));
+    let archive = open(&overwriting().url, 1);
+    assert_refused(archive.claim().await);
     assert!(matches!(archive.verify().await, Err(Error::NotShared(_))));
+}
+
+#[tokio::test]
+async fn no_cluster_is_founded_behind_a_cache_of_misses() {
+    let server = Server::start();
+    server.state().cached_misses = Some(Default::default());
+    assert!(open(&server.url, 1).claim().await.is_err_and(|error| error.to_string().contains("cache")));
+    assert!(!server.state().objects.contains_key("cluster"));
+}
+
+/// The copy has the cluster's claim already.
+#[tokio::test]
+async fn neither_the_fence_nor_the_archive_is_moved_to_a_copy_there() {
+    let (good, bad, dir) = (Server::start(), overwriting(), tempfile::tempdir().unwrap());
+    let before = found(&open(&good.url, CLUSTER)).await.state().clone();
+    bad.state().objects = good.state().objects.clone();
+    for [archive, place] in [[&bad, &bad], [&good, &bad], [&bad, &good]] {
+        let mut fence = Fence::find_original(&open(&archive.url, CLUSTER)).await.unwrap();
+        assert_refused(fence.change(&moving(place.url.parse().unwrap())).await);
+    }
+    let elsewhere = moving(archive::Location::Folder(dir.path().into()));
+    for change in [FenceChange::default(), elsewhere] {
+        assert_refused(Fence::recreate(&open(&bad.url, CLUSTER), &change).await);
+    }
+    assert_eq!(*Fence::find(&open(&good.url, CLUSTER)).await.unwrap().state(), before);
+}
+
+#[tokio::test]
+async fn a_fence_whose_store_has_begun_to_overwrite_can_only_be_moved_away() {
+    let (server, dir) = (Server::start(), tempfile::tempdir().unwrap());
+    let credentials = CREDENTIALS.map(|(name, value)| (name.into(), value.into()));
+    let folder = archive::Location::Folder(dir.path().join("archive"));
+    let archive = Archive::with_variables(folder.clone(), CLUSTER, credentials).unwrap();
+    let (mut fence, successor) = (found(&archive).await, in_folder(&dir.path().join("new"), CLUSTER + 1));
+    fence.change(&moving(server.url.parse().unwrap())).await.unwrap();
+    server.state().overwrites = true;
+    assert_refused(fence.close(&successor).await);
+    assert_refused(fence.halt().await);
+    assert_refused(fence.change(&lasting(wire::DEFAULT_LEASE)).await);
+    fence.change(&moving(folder)).await.unwrap();
+    fence.close(&successor).await.unwrap();
 }

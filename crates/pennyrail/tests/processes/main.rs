@@ -7,6 +7,8 @@ mod backup_history;
 mod backups;
 mod browser;
 mod bulk;
+#[path = "../../../archive/tests/stores/careless.rs"]
+mod careless;
 mod clones;
 mod controls;
 mod dashboard;
@@ -52,6 +54,7 @@ mod starved;
 mod status;
 mod tokens;
 mod trust;
+mod unfit_stores;
 mod up;
 mod upgrades;
 mod web;

@@ -399,6 +399,10 @@ fn a_copy_that_was_made_under_an_earlier_version_takes_no_history() {
         let (share, copy) = (archive(&bench), crate::leases::copy(&archive(&bench)));
         let (files, link) = (contents(&copy.join("history")).len(), bench.dir.path().join("link"));
         std::os::unix::fs::symlink(&share, &link).unwrap();
+        if has_third_place {
+            // Nothing else tells the two apart.
+            said(fence(&share, &["--move-to", bench.dir.path().join("fence").to_str().unwrap()]));
+        }
         give_archive(&mut bench, &link);
         bench.pay(1);
         wait_until_archived(&bench);

@@ -19,7 +19,7 @@ use ledger::{Excerpt, FeedAnswer, FileId, Query, Replay, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
     runtime::{Builder, Runtime},
-    sync::{Notify, watch},
+    sync::{Notify, OnceCell, watch},
     time::{sleep, timeout},
 };
 use wire::{BackupName, ClusterId};
@@ -128,6 +128,8 @@ struct Store {
     /// Signalled when the archive has revocations that the fence's place may lack.
     has_revocations: Notify,
     whereabouts: watch::Sender<Whereabouts>,
+    /// Set once the store has refused a second write of one name. The node's address for it may have changed since the last run.
+    is_fit: OnceCell<()>,
     /// All the pools share it.
     lost: Arc<LostFiles>,
 }
@@ -163,6 +165,7 @@ impl Archiver {
         if !matches!(task, ArchiveTask::FindOwner) {
             self.watching.call_once(|| {
                 self.writing.runtime.spawn(self.writing.store.clone().watch(cluster));
+                self.writing.runtime.spawn(self.writing.store.clone().test_store(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().watch_moves(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().gather_revocations(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().mirror_revocations(cluster));
@@ -198,6 +201,7 @@ impl WorkerPool {
             probe_from: Mutex::default(),
             has_revocations: Notify::new(),
             whereabouts: watch::Sender::new(Whereabouts::Unasked),
+            is_fit: OnceCell::new(),
             lost,
         });
         WorkerPool { runtime, store }
@@ -240,8 +244,22 @@ impl Store {
         }
     }
 
+    /// It comes before each write that must not replace another.
+    async fn check_fitness(&self, cluster: ClusterId) -> Result<(), archive::Error> {
+        let test = async || self.archive(cluster)?.check_conditional_writes().await;
+        self.is_fit.get_or_try_init(test).await.copied()
+    }
+
+    /// So no log mark waits for the test, and status shows a failure though the node has nothing to write.
+    async fn test_store(self: Arc<Store>, cluster: ClusterId) {
+        if let Err(archive::Error::Overwrites(_)) = self.check_fitness(cluster).await {
+            *self.probe_from() = Some(Instant::now());
+        }
+    }
+
     /// It comes before each write that would be lost with a place that the archive has left.
-    async fn check_whereabouts(&self) -> Result<(), archive::Error> {
+    async fn check_whereabouts(&self, cluster: ClusterId) -> Result<(), archive::Error> {
+        self.check_fitness(cluster).await?;
         let mut whereabouts = self.whereabouts.subscribe();
         match whereabouts.wait_for(|&it| it != Whereabouts::Unasked).await.as_deref() {
             Ok(Whereabouts::Here) => Ok(()),
@@ -339,7 +357,7 @@ impl Store {
                 let write = async {
                     let archive = self.archive(cluster)?;
                     archive.put_mark(mark).await?;
-                    self.check_whereabouts().await?;
+                    self.check_whereabouts(cluster).await?;
                     archive.write_all(files).await.map(|()| self.lost.note_written(file))
                 };
                 ArchiveResult::Written(file, self.note_write(self.within(TASK_TIMEOUT, write).await))
@@ -364,12 +382,15 @@ impl Store {
                 }
             }
             ArchiveTask::WriteLogMark(office, mark) => {
-                let write = async { self.archive(cluster)?.put_log_mark(office.group, mark).await };
+                let write = async {
+                    self.check_fitness(cluster).await?;
+                    self.archive(cluster)?.put_log_mark(office.group, mark).await
+                };
                 ArchiveResult::LogMarkWritten(office, self.probe_if_failed(self.report(write.await)))
             }
             ArchiveTask::WritePart(part, slices) => {
                 let write = async {
-                    self.check_whereabouts().await?;
+                    self.check_whereabouts(cluster).await?;
                     self.patient(cluster)?.write_part(part, slices).await
                 };
                 ArchiveResult::PartWritten(part, self.probe_if_failed(self.within(PART_TIMEOUT, write).await))
@@ -380,7 +401,7 @@ impl Store {
             }
             ArchiveTask::WriteManifest(manifest) => {
                 let write = async {
-                    self.check_whereabouts().await?;
+                    self.check_whereabouts(cluster).await?;
                     match self.patient(cluster)?.write_manifest(&manifest).await {
                         Err(archive::Error::NameTaken(_)) => Ok(false),
                         written => written.map(|()| true),
@@ -417,7 +438,7 @@ impl Store {
             let archive = self.archive(cluster)?;
             if must_write {
                 archive.probe(rand::random()).await?;
-                self.check_whereabouts().await
+                self.check_whereabouts(cluster).await
             } else {
                 archive.verify().await
             }
