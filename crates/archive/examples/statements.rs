@@ -92,9 +92,7 @@ impl Ledger {
         self.now.0 += u64::from(self.transfers.is_multiple_of(16));
         let id = TransferId::new(self.now, self.rng.random());
         let transfer = Transfer { id, from, to, amount: amount.try_into().unwrap() };
-        self.timed(0, |ledger| {
-            ledger.apply(Command::Pay { transfer, payee: Payee::Unchecked, absence: Absence::default() })
-        });
+        self.timed(0, |ledger| ledger.apply(Command::pay(transfer, Payee::Unchecked, Absence::default())));
         self.samples.extend(self.transfers.is_multiple_of(1000).then_some(transfer));
         self.transfers += 1;
         if self.transfers.is_multiple_of(TRANSFERS_A_FILE) {

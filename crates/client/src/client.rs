@@ -250,10 +250,6 @@ impl Client {
     /// Forgets all that an account has paid under a cap's name. It takes an admin's token, and may be repeated.
     /// If the account has the cap and is at another sequence number, [`Error::OtherVersion`] has that number.
     pub async fn clear_cap(&self, order: ClearCap) -> Result<(), Error> {
-        // A program of format 4 would drop the connection on which it was asked.
-        if self.status(None).await?.format < wire::Format::V5 {
-            return Err(Error::Conflict(ClearCap::NEEDS_UPGRADE.into()));
-        }
         ask!(self, Ask::ClearCap(order.into()), Reply::Done)
     }
 

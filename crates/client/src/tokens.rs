@@ -27,8 +27,7 @@ use tokio::{
 };
 use types::AccountId;
 use wire::{
-    Addr, Denial, Format, Grant, NodeStatus, NodesDigest, ReplicaStatus, Role, Roster, Route, Secret, Token,
-    Unavailable,
+    Addr, Denial, Grant, NodeStatus, NodesDigest, ReplicaStatus, Role, Roster, Route, Secret, Token, Unavailable,
 };
 
 use crate::{
@@ -72,11 +71,9 @@ impl Audience {
     }
 
     fn note(&mut self, statuses: BTreeMap<Addr, NodeStatus>) {
-        let note = |(node, NodeStatus { replicas, formats, .. })| {
-            let mut digest = self.listed.with_rosters(replicas.iter().map(|replica| (replica.marker, &replica.roster)));
-            if formats.newest >= Format::V5 {
-                digest = digest.with_terms(replicas.iter().map(|replica| replica.term));
-            }
+        let note = |(node, NodeStatus { replicas, .. })| {
+            let digest = self.listed.with_rosters(replicas.iter().map(|replica| (replica.marker, &replica.roster)));
+            let digest = digest.with_terms(replicas.iter().map(|replica| replica.term));
             (node, Shown { replicas, digest })
         };
         self.shown = statuses.into_iter().map(note).collect();

@@ -158,7 +158,7 @@ impl Load {
                 let (from, to) = (self.id(self.served[payer]), self.id(payee as u64));
                 let amount = self.rng.random_range(100..600).try_into().unwrap();
                 let transfer = Transfer { id: TransferId::new(self.now, self.rng.random()), from, to, amount };
-                Command::Pay { transfer, payee: Payee::Holds(self.currency), absence: Absence::default() }
+                Command::pay(transfer, Payee::Holds(self.currency), Absence::default())
             }));
             self.apply("pay", commands);
             let stream = Stream(Key(0));
@@ -181,13 +181,8 @@ impl Load {
         let (id, amount, expires_in) = (TransferId::new(self.now, 0), Amount::MIN, Lifetime::MAX);
         let accounts = self.served.iter().take(1 << 20).map(|&number| self.id(number));
         let holds = Vec::from_iter(accounts.filter(|account| self.shard.serves(account.key())).map(|account| {
-            let instruction = Box::new(Hold { id, account, amount, expires_in }.into());
-            Command::PayWith {
-                instruction,
-                payee: Payee::Unchecked,
-                absence: Absence::default(),
-                findings: Box::default(),
-            }
+            let instruction = Hold { id, account, amount, expires_in }.into();
+            Command::pay_with(instruction, Payee::Unchecked, Absence::default(), Default::default(), Default::default())
         }));
         holds.chunks(self.batch).for_each(|holds| self.apply("hold", holds.to_vec()));
         self.now = expires_in.end(self.now);

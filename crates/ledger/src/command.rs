@@ -8,24 +8,22 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction, Key,
-    Mark, Marker, Opener, Original, Outcome, Parcel, Portion, Prefix, Record, Rejection, Ruled, Ruling, SetFrozen,
-    Span, Stream, Timestamp, Transfer, TransferId, Watermark,
+    Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, Details, FileId, Handoff,
+    Instruction, Key, Manner, Mark, Marker, Opener, Original, Outcome, Parcel, Payment, Portion, Prefix, Record,
+    Rejection, Ruled, Ruling, SetFrozen, Span, Stream, Timestamp, Transfer, TransferId, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// Each has a row in the table of `command_codec`, which gives its bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
     /// Creates a currency's reserve, holding its whole supply.
     Issue { currency: Currency, supply: Amount },
     /// Opens an empty account. The proposer has seen that the currency exists.
     Open { account: AccountId, currency: Currency },
-    Pay {
-        transfer: Transfer,
-        payee: Payee,
-        /// What look-ups have proved of its id. An id that cannot have been forgotten needs none.
-        absence: Absence,
-    },
+    /// Every kind of transfer, and the opening of a hold.
+    Pay(Payment),
     /// Freezes or thaws an account, if it has that version.
     SetFrozen(SetFrozen),
     /// Credits the receipts that this shard serves and has not seen.
@@ -46,16 +44,12 @@ pub enum Command {
     Mark(ArchiveMark),
     /// The archive holds this mark. A shard that is behind it becomes outdated.
     Compare(ArchiveMark),
-    /// `Pay`, for a transfer that has terms.
-    PayWith { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Box<Findings> },
     /// Closes the account's hold with this key, if it is open.
     ReleaseHold { account: AccountId, id: TransferId },
     /// Closes those of these accounts' holds that have expired, by the time that the log gives the command.
     ExpireHolds(Vec<AccountId>),
     /// `Acknowledge`, with each number given as its distance from the one before, or from 0. Since format 2.
     AcknowledgeGaps { stream: Stream, gaps: Vec<u64> },
-    /// `PayWith`, for a hold whose date has not been confirmed. It gets a timer. Since format 3.
-    OpenTimedHold { instruction: Box<Instruction>, absence: Absence },
     /// Says how much time has passed for each of these holds, if it is open. Since format 3.
     TimeHolds(Vec<(AccountId, TransferId, Timing)>),
     /// `Issue`, which says `created` to every attempt of the call that did create it. Since format 3.
@@ -70,24 +64,9 @@ pub enum Command {
     ClearCap(Box<crate::ClearCap>),
     /// Ends a salvage's pause of all the keys that this key's shard serves. Since format 5.
     Resume(Key),
-    /// `PayWith`, for the retry of this debit, which a salvage has rebuilt. It does what the debit had done to its cap, its hold
+    /// The retry of this debit, which a salvage has rebuilt. It does what the debit had done to its cap, its hold
     /// or its closure. Since format 5.
     CompleteRebuilt { instruction: Box<Instruction>, debit: Box<Record> },
-    /// `Pay`, for a load. The payee must be served here, and it is rejected if that one's balance has ever changed. Since format 5.
-    Fund { transfer: Box<Transfer>, payee: Payee, absence: Absence },
-    /// `PayWith`, in another manner than the default. Since format 5.
-    PayAs { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Box<Findings>, manner: Manner },
-}
-
-/// What a transfer's proposer has decided about it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manner {
-    /// Each of its credits gets its [`Breakdown`](crate::Breakdown).
-    pub keeps_breakdown: bool,
-    /// An operator has let its key through a salvage's pause, as one that had been confirmed.
-    pub passes_pause: bool,
-    /// It is applied as [`Command::OpenTimedHold`] is.
-    pub is_timed_hold: bool,
 }
 
 /// What a leader has found out about the time of one hold.
@@ -105,6 +84,29 @@ pub enum Timing {
 }
 
 impl Command {
+    /// A transfer that has no terms.
+    #[inline]
+    pub fn pay(transfer: Transfer, payee: Payee, absence: Absence) -> Command {
+        Command::Pay(Payment { transfer, payee, absence, details: None })
+    }
+
+    /// A transfer with its terms. It is the same as [`Command::pay`] if nothing sets it apart from that.
+    pub fn pay_with(
+        instruction: Instruction,
+        payee: Payee,
+        absence: Absence,
+        findings: Findings,
+        manner: Manner,
+    ) -> Command {
+        let (transfer, details) = (instruction.transfer, Details { terms: instruction.terms, findings, manner });
+        Command::Pay(Payment {
+            transfer,
+            payee,
+            absence,
+            details: (details != Details::default()).then(|| details.into()),
+        })
+    }
+
     /// A busy stream's numbers take four or five bytes each in the log, and the gaps between them take one.
     pub fn acknowledge_gaps(stream: Stream, mut numbers: Vec<u64>) -> Command {
         numbers.sort();
@@ -116,11 +118,7 @@ impl Command {
     #[inline]
     pub fn transfer(&self) -> Option<Transfer> {
         match self {
-            Command::Pay { transfer, .. } => Some(*transfer),
-            Command::Fund { transfer, .. } => Some(**transfer),
-            Command::PayWith { instruction, .. }
-            | Command::PayAs { instruction, .. }
-            | Command::OpenTimedHold { instruction, .. } => Some(instruction.transfer),
+            Command::Pay(payment) => Some(payment.transfer),
             _ => None,
         }
     }
@@ -137,11 +135,7 @@ impl Command {
     #[inline(always)]
     pub fn confirmed_payees(&self) -> impl Iterator<Item = (AccountId, Currency)> {
         let (payee, fees, fee_payees) = match self {
-            Command::Pay { transfer, payee, .. } => (Some((transfer.to, *payee)), &[][..], &[][..]),
-            Command::PayWith { instruction, payee, findings, .. }
-            | Command::PayAs { instruction, payee, findings, .. } => {
-                (Some((instruction.transfer.to, *payee)), &instruction.terms.fees[..], &findings.fee_payees[..])
-            }
+            Command::Pay(it) => (Some((it.transfer.to, it.payee)), &it.terms().fees[..], &it.findings().fee_payees[..]),
             _ => (None, &[][..], &[][..]),
         };
         let payees = payee.into_iter().chain(fees.iter().zip(fee_payees).map(|(fee, payee)| (fee.to, *payee)));

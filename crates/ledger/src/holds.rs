@@ -13,8 +13,8 @@
 use std::time::Duration;
 
 use crate::{
-    Absence, AccountId, Applied, Fact, Findings, HoldEnd, Instruction, Lifetime, Outcome, Payee, Refusal, Terms,
-    Timestamp, Timing, Transfer, TransferId,
+    Absence, AccountId, Applied, Fact, Findings, HoldEnd, Lifetime, Outcome, Payee, Refusal, Terms, Timestamp, Timing,
+    Transfer, TransferId,
     books::Books,
     store::{Found, OpenHold, Restrictions, StoredRecord, Timer},
 };
@@ -52,9 +52,13 @@ impl Books<'_> {
         Outcome::Held { expires }
     }
 
-    pub(crate) fn open_timed_hold(&mut self, hold: &Instruction, absence: Absence) -> Result<Applied, Refusal> {
-        let Instruction { transfer, terms } = hold;
-        let applied = self.pay(*transfer, terms, Payee::Unchecked, absence, Findings::NONE)?;
+    pub(crate) fn open_timed_hold(
+        &mut self,
+        transfer: Transfer,
+        terms: &Terms,
+        absence: Absence,
+    ) -> Result<Applied, Refusal> {
+        let applied = self.pay(transfer, terms, Payee::Unchecked, absence, Findings::NONE)?;
         if let Applied::Paid { outcome: Outcome::Held { .. }, replayed: false } = applied {
             let timer = Timer { id: transfer.id, lifetime: terms.opens_hold(), age: Duration::ZERO };
             self.change_restrictions(transfer.from, HoldEnd::Expired, |restrictions| restrictions.timers.push(timer));

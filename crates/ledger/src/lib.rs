@@ -7,6 +7,7 @@
 mod backup;
 mod books;
 mod command;
+mod command_codec;
 mod cut;
 mod feed;
 mod freezing;
@@ -17,6 +18,7 @@ mod loading;
 mod opening;
 mod outbox;
 mod pause;
+mod payment;
 mod refund;
 mod rules;
 mod salvage;
@@ -30,7 +32,7 @@ mod supply;
 mod undecided;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};
-pub use command::{Applied, Command, Findings, Manner, Payee, Refusal, Step, Timing};
+pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};
 pub use cut::{Cut, InFlight};
 pub use feed::{FeedProgress, Replay};
 pub use handoff::{Giving, Taking};
@@ -41,6 +43,7 @@ pub use history::{
 pub use holds::TimedHold;
 pub use loading::{LoadPlace, LoadPlan, Loading, Portion};
 pub use outbox::Outbox;
+pub use payment::{Details, Manner, Payment};
 pub use refund::{Mark, Original};
 pub use salvage::{
     Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, WholeFile,

@@ -56,7 +56,7 @@ impl Metrics {
             &counters.latency,
         )?;
         let refused = |reason: &Unavailable| (reason.into(), counters.refusals.get(reason).copied().unwrap_or(0));
-        let refusals = Unavailable::VARIANTS.iter().filter(|&&it| it == it.for_any_client()).map(refused);
+        let refusals = Unavailable::VARIANTS.iter().map(refused);
         page.counters("refusals", "Times that a client was told to try again.", "reason", refusals)?;
         let ends = [("split", counters.splits), ("merged", counters.merges), ("aborted", counters.aborts)];
         page.counters("handoffs", "Handoffs that this node's leaders saw to their end.", "outcome", ends)?;

@@ -57,11 +57,10 @@ pub struct Survey {
     pub(crate) refusal_rates: BTreeMap<Unavailable, f64>,
 }
 
-/// Only a restore brings a pause, and it founds its cluster in the newest format.
+/// Only a restore brings a pause.
 async fn find_paused(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>) -> BTreeSet<types::Prefix> {
     let may_have_any = |node: &&NodeStatus| {
-        node.format >= wire::Format::V5
-            && node.cluster_config.is_some_and(|it| it.origin != wire::Origin::Empty)
+        node.cluster_config.is_some_and(|it| it.origin != wire::Origin::Empty)
             && node.replicas.iter().any(|it| it.role == Role::Leader)
     };
     let nodes = statuses.values().filter(may_have_any).map(|node| node.addr.clone()).collect();

@@ -127,7 +127,8 @@ impl Plan {
             progress("shards written", shards.len() as u64, count);
         }
         // No earlier version may restore what it would misread. But a restore knows a cluster that has no leases by its format.
-        let format = Some(format(&halted)).filter(|&served| served < Format::V4).unwrap_or(Format::V5);
+        let format =
+            Some(format(&halted)).filter(|&served| served < Format::V4).unwrap_or(wire::Formats::OF_THIS_BUILD.newest);
         let manifest = Manifest { format, name, cluster_config, cut, shards, policy: status.policy, tokens };
         let outcome = Outcome { manifest, report, ended, accounts, totals };
         archive.write_salvage_report(name, describe(&outcome)).await?;

@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, time::Duration};
 
 use check::{Chain, History, Promise, Violation};
 use ledger::{Prefix, Record};
-use wire::Format;
 
 use crate::{Failure, Habits, World};
 
@@ -29,9 +28,6 @@ impl World {
         mut history: History,
         is_excused: impl Fn(&Violation) -> bool,
     ) -> Result<(), Failure> {
-        if self.nodes().filter_map(|node| self.status(node)).any(|status| status.format < Format::V4) {
-            return Ok(());
-        }
         history.finals = self.read_all(&BTreeSet::from_iter(history.touched()))?;
         let whole = self.add_consumer(Habits::EAGER, "", self.now());
         self.drain_feed(CAUGHT_UP_WITHIN)?;
@@ -41,7 +37,7 @@ impl World {
             let chain = Chain {
                 prefix: consumer.habits.prefix,
                 starts_now: consumer.starts_now,
-                has_old_history: self.began_without_feed,
+                has_old_history: false,
                 dates_may_step_back: self.may_be_misdated() || self.is_restored(),
                 ends_after_finals: true,
             };

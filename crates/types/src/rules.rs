@@ -40,9 +40,7 @@ pub struct ClearCap {
     pub sequence: u64,
 }
 
-impl ClearCap {
-    pub const NEEDS_UPGRADE: &str = "a cap can be cleared only after `pennyrail upgrade`";
-}
+impl ClearCap {}
 
 /// Tells one of a payer's caps from the others.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -223,11 +223,6 @@ pub enum Unavailable {
 }
 
 impl Unavailable {
-    /// The nearest reason that clients of every version can decode. Their frames and a node's counters have only such reasons.
-    pub fn for_any_client(self) -> Unavailable {
-        if self == Unavailable::Paused { Unavailable::Crowded } else { self }
-    }
-
     /// Whether a shard is out, for this call at least, and may stay so for long.
     pub fn is_outage(self) -> bool {
         matches!(self, Unavailable::NoOwner | Unavailable::Unreachable | Unavailable::Paused)

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use types::{
     AccountId, Amount, ClearCap, Currency, Cursors, Delivery, FeedQuery, Handoff, Instruction, Key, Opener, Parcel,
-    Prefix, Query, ReceiptId, SetFrozen, Stream, Transfer, TransferId,
+    Prefix, Query, ReceiptId, SetFrozen, Stream, Transfer, TransferId, table,
 };
 
 use crate::{
@@ -25,73 +25,12 @@ macro_rules! variant {
     ($other:ident [$($variant:tt)*]) => { $other::$($variant)* };
 }
 
-/// Implements serde for a type by way of `Flat`, an enum with one variant for each row. A row gives its number, its fields,
-/// and the enum that has a variant of the same name. The arms under `write` and `read` are the exceptions, and come first.
-/// Both matches are exhaustive, so an operation that has no bytes does not compile.
-macro_rules! table {
-    (
-        $type:ident as $schema_name:literal {$(
-            $number:literal $name:ident
-            $(($($item:ident: $item_type:ty),*))?
-            $({$($field:ident: $field_type:ty),*})?
-            $(in $audience:ident)?,
-        )*}
-        $($exceptions:tt)*
-    ) => {
-        const _: () = assert!(counts_from_zero(&[$($number),*]), "a row's number is not its place in the table");
-        table! {
-            @serde $type $schema_name
-            [$($name $(($(&'a $item_type),*))? $({$($field: &'a $field_type),*})?,)*]
-            [$($name $(($($item_type),*))? $({$($field: $field_type),*})?,)*]
-            [$([$name $(($($item),*))? $({$($field),*})?] $($audience)?,)*]
-            $($exceptions)*
-        }
-    };
-    (
-        @serde $type:ident $schema_name:literal [$($borrowed:tt)*] [$($owned:tt)*] [$($row:tt $($audience:ident)?,)*]
-        write {$($op:pat => $written:expr,)*}
-        read {$($flat:pat $(if $guard:expr)? => $read:expr,)*}
-    ) => {
-        impl Serialize for $type {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                #[derive(Serialize)]
-                #[serde(rename = $schema_name)]
-                enum Flat<'a> { $($borrowed)* }
-                match self {
-                    $($op => $written.serialize(serializer),)*
-                    $($(variant!($audience $row) => variant!(Flat $row).serialize(serializer),)?)*
-                }
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $type {
-            #[inline]
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                #[derive(Deserialize)]
-                #[serde(rename = $schema_name)]
-                enum Flat { $($owned)* }
-                Ok(match Flat::deserialize(deserializer)? {
-                    $($flat $(if $guard)? => $read,)*
-                    $($(variant!(Flat $row) => variant!($audience $row),)?)*
-                })
-            }
-        }
-    };
-}
-
-const fn counts_from_zero(numbers: &[usize]) -> bool {
-    match numbers {
-        [] => true,
-        [earlier @ .., last] => *last == earlier.len() && counts_from_zero(earlier),
-    }
-}
-
 /// The number of the row `Peer`.
 pub(crate) const PEER_OP: u32 = 19;
 
 /// The first row that the previous release cannot read.
-const FIRST_NEW_OP: u32 = 44;
-const _: () = assert!(matches!(Formats::OF_THIS_BUILD.oldest, Format::V4), "FIRST_NEW_OP is that of another release");
+const FIRST_NEW_OP: u32 = 48;
+const _: () = assert!(matches!(Formats::OF_THIS_BUILD.oldest, Format::V5), "FIRST_NEW_OP is that of another release");
 
 /// No policy or node record reaches this version, so an order that names it only learns the present one.
 const NO_VERSION: Option<u64> = Some(u64::MAX);

@@ -24,8 +24,7 @@ const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
 /// a token that names 100 accounts, at about 2,100 bytes.
 pub const MAX_REQUEST_BYTES: usize = 4 << 10;
 
-/// A response with this id says that all after it in its frame are [`Unavailable::Paused`]. No request has the id, so an
-/// earlier client passes over it.
+/// From a node of the previous release, a response with this id says that all after it in its frame are [`Unavailable::Paused`].
 const PAUSED_FOLLOW: u64 = u64::MAX - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,19 +63,7 @@ pub fn encode<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
     out[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }
 
-/// Appends one frame that clients of every version can decode.
-pub fn encode_responses(responses: &[Response], out: &mut Vec<u8>) {
-    if !responses.iter().any(Response::is_paused) {
-        return encode(responses, out);
-    }
-    let (paused, mut frame): (Vec<_>, Vec<_>) = responses.iter().cloned().partition(Response::is_paused);
-    let answer = Answer::Retry(Unavailable::Paused.for_any_client());
-    frame.push(Response::new(PAUSED_FOLLOW, Answer::Done));
-    frame.extend(paused.into_iter().map(|response| Response { answer: answer.clone(), ..response }));
-    encode(&frame, out);
-}
-
-/// Takes a frame of [`encode_responses`] off the front of `input`, if all of it has arrived.
+/// Takes a frame of responses off the front of `input`, if all of it has arrived.
 pub fn decode_responses(input: &mut &[u8]) -> Result<Option<Vec<Response>>, FrameError> {
     let Some(mut frame) = decode::<Vec<Response>>(input, MAX_FRAME_BYTES)? else { return Ok(None) };
     if let Some(place) = frame.iter().position(|response| response.id == PAUSED_FOLLOW) {
@@ -180,14 +167,17 @@ mod tests {
     }
 
     #[test]
-    fn an_earlier_client_takes_a_pause_for_a_crowd() {
+    fn a_pause_is_read_as_such_from_this_release_and_the_one_before() {
         let refusal = |id, reason| Response::new(id, Answer::Retry(reason));
-        let (paused, crowded, mut bytes) =
-            (refusal(1, Unavailable::Paused), refusal(2, Unavailable::Crowded), Vec::new());
-        encode_responses(&[paused.clone(), crowded.clone()], &mut bytes);
-        assert_eq!(decode_responses(&mut &bytes[..]), Ok(Some(vec![crowded.clone(), paused])));
-        let plainly = vec![crowded, Response::new(PAUSED_FOLLOW, Answer::Done), refusal(1, Unavailable::Crowded)];
-        assert_eq!(decode(&mut &bytes[..], MAX_FRAME_BYTES), Ok(Some(plainly)));
+        let (paused, crowded) = (refusal(1, Unavailable::Paused), refusal(2, Unavailable::Crowded));
+        let earlier =
+            vec![crowded.clone(), Response::new(PAUSED_FOLLOW, Answer::Done), refusal(1, Unavailable::Crowded)];
+        let meant = vec![crowded, paused];
+        for frame in [&earlier, &meant] {
+            let mut bytes = Vec::new();
+            encode(frame, &mut bytes);
+            assert_eq!(decode_responses(&mut &bytes[..]), Ok(Some(meant.clone())));
+        }
     }
 
     fn ops(mut input: &[u8]) -> Result<Vec<Op>, FrameError> {

@@ -34,7 +34,7 @@ pub use data::op::DataOp;
 pub use data::share::{Claim, Share, TokenId};
 pub use frame::{
     FrameError, Hello, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, RequestDecoder, VERSION, decode, decode_responses, encode,
-    encode_packet, encode_responses,
+    encode_packet,
 };
 pub use peer::health::{Health, PacketCounts};
 pub use peer::mail::{DeliveryId, Letter, NodeTag, ShortEnvelope};

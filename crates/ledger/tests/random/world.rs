@@ -118,7 +118,7 @@ impl<'a> World<'a> {
             self.archive.check_statement(shard, id, 7);
         }
         for (transfer, _) in self.model.outcomes.clone().into_values() {
-            let retry = Command::Pay { transfer, payee: Payee::Unchecked, absence: Absence::default() };
+            let retry = Command::pay(transfer, Payee::Unchecked, Absence::default());
             let result = self.send(self.owner(transfer.from.key()).unwrap(), retry);
             assert!(matches!(result, Some(Ok(_) | Err(Refusal::Forgotten))), "{result:?}");
         }
@@ -166,7 +166,7 @@ impl<'a> World<'a> {
         let transfer = Transfer { id, from, to, amount: self.rng.random_range(1..30).try_into().unwrap() };
         let payee = if self.model.accounts.contains_key(&to) { Payee::Holds(pny()) } else { Payee::Missing };
         if let Some(owner) = self.owner(from.key()).filter(|_| from != to) {
-            self.send(owner, Command::Pay { transfer, payee, absence: Absence::default() });
+            self.send(owner, Command::pay(transfer, payee, Absence::default()));
         }
     }
 
@@ -276,11 +276,11 @@ impl<'a> World<'a> {
                 assert_eq!(created, !self.model.accounts.contains_key(&account.id));
                 self.model.accounts.entry(account.id).or_insert(account);
             }
-            (&Command::Pay { transfer, absence, .. }, &Ok(Applied::Paid { outcome, replayed })) => {
+            (&Command::Pay(ledger::Payment { transfer, absence, .. }), &Ok(Applied::Paid { outcome, replayed })) => {
                 self.count("late first attempt", absence != Absence::default() && !replayed);
                 self.model.paid(transfer, outcome, replayed)
             }
-            (&Command::Pay { transfer, payee, absence: known }, Err(Refusal::Forgotten)) => {
+            (&Command::Pay(ledger::Payment { transfer, payee, absence: known, .. }), Err(Refusal::Forgotten)) => {
                 let first = self.archive.look_up(self.shard(group), transfer, known);
                 self.model.looked_up(transfer, first.clone().ok());
                 let is_outdated = known != Absence::default();
@@ -288,7 +288,7 @@ impl<'a> World<'a> {
                 self.count("outdated proof of an id used since", is_outdated && first.is_ok());
                 self.count("outdated proof of an unused id", is_outdated && first.is_err());
                 if let Err(absence) = first {
-                    let proved = Command::Pay { transfer, payee, absence };
+                    let proved = Command::pay(transfer, payee, absence);
                     self.proved.push((transfer.from.key(), proved.clone()));
                     if self.rng.random() {
                         assert_ne!(self.send(group, proved), Some(Err(Refusal::Forgotten)), "a new proof is enough");

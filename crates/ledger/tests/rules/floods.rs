@@ -58,7 +58,7 @@ fn transfer_ids_that_collide_in_an_unkeyed_hash_are_no_slower() {
     let after_payer = step(step(0, 0), u128::from(from) as u64);
     let pay = |id: u128| {
         let transfer = Transfer { id: id.into(), ..transfer(0, from, to, 1) };
-        Command::Pay { transfer, payee: Payee::Holds(pny()), absence: Absence::default() }
+        Command::pay(transfer, Payee::Holds(pny()), Absence::default())
     };
     let highs = (0..IDS).map(|number| (NOW.0 + number) << 16 | 0x7000);
     let colliding = highs.clone().map(|high| pay(join(high, step(after_payer, high).rotate_left(29))));

@@ -76,7 +76,7 @@ fn prove(shard: &Shard, files: &[Contents], transfer: Transfer, known: Absence) 
 
 /// Whether it was a replay.
 fn pay_late(shard: &mut Shard, transfer: Transfer, absence: Absence) -> Result<bool, Refusal> {
-    match shard.run(Command::Pay { transfer, payee: Payee::Holds(pny()), absence })? {
+    match shard.run(Command::pay(transfer, Payee::Holds(pny()), absence))? {
         Applied::Paid { outcome: Outcome::Committed { .. }, replayed } => Ok(replayed),
         other => panic!("{other:?}"),
     }

@@ -9,8 +9,14 @@ pub fn key(id: u64) -> TransferId {
 }
 
 fn instruct(shard: &mut Shard, instruction: Instruction) -> Result<(Outcome, bool), Refusal> {
-    let (instruction, payee) = (Box::new(instruction), Payee::Holds(pny()));
-    match shard.run(Command::PayWith { instruction, payee, absence: Absence::default(), findings: Box::default() })? {
+    let payee = Payee::Holds(pny());
+    match shard.run(Command::pay_with(
+        instruction,
+        payee,
+        Absence::default(),
+        Default::default(),
+        Default::default(),
+    ))? {
         Applied::Paid { outcome, replayed } => Ok((outcome, replayed)),
         other => panic!("{other:?}"),
     }
@@ -166,8 +172,11 @@ fn holds_move_with_their_accounts_at_any_moment_of_a_handoff_and_expire_only_the
 
 /// For a minute.
 pub fn timed_hold(shard: &mut Shard, id: u64, account: AccountId, amount: u64) {
-    let instruction = Box::new(opening(id, account, amount, 60));
-    shard.run(Command::OpenTimedHold { instruction, absence: Absence::default() }).unwrap();
+    let instruction = opening(id, account, amount, 60);
+    let manner = ledger::Manner { is_timed_hold: true, ..Default::default() };
+    shard
+        .run(Command::pay_with(instruction, Payee::Unchecked, Absence::default(), Default::default(), manner))
+        .unwrap();
 }
 
 fn time(shard: &mut Shard, account: AccountId, id: u64, timing: Timing) {

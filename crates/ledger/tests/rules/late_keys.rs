@@ -134,7 +134,7 @@ impl World {
     }
 
     fn pay(&mut self, key: usize) -> Option<()> {
-        let pay = Command::Pay { transfer: self.transfer(key), payee: Payee::Holds(pny()), absence: self.proofs[key] };
+        let pay = Command::pay(self.transfer(key), Payee::Holds(pny()), self.proofs[key]);
         let Applied::Paid { outcome, replayed } = self.owner.run(pay).ok()? else {
             panic!("a transfer had no outcome")
         };

@@ -54,7 +54,7 @@ fn run(
 ) -> Result<Result<(u64, u64), Rejection>, Refusal> {
     instruction.terms.validate(instruction.transfer).unwrap();
     let (asked, payee, absence) = (instruction.transfer.amount.get(), Payee::Holds(pny()), Absence::default());
-    let command = Command::PayWith { instruction: instruction.into(), payee, absence, findings: findings.into() };
+    let command = Command::pay_with(instruction, payee, absence, findings, Default::default());
     Ok(match shard.run(postcard::from_bytes(&postcard::to_stdvec(&command).unwrap()).unwrap())? {
         Applied::Paid { outcome: Outcome::Rejected(reason), .. } => Err(reason),
         Applied::Paid { outcome: Outcome::NothingSwept { .. }, .. } => Ok((0, 0)),

@@ -55,8 +55,7 @@ fn a_payee_served_elsewhere_is_taken_as_the_proposer_found_it() {
     let (a, b) = (under("0", 0), under("1", 0));
     let mut low = funded(&[a, b]);
     split(&mut low, 2);
-    let mut pay =
-        |id, payee| low.run(Command::Pay { transfer: transfer(id, a, b, 1), payee, absence: Absence::default() });
+    let mut pay = |id, payee| low.run(Command::pay(transfer(id, a, b, 1), payee, Absence::default()));
     let paid = |rejection, replayed| Ok(Applied::Paid { outcome: Outcome::Rejected(rejection), replayed });
     assert_eq!(pay(1, Payee::Unchecked), Err(Refusal::PayeeUnchecked));
     assert_eq!(pay(1, Payee::Missing), paid(Rejection::UnknownPayee, false));
@@ -68,9 +67,7 @@ fn a_payee_served_elsewhere_is_taken_as_the_proposer_found_it() {
 fn a_payee_served_here_is_looked_up_whatever_the_proposer_found() {
     let (a, b) = (under("", 0), under("", 1));
     let mut shard = funded(&[a, b]);
-    shard
-        .run(Command::Pay { transfer: transfer(1, a, b, 100), payee: Payee::Missing, absence: Absence::default() })
-        .unwrap();
+    shard.run(Command::pay(transfer(1, a, b, 100), Payee::Missing, Absence::default())).unwrap();
     assert_eq!((shard.balance(a), shard.balance(b)), (0, 200));
 }
 

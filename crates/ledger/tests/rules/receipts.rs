@@ -88,11 +88,7 @@ fn a_receipt_that_cannot_be_credited_breaks_the_shard_and_is_not_passed_over() {
     let a = under("0", 0);
     let mut low = funded(&[a]);
     let mut high = split(&mut low, 2);
-    let lie = Command::Pay {
-        transfer: transfer(1, a, under("1", 0), 10),
-        payee: Payee::Holds(pny()),
-        absence: Absence::default(),
-    };
+    let lie = Command::pay(transfer(1, a, under("1", 0), 10), Payee::Holds(pny()), Absence::default());
     low.run(lie).unwrap();
     assert!(!high.is_broken());
     assert_eq!(high.run(Command::Deliver(low.delivery("1").into())), Err(Refusal::Impossible));

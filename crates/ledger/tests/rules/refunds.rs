@@ -27,14 +27,15 @@ fn refund(
     mark: Mark,
 ) -> Result<Option<Rejection>, Refusal> {
     let terms = Terms { refund_of: Some(payment.id), ..Terms::default() };
-    let instruction = Box::new(Instruction { transfer: transfer(id, payment.to, payment.from, amount), terms });
-    let findings = Box::new(Findings { original: Some(Original::Paid(payment.amount)), mark, ..Findings::default() });
-    match shard.run(Command::PayWith {
+    let instruction = Instruction { transfer: transfer(id, payment.to, payment.from, amount), terms };
+    let findings = Findings { original: Some(Original::Paid(payment.amount)), mark, ..Findings::default() };
+    match shard.run(Command::pay_with(
         instruction,
-        payee: Payee::Holds(pny()),
-        absence: Absence::default(),
+        Payee::Holds(pny()),
+        Absence::default(),
         findings,
-    })? {
+        Default::default(),
+    ))? {
         Applied::Paid { outcome: Outcome::Rejected(reason), .. } => Ok(Some(reason)),
         _ => Ok(None),
     }

@@ -42,18 +42,18 @@ fn newborn(birth: Option<Handoff>) -> Shard {
 }
 
 fn payment(instruction: &Instruction) -> Command {
-    let findings = Findings { fee_payees: vec![Payee::Holds(pny()); 2], ..Findings::default() }.into();
-    let (instruction, payee) = (instruction.clone().into(), Payee::Holds(pny()));
-    Command::PayWith { instruction, payee, absence: Absence::default(), findings }
+    payment_as(instruction, Manner::default())
 }
 
 fn payment_as(instruction: &Instruction, manner: Manner) -> Command {
-    match payment(instruction) {
-        Command::PayWith { instruction, payee, absence, findings } if manner != Manner::default() => {
-            Command::PayAs { instruction, payee, absence, findings, manner }
-        }
-        plain => plain,
-    }
+    let findings = Findings { fee_payees: vec![Payee::Holds(pny()); 2], ..Findings::default() };
+    let (instruction, payee) = (instruction.clone(), Payee::Holds(pny()));
+    Command::pay_with(instruction, payee, Absence::default(), findings, manner)
+}
+
+fn instruction_of(command: Command) -> Box<Instruction> {
+    let Command::Pay(payment) = command else { unreachable!() };
+    Box::new(Instruction { transfer: payment.transfer, terms: payment.terms().clone() })
 }
 
 /// How payments are made in formats 4 and 5.
@@ -225,9 +225,7 @@ impl Cluster {
                 let later = tail.split_off(self.rng.random_range(0..=tail.len()));
                 let share = *[0.0, 0.2, 0.5].choose(&mut self.rng).unwrap();
                 for (at, command) in later {
-                    if self.rng.random_bool(share)
-                        && matches!(command, Command::PayWith { .. } | Command::PayAs { .. } | Command::Deliver(_))
-                    {
+                    if self.rng.random_bool(share) && matches!(command, Command::Pay(_) | Command::Deliver(_)) {
                         tail.push((Timestamp(at.0 - 1), command));
                     } else if self.rng.random_bool(share / 2.0) {
                         let unanswered = self.any_instruction();
@@ -536,12 +534,9 @@ fn from_the_card(id: u64, amount: u64, is_refund: bool, rules: Rules) -> Command
 
 /// A payment back to the sale's payer.
 fn after_sale(sale: Transfer, id: u64, amount: u64, terms: Terms) -> Command {
-    Command::PayWith {
-        instruction: Instruction { transfer: transfer(id, sale.to, sale.from, amount), terms }.into(),
-        payee: Payee::Holds(pny()),
-        absence: Absence::default(),
-        findings: Findings { original: Some(Original::Paid(sale.amount)), ..Findings::default() }.into(),
-    }
+    let instruction = Instruction { transfer: transfer(id, sale.to, sale.from, amount), terms };
+    let findings = Findings { original: Some(Original::Paid(sale.amount)), ..Findings::default() };
+    Command::pay_with(instruction, Payee::Holds(pny()), Absence::default(), findings, Manner::default())
 }
 
 /// The card's shard, after a salvage from a replica with this tail. Of the `lost` payments only the credits survive.
@@ -608,7 +603,7 @@ fn closing(id: u64) -> Command {
 
 /// Sends a rebuilt payment again, as a leader does.
 fn complete(shard: &mut Shard, retry: Command) -> Result<(bool, u64, u64), Rejection> {
-    let Command::PayWith { instruction, .. } = retry else { unreachable!() };
+    let instruction = instruction_of(retry);
     let debit = shard.remembered_outcome(instruction.transfer.from, instruction.transfer.id).unwrap().into();
     send(shard, Command::CompleteRebuilt { instruction, debit })
 }
@@ -766,7 +761,7 @@ fn a_currency_whose_creation_was_lost_gets_its_supply_when_it_is_created_again()
     cluster.commit(lost, issue(1000)).unwrap();
     cluster.commit(healthy, Command::Open { account: rider, currency }).unwrap();
     let (transfer, payee) = (transfer(100, reserve, rider, 70), Payee::Holds(currency));
-    cluster.commit(lost, Command::Pay { transfer, payee, absence: Absence::default() }).unwrap();
+    cluster.commit(lost, Command::pay(transfer, payee, Absence::default())).unwrap();
     cluster.deliver(lost, healthy);
     cluster.remnants.insert(0, (healthy, cluster.groups[healthy].log.len(), vec![], Provenance::Majority));
     let ending = Ending { cluster: 1, max_depth: DEPTH, now: cluster.now };
@@ -872,8 +867,8 @@ fn retry(cluster: &mut Cluster, shard: &mut Shard, request: &Instruction) -> Res
                 Progress::Undecided(Mark::Absent(absence)) => absence,
                 other => panic!("{other:?}"),
             };
-            let Command::PayWith { instruction, payee, findings, .. } = payment(request) else { unreachable!() };
-            shard.run(Command::PayWith { instruction, payee, absence, findings }).map(|it| it.outcome())
+            let Command::Pay(payment) = payment(request) else { unreachable!() };
+            shard.run(Command::Pay(ledger::Payment { absence, ..payment })).map(|it| it.outcome())
         }
     }
 }
@@ -995,7 +990,7 @@ fn a_missing_file_gives_a_surviving_payment_no_second_outcome_and_a_lost_one_no_
         let found = cluster.search(&survivor, Query::Outcome { payer: card, id: transfer.id });
         let Progress::Absent(unused) = found else { panic!("{found:?}") };
         let absence = unused.absence();
-        cluster.commit(0, Command::Pay { transfer, payee: Payee::Holds(pny()), absence }).unwrap();
+        cluster.commit(0, Command::pay(transfer, Payee::Holds(pny()), absence)).unwrap();
         cluster.deliver(0, 1);
         cluster.keep(1, Provenance::Majority);
 
@@ -1025,8 +1020,8 @@ fn a_rebuilt_refund_whose_payment_cannot_be_read_gets_no_later_refund_rejected()
     cluster.keep(1, Provenance::Majority);
     let (mut shard, mut later) =
         (cluster.salvage().unwrap().ledger.into_shards().remove(0), after_sale(sale, 0, 3, terms));
-    let Command::PayWith { instruction, .. } = &mut later else { unreachable!() };
-    instruction.transfer.id = TransferId::new(Timestamp(cluster.now.0 + 60_000), 1);
+    let Command::Pay(payment) = &mut later else { unreachable!() };
+    payment.transfer.id = TransferId::new(Timestamp(cluster.now.0 + 60_000), 1);
     shard.run(Command::Resume(card.key())).unwrap();
     assert_eq!(shard.run(later), Err(Refusal::Undecided));
 }
@@ -1064,7 +1059,7 @@ fn a_cap_counts_each_of_many_rebuilt_payments_once_in_any_order() {
     let cap = Some(Cap { name: "day".parse().unwrap(), period: 1, max: 401.try_into().unwrap() });
     let fare = |id| from_the_card(id, 1, false, Rules { cap: cap.clone(), ..Rules::default() });
     let shard = &mut with_rebuilt(vec![], vec![fare(2)]);
-    let Command::PayWith { instruction, .. } = fare(2) else { unreachable!() };
+    let instruction = instruction_of(fare(2));
     let mut debit = Box::new(shard.remembered_outcome(instruction.transfer.from, instruction.transfer.id).unwrap());
     for step in 0..800 {
         let Fact::Debited(entry, _) = &mut debit.fact else { unreachable!() };
@@ -1138,8 +1133,8 @@ fn with_an_undecided_refund() -> (Cluster, Shard, Transfer) {
 fn a_payment_that_an_undecided_key_may_have_refunded_is_not_refunded_again() {
     let (cluster, mut shard, sale) = with_an_undecided_refund();
     let mut again = after_sale(sale, 0, 5, Terms { refund_of: Some(sale.id), ..Terms::default() });
-    let Command::PayWith { instruction, .. } = &mut again else { unreachable!() };
-    instruction.transfer.id = TransferId::new(Timestamp(cluster.now.0 + 60_000), 1);
+    let Command::Pay(payment) = &mut again else { unreachable!() };
+    payment.transfer.id = TransferId::new(Timestamp(cluster.now.0 + 60_000), 1);
     assert_eq!(shard.run(again), Err(Refusal::Undecided));
 }
 

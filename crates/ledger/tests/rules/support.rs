@@ -47,7 +47,7 @@ pub trait Drive {
 
     /// The outcome, and whether it is a replay.
     fn pay(&mut self, transfer: Transfer) -> Result<(Outcome, bool), Refusal> {
-        match self.run(Command::Pay { transfer, payee: Payee::Holds(pny()), absence: Absence::default() })? {
+        match self.run(Command::pay(transfer, Payee::Holds(pny()), Absence::default()))? {
             Applied::Paid { outcome, replayed } => Ok((outcome, replayed)),
             other => panic!("{other:?}"),
         }

@@ -14,11 +14,16 @@ fn referring(text: &str) -> Terms {
 }
 
 pub fn pay_with(shard: &mut Shard, transfer: Transfer, terms: Terms) -> (Outcome, bool) {
-    let instruction = Box::new(Instruction { transfer, terms });
+    let instruction = Instruction { transfer, terms };
     let fee_payees = vec![Payee::Holds(pny()); instruction.terms.fees.len()];
-    let findings = Box::new(Findings { fee_payees, ..Findings::default() });
-    match shard.run(Command::PayWith { instruction, payee: Payee::Holds(pny()), absence: Absence::default(), findings })
-    {
+    let findings = Findings { fee_payees, ..Findings::default() };
+    match shard.run(Command::pay_with(
+        instruction,
+        Payee::Holds(pny()),
+        Absence::default(),
+        findings,
+        Default::default(),
+    )) {
         Ok(Applied::Paid { outcome, replayed }) => (outcome, replayed),
         other => panic!("{other:?}"),
     }
@@ -125,7 +130,7 @@ fn the_longest_terms_are_copied() {
 fn a_plain_transfer_is_no_larger_for_the_terms_that_others_have() {
     assert_eq!([size_of::<Transfer>(), size_of::<Receipt>(), size_of::<Command>()], [56, 72, 72]);
     let transfer = transfer(1, 1001.into(), 1002.into(), 250);
-    let command = Command::Pay { transfer, payee: Payee::Holds(pny()), absence: Absence::default() };
+    let command = Command::pay(transfer, Payee::Holds(pny()), Absence::default());
     assert_eq!(postcard::to_stdvec(&command).unwrap().len(), 31);
 
     // A copy holds records as memory does.

@@ -128,11 +128,11 @@ impl Run {
             _ => {}
         }
         let (payee, fee_payees) = (self.payee(transfer.to), terms.fees.iter().map(|fee| self.payee(fee.to)).collect());
-        let findings = Box::new(Findings { fee_payees, original: Some(Original::Paid(amount)), ..Findings::default() });
+        let findings = Findings { fee_payees, original: Some(Original::Paid(amount)), ..Findings::default() };
         self.paid.push(if terms.is_empty() {
-            Command::Pay { transfer, payee, absence }
+            Command::pay(transfer, payee, absence)
         } else {
-            Command::PayWith { instruction: Instruction { transfer, terms }.into(), payee, absence, findings }
+            Command::pay_with(Instruction { transfer, terms }, payee, absence, findings, Default::default())
         });
         self.paid[self.paid.len() - 1].clone()
     }

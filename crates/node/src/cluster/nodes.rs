@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use wire::{Addr, Answer, FailureDomain, Format, Intent, Member, NodeRecord, Spread};
+use wire::{Addr, Answer, FailureDomain, Intent, Member, NodeRecord, Spread};
 
 use super::gossip::{Hints, Notice};
 use crate::env::Env;
@@ -218,11 +218,11 @@ impl Hints {
                 founded.replicas,
                 founded.min_replicas()
             )),
-            _ if self.zones.count() > 0 && let Some(why) = Spread::why_not_in_zones(replicas) => Some(why),
-            _ if self.zones.count() >= Spread::MIN_ZONES && env.format < Format::V5 => Some(
-                "until the upgrade is finished, a zone's loss would stop shards while their number of replicas changes; \
-                 run `pennyrail upgrade` first, and if a lost machine prevents that, add one in its zone".into(),
-            ),
+            _ if self.zones.count() > 0
+                && let Some(why) = Spread::why_not_in_zones(replicas) =>
+            {
+                Some(why)
+            }
             machines if machines < spread.replicas && replicas > env.replicas() => {
                 Some(format!("each shard would need {spread}, and there are {machines}; add or start more first"))
             }

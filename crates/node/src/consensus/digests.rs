@@ -1,8 +1,8 @@
 //! Raft takes a term and an index to name one log. But a leader whose machine is reverted writes other entries in the same places, and
 //! so do old copies that run on their own. So a message that names a place also carries the *digest* of the log up to there.
 //!
-//! **Invariant:** in format 5, two logs with one digest have the same commands. Each entry that is not empty ends with the digest
-//! before it, which makes a hash chain. In format 4 a digest covers only the last such entry, and those of the last term.
+//! **Invariant:** two logs with one digest have the same commands. Each entry that is not empty ends with the digest
+//! before it, which makes a hash chain. Of entries that were written in format 4, a digest covers only the last such entry, and those of the last term.
 //!
 //! It travels in `reject_hint`, which Raft uses only to reject an append. There 0 means unknown, as from an earlier version.
 
@@ -42,7 +42,7 @@ impl Consensus {
 
     /// The bytes of the next entry.
     pub(super) fn chain(&self, data: &[u8], salt: u64) -> Vec<u8> {
-        match self.is_chained && !data.is_empty() {
+        match !data.is_empty() {
             true => [data, &(self.digest(self.last_index()).unwrap_or(0) ^ salt).to_le_bytes()].concat(),
             false => data.to_vec(),
         }
@@ -105,10 +105,10 @@ impl Consensus {
         self.restate_snapshot_tip().iter().for_each(|record| _ = env.wal.append(record));
     }
 
-    /// The record that a checkpoint writes for it. Format 4 has none.
+    /// The record that a checkpoint writes for it.
     pub fn restate_snapshot_tip(&self) -> Option<Record> {
         let tip = self.snapshot_tips.saved;
-        (self.is_chained && tip.digest.is_some()).then_some(Record::SnapshotTip(self.id(), tip))
+        tip.digest.is_some().then_some(Record::SnapshotTip(self.id(), tip))
     }
 
     /// Call it before the log changes again.

@@ -7,14 +7,14 @@
 //! The rejection is a heartbeat response with `reject` set. Raft itself never sends one, so it needs no new format.
 
 use raft::eraftpb::{Message, MessageType};
-use wire::{Addr, Format, PeerMessage, Tip};
+use wire::{Addr, PeerMessage, Tip};
 
 use super::{Consensus, Fork, Position, assurance::Assurance, codec, digests::tip_in};
 use crate::env::{Env, wal::Record};
 
 impl Consensus {
     pub fn is_contradicted(&self) -> bool {
-        matches!(self.fork, Fork::Contradicted { .. })
+        self.fork == Fork::Contradicted
     }
 
     pub fn has_forked(&self) -> bool {
@@ -25,22 +25,14 @@ impl Consensus {
         self.fork = Fork::Reported;
     }
 
-    pub fn contradict(&mut self, is_logged: bool) {
-        (self.fork, self.followed) = (Fork::Contradicted { is_logged }, None);
+    pub fn contradict(&mut self) {
+        (self.fork, self.followed) = (Fork::Contradicted, None);
         self.step_down_to(self.term());
     }
 
     /// The record that a checkpoint writes for it.
     pub fn restate_contradiction(&self) -> Option<Record> {
-        (self.fork == Fork::Contradicted { is_logged: true }).then_some(Record::Contradicted(self.id()))
-    }
-
-    /// Format 4 has no record for it. There a replica that restarts is contradicted again by its leader's next append.
-    pub(super) fn log_contradiction(&mut self, env: &mut Env) {
-        if self.fork == (Fork::Contradicted { is_logged: false }) && env.format >= Format::V5 {
-            self.fork = Fork::Contradicted { is_logged: true };
-            self.last_write = env.wal.append(&Record::Contradicted(self.id()));
-        }
+        self.is_contradicted().then_some(Record::Contradicted(self.id()))
     }
 
     /// A ballot names its sender's last commit. A log that is no older, and yet lacks that, is of another history.
@@ -93,10 +85,10 @@ impl Consensus {
         let has_forked = difference.is_some_and(|index| index <= message.commit) || is_rewritten;
         let is_news = has_forked && assurance == Assurance::PLAIN && !self.is_contradicted();
         if is_news {
-            self.contradict(false);
+            self.contradict();
             // The commit index is the evidence, and it is otherwise logged only with the next entry.
             self.write(Vec::new(), env);
-            self.log_contradiction(env);
+            self.last_write = env.wal.append(&Record::Contradicted(self.id()));
         }
         if self.is_contradicted() {
             // Raft follows each heartbeat response with an append, so to reject every append would never end.

@@ -39,7 +39,6 @@ impl Consensus {
     /// Advances Raft's timers by one tick. Returns whether this replica began a campaign.
     pub fn tick(&mut self, is_slow: bool, env: &mut Env) -> bool {
         if self.is_contradicted() {
-            self.log_contradiction(env);
             return false;
         }
         if self.leads() {

@@ -47,7 +47,7 @@ impl Metrics {
                 Effect::Respond(_, ref responses) => {
                     for response in responses {
                         if let Answer::Retry(reason) = response.answer {
-                            *self.counters.refusals.entry(reason.for_any_client()).or_default() += 1
+                            *self.counters.refusals.entry(reason).or_default() += 1
                         }
                     }
                 }

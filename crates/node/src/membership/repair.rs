@@ -37,7 +37,7 @@ use placement::{
     node_load::accounts_that_fit,
     targets::{first_home, new_member},
 };
-use wire::{Addr, Birth, Create, Format, Intent, Joint, Member, NodeCapacity, PeerMessage, ReplicaId, Roster, Spread};
+use wire::{Addr, Birth, Create, Intent, Joint, Member, NodeCapacity, PeerMessage, ReplicaId, Roster, Spread};
 
 use super::{
     leadership::abdicate,
@@ -338,7 +338,7 @@ impl Repair {
         let is_short = sound.len() < wanted;
         // While the first group grows, a newcomer takes nobody's place, and so not a lost voter's machine either.
         let kept = if roster.voters.len() < wanted { roster.voters.iter().collect() } else { sound };
-        let is_at_once = env.format >= Format::V5 && roster.voters.len() >= env.min_voters().into();
+        let is_at_once = roster.voters.len() >= env.min_voters().into();
         let vacancies = if is_at_once { wanted.saturating_sub(roster.voters.len()).max(1) } else { 1 };
         let goal = Goal { spread, kept, is_short, departing: self.departing(group, cx.net.hints, env), vacancies };
         self.has_deadline = !goal.departing.is_empty();
@@ -459,7 +459,7 @@ impl Repair {
         }
         let (kept, surplus): (Vec<_>, Vec<_>) = roster.voters.iter().cloned().partition(|it| goal.kept.contains(&it));
         let why = format!("the policy asks for {wanted} replicas");
-        if surplus.len() > 1 && env.format >= Format::V5 {
+        if surplus.len() > 1 {
             let (joint, reason) = (
                 Some(Joint::Removing(surplus.len() as u8)),
                 format!("retire the voters on {}: {why}", names(&surplus)),

@@ -60,7 +60,7 @@ impl Write {
 
     pub fn command(self) -> Command {
         match self {
-            Write::Pay { transfer, payee } => Command::Pay { transfer, payee, absence: Absence::default() },
+            Write::Pay { transfer, payee } => Command::pay(transfer, payee, Absence::default()),
             Write::Open { account, currency } => Command::Open { account, currency },
         }
     }

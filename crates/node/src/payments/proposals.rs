@@ -429,7 +429,7 @@ impl Proposals {
 fn work_of(command: &Command) -> usize {
     match command {
         Command::Deliver(delivery) => 1 + delivery.receipts.len(),
-        Command::PayWith { instruction, .. } | Command::PayAs { instruction, .. } => 1 + instruction.terms.fees.len(),
+        Command::Pay(payment) => 1 + payment.terms().fees.len(),
         Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
             spans.iter().map(|span| (span.end - span.start) as usize).sum()
         }

@@ -22,7 +22,7 @@ use std::{
 };
 
 use ledger::Timestamp;
-use wire::{Addr, Format, Jumps, Note, PeerMessage};
+use wire::{Addr, Jumps, Note, PeerMessage};
 
 pub(crate) use self::{
     check::Members,
@@ -483,7 +483,7 @@ impl Clock {
             env.wal.append(&Record::Jumps(jumps));
         }
         if env.now + early >= self.next_record
-            && let Some(record) = self.record(env.format)
+            && let Some(record) = self.record()
         {
             self.next_record = env.now + RECORD_INTERVAL;
             env.wal.append(&record);
@@ -491,17 +491,14 @@ impl Clock {
     }
 
     /// What the node's next run must know.
-    pub fn restate(&self, format: Format) -> impl Iterator<Item = Record> + use<> {
+    pub fn restate(&self) -> impl Iterator<Item = Record> + use<> {
         let jumps = Some(self.logged_jumps).filter(|&jumps| jumps != Jumps::default());
-        jumps.map(Record::Jumps).into_iter().chain(self.record(format))
+        jumps.map(Record::Jumps).into_iter().chain(self.record())
     }
 
-    fn record(&self, format: Format) -> Option<Record> {
+    fn record(&self) -> Option<Record> {
         // The next run takes any clock that is behind this for a wrong one, so a restart must not decide a tie.
         let time = if self.is_tied() { self.estimate.passed } else { self.kept() }?;
-        if format < Format::V5 {
-            return Some(Record::Time(time));
-        }
         // The next run follows a step that is under way at once, since the log has its jump.
         let next = if self.standing() == Standing::SteppedForward { self.latest() } else { self.kept() };
         let rest = lead(next.unwrap_or(time), time);

@@ -38,7 +38,7 @@ impl Action for Load {
                     Problem::from(cause)
                 }
                 BulkError::Fund(_, cause) => Problem::from(cause),
-                BulkError::ReserveEmpty(_) | BulkError::Leak(_) | BulkError::Contended | BulkError::NeedsUpgrade => {
+                BulkError::ReserveEmpty(_) | BulkError::Leak(_) | BulkError::Contended => {
                     Problem::from(Error::Conflict(detail.clone()))
                 }
             };

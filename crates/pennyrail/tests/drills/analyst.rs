@@ -91,7 +91,7 @@ async fn an_analyst_reads_one_day_and_opens_no_other() {
     for (bit, at) in times.map(|offset| Timestamp(MIDNIGHT.strict_add_signed(offset))).into_iter().enumerate() {
         let (id, amount) = (TransferId::new(at, 0), (1 << bit).try_into().unwrap());
         let transfer = Transfer { id, from: AccountId::reserve(currency), to: rider, amount };
-        shard.apply(at, Command::Pay { transfer, payee: Payee::Unchecked, absence: Absence::default() }).unwrap();
+        shard.apply(at, Command::pay(transfer, Payee::Unchecked, Absence::default())).unwrap();
     }
     // All of it is archived at once, as after an outage of the store.
     while shard.unarchived() > 0 {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use ledger::Currency;
-use serde_reflection::{ContainerFormat, Tracer, TracerConfig};
+use ledger::{Currency, extensible::Extensible};
+use serde_reflection::{ContainerFormat, Format, Tracer, TracerConfig};
 
 /// One line for each struct, and one for each variant of an enum, with its number.
 pub fn schema() -> BTreeSet<String> {
@@ -28,6 +28,23 @@ pub fn schema() -> BTreeSet<String> {
         wire::{SalvageStep, SalvageAnswer},
         wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest}
     );
+    // An extensible record has a line for each field, so that a new field changes no line.
+    let mut fields = Vec::new();
+    macro_rules! trace_fields {
+        ($($record:ty),*) => {$(
+            let traced = tracer.trace_simple_type::<<$record as Extensible>::Fields>().expect(stringify!($record));
+            let shapes = match traced.0 {
+                Format::TupleArray { content, size } => vec![*content; size],
+                Format::Tuple(shapes) => shapes,
+                _ => unreachable!("a record's fields are a tuple"),
+            };
+            let name = stringify!($record).rsplit("::").next().unwrap().trim();
+            for (place, (field, shape)) in <$record>::NAMES.iter().zip(shapes).enumerate() {
+                fields.push((format!("{name}.{place:02}"), serde_json::json!({ *field: shape })));
+            }
+        )*};
+    }
+    trace_fields!(ledger::Manner);
     let text = |name: String, shape: serde_json::Value| format!("{name} {shape}").replace('"', "");
     let lines = |(name, shape)| match shape {
         ContainerFormat::Enum(variants) => Vec::from_iter(
@@ -35,5 +52,6 @@ pub fn schema() -> BTreeSet<String> {
         ),
         _ => vec![text(name, serde_json::json!(shape))],
     };
-    tracer.registry().expect("add these enums to the list above").into_iter().flat_map(lines).collect()
+    let containers = tracer.registry().expect("add these enums to the list above").into_iter().flat_map(lines);
+    containers.chain(fields.into_iter().map(|(name, shape)| text(name, shape))).collect()
 }

@@ -209,9 +209,7 @@ impl Frames {
         {
             self.responses.iter_mut().for_each(|response| response.answer.conceal_from(&token.grant));
         }
-        std::mem::take(&mut self.responses)
-            .chunks(RESPONSES_PER_FRAME)
-            .for_each(|frame| wire::encode_responses(frame, buffer));
+        std::mem::take(&mut self.responses).chunks(RESPONSES_PER_FRAME).for_each(|frame| wire::encode(frame, buffer));
         stream.send(buffer)
     }
 

@@ -37,7 +37,7 @@ impl Commuters {
         let now = world.now();
         if now >= self.next_visit {
             self.next_visit = now + span(&mut self.rng, 800, 3200);
-            if !others.is_empty() && world.has_rules() {
+            if !others.is_empty() {
                 let like = pick(&mut self.rng, others);
                 match self.rng.random_range(0..7) {
                     0..2 => self.ride(world, like),

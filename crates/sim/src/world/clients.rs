@@ -108,11 +108,6 @@ impl World {
         self.drain_client(client)
     }
 
-    /// Whether any running node is in a format that has rules.
-    pub(crate) fn has_rules(&self) -> bool {
-        self.nodes().filter_map(|node| self.status(node)).any(|status| status.format >= wire::Format::V4)
-    }
-
     pub fn calls(&self) -> &[Call] {
         &self.calls
     }

@@ -197,9 +197,6 @@ impl World {
                 consumer.pages.push((page, consumer.cursor.clone()));
             }
             Err(FeedError::Failed(Error::Unknown(_))) => {}
-            Err(FeedError::Failed(Error::Conflict(_))) if self.began_without_feed => {
-                consumer.due += Reading::ROUND_TIMEOUT
-            }
             Err(FeedError::CursorLost) if consumer.is_foreign => {
                 (consumer.is_lost, consumer.due) = (true, Duration::MAX)
             }

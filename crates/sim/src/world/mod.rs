@@ -168,8 +168,6 @@ pub struct World {
     calls: Vec<Call>,
     open_calls: usize,
     consumers: Vec<Consumer>,
-    /// Whether the cluster was founded in a format with no change feed.
-    pub(crate) began_without_feed: bool,
     /// The accounts and reserves that some call has been told that it created.
     created: BTreeSet<ledger::AccountId>,
     notes: Vec<(usize, Note)>,
@@ -189,7 +187,6 @@ impl World {
     pub fn of_build(formats: Formats, shape: Shape, seed: u64, verbosity: u8) -> Result<World, Failure> {
         let mut world = World::unfounded(shape, seed, verbosity);
         world.hosts.iter_mut().for_each(|host| host.formats = formats);
-        world.began_without_feed = formats.newest < wire::Format::V4;
         let Shape { replicas, max_depth, policy, .. } = world.shape;
         let (config, cluster_config) = (world.config(0), ClusterConfig::new(world.cluster, replicas, max_depth));
         startup::found(world.disk(0), &config, cluster_config, policy)
@@ -243,7 +240,6 @@ impl World {
             calls: Vec::new(),
             open_calls: 0,
             consumers: Vec::new(),
-            began_without_feed: false,
             created: BTreeSet::new(),
             notes: Vec::new(),
             last_ballot: None,

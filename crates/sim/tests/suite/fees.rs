@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, Wait};
 use ledger::{AccountId, Fee, Instruction, Prefix, Terms, Transfer, TransferId};
-use sim::{Fault, World};
+use sim::{Fault, Parties, Shape, World};
 
 use crate::fixtures::{
     crowd::shards,
@@ -39,5 +39,30 @@ fn a_transfer_is_not_settled_while_the_shard_of_any_of_its_payees_is_away() {
         assert_eq!(world.calls()[call].settled, None, "it was settled without a credit to {payee}");
         pauses.into_iter().try_for_each(|pause| world.heal(pause)).and_then(|()| world.settle()).unwrap();
         assert!(world.calls()[call].settled.is_some());
+    }
+}
+
+/// Such a key waits for a check of the clocks, as a hold's opening does. Only a hold may get a timer if that check is slow.
+#[test]
+fn a_payment_with_a_fee_and_a_key_that_is_ahead_is_paid_beside_a_slow_store() {
+    let second = Duration::from_secs(1);
+    for seed in 0..5 {
+        let mut world = World::new(Shape { max_depth: 1, ..Shape::plain(3) }, seed, 0).unwrap();
+        let (currency, amount) = ("PNY".parse().unwrap(), 1.try_into().unwrap());
+        let from = AccountId::reserve(currency);
+        let [near, far] = if "0".parse::<Prefix>().unwrap().contains(from.key()) { ["0", "1"] } else { ["1", "0"] };
+        let (to, fee) = (rider_under(far), rider_under(near));
+        let issue = Ask::Issue(currency, 1000.try_into().unwrap());
+        for ask in [issue, Ask::Open(to, currency), Ask::Open(fee, currency), Ask::Split(Prefix::ROOT)] {
+            world.ask(0, ask).and_then(|_| world.settle()).unwrap();
+        }
+        world.run_for(10 * second).unwrap();
+        world.keep_fence_in_the_archive();
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 3 * second, failing: 0.0 }).unwrap();
+        let transfer = Transfer { id: TransferId::new(world.date().plus(8 * second), 77), from, to, amount };
+        let terms = Terms { fees: vec![Fee { to: fee, amount }], ..Terms::default() };
+        let call = world.ask(0, Ask::pay(Instruction { transfer, terms }, Wait::Committed)).unwrap();
+        world.run_for(second).unwrap();
+        assert!(world.calls()[call].paid().is_some(), "with seed {seed} it was not paid within a second");
     }
 }

@@ -7,7 +7,7 @@ use client::{Ask, Wait};
 use ledger::{AccountId, Fee, Hold, Instruction, Lifetime, Outcome, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
 use sim::{Capacity, Fault, Parties, Party, Shape, World};
-use wire::{Condition, Failpoint, Format, Formats, Intent, ReplicaStatus, Stage};
+use wire::{Condition, Failpoint, Formats, Intent, ReplicaStatus, Stage};
 
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 10;
@@ -77,9 +77,10 @@ fn a_full_node_opens_no_more_holds_until_some_are_closed_and_still_pays() {
 
 #[test]
 fn without_the_archive_a_shard_takes_fewer_transfers_the_more_terms_they_have() {
-    let taken = |formats: Formats, terms: &Terms| {
+    let taken = |terms: &Terms| {
         let stuck = Capacity { archive_bandwidth: Some(1), ..Capacity::default() };
-        let mut world = cluster_of_build(formats, 1, Limits { unarchived_records: 152, ..Limits::default() }, stuck);
+        let mut world =
+            cluster_of_build(Formats::OF_THIS_BUILD, 1, Limits { unarchived_records: 152, ..Limits::default() }, stuck);
         let is_taken = |&number: &u128| {
             let payment = pay(&world, number, terms.clone());
             succeeds(&mut world, payment)
@@ -89,9 +90,7 @@ fn without_the_archive_a_shard_takes_fewer_transfers_the_more_terms_they_have() 
     let reference = Terms { reference: Some("x".repeat(64).parse().unwrap()), ..Terms::default() };
     let fees = Terms { fees: vec![Fee { to: 2.into(), amount: 1.try_into().unwrap() }], ..Terms::default() };
     // The openings, the top-ups and the issue have left room for 120 records.
-    let counts = |formats| [&Terms::default(), &reference, &fees].map(|terms| taken(formats, terms));
-    assert_eq!(counts(Formats { oldest: Format::V4, newest: Format::V4 }), [60, 15, 20]);
-    assert_eq!(counts(Formats::OF_THIS_BUILD), [60, 15, 9], "each credit keeps a breakdown");
+    assert_eq!([&Terms::default(), &reference, &fees].map(taken), [60, 15, 9], "each credit keeps a breakdown");
 }
 
 /// Eight shards on three nodes, and a payer with money on each. The payers are in the order of their shards.

@@ -8,7 +8,7 @@ use sim::{
     Damage, Fault, Parties, Party, Shape, World,
     seeded::{self, Faults},
 };
-use wire::{Format, Formats, Roster};
+use wire::Roster;
 
 use crate::placement::{Cluster, shape};
 
@@ -247,19 +247,5 @@ fn a_shard_that_has_shrunk_for_an_order_that_is_then_outbid_still_counts_as_form
         }
         let crashes = Vec::from_iter((0..10).map(|node| world.inject(crash(node)).unwrap()));
         crashes.into_iter().for_each(|crash| world.heal(crash).unwrap());
-    }
-}
-
-#[test]
-fn the_number_of_replicas_does_not_change_in_three_zones_before_the_upgrade() {
-    for zones in [0, 3] {
-        let formats = Formats { oldest: Format::V4, newest: Format::V4 };
-        let mut cluster = Cluster::of(shape(3), 1, 1);
-        cluster.world = World::of_build(formats, Shape { zones, ..shape(6) }, 1, 0).unwrap();
-        let mut cluster = cluster.with_accounts();
-        assert_eq!(matches!(cluster.set_replicas(5), Reply::Done(Err(Error::Conflict(_)))), zones == 3);
-        cluster.settle_at(if zones == 3 { 3 } else { 5 });
-        assert_eq!(cluster.set_replicas(3), Reply::Done(Ok(())));
-        cluster.settle_at(3);
     }
 }

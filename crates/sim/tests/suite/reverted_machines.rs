@@ -419,11 +419,6 @@ fn a_reverted_leader_that_repeats_an_entry_reads_nothing_stale() {
 #[test]
 fn nor_does_one_that_hears_the_old_acknowledgements_again() {
     assert_spends_once(|seed| read_after_a_revert(2 * seed, true));
-}
-
-#[test]
-#[should_panic(expected = "balance: 999999")]
-fn known_bug_614_nor_does_one_that_hears_them_in_format_4() {
     assert_spends_once(|seed| read_after_a_revert(2 * seed + 1, true));
 }
 
@@ -453,7 +448,7 @@ fn read_after_a_revert(seed: u64, with_echo: bool) -> Result<World, Failure> {
     Ok(world)
 }
 
-/// Bug 617. In format 4 the two logs then end in the same bytes.
+/// Bug 617. Without the chain of digests, the two logs would end in the same bytes.
 #[test]
 fn a_reverted_leader_that_repeats_an_entry_after_a_rival_gets_no_second_mark() {
     assert_spends_once(|seed| {
@@ -477,7 +472,7 @@ fn a_reverted_leader_that_repeats_an_entry_after_a_rival_gets_no_second_mark() {
     });
 }
 
-/// In format 4 the follower then compares only the last entry, and takes a third one after the two that it has missed.
+/// A follower that compared only the last entry would take a third one after the two that it has missed.
 fn rewrite_beside_a_follower_that_started_from_a_snapshot(seed: u64) -> Result<World, Failure> {
     let prepare = || {
         let (mut world, nodes) = cluster(seed);
@@ -506,11 +501,6 @@ fn rewrite_beside_a_follower_that_started_from_a_snapshot(seed: u64) -> Result<W
 #[test]
 fn a_follower_that_has_started_from_a_snapshot_takes_no_rival_log_for_its_own() {
     assert_spends_once(|seed| rewrite_beside_a_follower_that_started_from_a_snapshot(2 * seed));
-}
-
-#[test]
-#[should_panic(expected = "a balance was spent twice")]
-fn known_bug_617_nor_does_one_in_format_4() {
     assert_spends_once(|seed| rewrite_beside_a_follower_that_started_from_a_snapshot(2 * seed + 1));
 }
 

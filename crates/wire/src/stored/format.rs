@@ -1,7 +1,8 @@
 //! Versions of the format in which nodes write their logs, snapshots, packets and backups.
 //!
-//! **Invariant:** a later format only adds variants to the ends of enums. So one set of types reads every format up to
-//! its own, and bytes of a later one are either read rightly or not at all. CONTRIBUTING.md says how to add a format.
+//! **Invariant:** a later format only adds variants to the ends of enums, and fields to the ends of
+//! [extensible records](types::extensible!). So one set of types reads every format up to its own,
+//! and bytes of a later one are either read rightly or not at all. CONTRIBUTING.md says how to add a format.
 
 use std::{fmt, num::ParseIntError, str::FromStr};
 
@@ -19,8 +20,10 @@ impl Format {
     pub const V3: Format = Format(3);
     /// It brought the lease on the fence, the change feed and rules on payments.
     pub const V4: Format = Format(4);
-    /// Not published yet, so it may still change.
+    /// It chained the entries of a log by their digests, and brought the pause after a salvage.
     pub const V5: Format = Format(5);
+    /// The format of version 0.3.0. Its new records can gain fields.
+    pub const V6: Format = Format(6);
 }
 
 impl fmt::Display for Format {
@@ -37,7 +40,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::V4, newest: Format::V5 };
+    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::V5, newest: Format::V6 };
 
     pub fn check(self, found: Format) -> Result<(), Unsupported> {
         (self.oldest..=self.newest).contains(&found).then_some(()).ok_or(Unsupported { found, supported: self })

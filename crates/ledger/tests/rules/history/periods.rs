@@ -23,7 +23,7 @@ impl Past {
     fn top_up(&mut self, payee: AccountId, at: Timestamp) {
         self.payments += 1;
         let transfer = transfer(self.payments, AccountId::reserve(pny()), payee, 1);
-        self.shard.apply(at, Command::Pay { transfer, payee: Payee::Unchecked, absence: Absence::default() }).unwrap();
+        self.shard.apply(at, Command::pay(transfer, Payee::Unchecked, Absence::default())).unwrap();
         self.times.extend((payee == self.rider).then_some(at));
     }
 

@@ -1,7 +1,7 @@
 //! Takes an operator's split, merge or end of a pause. The node itself answers whatever else an operator asks.
 
-use ledger::{Command, Prefix};
-use wire::{AdminOp, Answer, Format, Op, SalvageAnswer};
+use ledger::Command;
+use wire::{AdminOp, Answer, Op, SalvageAnswer};
 
 use crate::{
     context::{Context, PendingRequest},
@@ -13,10 +13,7 @@ impl Leader {
     pub(super) fn take_admin(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
         if let Op::Admin(AdminOp::Resume(key)) = request.op {
             self.admitted.clear();
-            // A restore founds its cluster in the newest format, so an older one has no pause.
-            let command = (cx.env.format >= Format::V5).then_some(Command::Resume(key));
-            let needless = Answer::Salvage(SalvageAnswer::Resumed(Prefix::ROOT));
-            return self.propose_or_answer(command.ok_or(needless), request, &mut cx.env);
+            return self.propose_or_answer(Ok(Command::Resume(key)), request, &mut cx.env);
         }
         if let Op::Admin(AdminOp::Admit(key)) = request.op {
             self.admitted.extend(group.shard.has_paused_keys().then_some(*key));

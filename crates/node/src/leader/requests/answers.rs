@@ -3,7 +3,7 @@
 use ledger::{
     AccountId, Applied, Cut, FeedProgress, Giving, Outcome, Prefix, Query, Refusal, Rejection, Transfer, Want,
 };
-use wire::{Answer, DataOp, Format, Note, Op, PeerOp, RaftEntry, SalvageAnswer, Stage, Unavailable};
+use wire::{Answer, DataOp, Note, Op, PeerOp, RaftEntry, SalvageAnswer, Stage, Unavailable};
 
 use crate::{
     context::{Context, LongRead, PendingRequest},
@@ -189,9 +189,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             Answer::Invalid(refusal.to_string())
         }
         (Err(Refusal::Outdated), _) => Answer::Retry(Unavailable::Outdated),
-        (Err(Refusal::Spoiled { parcel }), Op::Peer(PeerOp::Import { is_sealed: true, .. }))
-            if cx.env.format >= Format::V5 =>
-        {
+        (Err(Refusal::Spoiled { parcel }), Op::Peer(PeerOp::Import { is_sealed: true, .. })) => {
             Answer::SpoiledInPart { parcel, digests: group.shard.staged_digests() }
         }
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },

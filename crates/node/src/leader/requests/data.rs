@@ -2,23 +2,14 @@
 
 use std::cell::LazyCell;
 
-use ledger::{
-    Absence, AccountId, Command, Instruction, Manner, Payee, Record, Shard, Terms, Transfer, Want, max_records_of,
-};
-use wire::{Answer, DataOp, Format, Op, Unavailable};
+use ledger::{AccountId, Command, Payee, Shard, Want};
+use wire::{Answer, DataOp, Op, Unavailable};
 
 use crate::{
     context::{Context, LongRead, PendingRequest},
     group::Group,
-    holds::{
-        confirmations::is_ahead,
-        expiry::{awaits_expiry, has_holds},
-    },
     leader::Leader,
-    payments::{
-        bundle::{Bundle, Read, Write},
-        timeouts::FUTURE_TOLERANCE,
-    },
+    payments::bundle::{Bundle, Read, Write},
 };
 
 /// Freezes and thaws go on until the shard holds this many budgets of unarchived records, which is one more than credits may fill.
@@ -28,18 +19,8 @@ impl Leader {
     pub(super) fn take_data(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
         let Op::Data(op) = &request.op else { unreachable!("the request is not an application's") };
         let shard = &group.shard;
-        // Whether a hold is overdue must be judged by a reading of the clocks from after the request was sent.
-        if !cx.env.is_in_turn && op.payment().is_some_and(|(it, _)| has_holds(it.from, &self.proposals, shard)) {
-            return cx.returned.push(request);
-        }
-        if let Some((transfer, terms)) = op.payment()
-            && (terms.opens_hold().is_some() || is_ahead(transfer.id, &cx.clock))
-        {
-            return self.confirmations.push(transfer.id, request, cx.hints.nodes().len(), &cx.clock, &mut cx.env);
-        }
         let command = match *op {
-            DataOp::Pay(transfer) => self.pay(transfer, Terms::NONE, &request, group, cx),
-            DataOp::PayWith(ref it) => self.pay(it.transfer, &it.terms, &request, group, cx),
+            DataOp::Pay(_) | DataOp::PayWith(_) => return self.take_payment(request, group, cx),
             DataOp::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             DataOp::AwaitCredit { payee, receipt } => {
                 self.reminders.push(payee, receipt);
@@ -88,29 +69,6 @@ impl Leader {
         self.propose_or_answer(command, request, &mut cx.env);
     }
 
-    /// Whether a command that is queued or proposed may open a hold of this account.
-    pub fn is_opening_hold(&mut self, account: AccountId) -> bool {
-        self.proposals.unapplied(account).new_holds > 0
-    }
-
-    /// Queues the transfers and new holds that have waited for a check of the clocks.
-    pub(in crate::leader) fn queue_confirmed(&mut self, group: &Group, cx: &mut Context) {
-        while let Some((request, is_confirmed)) = self.confirmations.pop(&mut cx.clock, &mut cx.env) {
-            let (transfer, terms) = request.op.payment().expect("an opening is not a payment");
-            let command = self.pay(transfer, terms, &request, group, cx).map(|command| match command {
-                Command::PayWith { instruction, absence, .. } if !is_confirmed && terms.opens_hold().is_some() => {
-                    Command::OpenTimedHold { instruction, absence }
-                }
-                Command::PayAs { instruction, payee, absence, findings, manner } => {
-                    let manner = Manner { is_timed_hold: !is_confirmed, ..manner };
-                    Command::PayAs { instruction, payee, absence, findings, manner }
-                }
-                command => command,
-            });
-            self.propose_or_answer(command, request, &mut cx.env);
-        }
-    }
-
     /// A new account adds a record, so it waits for the archive as a transfer does.
     fn admit_opening(
         &mut self,
@@ -135,17 +93,7 @@ impl Leader {
     ) {
         let has_memory = LazyCell::new(|| has_memory(group, cx));
         writes.retain(singles, |write| match *write {
-            // Whether a hold defers a payment depends on the payer's others, so each of those must be queued before the next is judged.
-            Write::Pay { transfer, .. } => {
-                !has_holds(transfer.from, &self.proposals, &group.shard)
-                    && transfer.id.validate().is_ok()
-                    && !is_ahead(transfer.id, &cx.clock)
-                    && !transfer.is_first_funding()
-                    && self.admitted.is_empty()
-                    && self
-                        .reason_to_defer(transfer, Terms::NONE, Absence::default(), Manner::default(), group, cx)
-                        .is_none()
-            }
+            Write::Pay { transfer, .. } => self.is_plain(transfer, group, cx),
             Write::Open { .. } => *has_memory && self.archiving.admits(1, group, &cx.archive, &cx.quotas, &cx.env),
         });
         self.proposals.push_writes(writes);
@@ -156,91 +104,6 @@ impl Leader {
             self.placement.count_read(call.ask.0.key(), &reads.origin.caller(call));
         }
         self.proposals.push_reads(reads);
-    }
-
-    fn pay(
-        &mut self,
-        transfer: Transfer,
-        terms: &Terms,
-        request: &PendingRequest,
-        group: &Group,
-        cx: &Context,
-    ) -> Result<Command, Answer> {
-        let (payee, absence) = (request.checked.unwrap_or(Payee::Unchecked), request.absence);
-        let is_new = || group.shard.is_new(transfer.from, transfer.id, absence);
-        // A key that an earlier version took still gets its first outcome.
-        if let Err(invalid) = transfer.id.validate()
-            && is_new()
-        {
-            return Err(Answer::Invalid(invalid.to_string()));
-        }
-        // Only a repeat could be applied, so nothing else is worth an entry.
-        if request.is_unanswered() && is_new() {
-            return Err(Answer::Retry(Unavailable::Unreachable));
-        }
-        let manner = Manner {
-            keeps_breakdown: !terms.fees.is_empty() && cx.env.format >= Format::V5,
-            passes_pause: self.admitted.contains(&(transfer.from, transfer.id)),
-            ..Manner::default()
-        };
-        if let Some(reason) = self.reason_to_defer(transfer, terms, absence, manner, group, cx) {
-            return Err(Answer::Retry(reason));
-        }
-        if matches!(request.op, Op::Data(DataOp::Pay(_))) && manner == Manner::default() {
-            return Ok(match transfer.is_first_funding() && cx.env.format >= Format::V5 {
-                true => Command::Fund { transfer: transfer.into(), payee, absence },
-                false => Command::Pay { transfer, payee, absence },
-            });
-        }
-        let instruction = Box::new(Instruction { transfer, terms: terms.clone() });
-        if terms.has_hidden_effects() && cx.env.format >= Format::V5 {
-            let remembered = group.shard.remembered_outcome(transfer.from, transfer.id).filter(Record::is_rebuilt);
-            if let Some(debit) = remembered.map(Box::new).or_else(|| request.rebuilt.clone()) {
-                return Ok(Command::CompleteRebuilt { instruction, debit });
-            }
-        }
-        let findings = request.findings.clone().unwrap_or_default();
-        Ok(match manner == Manner::default() {
-            true => Command::PayWith { instruction, payee, absence, findings },
-            false => Command::PayAs { instruction, payee, absence, findings, manner },
-        })
-    }
-
-    /// Why a transfer must be tried again later. A repeat never must: it adds no receipt and no history.
-    fn reason_to_defer(
-        &mut self,
-        transfer: Transfer,
-        terms: &Terms,
-        absence: Absence,
-        manner: Manner,
-        group: &Group,
-        cx: &Context,
-    ) -> Option<Unavailable> {
-        let (shard, env) = (&group.shard, &cx.env);
-        let others = terms.legs(transfer).map(|leg| leg.to.key()).filter(|&payee| !shard.serves(payee));
-        let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
-        let reason = if latest.is_some_and(|latest| date > latest) {
-            Unavailable::FutureId
-        } else if shard.pause_defers(transfer.from.key(), terms, manner) {
-            // Its token is not charged for this refusal, so it must cost no entry.
-            Unavailable::Paused
-        } else if cx.clock.is_tied() {
-            Unavailable::Crowded
-        } else if Some(date) > cx.clock.latest().or_else(|| cx.clock.kept()) {
-            // Only this key must wait. `NoOwner` would make its caller take the whole shard for down.
-            Unavailable::Crowded
-        } else if awaits_expiry(transfer, terms, &mut self.proposals, shard, &cx.clock) {
-            Unavailable::Crowded
-        } else if takes_memory(transfer.from, terms, shard) && !has_memory(group, cx) {
-            Unavailable::OutOfMemory
-        } else if let Err(reason) = self.receipts.admit(others, shard.receipts(), env) {
-            reason
-        } else if !self.archiving.admits(max_records_of(terms), group, &cx.archive, &cx.quotas, env) {
-            Unavailable::ArchiveBehind
-        } else {
-            return None;
-        };
-        shard.is_new(transfer.from, transfer.id, absence).then_some(reason)
     }
 }
 
@@ -256,14 +119,8 @@ fn may_open(account: AccountId, request: &PendingRequest, group: &Group, cx: &Co
     }
 }
 
-/// Whether the transfer opens a hold, or is the payer's first under a cap's name.
-#[inline]
-fn takes_memory(payer: AccountId, terms: &Terms, shard: &Shard) -> bool {
-    terms.opens_hold().is_some() || terms.rules().cap.as_ref().is_some_and(|cap| !shard.has_cap(payer, &cap.name))
-}
-
 /// Whether the shard may open another account or hold. A follower must apply whatever is committed, so the leader refuses for it.
-fn has_memory(group: &Group, cx: &Context) -> bool {
+pub(super) fn has_memory(group: &Group, cx: &Context) -> bool {
     let roster = group.consensus.roster();
     !cx.quotas.restraint(roster).refuses_accounts && !roster.members().any(|member| cx.is_out_of_memory(&member.addr))
 }

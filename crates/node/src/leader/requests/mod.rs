@@ -9,6 +9,7 @@
 mod admin;
 mod answers;
 mod data;
+mod payments;
 mod peer;
 
 use ledger::{AccountId, Command};

@@ -1,7 +1,7 @@
 //! Takes what other shards ask: deliveries, the steps of a handoff, and the cuts of audits and backups.
 
 use ledger::{Command, Handoff, Step};
-use wire::{Answer, Format, Op, PeerOp, Unavailable};
+use wire::{Answer, Op, PeerOp, Unavailable};
 
 use crate::{
     context::{Context, PendingRequest},
@@ -38,7 +38,7 @@ impl Leader {
                 let taking = shard.taking().filter(|taking| taking.handoff() == handoff);
                 let parcel =
                     taking.map_or_else(|| (**parcel).clone(), |it| self.parcel_dedup.admit(handoff, it.next(), parcel));
-                let is_patch = *is_sealed && parcel.opens && cx.env.format >= Format::V5;
+                let is_patch = *is_sealed && parcel.opens;
                 Ok(if is_patch { Step::Patch { handoff, parcel } } else { Step::Import { handoff, parcel } }.into())
             }
             PeerOp::Load(_) => Err(self.placement.report_load(group, &mut cx.placing())),

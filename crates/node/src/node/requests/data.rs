@@ -1,7 +1,7 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{AccountId, ClearCap, Currency, Query, Shard, Transfer, TransferId};
-use wire::{Answer, DataOp, Denial, Format, Op};
+use ledger::{AccountId, Currency, Query, Shard, Transfer, TransferId};
+use wire::{Answer, DataOp, Denial, Op};
 
 use super::{admission::Sender, dispatch::local_owner};
 use crate::{
@@ -16,7 +16,6 @@ impl Node {
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
             DataOp::Routes => return self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, View::Routes)),
             DataOp::Cluster => Answer::Cluster(self.cluster()),
-            DataOp::ClearCap(_) if self.cx.env.format < Format::V5 => Answer::Conflict(ClearCap::NEEDS_UPGRADE.into()),
             DataOp::WhoLeads { key, known } => {
                 return self.with_inquiries(|it, evidence, env| it.take(sender.caller, key, known, evidence, env));
             }

@@ -41,8 +41,8 @@ fn lead_with_a_hold(group: &mut Group, at: Timestamp) -> Hold {
     let (currency, amount): (Currency, _) = ("PNY".parse().unwrap(), 5.try_into().unwrap());
     let (id, account) = (TransferId::new(at, 1), AccountId::reserve(currency));
     let hold = Hold { id, account, amount, expires_in: 1.try_into().unwrap() };
-    let (instruction, absence) = (Instruction::from(hold).into(), Absence::default());
-    let opening = Command::PayWith { instruction, payee: Payee::Unchecked, absence, findings: Default::default() };
+    let (instruction, absence) = (Instruction::from(hold), Absence::default());
+    let opening = Command::pay_with(instruction, Payee::Unchecked, absence, Default::default(), Default::default());
     group.shard.apply_all(
         at,
         vec![Command::Issue { currency, supply: 1_000_000.try_into().unwrap() }, opening],
@@ -97,9 +97,11 @@ fn push_payment(instruction: Instruction, proposals: &mut Proposals) {
         wire::Relay::No,
         Duration::ZERO,
     );
-    let (instruction, payee, absence) = (instruction.into(), Payee::Unchecked, Absence::default());
-    proposals
-        .push(Command::PayWith { instruction, payee, absence, findings: Default::default() }, Waiter::Caller(request));
+    let (payee, absence) = (Payee::Unchecked, Absence::default());
+    proposals.push(
+        Command::pay_with(instruction, payee, absence, Default::default(), Default::default()),
+        Waiter::Caller(request),
+    );
 }
 
 fn payment(hold: Hold, serial: u128) -> Transfer {

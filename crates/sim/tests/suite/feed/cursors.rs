@@ -58,10 +58,7 @@ impl Ledger {
     fn pay(&mut self, from: AccountId, to: AccountId, amount: u64) {
         let id = TransferId::new(Timestamp(self.files.len() as u64 + 1), self.rng.random());
         let transfer = Transfer { id, from, to, amount: amount.try_into().unwrap() };
-        self.run(
-            from.key(),
-            Command::Pay { transfer, payee: Payee::Holds("PNY".parse().unwrap()), absence: Absence::default() },
-        );
+        self.run(from.key(), Command::pay(transfer, Payee::Holds("PNY".parse().unwrap()), Absence::default()));
     }
 
     fn pay_some(&mut self, count: usize) {

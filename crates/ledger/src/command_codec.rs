@@ -1,0 +1,121 @@
+//! The bytes of commands.
+//!
+//! **Invariant:** a row of the table never changes, and a new one goes at the end. The samples of each format pin the rows.
+//!
+//! Six rows pay, and only this file knows them apart. A payment takes the shortest that can hold it, so it needs format 6 only if its
+//! [`Manner`] does.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{
+    Absence, AccountId, Amount, ArchiveMark, ClearCap, Collected, Command, Currency, Delivery, FileId, Findings,
+    Instruction, Key, Manner, Opener, Payee, Payment, Portion, Record, SetFrozen, Span, Step, Stream, Timing, Transfer,
+    TransferId, Watermark,
+};
+
+/// Names a variant, as a pattern or as a value.
+macro_rules! variant {
+    ($type:ident [$($variant:tt)*]) => { $type::$($variant)* };
+}
+
+types::table! {
+    Command as "Command" {
+        0 Issue { currency: Currency, supply: Amount } in Command,
+        1 Open { account: AccountId, currency: Currency } in Command,
+        2 Pay { transfer: Transfer, payee: Payee, absence: Absence },
+        3 SetFrozen(change: SetFrozen) in Command,
+        4 Deliver(delivery: Arc<Delivery>) in Command,
+        5 Acknowledge { stream: Stream, numbers: Vec<u64> } in Command,
+        6 Level(watermarks: Vec<Watermark>) in Command,
+        7 Handoff(step: Box<Step>) in Command,
+        8 Cut(number: u64) in Command,
+        9 Archived(file: FileId, collected: Collected) in Command,
+        10 Forget(spans: Vec<Span>) in Command,
+        11 Mark(mark: ArchiveMark) in Command,
+        12 Compare(mark: ArchiveMark) in Command,
+        13 PayWith { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings },
+        14 ReleaseHold { account: AccountId, id: TransferId } in Command,
+        15 ExpireHolds(accounts: Vec<AccountId>) in Command,
+        16 AcknowledgeGaps { stream: Stream, gaps: Vec<u64> } in Command,
+        17 OpenTimedHold { instruction: Box<Instruction>, absence: Absence },
+        18 TimeHolds(timings: Vec<(AccountId, TransferId, Timing)>) in Command,
+        19 IssueAs { currency: Currency, supply: Amount, opener: Opener } in Command,
+        20 OpenAs { account: AccountId, currency: Currency, opener: Opener } in Command,
+        21 BeginEra(era: u16) in Command,
+        22 Load(portion: Box<Portion>) in Command,
+        23 ClearCap(order: Box<ClearCap>) in Command,
+        24 Resume(key: Key) in Command,
+        25 CompleteRebuilt { instruction: Box<Instruction>, debit: Box<Record> } in Command,
+        26 Fund { transfer: Transfer, payee: Payee, absence: Absence },
+        27 PayAs { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Flags },
+        28 PayInManner { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Manner },
+    }
+    write {
+        Command::Pay(Payment { transfer, payee, absence, details: None }) => Flat::Pay { transfer, payee, absence },
+        Command::Pay(it @ Payment { transfer, payee, absence, .. }) if it.manner() == funding() =>
+            Flat::Fund { transfer, payee, absence },
+        Command::Pay(it @ Payment { payee, absence, .. }) if it.manner() == Manner::default() =>
+            Flat::PayWith { instruction: &instruction(it), payee, absence, findings: it.findings() },
+        Command::Pay(it @ Payment { payee, absence, .. }) if it.manner().fits_format_5() =>
+            Flat::PayAs { instruction: &instruction(it), payee, absence, findings: it.findings(), manner: &it.manner().into() },
+        Command::Pay(it @ Payment { payee, absence, .. }) =>
+            Flat::PayInManner { instruction: &instruction(it), payee, absence, findings: it.findings(), manner: &it.manner() },
+    }
+    read {
+        Flat::Pay { transfer, payee, absence } => Command::pay(transfer, payee, absence),
+        Flat::Fund { transfer, payee, absence } => {
+            Command::pay_with(transfer.into(), payee, absence, Findings::default(), funding())
+        },
+        Flat::OpenTimedHold { instruction, absence } => {
+            let manner = Manner { is_timed_hold: true, ..Manner::default() };
+            Command::pay_with(*instruction, Payee::Unchecked, absence, Findings::default(), manner)
+        },
+        Flat::PayWith { instruction, payee, absence, findings } => {
+            Command::pay_with(*instruction, payee, absence, findings, Manner::default())
+        },
+        Flat::PayAs { instruction, payee, absence, findings, manner } => {
+            Command::pay_with(*instruction, payee, absence, findings, manner.into())
+        },
+        Flat::PayInManner { instruction, payee, absence, findings, manner } => {
+            Command::pay_with(*instruction, payee, absence, findings, manner)
+        },
+    }
+}
+
+fn instruction(payment: &Payment) -> Box<Instruction> {
+    Box::new(Instruction { transfer: payment.transfer, terms: payment.terms().clone() })
+}
+
+fn funding() -> Manner {
+    Manner { is_first_funding: true, ..Manner::default() }
+}
+
+/// The part of a [`Manner`] that the row `PayAs` holds.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Manner")]
+struct Flags {
+    keeps_breakdown: bool,
+    passes_pause: bool,
+    is_timed_hold: bool,
+}
+
+impl From<Manner> for Flags {
+    fn from(Manner { keeps_breakdown, passes_pause, is_timed_hold, .. }: Manner) -> Flags {
+        Flags { keeps_breakdown, passes_pause, is_timed_hold }
+    }
+}
+
+impl From<Flags> for Manner {
+    fn from(Flags { keeps_breakdown, passes_pause, is_timed_hold }: Flags) -> Manner {
+        Manner { keeps_breakdown, passes_pause, is_timed_hold, ..Manner::default() }
+    }
+}
+
+impl Manner {
+    /// Whether a payment in this manner takes a row that format 5 has.
+    fn fits_format_5(self) -> bool {
+        self == funding() || self == Flags::from(self).into()
+    }
+}

@@ -1,0 +1,67 @@
+//! The one command that pays, whatever its terms and manner.
+
+use crate::{Absence, Applied, Findings, Payee, Refusal, Terms, Transfer, books::Books};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Payment {
+    pub transfer: Transfer,
+    pub payee: Payee,
+    /// What look-ups have proved of its id. An id that cannot have been forgotten needs none.
+    pub absence: Absence,
+    /// A plain transfer has none. They are boxed, so that they do not make it larger.
+    pub details: Option<Box<Details>>,
+}
+
+/// All that sets a payment apart from a plain transfer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Details {
+    pub terms: Terms,
+    pub findings: Findings,
+    pub manner: Manner,
+}
+
+types::extensible! {
+    /// What a transfer's proposer has decided about it. A field after the first four may be set only from format 6 on.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Manner {
+        /// Each of its credits gets its [`Breakdown`](crate::Breakdown).
+        pub keeps_breakdown: bool,
+        /// An operator has let its key through a salvage's pause, as one that had been confirmed.
+        pub passes_pause: bool,
+        /// It opens a hold whose date has not been confirmed, and which gets a timer.
+        pub is_timed_hold: bool,
+        /// It is a load's, and has no terms. The payee must be served here, and it is rejected if that one's balance has ever changed.
+        pub is_first_funding: bool,
+    }
+}
+
+impl Payment {
+    #[inline]
+    pub fn terms(&self) -> &Terms {
+        self.details.as_ref().map_or(Terms::NONE, |it| &it.terms)
+    }
+
+    #[inline]
+    pub fn findings(&self) -> &Findings {
+        self.details.as_ref().map_or(Findings::NONE, |it| &it.findings)
+    }
+
+    #[inline]
+    pub fn manner(&self) -> Manner {
+        self.details.as_ref().map(|it| it.manner).unwrap_or_default()
+    }
+}
+
+impl Books<'_> {
+    pub(crate) fn take_payment(mut self, payment: &Payment) -> Result<Applied, Refusal> {
+        let &Payment { transfer, payee, absence, .. } = payment;
+        self.manner = payment.manner();
+        if self.manner.is_timed_hold {
+            self.open_timed_hold(transfer, payment.terms(), absence)
+        } else if self.manner.is_first_funding {
+            self.fund(transfer, payee, absence)
+        } else {
+            self.pay(transfer, payment.terms(), payee, absence, payment.findings())
+        }
+    }
+}

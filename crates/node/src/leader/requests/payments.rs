@@ -1,0 +1,175 @@
+//! Admits payments and new holds.
+//!
+//! **Invariant:** one rule admits every payment, whether it comes alone, in a bundle, or after a check of the clocks.
+
+use ledger::{Absence, AccountId, Command, Instruction, Manner, Payee, Record, Shard, Terms, Transfer, max_records_of};
+use wire::{Answer, Unavailable};
+
+use super::data::has_memory;
+use crate::{
+    context::{Context, PendingRequest},
+    group::Group,
+    holds::{
+        confirmations::is_ahead,
+        expiry::{awaits_expiry, has_holds},
+    },
+    leader::Leader,
+    payments::timeouts::FUTURE_TOLERANCE,
+};
+
+/// What a payment must wait for before it can be admitted.
+enum Wait {
+    /// Whether a hold is overdue must be judged by a reading of the clocks from after the request was sent.
+    Turn,
+    ClockCheck,
+}
+
+impl Leader {
+    pub(super) fn take_payment(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
+        let (transfer, terms) = request.op.payment().expect("the request is not a payment");
+        match self.wait_of(transfer, terms, cx.env.is_in_turn, group, cx) {
+            Some(Wait::Turn) => cx.returned.push(request),
+            Some(Wait::ClockCheck) => {
+                self.confirmations.push(transfer.id, request, cx.hints.nodes().len(), &cx.clock, &mut cx.env)
+            }
+            None => self.propose_payment(request, false, group, cx),
+        }
+    }
+
+    /// Queues the transfers and new holds that have waited for a check of the clocks.
+    pub(in crate::leader) fn queue_confirmed(&mut self, group: &Group, cx: &mut Context) {
+        while let Some((request, is_confirmed)) = self.confirmations.pop(&mut cx.clock, &mut cx.env) {
+            self.propose_payment(request, is_confirmed, group, cx);
+        }
+    }
+
+    /// Whether a transfer that has no terms can stay in its bundle, since it would be proposed at once, and as it is.
+    #[inline]
+    pub(super) fn is_plain(&mut self, transfer: Transfer, group: &Group, cx: &Context) -> bool {
+        // Whether a hold defers a payment depends on the payer's others, so each of those must be queued before the next is judged.
+        self.wait_of(transfer, Terms::NONE, false, group, cx).is_none()
+            && self.admit(transfer, Terms::NONE, Absence::default(), group, cx).is_ok_and(|it| it == Manner::default())
+    }
+
+    /// Whether a command that is queued or proposed may open a hold of this account.
+    pub fn is_opening_hold(&mut self, account: AccountId) -> bool {
+        self.proposals.unapplied(account).new_holds > 0
+    }
+
+    #[inline]
+    fn wait_of(
+        &self,
+        transfer: Transfer,
+        terms: &Terms,
+        is_in_turn: bool,
+        group: &Group,
+        cx: &Context,
+    ) -> Option<Wait> {
+        if !is_in_turn && has_holds(transfer.from, &self.proposals, &group.shard) {
+            return Some(Wait::Turn);
+        }
+        (terms.opens_hold().is_some() || is_ahead(transfer.id, &cx.clock)).then_some(Wait::ClockCheck)
+    }
+
+    fn propose_payment(&mut self, request: PendingRequest, is_date_confirmed: bool, group: &Group, cx: &mut Context) {
+        let (transfer, terms) = request.op.payment().expect("the request is not a payment");
+        let command = self.admit(transfer, terms, request.absence, group, cx).and_then(|manner| {
+            let is_timed_hold = terms.opens_hold().is_some() && !is_date_confirmed;
+            command_for(transfer, terms, Manner { is_timed_hold, ..manner }, &request, &group.shard)
+        });
+        self.propose_or_answer(command, request, &mut cx.env);
+    }
+
+    /// The manner in which a transfer may be proposed now, or else its answer.
+    #[inline]
+    fn admit(
+        &mut self,
+        transfer: Transfer,
+        terms: &Terms,
+        absence: Absence,
+        group: &Group,
+        cx: &Context,
+    ) -> Result<Manner, Answer> {
+        // A key that an earlier version took still gets its first outcome.
+        if let Err(invalid) = transfer.id.validate()
+            && group.shard.is_new(transfer.from, transfer.id, absence)
+        {
+            return Err(Answer::Invalid(invalid.to_string()));
+        }
+        let passes_pause = self.admitted.contains(&(transfer.from, transfer.id));
+        let manner = Manner {
+            keeps_breakdown: !terms.fees.is_empty(),
+            passes_pause,
+            is_first_funding: transfer.is_first_funding() && terms.is_empty() && !passes_pause,
+            ..Manner::default()
+        };
+        self.reason_to_defer(transfer, terms, absence, manner, group, cx)
+            .map_or(Ok(manner), |it| Err(Answer::Retry(it)))
+    }
+
+    /// Why a transfer must be tried again later. A repeat never must: it adds no receipt and no history.
+    fn reason_to_defer(
+        &mut self,
+        transfer: Transfer,
+        terms: &Terms,
+        absence: Absence,
+        manner: Manner,
+        group: &Group,
+        cx: &Context,
+    ) -> Option<Unavailable> {
+        let (shard, env) = (&group.shard, &cx.env);
+        let others = terms.legs(transfer).map(|leg| leg.to.key()).filter(|&payee| !shard.serves(payee));
+        let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
+        let reason = if latest.is_some_and(|latest| date > latest) {
+            Unavailable::FutureId
+        } else if shard.pause_defers(transfer.from.key(), terms, manner) {
+            // Its token is not charged for this refusal, so it must cost no entry.
+            Unavailable::Paused
+        } else if cx.clock.is_tied() {
+            Unavailable::Crowded
+        } else if Some(date) > cx.clock.latest().or_else(|| cx.clock.kept()) {
+            // Only this key must wait. `NoOwner` would make its caller take the whole shard for down.
+            Unavailable::Crowded
+        } else if awaits_expiry(transfer, terms, &mut self.proposals, shard, &cx.clock) {
+            Unavailable::Crowded
+        } else if takes_memory(transfer.from, terms, shard) && !has_memory(group, cx) {
+            Unavailable::OutOfMemory
+        } else if let Err(reason) = self.receipts.admit(others, shard.receipts(), env) {
+            reason
+        } else if !self.archiving.admits(max_records_of(terms), group, &cx.archive, &cx.quotas, env) {
+            Unavailable::ArchiveBehind
+        } else {
+            return None;
+        };
+        shard.is_new(transfer.from, transfer.id, absence).then_some(reason)
+    }
+}
+
+/// The command for a transfer that has been admitted.
+fn command_for(
+    transfer: Transfer,
+    terms: &Terms,
+    manner: Manner,
+    request: &PendingRequest,
+    shard: &Shard,
+) -> Result<Command, Answer> {
+    // Only a repeat could be applied, so nothing else is worth an entry.
+    if request.is_unanswered() && shard.is_new(transfer.from, transfer.id, request.absence) {
+        return Err(Answer::Retry(Unavailable::Unreachable));
+    }
+    let instruction = Instruction { transfer, terms: terms.clone() };
+    if terms.has_hidden_effects() {
+        let remembered = shard.remembered_outcome(transfer.from, transfer.id).filter(Record::is_rebuilt);
+        if let Some(debit) = remembered.map(Box::new).or_else(|| request.rebuilt.clone()) {
+            return Ok(Command::CompleteRebuilt { instruction: instruction.into(), debit });
+        }
+    }
+    let (payee, findings) = (request.checked.unwrap_or(Payee::Unchecked), request.findings.as_deref().cloned());
+    Ok(Command::pay_with(instruction, payee, request.absence, findings.unwrap_or_default(), manner))
+}
+
+/// Whether the transfer opens a hold, or is the payer's first under a cap's name.
+#[inline]
+fn takes_memory(payer: AccountId, terms: &Terms, shard: &Shard) -> bool {
+    terms.opens_hold().is_some() || terms.rules().cap.as_ref().is_some_and(|cap| !shard.has_cap(payer, &cap.name))
+}
