@@ -39,6 +39,8 @@ export interface EntriesOptions {
 }
 
 export interface FeedOptions {
+  /** A rehearsal of a restore answers only if this is true, and a live ledger only if it is not. */
+  rehearsal?: boolean;
   /** Only the accounts whose keys start with these bits. */
   prefix?: string;
   /** That of an earlier page for this prefix, or `"now"`. The default is the ledger's beginning. */
@@ -127,16 +129,17 @@ export class Client {
   }
 
   /** One page of the change feed. */
-  async changes({ prefix = "", cursor = "", limit = 1000, waitMs = 0 }: ChangesOptions = {}): Promise<models.Changes> {
+  async changes({ prefix = "", cursor = "", limit = 1000, waitMs = 0, rehearsal }: ChangesOptions = {}): Promise<models.Changes> {
     const nodeWaitMs = Math.floor(Math.min(waitMs, this.#transport.timeoutMs / 2));
-    const target = `/v1/changes?${new URLSearchParams({ prefix, cursor, limit: String(limit), wait_ms: String(nodeWaitMs) })}`;
-    return this.#read(target, CHANGES, "history", nodeWaitMs);
+    const query = new URLSearchParams({ prefix, cursor, limit: String(limit), wait_ms: String(nodeWaitMs) });
+    if (rehearsal) query.set("rehearsal", String(rehearsal));
+    return this.#read(`/v1/changes?${query}`, CHANGES, "history", nodeWaitMs);
   }
 
   /** Every page of the change feed from there on, through any outage. After 2 s with no event, a page is empty. */
-  follow({ prefix, cursor, limit }: FeedOptions = {}): AsyncGenerator<models.Changes> {
+  follow({ prefix, cursor, limit, rehearsal }: FeedOptions = {}): AsyncGenerator<models.Changes> {
     // A generator would read the caller's object only at its first page.
-    return this.#follow({ prefix, cursor, limit });
+    return this.#follow({ prefix, cursor, limit, rehearsal });
   }
 
   async *#follow(options: FeedOptions): AsyncGenerator<models.Changes> {

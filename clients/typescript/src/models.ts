@@ -383,7 +383,7 @@ export interface components {
              *     Payers and payees are 100 at most in all.
              */
             payees?: components["schemas"]["AccountId"][] | null;
-            /** @description The only accounts that it may pay from. Without this, any. Not for an admin. */
+            /** @description The only accounts that it may pay from, open, freeze or read. Without this, any. Not for an admin. */
             payers?: components["schemas"]["AccountId"][] | null;
             /**
              * @description Requests a second, at each node.

@@ -83,6 +83,8 @@ pub struct Client {
     on_behalf_of: TokenId,
     /// Whether that token may read balances.
     may_read: bool,
+    /// Whether the feed that it reads is to be a rehearsal's.
+    pub(crate) reads_rehearsal: bool,
 }
 
 /// Makes calls that all end in one kind of [`Reply`], and unwraps it from each.
@@ -129,6 +131,7 @@ impl Client {
             settle_timeout: DEFAULT_SETTLE_TIMEOUT,
             on_behalf_of: TokenId::NONE,
             may_read: true,
+            reads_rehearsal: false,
         }
     }
 

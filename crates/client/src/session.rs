@@ -54,6 +54,8 @@ pub enum Ask {
     Search(Query),
     /// Ends in [`Reply::Feed`]. A [`Reading`](crate::Reading) makes these.
     Feed(Box<FeedQuery>),
+    /// `Feed`, which only a rehearsal answers.
+    RehearsalFeed(Box<FeedQuery>),
     /// Ends in [`Reply::Opened`]. A [probe](DataOp::ProbeOpen) goes first, and the opening is sent only if that finds no
     /// account. So the call never takes its own earlier attempt for somebody else's.
     Open(AccountId, Currency),
@@ -165,7 +167,7 @@ impl Ask {
             Ask::Search(Query::Statement { .. }) => Kind::Statement,
             Ask::Search(Query::Outcome { .. } | Query::RefundMark { .. }) => Kind::LookedUp,
             Ask::Open(..) | Ask::EnsureOpen(..) | Ask::Issue(..) => Kind::Opened,
-            Ask::Feed(_) => Kind::Feed,
+            Ask::Feed(_) | Ask::RehearsalFeed(_) => Kind::Feed,
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) | Ask::StatusThrough(..) => Kind::Status,
@@ -202,6 +204,7 @@ impl Ask {
             Ask::ReleaseHold(account, id) => (Op::Data(DataOp::ReadHold { account, id }), None),
             Ask::Search(query) => (Op::Data(DataOp::Search(query)), None),
             Ask::Feed(query) => (Op::Data(DataOp::Feed(query)), None),
+            Ask::RehearsalFeed(query) => (Op::Data(DataOp::RehearsalFeed(query)), None),
             Ask::Open(account, currency) => (Op::Data(DataOp::ProbeOpen { account, currency }), None),
             Ask::EnsureOpen(account, currency) => (Op::Data(DataOp::Open { account, currency }), None),
             Ask::Issue(currency, supply) => (Op::Data(DataOp::ProbeIssue { currency, supply }), None),

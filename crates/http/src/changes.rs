@@ -215,7 +215,7 @@ pub fn cursor_lost(rewind: &client::Rewind, advised: &client::RewindByRange) -> 
     });
     let by_range = RewindByRange { ranges: ranges.collect(), cursor: by_range.cursor.to_string() };
     let detail = format!(
-        "the feed was read beyond the backup that this ledger was restored from. Unless this is a rehearsal, drop or undo \
+        "the feed was read beyond the backup that this ledger was restored from. Drop or undo \
          every event that you have {}, or lost and repeated payments will be counted. Then go on from the cursor {}",
         withdrawn_by(advised),
         advised.cursor
@@ -245,9 +245,11 @@ pub fn withdrawn_by(rewind: &client::RewindByRange) -> String {
         ("limit" = Option<u32>, Query, minimum = 1, maximum = 10_000, description = "At most this many; 1000 if left out"),
         ("wait_ms" = Option<u64>, Query, maximum = 9223372036854775807u64,
          description = "With no event to give, wait this long for one, or 15 s if that is less"),
+        ("rehearsal" = Option<bool>, Query, description = "True to read a rehearsal of a restore, and not a live ledger"),
     ),
     responses(
         (status = 200, description = "One page", body = Changes),
+        (status = 409, description = "`rehearsal` does not fit this cluster", body = Problem, content_type = MEDIA_TYPE),
         (status = 410, description = "The cursor is from beyond a restore's cut", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
@@ -258,13 +260,14 @@ pub(crate) async fn get_changes(
     places: Extension<Places>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, Problem> {
-    let (cursor, limit, wait) = read_query(query.as_deref().unwrap_or_default())?;
+    let (cursor, limit, wait, is_rehearsal) = read_query(query.as_deref().unwrap_or_default())?;
+    let client = client.with_rehearsal(is_rehearsal);
     let _claims = places.claim(&caller, client.calls_for_changes(&cursor).await?, limit)?;
     let page = client.changes(&cursor, limit, wait).await;
     if page == Err(FeedError::CursorLost)
         && let Some(rewind) = client.rewind(&cursor).await?
     {
-        return Err(cursor_lost(&rewind, &client::RewindByRange::to(rewind.cursor.clone())));
+        return Err(cursor_lost(&rewind, &rewind.as_one_range()));
     }
     Ok(([(CONTENT_TYPE, "application/json")], page_json(page?).expect("a page is not JSON")))
 }
@@ -306,16 +309,20 @@ fn page_json(mut page: client::Changes) -> io::Result<Vec<u8>> {
     Ok(json)
 }
 
-fn read_query(query: &str) -> Result<(FeedCursor, u32, Duration), Problem> {
-    let refusal =
-        || Problem::invalid("the query takes one each of prefix, cursor, limit (from 1 to 10000) and wait_ms");
-    let names = ["prefix", "cursor", "limit", "wait_ms"];
-    let [prefix, cursor, limit, wait_ms] = parse::query(query, names).ok_or_else(refusal)?;
+fn read_query(query: &str) -> Result<(FeedCursor, u32, Duration, bool), Problem> {
+    let refusal = || {
+        Problem::invalid(
+            "the query takes one each of prefix, cursor, limit (from 1 to 10000), wait_ms and rehearsal (true or false)",
+        )
+    };
+    let names = ["prefix", "cursor", "limit", "wait_ms", "rehearsal"];
+    let [prefix, cursor, limit, wait_ms, rehearsal] = parse::query(query, names).ok_or_else(refusal)?;
     let Ok(limit @ 1..=Reading::MAX_LIMIT) = limit.map_or(Ok(DEFAULT_LIMIT), str::parse) else { return Err(refusal()) };
     let Ok(wait_ms @ 0..) = wait_ms.map_or(Ok(0), str::parse::<i64>) else { return Err(refusal()) };
+    let is_rehearsal = rehearsal.map_or(Ok(false), |text| text.to_ascii_lowercase().parse()).map_err(|_| refusal())?;
     let wait = Duration::from_millis(wait_ms.unsigned_abs());
     let prefix = parse::text("prefix", prefix.unwrap_or_default())?;
-    Ok((read_cursor(prefix, cursor.unwrap_or_default())?, limit, wait.min(MAX_WAIT)))
+    Ok((read_cursor(prefix, cursor.unwrap_or_default())?, limit, wait.min(MAX_WAIT), is_rehearsal))
 }
 
 pub fn read_cursor(prefix: types::Prefix, text: &str) -> Result<FeedCursor, Problem> {

@@ -19,6 +19,7 @@ use crate::{
     framing::Head,
     history::{Listing, PageQuery},
     holds::{self, Holding, Releasing},
+    input,
     limits::MAX_BATCH_BYTES,
     money::{self, Opening, Payment, Reading},
     openings::{self, Openings},
@@ -88,8 +89,16 @@ impl FastPath {
             FastPath::Statement(_) => ENTRIES,
         };
         let key = || parse::key(head.values("idempotency-key"));
+        let headers = head.headers.iter().map(|header| header.name);
         let admitted = |caller| {
             let request = match self {
+                _ if let Err(problem) = input::check_head(head.method, route, head.uri.query(), headers) => {
+                    Request::Refused(match self {
+                        FastPath::Pay | FastPath::Hold => problem.of_transfer(),
+                        FastPath::Batch => problem.of_batch("the request"),
+                        _ => problem,
+                    })
+                }
                 FastPath::Pay => Request::Pay(key()),
                 FastPath::Batch => Request::Batch { is_streamed: batch::wants_lines(head) },
                 FastPath::Openings => Request::Openings,
@@ -115,6 +124,7 @@ pub struct Admitted {
 
 /// What its head has said.
 enum Request {
+    Refused(Problem),
     Pay(Result<TransferId, Problem>),
     Batch { is_streamed: bool },
     Openings,
@@ -134,13 +144,17 @@ impl Admitted {
     /// A request that is refused has made no call.
     pub fn start(self, body: Result<&[u8], Problem>, load: &mut Load, call: impl Calls) -> Result<Job, Problem> {
         let Admitted { caller, request } = self;
+        if matches!(request, Request::Release(_) | Request::Read(_) | Request::Statement(..)) {
+            input::check_unread(body.clone()?)?;
+        }
         let work = match request {
+            Request::Refused(problem) => return Err(problem),
             Request::Pay(key) => Work::Pay(money::post_transfer(&caller, body?, key?, load, call)?),
             Request::Batch { is_streamed } => Work::Batch(batch::post_batch(&caller, body, is_streamed, load, call)?),
             Request::Openings => Work::Openings(openings::post_accounts(&caller, body, load, call)?),
             Request::Hold(key) => Work::Hold(holds::post_hold(&caller, body?, key?, load, call)?),
             Request::Release(release) => Work::Release(Releasing::start(&caller, release, load, call)?),
-            Request::Read(account) => Work::Read(Reading::start(account, load, call)?),
+            Request::Read(account) => Work::Read(Reading::start(&caller, account, load, call)?),
             Request::Open(account) => Work::Open(Opening::permit(&caller, account, body?)?.start(load, call)?),
             Request::Statement(account, query) => {
                 Work::Statement(Listing::start(caller.clone(), account, query?, load, call)?)

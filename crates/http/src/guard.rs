@@ -18,15 +18,16 @@ use std::{
 use access::{ConnectionPermit, Keyring, Refusal, TokenState};
 use axum::{
     Extension, Router,
-    body::HttpBody,
-    extract::{FromRequestParts, MatchedPath, Request},
+    body::{Bytes, HttpBody},
+    extract::{FromRequest, FromRequestParts, MatchedPath, Request},
     http::{HeaderMap, Method, StatusCode, header::AUTHORIZATION, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
 };
 use client::Client;
 use utoipa::openapi::{
-    Content, OpenApi, Ref, ResponseBuilder,
+    Content, OpenApi, PathItem, Ref, ResponseBuilder,
+    path::Operation,
     security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
 };
 use wire::{Denial, Fingerprint, Op, Scope, Secret, TokenId};
@@ -34,6 +35,7 @@ use wire::{Denial, Fingerprint, Op, Scope, Secret, TokenId};
 use crate::{
     Arrival, Problem,
     framing::Head,
+    input,
     problem::MEDIA_TYPE,
     timeouts::{TOKENS_POLL, TOKENS_TIMEOUT, answer_in_time},
 };
@@ -64,13 +66,16 @@ enum Need {
     Nothing,
     /// Any valid token. The handler checks its [`Caller`] against the accounts in the request.
     Token,
+    /// The scope `read`. The handler checks that the token may read the account.
+    Reader,
+    /// This scope, of a token that [is not limited to some accounts](wire::Grant::has_for_all).
     Scope(Scope),
 }
 
 fn need(method: &str, path: &str) -> Need {
     match (if method == "HEAD" { "GET" } else { method }, path) {
         ("GET", "/" | "/dashboard/{file}" | "/healthz" | "/readyz" | "/servez" | "/openapi.json") => Need::Nothing,
-        ("GET", "/v1/accounts/{id}" | "/v1/accounts/{id}/entries") => Need::Scope(Scope::Read),
+        ("GET", "/v1/accounts/{id}" | "/v1/accounts/{id}/entries") => Need::Reader,
         ("GET", "/v1/shards" | "/v1/audit" | "/v1/status" | "/metrics") => Need::Scope(Scope::Read),
         ("GET", "/v1/nodes" | "/v1/fleet" | "/v1/policy") => Need::Scope(Scope::Read),
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT" | "PATCH", "/v1/accounts/{id}") => Need::Token,
@@ -99,7 +104,7 @@ fn weight(need: &Need, path: &str) -> u32 {
     match (need, path) {
         // The handler of a batch or a refill spends for all its transfers at once: a part spent here could leave nothing for the rest.
         (Need::Token, "/v1/transfers/batch" | "/v1/accounts/batch") | (Need::Scope(Scope::Reserve), _) => 0,
-        (Need::Scope(Scope::Read), path) if path != "/v1/accounts/{id}" => Op::HEAVY,
+        (Need::Reader | Need::Scope(Scope::Read), path) if path != "/v1/accounts/{id}" => Op::HEAVY,
         (Need::Nothing | Need::Scope(Scope::Feed), _) => Op::HEAVY,
         _ => 1,
     }
@@ -119,13 +124,12 @@ impl utoipa::Modify for Description {
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
         api.components.get_or_insert_default().add_security_scheme("token", bearer);
         for (path, item) in &mut api.paths.paths {
-            let methods = [Method::GET, Method::PUT, Method::POST, Method::PATCH, Method::DELETE];
-            let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete];
-            for (method, operation) in methods.iter().zip(operations) {
-                let (operation, scope) = match (operation, need(method.as_str(), path)) {
-                    (None, _) | (_, Need::Nothing) => continue,
-                    (Some(operation), Need::Token) => (operation, None),
-                    (Some(operation), Need::Scope(scope)) => (operation, Some(scope.to_string())),
+            for (method, operation) in operations(item) {
+                let scope = match need(method, path) {
+                    Need::Nothing => continue,
+                    Need::Token => None,
+                    Need::Reader => Some(Scope::Read.to_string()),
+                    Need::Scope(scope) => Some(scope.to_string()),
                 };
                 operation.security = Some(vec![SecurityRequirement::new("token", scope)]);
                 operation.responses.responses.extend(REFUSALS.map(|(status, meaning)| {
@@ -135,6 +139,13 @@ impl utoipa::Modify for Description {
             }
         }
     }
+}
+
+/// A described path's operations, each with its method.
+pub(crate) fn operations(item: &mut PathItem) -> impl Iterator<Item = (&'static str, &mut Operation)> {
+    let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete];
+    let all = ["GET", "PUT", "POST", "PATCH", "DELETE"].into_iter().zip(operations);
+    all.filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
 }
 
 /// Every request must come with its connection's [`ConnectionAuth`], in an `Arc`, and its [`Arrival`] as extensions.
@@ -176,7 +187,10 @@ async fn guard(mut request: Request, next: Next) -> Response {
                 request.extensions_mut().insert(caller);
             }
             let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
-            let response = answer_in_time(arrival, next.run(request)).await.into_response();
+            let response = match understood(request, route).await {
+                Ok(request) => answer_in_time(arrival, next.run(request)).await.into_response(),
+                Err(problem) => problem.into_response(),
+            };
             connection.is_revoking_itself.store(false, SeqCst);
             if let Some(token) = connection.caller().filter(|_| is_read) {
                 charge_for_answer(&token, response.body().size_hint().lower());
@@ -189,6 +203,19 @@ async fn guard(mut request: Request, next: Next) -> Response {
         tokio::time::sleep(delay).await;
     }
     response
+}
+
+/// Gives the request back, unless it asks for something that its route would not read.
+async fn understood(request: Request, route: Option<&str>) -> Result<Request, Problem> {
+    let Some(route) = route else { return Ok(request) };
+    let (method, headers) = (request.method().as_str(), request.headers().keys().map(|name| name.as_str()));
+    input::check_head(method, route, request.uri().query(), headers)?;
+    if input::reads_body(method, route) {
+        return Ok(request);
+    }
+    let (head, body) = request.into_parts();
+    input::check_unread(&Bytes::from_request(Request::new(body), &()).await?)?;
+    Ok(Request::from_parts(head, Default::default()))
 }
 
 /// Charges the request to its token. Gives that token, unless the route needs none.
@@ -215,7 +242,8 @@ async fn authorize(
 fn charge(token: Arc<TokenState>, need: &Need, route: &str) -> Result<Arc<TokenState>, Problem> {
     token.spend(weight(need, route))?;
     match *need {
-        Need::Scope(scope) if !token.grant.has(scope) => Err(Denial::Forbidden.into()),
+        Need::Reader if !token.grant.has(Scope::Read) => Err(Denial::Forbidden.into()),
+        Need::Scope(scope) if !token.grant.has_for_all(scope) => Err(Denial::Forbidden.into()),
         _ => Ok(token),
     }
 }

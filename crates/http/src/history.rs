@@ -44,10 +44,12 @@ use crate::{
 )]
 pub async fn get_entries(
     CallersClient(client): CallersClient,
+    caller: Caller,
     id: Segment,
     RawQuery(query): RawQuery,
 ) -> Result<Json<view::Statement>, Problem> {
     let (id, (period, limit, from)) = (parse::text("id", &id?)?, parse::page(query.as_deref().unwrap_or_default())?);
+    caller.permit(&Op::Data(DataOp::Read(id)))?;
     view_of(id, client.statement_in(id, period, limit, from).await).map(Json)
 }
 
@@ -75,6 +77,7 @@ impl Listing {
         load: &mut Load,
         mut call: impl Calls,
     ) -> Result<Listing, Problem> {
+        caller.permit(&Op::Data(DataOp::Read(account)))?;
         load.check_room_for_one().map_err(Error::Unknown)?;
         let listing = Listing { caller, account, query, began: load.now, found: None };
         call(0, listing.ask_from(query.2));

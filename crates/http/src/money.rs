@@ -145,8 +145,13 @@ impl Opening {
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn get_account(CallersClient(client): CallersClient, id: Segment) -> Result<Json<view::Account>, Problem> {
+pub async fn get_account(
+    CallersClient(client): CallersClient,
+    caller: Caller,
+    id: Segment,
+) -> Result<Json<view::Account>, Problem> {
     let id = parse::text("id", &id?)?;
+    caller.permit(&Op::Data(DataOp::Read(id)))?;
     view_of(id, client.account(id).await).map(Json)
 }
 
@@ -161,7 +166,13 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    pub fn start(id: AccountId, load: &mut Load, mut call: impl Calls) -> Result<Reading, Problem> {
+    pub fn start(
+        caller: &TokenState,
+        id: AccountId,
+        load: &mut Load,
+        mut call: impl Calls,
+    ) -> Result<Reading, Problem> {
+        caller.permit(&Op::Data(DataOp::Read(id)))?;
         load.check_room_for_one().map_err(Error::Unknown)?;
         call(0, Ask::Read(id));
         Ok(Reading { id, found: None })

@@ -305,8 +305,7 @@ fn batch_by_transfer(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
 /// The value of each of these names, where an empty one is the same as none. None if the query repeats a name, or has another.
 pub(crate) fn query<'a, const N: usize>(query: &'a str, names: [&str; N]) -> Option<[Option<&'a str>; N]> {
     let mut values = [None; N];
-    for pair in query.split_terminator('&') {
-        let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+    for (name, value) in crate::input::pairs(query) {
         if values[names.iter().position(|known| *known == name)?].replace(value).is_some() {
             return None;
         }

@@ -45,7 +45,7 @@ pub struct NewToken {
     pub name: String,
     #[schema(value_type = Vec<schema::Scope>, min_items = 1, example = json!(["pay"]))]
     pub scopes: Vec<String>,
-    /// The only accounts that it may pay from. Without this, any. Not for an admin.
+    /// The only accounts that it may pay from, open, freeze or read. Without this, any. Not for an admin.
     #[schema(value_type = Option<Vec<schema::AccountId>>, min_items = 1, max_items = 100)]
     pub payers: Option<Vec<String>>,
     /// The only accounts that it may pay, with a transfer or with a fee. Without this, any. Not for an admin.

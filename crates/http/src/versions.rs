@@ -7,7 +7,7 @@ use axum::{extract::FromRequestParts, http::request::Parts};
 use serde::Serialize;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::Problem;
+use crate::{Problem, input};
 
 #[derive(Debug, Serialize, ToSchema)]
 pub(crate) struct Version {
@@ -44,14 +44,10 @@ pub(crate) struct Named {
 impl<S: Sync> FromRequestParts<S> for Named {
     type Rejection = Problem;
 
-    /// The rest of the query is passed over.
     async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Named, Problem> {
-        let pairs = request.uri.query().unwrap_or_default().split('&').map(|it| it.split_once('=').unwrap_or((it, "")));
-        match Vec::from_iter(pairs.filter(|(name, _)| *name == "version").map(|(_, text)| read(text)))[..] {
-            [] => Err(Problem::no_version(subject(request.uri.path()))),
-            [Some(version)] => Ok(Named { version }),
-            _ => Err(Problem::invalid("version: give it once, just as it was read")),
-        }
+        let named = input::pairs(request.uri.query().unwrap_or_default()).find(|(name, _)| *name == "version");
+        let (_, text) = named.ok_or_else(|| Problem::no_version(subject(request.uri.path())))?;
+        Ok(Named { version: read(text).ok_or_else(|| Problem::invalid("version: give it just as it was read"))? })
     }
 }
 

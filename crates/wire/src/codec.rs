@@ -90,6 +90,7 @@ table! {
         45 Resume(key: Key) in AdminOp,
         46 Admit(request: Box<(AccountId, TransferId)>) in AdminOp,
         47 Paused in AdminOp,
+        48 RehearsalFeed(query: Box<FeedQuery>) in DataOp,
     }
     write {
         Op::Peer(op) => Flat::Peer(op),

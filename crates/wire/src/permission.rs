@@ -5,10 +5,22 @@ use types::{AccountId, Instruction, Outcome, Query, QueryResult, Record, Terms, 
 use crate::{AdminOp, Answer, DataOp, Denial, Fingerprint, Grant, Intent, NodesDigest, Op, Scope, TokenId};
 
 impl Grant {
+    fn covers(&self, account: AccountId) -> bool {
+        self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
+    }
+
+    /// Whether it has the scope and is not limited to some accounts, as anything that shows or changes the whole ledger needs.
+    pub fn has_for_all(&self, scope: Scope) -> bool {
+        self.has(scope) && self.payers.is_none()
+    }
+
+    fn may_read(&self, account: AccountId) -> bool {
+        self.has(Scope::Read) && self.covers(account)
+    }
+
     /// A wallet takes this scope, and an account that serves a reserve takes `Reserve`.
     fn may_use(&self, account: AccountId, scope: Scope) -> bool {
-        self.has(if account.serves_reserve() { Scope::Reserve } else { scope })
-            && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
+        self.has(if account.serves_reserve() { Scope::Reserve } else { scope }) && self.covers(account)
     }
 
     fn may_pay_from(&self, account: AccountId) -> bool {
@@ -32,21 +44,21 @@ impl Grant {
     /// or the opening of a hold, which names no payee and no balance.
     pub fn may_see(&self, record: &Record) -> bool {
         let Instruction { transfer, terms } = record.request();
-        self.has(Scope::Read) || terms.opens_hold().is_some() || self.may_make(transfer, &terms)
+        self.may_read(transfer.from) || terms.opens_hold().is_some() || self.may_make(transfer, &terms)
     }
 
     fn may_freeze(&self, account: AccountId) -> bool {
         // A refill freezes and thaws its currency's logbook.
         (self.has(Scope::Freeze) || account.is_logbook())
             && (self.has(Scope::Reserve) || !account.serves_reserve())
-            && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
+            && self.covers(account)
     }
 
     /// It has no catch-all, so nobody can add an operation without saying who may ask it.
     pub fn allows(&self, op: &Op) -> bool {
         match op {
             Op::Data(op) => self.allows_data(op),
-            Op::Admin(op) => self.has(op.scope()),
+            Op::Admin(op) => self.has_for_all(op.scope()),
             Op::Peer(_) => false,
         }
     }
@@ -64,9 +76,9 @@ impl Grant {
             DataOp::ProbeFrozen(probe) => self.may_freeze(probe.account),
             // It is part of paying, and of looking up an outcome.
             DataOp::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
-            DataOp::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
-            DataOp::Read(_) | DataOp::Search(Query::Statement { .. }) => self.has(Scope::Read),
-            DataOp::Feed(_) => self.has(Scope::Feed),
+            DataOp::Search(Query::Outcome { payer, .. }) => self.may_read(*payer) || self.may_pay_from(*payer),
+            DataOp::Read(account) | DataOp::Search(Query::Statement { account, .. }) => self.may_read(*account),
+            DataOp::Feed(_) | DataOp::RehearsalFeed(_) => self.has_for_all(Scope::Feed),
             DataOp::ClearCap(_) => self.has(Scope::Admin),
             DataOp::Issue { .. } | DataOp::ProbeIssue { .. } | DataOp::IssueAs { .. } => self.has(Scope::Admin),
             DataOp::Search(Query::RefundMark { .. }) => false,
@@ -136,7 +148,11 @@ impl Op {
         match self {
             Op::Data(DataOp::PayWith(instruction)) => 1 + instruction.terms.fees.len() as u32,
             Op::Data(DataOp::Routes | DataOp::Search(Query::Statement { .. })) => Op::HEAVY,
-            Op::Data(DataOp::Feed(query)) if !matches!(query.want, Want::Present | Want::News) => Op::HEAVY,
+            Op::Data(DataOp::Feed(query) | DataOp::RehearsalFeed(query))
+                if !matches!(query.want, Want::Present | Want::News) =>
+            {
+                Op::HEAVY
+            }
             Op::Admin(NodeRecords | Status | StatusAndFacts | StatusOf(_) | Census | Audit) => Op::HEAVY,
             _ => 1,
         }

@@ -87,7 +87,7 @@ impl Op {
     }
 
     pub fn feed_query(&self) -> Option<FeedQuery> {
-        if let Op::Data(DataOp::Feed(query)) = self { Some(**query) } else { None }
+        if let Op::Data(DataOp::Feed(query) | DataOp::RehearsalFeed(query)) = self { Some(**query) } else { None }
     }
 
     /// The opening or the issue that follows this probe, by this call. Any other operation stays as it is.

@@ -133,26 +133,36 @@ class Calls:
             query["cursor"] = cursor
 
     async def changes(
-        self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000, wait_ms: int = 0
+        self,
+        *,
+        prefix: str = "",
+        cursor: str | None = None,
+        limit: int = 1000,
+        wait_ms: int = 0,
+        rehearsal: bool = False,
     ) -> models.Changes:
         """One page of the change feed, from an earlier page's cursor, from `"now"`, or from the beginning.
 
         With no event to give it waits for one, up to `wait_ms` or half of the client's timeout.
+        A rehearsal of a restore answers only with `rehearsal`, and a live ledger only without.
         """
         wait_ms = int(min(wait_ms, 1000 * self._transport.timeout / 2))
         query = urlencode({"prefix": prefix, "cursor": cursor or "", "limit": limit, "wait_ms": wait_ms})
+        query += "&rehearsal=true" if rehearsal else ""
         answer = await self._transport.send("GET", f"/v1/changes?{query}", _CHANGES, lane="history", node_wait=wait_ms / 1000)
         return cast(models.Changes, answer.body)
 
     async def follow(
-        self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000
+        self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000, rehearsal: bool = False
     ) -> AsyncGenerator[models.Changes, None]:
         """Every page of the change feed from there on, through any outage. After 2 s with no event, a page is empty."""
         while True:
             try:
                 # A retry from `now` starts later than the first attempt did, so that one must not wait.
                 wait_ms = 0 if cursor == "now" else _FOLLOWER_WAIT_MS
-                page = await self.changes(prefix=prefix, cursor=cursor, limit=limit, wait_ms=wait_ms)
+                page = await self.changes(
+                    prefix=prefix, cursor=cursor, limit=limit, wait_ms=wait_ms, rehearsal=rehearsal
+                )
             except NoAnswer:
                 continue
             cursor = page["cursor"]

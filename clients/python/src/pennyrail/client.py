@@ -115,17 +115,27 @@ class Client:
         yield from _blocking(self._calls.entries(account, since=since, until=until, page_size=page_size))
 
     def changes(
-        self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000, wait_ms: int = 0
+        self,
+        *,
+        prefix: str = "",
+        cursor: str | None = None,
+        limit: int = 1000,
+        wait_ms: int = 0,
+        rehearsal: bool = False,
     ) -> models.Changes:
         """One page of the change feed, from an earlier page's cursor, from `"now"`, or from the beginning.
 
         With no event to give it waits for one, up to `wait_ms` or half of the client's timeout.
+        A rehearsal of a restore answers only with `rehearsal`, and a live ledger only without.
         """
-        return run_blocking(self._calls.changes(prefix=prefix, cursor=cursor, limit=limit, wait_ms=wait_ms))
+        page = self._calls.changes(prefix=prefix, cursor=cursor, limit=limit, wait_ms=wait_ms, rehearsal=rehearsal)
+        return run_blocking(page)
 
-    def follow(self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000) -> Iterator[models.Changes]:
+    def follow(
+        self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000, rehearsal: bool = False
+    ) -> Iterator[models.Changes]:
         """Every page of the change feed from there on, through any outage. After 2 s with no event, a page is empty."""
-        yield from _blocking(self._calls.follow(prefix=prefix, cursor=cursor, limit=limit))
+        yield from _blocking(self._calls.follow(prefix=prefix, cursor=cursor, limit=limit, rehearsal=rehearsal))
 
 
 def _blocking(items: AsyncGenerator[T, None]) -> Iterator[T]:

@@ -388,7 +388,7 @@ class NewToken(TypedDict):
     """
     payers: NotRequired[list[AccountId] | None]
     """
-    The only accounts that it may pay from. Without this, any. Not for an admin.
+    The only accounts that it may pay from, open, freeze or read. Without this, any. Not for an admin.
     """
     rate: NotRequired[int | None]
     """

@@ -17,6 +17,8 @@ pub struct FeedCursor {
     pub(super) source: Source,
     /// The latest era that any shard has shown.
     pub(super) era: u16,
+    /// Where a chain from `now` began. The chain has no event from before it.
+    pub(super) start: FeedTime,
     /// They cover the prefix in key order. Each is what is left to read of the last window.
     /// A stored cursor may have one for each shard, so any number is taken. A server charges for each.
     pub(super) stretches: Vec<Stretch>,
@@ -30,7 +32,8 @@ pub(super) enum Source {
     Cluster(#[serde(with = "postcard::fixint::le")] u64),
 }
 
-/// Consumers store this, so it may only gain variants.
+/// Consumers store this, so it may only gain variants. The start of a chain from `now` follows it, where an earlier version
+/// passes over it.
 #[derive(Serialize, Deserialize)]
 enum Packed {
     First { prefix: Prefix, source: Source, era: u16, stretches: Vec<PackedStretch> },
@@ -49,7 +52,7 @@ impl FeedCursor {
     /// Before the first event of the accounts under this prefix.
     pub fn beginning(prefix: Prefix) -> FeedCursor {
         let all = Stretch { keys: prefix.into(), since: FeedTime::START, until: FeedTime::START, head: None };
-        FeedCursor { prefix, source: Source::Beginning, era: 0, stretches: vec![all] }
+        FeedCursor { prefix, source: Source::Beginning, era: 0, start: FeedTime::START, stretches: vec![all] }
     }
 
     /// After the events that have been committed when it is used.
@@ -88,7 +91,8 @@ impl FeedCursor {
 
     fn unpack(bytes: &[u8]) -> Option<FeedCursor> {
         let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(bytes))?;
-        let Packed::First { prefix, source, era, stretches: packed } = postcard::from_bytes(bytes).ok()?;
+        let (Packed::First { prefix, source, era, stretches: packed }, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let start = if rest.is_empty() { FeedTime::START } else { postcard::from_bytes(rest).ok()? };
         let (mut stretches, mut since) = (Vec::<Stretch>::new(), 0);
         for it in packed {
             let keys = KeyRange { first: Key(it.first.reverse_bits() ^ prefix.first().0), last: prefix.last() };
@@ -102,7 +106,7 @@ impl FeedCursor {
             stretches.push(Stretch { keys, since: FeedTime(since), until: FeedTime(it.until ^ since), head });
         }
         let is_possible = !stretches.is_empty() && stretches.iter().all(|stretch| stretch.is_possible());
-        is_possible.then_some(FeedCursor { prefix, source, era, stretches })
+        is_possible.then_some(FeedCursor { prefix, source, era, start, stretches })
     }
 }
 
@@ -112,7 +116,7 @@ fn checksum(bytes: &[u8]) -> [u8; 4] {
 
 impl fmt::Display for FeedCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let &FeedCursor { prefix, source, era, .. } = self;
+        let &FeedCursor { prefix, source, era, start, .. } = self;
         let pack = |before: &mut u64, &Stretch { keys, since: FeedTime(since), until, head }| {
             Some(PackedStretch {
                 first: (keys.first.0 ^ prefix.first().0).reverse_bits(),
@@ -122,7 +126,9 @@ impl fmt::Display for FeedCursor {
             })
         };
         let packed = Packed::First { prefix, source, era, stretches: self.stretches.iter().scan(0, pack).collect() };
-        let mut bytes = postcard::to_stdvec(&packed).expect("a cursor could not be encoded");
+        let bytes =
+            if start == FeedTime::START { postcard::to_stdvec(&packed) } else { postcard::to_stdvec(&(packed, start)) };
+        let mut bytes = bytes.expect("a cursor could not be encoded");
         bytes.extend(checksum(&bytes));
         f.write_str(&BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }

@@ -35,6 +35,22 @@ pub struct Follower {
 }
 
 impl Client {
+    /// A handle that reads a rehearsal's feed and refuses a live ledger's, or else, like any new client, the other way round.
+    /// Give a rehearsal only a copy of a consumer's cursor and results.
+    pub fn with_rehearsal(&self, is_rehearsal: bool) -> Client {
+        let mut client = self.clone();
+        client.reads_rehearsal = is_rehearsal;
+        client
+    }
+
+    async fn call_feed(&self, asks: Vec<Ask>) -> Vec<Reply> {
+        let addressed = |ask| match ask {
+            Ask::Feed(query) if self.reads_rehearsal => Ask::RehearsalFeed(query),
+            ask => ask,
+        };
+        self.call(asks.into_iter().map(addressed).collect()).await
+    }
+
     /// Up to `limit` events from the cursor on, and 10,000 at most. With none to give, it waits up to `wait` for one.
     pub async fn changes(&self, cursor: &FeedCursor, limit: u32, wait: Duration) -> Result<Changes, FeedError> {
         let (began, client) = (Instant::now(), self.with_timeout(Reading::ROUND_TIMEOUT));
@@ -49,7 +65,7 @@ impl Client {
             let routes = self.driver.map(self.timeout).await.map_err(Error::from)?;
             let asks = reading.asks(&routes, began.elapsed());
             let is_watching = matches!(asks.first(), Some(Ask::Feed(query)) if query.want == Want::News);
-            let replies = if is_watching { client.until_news(asks).await } else { client.call(asks).await };
+            let replies = if is_watching { client.until_news(asks).await } else { client.call_feed(asks).await };
             if reading.absorb(replies, began.elapsed())? {
                 return reading.finish();
             }
@@ -62,7 +78,7 @@ impl Client {
     /// What to undo after [`FeedError::CursorLost`], and where to go on. None if this ledger was not restored from the cursor's.
     pub async fn rewind(&self, cursor: &FeedCursor) -> Result<Option<Rewind>, Error> {
         let ask = |query| async move {
-            match self.call(vec![Ask::Feed(Box::new(query))]).await.pop() {
+            match self.call_feed(vec![Ask::Feed(Box::new(query))]).await.pop() {
                 Some(Reply::Feed(answer)) => answer.map(|answer| *answer),
                 _ => unreachable!("each ask has its own kind of reply"),
             }
@@ -101,7 +117,7 @@ impl Client {
     /// The first reply that has news or has failed answers for all.
     async fn until_news(&self, asks: Vec<Ask>) -> Vec<Reply> {
         let (count, quiet) = (asks.len(), Reply::Feed(Ok(FeedAnswer::News(false).into())));
-        let mut calls = FuturesUnordered::from_iter(asks.into_iter().map(|ask| self.call(vec![ask])));
+        let mut calls = FuturesUnordered::from_iter(asks.into_iter().map(|ask| self.call_feed(vec![ask])));
         while let Some(mut replies) = calls.next().await {
             if let Some(reply @ Reply::Feed(_)) = replies.pop().filter(|reply| *reply != quiet) {
                 return vec![reply; count];

@@ -351,6 +351,9 @@ impl Reading {
                 part.finish();
             }
         }
+        if source == Source::Now {
+            self.cursor.start = until;
+        }
         if !is_judged {
             self.cursor.era = self.parts.iter().filter_map(|part| Some(part.present?.time.era())).max().unwrap_or(0);
         }

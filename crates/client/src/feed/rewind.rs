@@ -4,7 +4,8 @@
 //! balance. No id can make up for either, so the consumer goes back to a time that both ledgers share.
 //!
 //! **Invariant:** of the events that the old chain gave, those dated before `since` are exactly the events before the new cursor.
-//! The same holds for each range of a [`RewindByRange`].
+//! The same holds for each range of a [`RewindByRange`]. A chain from `now` is given none of the old ledger's events from before
+//! its start, and all that the new ledger has made, whatever their dates.
 
 use types::{FeedAnswer, FeedQuery, FeedTime, Key, KeyRange, Prefix, Stretch, Timestamp, Want};
 
@@ -14,12 +15,15 @@ use super::{
 };
 use crate::{Error, Unknown};
 
+/// A cursor has room for as many ranges that are behind as for those that are down.
+const MAX_RANGES: usize = 2 * MAX_GAPS + 1;
+
 /// Takes a consumer from the feed of an ended cluster to that of the one that was restored from it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rewind {
     /// Every event of the old chain that is dated this or later is withdrawn. Drop or undo those.
     pub since: Timestamp,
-    /// It gives what this ledger has in their place, and no event that is kept. The old cluster takes it too.
+    /// It gives what this ledger has in their place, and no event that is kept.
     pub cursor: FeedCursor,
     /// Use it in place of both if a salvage has lacked a file, since this ledger cannot give that file's events again.
     pub by_range: RewindByRange,
@@ -44,13 +48,18 @@ impl RewindByRange {
         self.ranges.iter().any(|&(keys, since)| keys.contains(key) && date >= since)
     }
 
-    /// The one that goes back to a [`Rewind`]'s cursor.
-    pub fn to(cursor: FeedCursor) -> RewindByRange {
+    /// The one that withdraws what this cursor gives.
+    fn to(cursor: FeedCursor) -> RewindByRange {
         RewindByRange { ranges: cursor.stretches.iter().map(|it| (it.keys, it.since.date())).collect(), cursor }
     }
 }
 
 impl Rewind {
+    /// Its `since` and its `cursor`, as one range.
+    pub fn as_one_range(&self) -> RewindByRange {
+        RewindByRange { ranges: vec![(self.cursor.prefix.into(), self.since)], cursor: self.cursor.clone() }
+    }
+
     /// Whether this ledger may lack the old one's events of this date of the account with this key. It withdraws some others too.
     pub fn is_beyond_cut(&self, key: Key, date: Timestamp) -> bool {
         self.cuts.iter().any(|&(keys, cut)| keys.contains(key) && date >= cut.date())
@@ -74,13 +83,47 @@ impl Rewind {
             cuts.push((KeyRange { last: present.last, ..stretch.keys }, present.shared));
             unasked = stretch.split_after(present.last).1;
         }
-        let places = places(&old.stretches, &cuts);
+        let rewind = Rewind::to_cuts(old, cluster, cuts, &mut ask).await?;
+        if rewind.cursor.stretches.iter().all(|stretch| stretch.since >= old.start) {
+            return Ok(Some(rewind));
+        }
+        let mut floors = rewind.cuts.clone();
+        for (keys, floor) in &mut floors {
+            if *floor < old.start {
+                let stretch = Stretch { keys: *keys, ..whole(prefix, FeedTime::START, FeedTime::START) };
+                let FeedAnswer::Inherited(end) =
+                    ask(FeedQuery { cluster: ancestor, stretch, want: Want::Inherited }).await?
+                else {
+                    return Err(Unknown::Misunderstood.into());
+                };
+                *floor = end.max(*floor);
+            }
+            *floor = old.start.min(*floor);
+        }
+        let [cursor, by_range] = [&rewind.cursor, &rewind.by_range.cursor].map(|it| raised(it, &floors, cluster));
+        // After a rewind to the beginning, dates do not show which events are withdrawn.
+        Ok(Some(match rewind.since {
+            Timestamp(0) => {
+                Rewind { cursor, by_range: RewindByRange { cursor: by_range, ..rewind.by_range }, ..rewind }
+            }
+            _ => Rewind { since: cursor.start.date(), cursor, by_range: RewindByRange::to(by_range), ..rewind },
+        }))
+    }
+
+    /// The rewind of a chain from the beginning, to this `cluster`.
+    async fn to_cuts<F: Future<Output = Result<FeedAnswer, Error>>>(
+        old: &FeedCursor,
+        cluster: u64,
+        cuts: Vec<Cut>,
+        mut ask: impl FnMut(FeedQuery) -> F,
+    ) -> Result<Rewind, Error> {
+        let (prefix, places) = (old.prefix, places(&old.stretches, &cuts));
         let time = places.iter().map(|it| it.since).min().expect("a cursor has no stretch");
 
         // An event shows its date and not its era. If some date is on the wrong side of this one, only the beginning is safe.
         let by_range = RewindByRange::to(FeedCursor::beginning(prefix));
         let to_the_beginning =
-            Ok(Some(Rewind { since: Timestamp(0), cursor: by_range.cursor.clone(), by_range, cuts: cuts.clone() }));
+            Ok(Rewind { since: Timestamp(0), cursor: by_range.cursor.clone(), by_range, cuts: cuts.clone() });
         if time.era() == 0 || old.stretches.iter().any(|stretch| stretch.reach().era() > time.era()) {
             return to_the_beginning;
         }
@@ -95,26 +138,18 @@ impl Rewind {
                 };
             }
         }
-        let at = |stretches| FeedCursor { prefix, source: old.source, era: time.era(), stretches };
+        let at = |stretches| FeedCursor { era: time.era(), stretches, ..*old };
         let cursor = at(vec![whole(prefix, time, time)]);
-        // A cursor has room for as many ranges that are behind as for those that are down.
-        let by_range = RewindByRange::to(if places.len() <= 2 * MAX_GAPS + 1 { at(places) } else { cursor.clone() });
-        Ok(Some(Rewind { since: time.date(), cursor, by_range, cuts }))
+        let by_range = RewindByRange::to(if places.len() <= MAX_RANGES { at(places) } else { cursor.clone() });
+        Ok(Rewind { since: time.date(), cursor, by_range, cuts })
     }
 }
 
 /// Where each range of keys goes on. If all were read beyond their cuts, as after a plain restore, they go back to one time, which
 /// is simpler to undo.
 fn places(read: &[Stretch], cuts: &[Cut]) -> Vec<Stretch> {
-    let mut parts = Vec::new();
-    for mut rest in read.iter().copied().map(Some) {
-        while let Some(stretch) = rest {
-            let (keys, cut) = cuts[cuts.partition_point(|(keys, _)| keys.last < stretch.keys.first)];
-            let part;
-            (part, rest) = stretch.split_after(keys.last);
-            parts.push((part, Some(cut).filter(|&cut| cut < part.since)));
-        }
-    }
+    let parts =
+        Vec::from_iter(divided(read, cuts).into_iter().map(|(it, cut)| (it, Some(cut).filter(|&cut| cut < it.since))));
     let common = parts.iter().map(|&(_, passed)| passed).min().flatten();
     let mut places = Vec::from_iter(parts.into_iter().map(|(part, passed)| {
         let time = common.or(passed).unwrap_or(part.since);
@@ -122,6 +157,38 @@ fn places(read: &[Stretch], cuts: &[Cut]) -> Vec<Stretch> {
     }));
     places.dedup_by(|next, one| join(one, *next));
     places
+}
+
+/// The stretches, parted where the ranges end, each with its range's time.
+fn divided(stretches: &[Stretch], ranges: &[Cut]) -> Vec<(Stretch, FeedTime)> {
+    let mut parts = Vec::new();
+    for mut rest in stretches.iter().copied().map(Some) {
+        while let Some(stretch) = rest {
+            let (keys, time) = ranges[ranges.partition_point(|(keys, _)| keys.last < stretch.keys.first)];
+            let part;
+            (part, rest) = stretch.split_after(keys.last);
+            parts.push((part, time));
+        }
+    }
+    parts
+}
+
+/// The cursor with no key before its floor. A floor may be beyond the cut, so the cursor is the new `cluster`'s.
+fn raised(cursor: &FeedCursor, floors: &[Cut], cluster: u64) -> FeedCursor {
+    let mut stretches = Vec::from_iter(divided(&cursor.stretches, floors).into_iter().map(|(part, floor)| {
+        let time = part.since.max(floor);
+        Stretch { since: time, until: time, ..part }
+    }));
+    stretches.dedup_by(|next, one| join(one, *next));
+    // If they are too many for a cursor, neighbours share the earliest of their places.
+    let earliest = |run: &[Stretch]| {
+        let keys = KeyRange { last: run[run.len() - 1].keys.last, ..run[0].keys };
+        Some(Stretch { keys, ..*run.iter().min_by_key(|it| it.since)? })
+    };
+    let stretches = Vec::from_iter(stretches.chunks(stretches.len().div_ceil(MAX_RANGES)).filter_map(earliest));
+    let start = stretches.iter().map(|it| it.since).min().expect("a cursor has no stretch");
+    let era = stretches.iter().map(|it| it.since.era()).fold(cursor.era, u16::max);
+    FeedCursor { prefix: cursor.prefix, source: Source::Cluster(cluster), era, start, stretches }
 }
 
 fn whole(prefix: Prefix, since: FeedTime, until: FeedTime) -> Stretch {

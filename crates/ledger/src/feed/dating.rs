@@ -19,6 +19,11 @@ fn ending(cluster: u64) -> Stream {
     Stream(Key(cluster | 1))
 }
 
+/// The time before which all of the keys' records were made by this cluster is kept as this stream's cursor.
+fn inheritance(cluster: u64) -> Stream {
+    Stream(Key(types::mix(cluster) | 1))
+}
+
 fn has_stepped_back(at: Timestamp, present: Timestamp) -> bool {
     at != Timestamp(0) && at.plus(MAX_DATE_CORRECTION) < present
 }
@@ -94,6 +99,21 @@ impl Shard {
         if let Some(served) = self.served() {
             self.cursors.raise(ending(cluster), served, committed.lowest(PRESENT, served).max(1));
         }
+    }
+
+    /// Notes that every record so far was made by that cluster, and moves the present past them all.
+    pub fn end_inheritance(&mut self, cluster: u64) {
+        if let Some(served) = self.served()
+            && self.present != FeedTime::START
+        {
+            self.set_present(self.present.next());
+            self.cursors.raise(inheritance(cluster), served, self.present.0);
+        }
+    }
+
+    /// Every record of these keys before this was made by that cluster. After a salvage, some of that one's may be missing.
+    pub(crate) fn inherited_from(&self, cluster: u64, keys: Prefix) -> FeedTime {
+        self.shared_with(cluster, keys).max(FeedTime(self.cursors.lowest(inheritance(cluster), keys)))
     }
 
     /// The first of these keys, as far as they left that cluster at one time. A merge may have joined ranges that did not.

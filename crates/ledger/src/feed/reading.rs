@@ -55,6 +55,9 @@ impl Shard {
                 let present = Present { last: keys.last, cluster, time: self.present, latest, shared };
                 return FeedProgress::Done(FeedAnswer::Present(present));
             }
+            Want::Inherited => {
+                return FeedProgress::Done(FeedAnswer::Inherited(self.inherited_from(query.cluster, keys.cover())));
+            }
             _ if query.cluster != cluster => return FeedProgress::Done(FeedAnswer::OtherCluster),
             _ if self.present < stretch.until => return FeedProgress::NotYet,
             Want::Window => None,

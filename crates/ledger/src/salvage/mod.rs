@@ -186,6 +186,7 @@ fn attempt<E: Evidence>(
     pieces.allow_for_steps(archived.era, now);
     pairing::check_tails(&pieces, evidence)?;
     let replayed = replay::replay(&mut pieces, &archived.late, evidence)?;
+    pieces.end_inheritance(ending.cluster, archived.era);
     let mut report = SalvageReport { replayed: replayed.len() as u64, ..SalvageReport::default() };
     report.unreadable.extend(archived.unreadable);
     gaps::allow_for(&report.unreadable, &mut pieces, baseline, now, evidence).map_err(Setback::Failed)?;

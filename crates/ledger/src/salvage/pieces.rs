@@ -194,6 +194,16 @@ impl Pieces {
         }
     }
 
+    /// Notes that the records so far are the old cluster's, at their old feed times or later. That may not hold for a tail
+    /// that was overwritten, or for a record of a later era than its piece.
+    pub fn end_inheritance(&mut self, cluster: u64, archived_era: u16) {
+        for piece in self.all.iter_mut().filter(|piece| !self.unproven_tails.contains(&piece.source)) {
+            if archived_era <= piece.shard.shared_with(cluster, piece.prefix).era().max(1) {
+                piece.shard.end_inheritance(cluster);
+            }
+        }
+    }
+
     /// `archived_era` is the latest of any file.
     pub fn allow_for_steps(&mut self, archived_era: u16, now: Timestamp) {
         let era = self.all.iter().map(|piece| piece.shard.present().era()).fold(archived_era, u16::max);

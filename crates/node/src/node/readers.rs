@@ -53,7 +53,7 @@ impl Node {
             (Some(replica), &Op::Data(DataOp::Search(query))) => {
                 self.cx.search_at_cost(query, request, &replica.group.shard)
             }
-            (Some(replica), Op::Data(DataOp::Feed(query))) => {
+            (Some(replica), Op::Data(DataOp::Feed(query) | DataOp::RehearsalFeed(query))) => {
                 self.replays.read(**query, request, &replica.group.shard, &mut self.cx.env)
             }
             _ => {

@@ -38,7 +38,7 @@ pub struct Create {
     /// Any of read, open, pay, reserve, freeze, feed and admin
     #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true, value_parser = crate::typed::word)]
     scopes: Vec<String>,
-    /// The only accounts that it may pay from [default: any]
+    /// The only accounts that it may pay from, open, freeze or read [default: any]
     #[arg(long, value_name = "ACCOUNT,...", value_delimiter = ',', value_parser = account)]
     payers: Option<Vec<AccountId>>,
     /// The only accounts that it may pay, with a transfer or with a fee [default: any]

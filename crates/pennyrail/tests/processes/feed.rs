@@ -5,12 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+use client::{FeedError, Wait};
 use serde_json::{Value, json};
 use wire::{Format, Grant, Scope};
 
 use crate::{
     backups::{back_up, forgetful, rehearse, said},
-    harness::{Bench, TEST_TIMEOUT, eventually},
+    harness::{Bench, TEST_TIMEOUT, assert_fails, eventually},
     samples::{self, ACCOUNTS},
 };
 
@@ -144,9 +145,9 @@ fn after_a_restore_a_cursor_from_beyond_the_cut_is_refused_by_name() {
 
     let new = rehearse(&old, &name, 1);
     new.pay(4);
-    let (status, problem) = get(&new, 0, &format!("cursor={beyond}"));
+    let (status, problem) = get(&new, 0, &format!("rehearsal=true&cursor={beyond}"));
     assert_eq!((status, &problem["code"]), (410, &json!("cursor_lost")));
-    let (events, _) = catch_up(&new, "limit=2", &before);
+    let (events, _) = catch_up(&new, "rehearsal=true&limit=2", &before);
     let shared = events.iter().filter(|event| lost.iter().any(|it| it["id"] == event["id"]));
     assert_eq!((events.len(), shared.count()), (12, 4));
 }
@@ -162,47 +163,65 @@ fn a_consumer_that_rewinds_as_it_is_told_has_each_event_of_the_restored_ledger_o
 
     let new = rehearse(&old, &name, 1);
     new.pay(1);
-    let refusal = |bench| eventually(|| Some(get(bench, 0, &format!("cursor={beyond}"))).filter(|it| it.0 == 410)).1;
-    let rewind = &refusal(&new)["rewind"];
+    let refusal = |bench, is_rehearsal: bool| {
+        eventually(|| {
+            Some(get(bench, 0, &format!("rehearsal={is_rehearsal}&cursor={beyond}"))).filter(|it| it.0 == 410)
+        })
+        .1
+    };
+    let rewind = &refusal(&new, true)["rewind"];
     events.retain(|event| event["time"].as_str() < rewind["since"].as_str());
     assert!(!events.is_empty(), "{rewind}");
-    events.extend(catch_up(&new, "limit=2", rewind["cursor"].as_str().unwrap()).0);
-    assert_eq!(by_account(events), catch_up(&new, "limit=2", "").0);
-    assert_eq!(refusal(&Bench::start(1))["rewind"], Value::Null);
+    events.extend(catch_up(&new, "rehearsal=true&limit=2", rewind["cursor"].as_str().unwrap()).0);
+    assert_eq!(by_account(events), catch_up(&new, "rehearsal=true&limit=2", "").0);
+    assert_eq!(refusal(&Bench::start(1), false)["rewind"], Value::Null);
 }
 
 #[test]
 fn the_feed_reads_the_archive_of_every_earlier_format() {
     for format in samples::formats().filter(|&format| format < Format::V4) {
         let ledger = samples::restore(&samples::sample(format).join("archive"));
-        assert_entries_are_the_statements(&ledger, &catch_up(&ledger, "limit=10", "").0);
+        assert_entries_are_the_statements(&ledger, &catch_up(&ledger, "rehearsal=true&limit=10", "").0);
     }
 }
 
+/// No id can keep a consumer that undoes nothing from counting such a payment twice. So it must be stopped, and told what to undo.
 #[test]
-#[should_panic(expected = "one payment is counted twice")]
-fn known_bug_590_a_consumer_that_only_skips_ids_counts_a_payment_once_across_a_restore() {
+fn a_consumer_that_has_a_lost_payment_gets_no_event_until_it_rewinds_and_then_counts_it_once() {
     let (old, payment) = (forgetful(1), crate::harness::top_up());
-    let name = back_up(&old);
-    let (new, mut ids) = (rehearse(&old, &name, 1), std::collections::BTreeSet::new());
-    for bench in [&old, &new] {
-        bench.runtime.block_on(bench.client.transfer(payment, client::Wait::Settled)).unwrap();
-        let events = catch_up(bench, "limit=100", "").0;
-        let credits = events.iter().filter(|it| it["transfer"] == payment.id.to_string() && it["amount"] == 1);
-        ids.extend(credits.map(|it| it["id"].to_string()));
+    let new = rehearse(&old, &back_up(&old), 1);
+    [&old, &new].iter().for_each(|it| _ = it.runtime.block_on(it.client.transfer(payment, Wait::Settled)).unwrap());
+    let (mut events, cursor) = catch_up(&old, "limit=100", "");
+
+    let mut follower = new.client.with_rehearsal(true).follow(cursor.parse().unwrap(), 100);
+    let mut refusal = Value::Null;
+    for _ in 0..3 {
+        assert_eq!(new.runtime.block_on(follower.next()), Err(FeedError::CursorLost));
+        let printed = new.run(["changes", "--rehearsal", "--follow", "--cursor", &cursor]);
+        assert!(!printed.status.success() && printed.stdout.is_empty(), "{printed:?}");
+        refusal = get(&new, 0, &format!("rehearsal=true&cursor={cursor}")).1;
+        assert_eq!((&refusal["code"], &refusal["events"]), (&json!("cursor_lost"), &Value::Null));
     }
-    assert!(ids.len() <= 1, "one payment is counted twice");
+    events.retain(|event| event["time"].as_str() < refusal["rewind"]["since"].as_str());
+    events.extend(catch_up(&new, "rehearsal=true", refusal["rewind"]["cursor"].as_str().unwrap()).0);
+    assert_eq!(events.iter().filter(|it| it["transfer"] == payment.id.to_string() && it["amount"] == 1).count(), 1);
 }
 
 #[test]
-#[should_panic(expected = "the live ledger has lost a consumer")]
-fn known_bug_762_a_consumer_that_has_asked_a_rehearsal_once_goes_on_at_the_live_ledger() {
+fn a_feed_answers_only_the_requests_that_are_meant_for_its_kind_of_cluster() {
     let live = Bench::start(1);
     live.pay(1);
     let (_, cursor) = catch_up(&live, "limit=100", "");
     let rehearsal = rehearse(&live, &back_up(&live), 1);
-    let ask = |bench, cursor| eventually(|| Some(get(bench, 0, &format!("cursor={cursor}"))).filter(|it| it.0 != 503));
-    let page = ask(&rehearsal, cursor.clone()).1;
-    let (status, _) = ask(&live, page["cursor"].as_str().map_or(cursor, String::from));
-    assert_ne!(status, 410, "the live ledger has lost a consumer");
+    rehearsal.pay(1);
+    let (events, own) = catch_up(&rehearsal, "rehearsal=true", &cursor);
+    assert_eq!(events.len(), 2);
+    for cursor in ["", "now", &cursor, &own] {
+        for (bench, query, flags) in [(&rehearsal, "", &[][..]), (&live, "&rehearsal=true", &["--rehearsal"])] {
+            assert_eq!(get(bench, 0, &format!("cursor={cursor}{query}")).1["code"], "conflict");
+            let printed = bench.run([&["changes", "--cursor", cursor], flags].concat());
+            assert!(printed.stdout.is_empty());
+            assert_fails(&printed, "check the address");
+        }
+    }
 }

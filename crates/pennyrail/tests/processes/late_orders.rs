@@ -21,7 +21,7 @@ fn an_http_order_or_refill_without_a_version_changes_nothing_and_is_told_where_t
         ("DELETE /v1/nodes/n1/drain", ""),
         ("POST /v1/nodes/n1/release", ""),
         ("DELETE /v1/nodes/n1", ""),
-        ("PATCH /v1/policy?other=1", r#"{"min_nodes": 7}"#),
+        ("PATCH /v1/policy?", r#"{"min_nodes": 7}"#),
         ("PUT /v1/currencies/PNY/cashiers", r#"{"balance": 5}"#),
     ] {
         let (status, problem) = ask(&bench, 0, request, body);

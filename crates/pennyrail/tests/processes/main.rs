@@ -22,6 +22,7 @@ mod feed_consumers;
 mod freezes;
 mod greedy_callers;
 mod harness;
+mod input;
 mod isolation;
 mod keys;
 mod late_orders;

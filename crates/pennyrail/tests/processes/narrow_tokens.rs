@@ -375,8 +375,9 @@ fn a_query_in_the_path_frees_no_payment_from_its_tokens_limits() {
     let bench = start();
     let token = bench.token(grant(&["read"], None)).0;
     let pay = |token| bench.http(0, token, "POST /v1/transfers?amount=2", &as_json(&fare(OPERATOR, 1)).to_string()).0;
-    assert_eq!([pay(&token), pay(&bench.cluster.admin)], [403, 201]);
-    assert_eq!(bench.http(0, &token, "GET /v1/accounts/1001?id=7", "").1["balance"], BALANCE - 1);
+    assert_eq!([pay(&token), pay(&bench.cluster.admin)], [400, 400]);
+    assert_eq!(bench.http(0, &token, "GET /v1/accounts/1001?id=7", "").0, 400);
+    assert_eq!(bench.balance(), BALANCE);
 }
 
 #[test]
@@ -391,4 +392,43 @@ fn a_limit_that_could_not_hold_is_refused() {
     ] {
         assert_fails(&bench.run(format!("token create gate --scopes {options}").split(' ')), reason);
     }
+}
+
+#[test]
+fn a_token_that_is_limited_to_some_accounts_reads_only_those_at_either_port() {
+    let bench = start();
+    let (payment, hold) = (fare(OPERATOR, 1), new_transfer_id());
+    let (id, amount) = (payment.transfer.id, payment.transfer.amount);
+    bench.runtime.block_on(bench.client.transfer(payment, Wait::Settled)).unwrap();
+    let opening = Hold { id: hold, account: wallet(), amount, expires_in: Lifetime::MAX };
+    bench.runtime.block_on(bench.client.hold(opening)).unwrap();
+    for (own, is_allowed) in [(wallet(), true), (OPERATOR.into(), false)] {
+        let (token, _) = bench.token(Grant { payers: Some([own].into()), ..grant(&["read"], None) });
+        let (client, status) = (bench.client_with(&token), |path: &str| bench.http(0, &token, path, "").0);
+        // An escaped id takes the router, and not the fast path.
+        for account in ["1001", "%31001"] {
+            for part in ["", "/entries", &format!("/transfers/{id}"), &format!("/transfers/{hold}")] {
+                let path = format!("GET /v1/accounts/{account}{part}");
+                assert_eq!(status(&path), if is_allowed { 200 } else { 403 }, "{path}");
+            }
+        }
+        for path in ["audit", "status", "shards", "nodes", "fleet", "policy", "currencies/PNY/cashiers/version"] {
+            assert_eq!(status(&format!("GET /v1/{path}")), 403, "{path}");
+        }
+        assert_eq!(status("GET /metrics"), 403);
+        bench.runtime.block_on(async {
+            let forbidden = Some(Error::Denied(Denial::Forbidden));
+            let expected = forbidden.clone().filter(|_| !is_allowed);
+            assert_eq!(client.account(wallet()).await.err(), expected);
+            assert_eq!(client.statement(wallet(), 1, None).await.err(), expected);
+            assert_eq!(client.look_up(wallet(), id).await.err(), expected);
+            assert_eq!(client.look_up(wallet(), hold).await.err(), expected);
+            assert_eq!(client.audit().await.err(), forbidden);
+            assert_eq!(client.status(None).await.err(), forbidden);
+        });
+    }
+    for idle in ["read --payees 7", "read,freeze --max-amount 5"] {
+        assert_fails(&bench.run(format!("token create idle --scopes {idle}").split(' ')), "limit only payments");
+    }
+    assert_fails(&bench.run("token create idle --scopes feed --payers 7".split(' ')), "shows them all");
 }

@@ -51,6 +51,8 @@ pub enum Want {
     Events {
         limit: u32,
     },
+    /// Since format 6.
+    Inherited,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +69,8 @@ pub enum FeedAnswer {
     },
     /// In place of `Events`: the query's cluster is another, or its stretch ends after the present, so the reader must first have its cursor judged.
     OtherCluster,
+    /// Every record of the keys before this was made by the query's cluster. Some of that one's may be missing.
+    Inherited(FeedTime),
 }
 
 /// How some keys stand.

@@ -21,8 +21,10 @@ pub enum DataOp {
     Read(AccountId),
     /// `Found`: a page of a statement, or what became of a transfer. It is linearizable too.
     Search(Query),
-    /// `Feed`.
+    /// `Feed`, or `Conflict` from a rehearsal.
     Feed(Box<FeedQuery>),
+    /// `Feed`, or `Conflict` from any cluster but a rehearsal. Since format 6.
+    RehearsalFeed(Box<FeedQuery>),
 
     /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency.
     Open { account: AccountId, currency: Currency },
@@ -96,7 +98,7 @@ impl DataOp {
             | DataOp::ReleaseHold { account, .. } => Some(account.key()),
             DataOp::ClearCap(order) => Some(order.account.key()),
             DataOp::PayWith(instruction) => Some(instruction.transfer.from.key()),
-            DataOp::Feed(query) => Some(query.stretch.keys.first),
+            DataOp::Feed(query) | DataOp::RehearsalFeed(query) => Some(query.stretch.keys.first),
             DataOp::Search(query) => Some(query.account().key()),
             DataOp::Issue { currency, .. } | DataOp::ProbeIssue { currency, .. } | DataOp::IssueAs { currency, .. } => {
                 Some(AccountId::reserve(*currency).key())

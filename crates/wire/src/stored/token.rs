@@ -55,7 +55,7 @@ pub struct Grant {
     /// For people.
     pub name: String,
     pub scopes: BTreeSet<Scope>,
-    /// The only accounts that it may pay from. With none, any.
+    /// The only accounts that it may pay from, open, freeze or read. With none, any.
     pub payers: Option<BTreeSet<AccountId>>,
     /// The only accounts that it may pay, with a transfer or with a fee. With none, any.
     pub payees: Option<BTreeSet<AccountId>>,
@@ -146,6 +146,18 @@ impl Grant {
         } else {
             Ok(())
         }
+    }
+
+    /// [`validate`](Self::validate), for a token that is yet to be made. It also refuses a limit that would limit nothing.
+    pub fn validate_new(&self) -> Result<(), &'static str> {
+        self.validate()?;
+        if (self.payees.is_some() || self.max_amount.is_some()) && !self.has(Scope::Pay) && !self.has(Scope::Reserve) {
+            return Err(
+                "payees and a largest amount limit only payments, so they need the scope pay or reserve; to limit \
+                        what a token reads, opens or freezes, list its payers",
+            );
+        }
+        Ok(())
     }
 
     pub fn has(&self, scope: Scope) -> bool {

@@ -7,6 +7,7 @@ use wire::{Answer, DataOp, Op, Unavailable};
 
 use crate::{
     context::{Context, LongRead, PendingRequest},
+    feed,
     group::Group,
     leader::Leader,
     payments::bundle::{Bundle, Read, Write},
@@ -28,12 +29,15 @@ impl Leader {
             }
             DataOp::Read(account) | DataOp::ReadHold { account, .. } => return self.read(account, request),
             DataOp::Search(query) => return self.read(query.account(), request),
-            DataOp::Feed(ref query) => {
+            _ if let Some(refusal) = feed::refusal(op, &cx.env) => Err(refusal),
+            DataOp::Feed(ref query) | DataOp::RehearsalFeed(ref query) => {
                 return match query.want {
                     // Past events cannot change, but a leader that has been deposed may have missed the token's revocation.
                     Want::Present | Want::Events { .. } => self.proposals.read(None, request),
                     Want::News => self.watchers.push(request, shard, &mut cx.env),
-                    Want::Window => cx.read_in_turn(request.token, LongRead::Feed(group.id, Box::new(request))),
+                    Want::Window | Want::Inherited => {
+                        cx.read_in_turn(request.token, LongRead::Feed(group.id, Box::new(request)))
+                    }
                 };
             }
             DataOp::Open { account, currency } => {

@@ -49,7 +49,7 @@ fn need_of_data(op: &DataOp) -> Need {
     match op {
         Routes | Cluster => Need::Nothing,
         WhoLeads { .. } => Need::Membership,
-        Pay(_) | PayWith(_) | AwaitCredit { .. } | Read(_) | Search(_) | Feed(_) => Need::Lease,
+        Pay(_) | PayWith(_) | AwaitCredit { .. } | Read(_) | Search(_) | Feed(_) | RehearsalFeed(_) => Need::Lease,
         Open { .. } | ProbeOpen { .. } | OpenAs { .. } => Need::Lease,
         Issue { .. } | ProbeIssue { .. } | IssueAs { .. } => Need::Lease,
         SetFrozen(_) | ProbeFrozen(_) | ReadHold { .. } | ReleaseHold { .. } | ClearCap(_) => Need::Lease,

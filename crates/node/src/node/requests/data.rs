@@ -61,7 +61,9 @@ pub(super) fn is_late(cx: &Context) -> impl Fn(TransferId) -> bool + use<> {
 fn problem(op: &DataOp) -> Option<&'static str> {
     match op.payment() {
         Some((transfer, terms)) => terms.validate(transfer).err().map(|invalid| invalid.0),
-        None if let DataOp::Feed(query) = op => (!query.stretch.is_possible()).then_some("no cursor leads there"),
+        None if let DataOp::Feed(query) | DataOp::RehearsalFeed(query) = op => {
+            (!query.stretch.is_possible()).then_some("no cursor leads there")
+        }
         None => op.opening().and_then(|(account, currency)| problem_of_opening(account, currency)),
     }
 }

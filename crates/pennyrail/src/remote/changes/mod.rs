@@ -33,17 +33,21 @@ pub struct Changes {
     /// Go on until the feed is complete up to this time, as in 2027-01-05T00:00:00Z
     #[arg(long, value_name = "TIME")]
     until: Option<String>,
-    // It is off because only the operator knows that this is no rehearsal, and where else the events went. See
+    // It is off because only the operator knows where else the events went. See
     // journal/decisions/feed-after-a-restore.md.
     /// After a restore, move the withdrawn events out of the output's file, and go on
     #[arg(long)]
     rewind: bool,
+    /// Read a rehearsal of a restore, and not a live ledger. Give it only copies of a consumer's files
+    #[arg(long)]
+    rehearsal: bool,
 }
 
 impl Action for Changes {
     const PRINTS_AS_IT_GOES: bool = true;
 
     async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let client = &client.with_rehearsal(self.rehearsal);
         let (file, output) = (self.cursor_file.map(CursorFile), Output::standard().map_err(cannot_print)?);
         let mut cursor = match file.as_ref().map(|file| file.load(self.prefix)).transpose()?.flatten() {
             Some(stored) => stored,
@@ -85,9 +89,10 @@ impl Action for Changes {
                     };
                     return Err(problem);
                 }
+                // No stored cursor may be beyond events that have left. But only the old cluster's shows a rerun that a rewind is due.
+                let shows_rewind = !chosen.cursor.is_of_other_cluster_than(&cursor);
                 cursor = chosen.cursor.clone();
-                // No stored cursor may be beyond events that have left. The beginning would not show a rerun that a rewind is due.
-                if let Some(file) = file.as_ref().filter(|_| cursor.complete_until().is_some()) {
+                if let Some(file) = file.as_ref().filter(|_| shows_rewind && cursor.complete_until().is_some()) {
                     file.store(&cursor)?;
                 }
                 output.withdraw(&chosen).map_err(cannot_print)?;
@@ -114,7 +119,7 @@ impl Action for Changes {
 
 /// A file loses only what it must. Any other reader drops the events itself, and may not know their accounts' keys.
 fn choose(rewind: &Rewind, output: &Output) -> RewindByRange {
-    if output.can_withdraw() { rewind.by_range.clone() } else { RewindByRange::to(rewind.cursor.clone()) }
+    if output.can_withdraw() { rewind.by_range.clone() } else { rewind.as_one_range() }
 }
 
 async fn rewind(client: &Client, cursor: &FeedCursor, outlasts_outages: bool) -> Result<Option<Rewind>, Error> {

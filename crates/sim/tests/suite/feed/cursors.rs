@@ -327,7 +327,7 @@ fn a_rewind_by_range_reads_no_file_of_a_healthy_shard_again() {
 #[test]
 #[should_panic(expected = "withdrawn events have not come again")]
 fn known_bug_557_a_rewind_to_one_time_needs_no_file_of_a_healthy_shard() {
-    rewind_without_the_healthy_shards_files(|rewind| RewindByRange::to(rewind.cursor));
+    rewind_without_the_healthy_shards_files(|rewind| rewind.as_one_range());
 }
 
 #[test]
@@ -344,15 +344,33 @@ fn no_event_of_a_half_read_window_from_before_the_backup_is_beyond_the_cut() {
 }
 
 #[test]
-#[should_panic(expected = "events from before its start")]
-fn known_bug_636_a_consumer_from_now_rewinds_no_further_than_its_start() {
-    let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::now(Prefix::ROOT));
-    ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
-    ledger.pay_some(100);
-    assert_eq!(ledger.catch_up(&mut cursor, 1000), []);
-    ledger.cluster += 2;
-    let rewind = ledger.rewind(&cursor).by_range;
-    assert!(rewound(&mut ledger, Vec::new(), rewind).is_empty(), "it has events from before its start");
+fn a_consumer_from_now_rewinds_no_further_than_its_start() {
+    // Each bit is a shard whose surviving copy is old. With clocks that step back, a rewind is to the beginning.
+    for (lost, step_back) in [(15, 0), (1, 0), (6, 0), (6, 3_600_000)] {
+        let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::now(Prefix::ROOT));
+        (0..2).for_each(|_| ledger.split_all());
+        let cluster = ledger.cluster;
+        ledger.shards.values_mut().enumerate().filter(|it| lost >> it.0 & 1 == 1).for_each(|it| it.1.end_feed(cluster));
+        ledger.pay_some(100);
+        assert_eq!(ledger.catch_up(&mut cursor, 1000), []);
+        let mut first = cursor.clone();
+        ledger.pay_some(50);
+        for shard in ledger.shards.values_mut() {
+            shard.end_feed(cluster);
+            shard.end_inheritance(cluster);
+        }
+        ledger.now.0 -= step_back;
+        ledger.pay_some(50);
+        let events = ledger.catch_up(&mut cursor, 1000);
+        ledger.pay_some(50);
+        let expected = by_account(ledger.catch_up(&mut first, 1000));
+
+        ledger.cluster += 2;
+        let rewind = ledger.rewind(&cursor.to_string().parse().unwrap());
+        for rewind in [rewind.as_one_range(), rewind.by_range] {
+            assert!(rewound(&mut ledger, events.clone(), rewind) == expected, "{lost:b} lost, {step_back} ms back");
+        }
+    }
 }
 
 #[test]
