@@ -16,7 +16,7 @@ use ledger::Prefix;
 
 use crate::{
     backups::{back_up, rehearse, said},
-    harness::{Bench, PROGRAM, eventually},
+    harness::{Bench, PROGRAM, assert_fails, eventually},
 };
 
 const APPEND: &str = r#""$0" changes --cursor-file cursor >> events.jsonl"#;
@@ -117,13 +117,13 @@ fn after_a_restore_a_file_has_the_restored_ledgers_events_and_no_others() {
     let (new, before) = (rehearse(&old, &name, 1), lines("events.jsonl"));
     said(new.run(["load", "10", "PNY", "--first", "6000", "--balance", "5"]));
 
-    // It may be a rehearsal, and earlier files may have such events too. Nothing is taken back for another ledger's sake.
+    // Earlier files may have such events too. Nothing is taken back for another ledger's sake.
     let lost = "0 --cursor-file cursor0";
     let refusals = [
-        (&new, lost),
-        (&new, &format!("{lost} --json")),
-        (&new, "1 --cursor-file older"),
-        (&with_history(), &format!("{lost} --rewind")),
+        (&new, format!("{lost} --rehearsal")),
+        (&new, format!("{lost} --rehearsal --json")),
+        (&new, "1 --cursor-file older --rehearsal".into()),
+        (&with_history(), format!("{lost} --rewind")),
     ];
     for (bench, options) in refusals {
         let refused = run(bench, &format!(r#""$0" changes --prefix {options} >> events.jsonl"#));
@@ -132,8 +132,9 @@ fn after_a_restore_a_file_has_the_restored_ledgers_events_and_no_others() {
     said(run(&old, both));
     fs::write(old.dir.path().join("events.jsonl.withdrawn"), &before[0][..20]).unwrap();
     // One consumer has its lost cursor, and the other is put back to one that is good.
-    said(run(&new, &format!("cp older cursor1; {}", both.replace("changes", "changes --rewind"))));
-    let (truth, withdrawn) = (sorted_lines(&said(new.run(["changes"]))), lines("events.jsonl.withdrawn"));
+    said(run(&new, &format!("cp older cursor1; {}", both.replace("changes", "changes --rehearsal --rewind"))));
+    let (truth, withdrawn) =
+        (sorted_lines(&said(new.run(["changes", "--rehearsal"]))), lines("events.jsonl.withdrawn"));
     assert_eq!(lines("events.jsonl"), truth);
     assert!(before.iter().all(|line| truth.contains(line) || withdrawn.contains(line)));
     assert!(withdrawn.iter().all(|line| before.contains(line)));
@@ -147,9 +148,9 @@ fn a_file_whose_first_line_is_from_beyond_the_cut_is_rewound_too() {
     said(old.run(["load", "2000", "PNY", "--first", "5000", "--balance", "5"]));
     said(shell(&old, APPEND));
     let new = rehearse(&old, &name, 1);
-    said(shell(&new, &format!("cd {}; {APPEND} --rewind", old.dir.path().display())));
+    said(shell(&new, &format!("cd {}; {APPEND} --rehearsal --rewind", old.dir.path().display())));
     let events = fs::read_to_string(old.dir.path().join("events.jsonl")).unwrap();
-    assert_eq!(sorted_lines(&events), sorted_lines(&said(new.run(["changes"]))));
+    assert_eq!(sorted_lines(&events), sorted_lines(&said(new.run(["changes", "--rehearsal"]))));
 }
 
 #[test]
@@ -211,7 +212,7 @@ fn events_between_the_cursor_and_the_cut_need_no_rewind() {
     old.pay(1);
     said(shell(&old, &format!("{APPEND}; cp older cursor")));
     let new = rehearse(&old, &back_up(&old), 1);
-    said(shell(&new, &format!("cd {}; {APPEND}", old.dir.path().display())));
+    said(shell(&new, &format!("cd {}; {APPEND} --rehearsal", old.dir.path().display())));
 }
 
 #[test]
@@ -222,7 +223,34 @@ fn a_rewind_of_a_file_that_cannot_be_read_fails_and_keeps_its_cursor() {
     old.pay(1);
     said(shell(&old, &format!("{APPEND}; cp cursor before; chmod 200 events.jsonl")));
     let unprivileged = "$([ $(id -u) = 0 ] && echo setpriv --bounding-set=-all --inh-caps=-all)";
-    let line = format!("cd {}; {unprivileged} {APPEND} --rewind", old.dir.path().display());
-    crate::harness::assert_fails(&shell(&rehearse(&old, &name, 1), &line), "let this user read the file");
+    let line = format!("cd {}; {unprivileged} {APPEND} --rehearsal --rewind", old.dir.path().display());
+    assert_fails(&shell(&rehearse(&old, &name, 1), &line), "let this user read the file");
     said(shell(&old, "cmp cursor before"));
+}
+
+#[test]
+#[ignore = "needs unshare"]
+fn a_cursor_file_that_is_mounted_alone_goes_on_or_is_refused_before_any_event() {
+    let bench = with_history();
+    let (events, read) =
+        (said(bench.run(["changes"])), |name| fs::read_to_string(bench.dir.path().join(name)).unwrap());
+    let mounted = |options: &str| {
+        shell(
+            &bench,
+            &format!(r#"touch host cursor; unshare -rm sh -c 'mount --bind {options} host cursor && {APPEND}' "$0""#),
+        )
+    };
+    assert_fails(&mounted("-o ro"), "--cursor-file cursor");
+    assert_eq!(read("events.jsonl"), "");
+    fs::write(bench.dir.path().join("host"), "\n".repeat(500)).unwrap();
+    (0..3).for_each(|_| _ = said(mounted("")));
+    assert_eq!(sorted_lines(&read("events.jsonl")), sorted_lines(&events));
+    assert!(!bench.dir.path().join("cursor.new").exists());
+}
+
+#[test]
+fn no_event_is_printed_if_its_cursor_could_not_be_stored() {
+    let refused = shell(&with_history(), r#""$0" changes --cursor-file missing/cursor"#);
+    assert_fails(&refused, "--cursor-file missing/cursor");
+    assert!(refused.stdout.is_empty());
 }

@@ -2,7 +2,10 @@
 
 use std::{
     fs,
-    io::{ErrorKind, Write},
+    io::{
+        ErrorKind::{self, PermissionDenied, ReadOnlyFilesystem, ResourceBusy},
+        Write,
+    },
     path::PathBuf,
 };
 
@@ -15,21 +18,38 @@ use super::durable;
 pub struct CursorFile(pub PathBuf);
 
 impl CursorFile {
-    /// None if the file is missing or blank, as `touch` and `mktemp` leave it.
+    /// None if the file is missing or blank, as `touch` and `mktemp` leave it. It fails if no cursor could be stored, since the
+    /// events that were printed meanwhile would be repeated by every run.
     pub fn load(&self, prefix: Prefix) -> Result<Option<FeedCursor>, Problem> {
         let text = match fs::read_to_string(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return durable::check_folder(&self.0).map(|()| None).map_err(|error| self.unusable(error));
+            }
             text => text.map_err(|error| self.unusable(error))?,
         };
-        match text.trim_start_matches('\u{feff}').trim() {
-            "" => Ok(None),
-            text => FeedCursor::given(prefix, text).map(Some).map_err(|invalid| self.unusable(invalid)),
-        }
+        let cursor = match text.trim_start_matches('\u{feff}').trim() {
+            "" => None,
+            text => Some(FeedCursor::given(prefix, text).map_err(|invalid| self.unusable(invalid))?),
+        };
+        self.write(&text).map(|()| cursor)
     }
 
-    /// A kill or a power cut meanwhile leaves either cursor, and never half of one.
+    /// A kill or a power cut meanwhile leaves either cursor. Only in a file that cannot be replaced may a power cut tear one
+    /// of over 512 bytes, which its checksum then shows.
     pub fn store(&self, cursor: &FeedCursor) -> Result<(), Problem> {
-        durable::replace(&self.0, |file| writeln!(file, "{cursor}")).map_err(|error| self.unusable(error))
+        self.write(&format!("{cursor}\n"))
+    }
+
+    fn write(&self, text: &str) -> Result<(), Problem> {
+        let written =
+            durable::replace(&self.0, |file| file.write_all(text.as_bytes())).or_else(|error| match error.kind() {
+                // The file is mounted by itself, or is all that may be written in its folder.
+                ResourceBusy | ReadOnlyFilesystem | PermissionDenied if self.0.exists() => {
+                    durable::overwrite(&self.0, text)
+                }
+                _ => Err(error),
+            });
+        written.map_err(|error| self.unusable(error))
     }
 
     fn unusable(&self, error: impl std::fmt::Display) -> Problem {
