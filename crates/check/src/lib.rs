@@ -23,7 +23,7 @@ mod verdict;
 
 use std::{collections::BTreeMap, convert::Infallible};
 
-use types::AccountId;
+use types::{AccountId, Outcome};
 
 use crate::{attempts::Fate, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
 pub use crate::{
@@ -31,7 +31,7 @@ pub use crate::{
     history::{Audit, Freeze, History, Open, Paid, Payment, Read, Release, Settlement, Time},
     progress::GRACE,
     rules::Rulebook,
-    run::{Outage, Run, TimedHandoff},
+    run::{Outage, Rebuilt, Retry, Run, TimedHandoff},
     slice::Slice,
     verdict::{Promise, Transfers, Verdict, Violation},
 };
@@ -129,10 +129,14 @@ fn judge_accounts(parts: &[History], fates: &[Vec<Fate>], slice: Slice, run: &Ru
         match existence::judge(id, mentions.clone(), run) {
             Ok(Some((opening, last))) => {
                 last.into_iter().for_each(|last| gains.add(opening, last));
+                let is_rebuilt = |mention: &Mention| {
+                    let is_paid = |fate: Fate| matches!(fate.outcome(), Some(Outcome::Committed { .. }));
+                    matches!(*mention, Mention::Payer(fate) if run.rebuilt.iter().any(|it| it.transfer == fate.payment.transfer) && is_paid(*fate))
+                };
                 let restrictions = [
-                    freezes::judge(opening, mentions.clone(), run.clock_error),
+                    freezes::judge(opening, mentions.clone().filter(|it| !is_rebuilt(it)), run.clock_error),
                     holds::judge(id, mentions.clone(), run),
-                    rules::judge(opening, mentions.clone(), run.clock_error),
+                    rules::judge(opening, mentions.clone(), run),
                 ];
                 restrictions.into_iter().filter_map(Result::err).for_each(|violation| verdict.report(violation));
                 Timeline::new(opening, mentions, run).judge(verdict);

@@ -3,16 +3,16 @@
 //! Debits are numbered, so a [`Rulebook`] replays them in their true order. Rejections are not, so each must be explained by the
 //! payments that may have come before it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use types::{Account, AccountId, Cap, CapName, Outcome, Rejection, Terms, Transfer, TransferId};
 
-use crate::{Payment, Promise, Violation, mention::Mention, moment::Moment};
+use crate::{Payment, Promise, Rebuilt, Retry, Run, Violation, mention::Mention, moment::Moment};
 
 type Fault = (Promise, &'static str);
 
 /// What some of one account's debits have used up.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Rulebook {
     /// By name and period.
     paid: BTreeMap<CapName, BTreeMap<u64, u64>>,
@@ -47,10 +47,21 @@ impl Rulebook {
 
     fn count(&mut self, transfer: Transfer, terms: &Terms) {
         self.is_closed |= terms.rules().closes;
-        if let Some(cap) = &terms.rules().cap {
-            let paid = self.paid.entry(cap.name.clone()).or_default().entry(cap.period).or_default();
-            *paid = paid.saturating_add(terms.total(transfer.amount));
+        terms.rules().cap.iter().for_each(|cap| self.add(cap, terms.total(transfer.amount)));
+    }
+
+    fn add(&mut self, cap: &Cap, total: u64) {
+        let paid = self.paid.entry(cap.name.clone()).or_default().entry(cap.period).or_default();
+        *paid = paid.saturating_add(total);
+    }
+
+    /// The book once these rebuilt debits have been counted too, each if its retry is `included`.
+    fn with(&self, rebuilt: &[&Rebuilt], included: impl Fn(Retry) -> bool) -> Rulebook {
+        let mut book = self.clone();
+        for debit in rebuilt {
+            debit.counted.iter().filter(|(_, retry)| included(*retry)).for_each(|(cap, _)| book.add(cap, debit.total));
         }
+        book
     }
 
     fn paid_under(&self, cap: &Cap) -> u64 {
@@ -67,7 +78,7 @@ impl Rulebook {
 pub fn judge<'a>(
     opening: Account,
     mentions: impl Iterator<Item = Mention<'a>> + Clone,
-    clock_error: Duration,
+    run: &Run,
 ) -> Result<(), Violation> {
     let plays_a_part = |mention: Mention| match mention {
         Mention::Payer(fate) => {
@@ -79,12 +90,13 @@ pub fn judge<'a>(
     if !mentions.clone().any(plays_a_part) {
         return Ok(());
     }
-    let moments = Vec::from_iter(mentions.map(|mention| Moment::of(mention, clock_error)));
+    let moments = Vec::from_iter(mentions.map(|mention| Moment::of(mention, run.clock_error)));
     let payments = moments.iter().filter_map(|&at| match at.by {
         Mention::Payer(fate) if !matches!(fate.outcome(), Some(Outcome::Rejected(_))) => Some((at, fate.payment)),
         _ => None,
     });
-    let payer = Payer { opening, payments: payments.collect(), moments };
+    let rebuilt = run.rebuilt.iter().filter(|it| it.transfer.from == opening.id).collect();
+    let payer = Payer { opening, payments: payments.collect(), moments, rebuilt };
     payer.check_debits()?;
     payer
         .moments
@@ -102,6 +114,7 @@ struct Payer<'a> {
     moments: Vec<Moment<'a>>,
     /// Those of its payments, holds and closings that were made, or may have been.
     payments: Vec<(Moment<'a>, &'a Payment)>,
+    rebuilt: Vec<&'a Rebuilt>,
 }
 
 impl Payer<'_> {
@@ -122,10 +135,19 @@ impl Payer<'_> {
         let is_all_known = self.payments.iter().all(|(_, it)| it.answer.is_some() && it.terms().opens_hold().is_none());
         let mut book = Rulebook { is_closed: self.opening.closed, ..Rulebook::default() };
         for (sequence, balance, at, payment) in debits {
-            book.take(payment.transfer, payment.terms(), sequence, balance)
-                .map_err(|fault| self.violation(fault, at))?;
-            let rules = payment.terms().rules();
-            let has_room = balance > 0 && rules.cap.as_ref().is_none_or(|cap| book.paid_under(cap) < cap.max.get());
+            let (rules, rebuilt) =
+                (payment.terms().rules(), self.rebuilt.iter().find(|it| it.transfer == payment.transfer));
+            let left = balance.saturating_sub(rebuilt.map_or(0, |it| it.max_leftover));
+            let take = |book: &mut Rulebook| {
+                book.take(payment.transfer, payment.terms(), sequence, left).map_err(|fault| self.violation(fault, at))
+            };
+            if !self.rebuilt.is_empty() {
+                take(&mut book.with(&self.rebuilt, |retry| retry.end < at.start))?;
+            }
+            take(&mut book)?;
+            let late = |cap| Rulebook::default().with(&self.rebuilt, |retry| retry.start <= at.end).paid_under(cap);
+            let is_under_cap = rules.cap.as_ref().is_none_or(|cap| book.paid_under(cap) + late(cap) < cap.max.get());
+            let has_room = left > 0 && is_under_cap;
             if rules.ruling.unpaid > 0 && has_room && is_all_known {
                 return Err(self.violation((Promise::Conditional, "paid less than it could have"), at));
             }
@@ -136,8 +158,13 @@ impl Payer<'_> {
     /// What is wrong with this operation's answer, if anything.
     fn fault(&self, moment: &Moment) -> Option<Fault> {
         let mut closings = self.payments.iter().filter(|(_, payment)| payment.terms().rules().closes);
-        let is_closed = self.opening.closed || closings.clone().any(|(at, _)| at.precedes(moment));
-        let may_be_closed = self.opening.closed || closings.any(|(at, _)| !moment.precedes(at));
+        let mut retries = self.rebuilt.iter().filter_map(|it| it.closed);
+        let is_closed = self.opening.closed
+            || closings.clone().any(|(at, _)| at.precedes(moment))
+            || retries.clone().any(|retry| retry.end < moment.start);
+        let may_be_closed = self.opening.closed
+            || closings.any(|(at, _)| !moment.precedes(at))
+            || retries.any(|retry| retry.start <= moment.end);
         match moment.by {
             Mention::Statement(_) => None,
             Mention::Payer(fate) => match fate.outcome()? {
@@ -163,7 +190,8 @@ impl Payer<'_> {
 
     /// Whether the payment's sequence number or its cap may have given this reason.
     fn explains(&self, reason: Rejection, payment: &Payment, moment: &Moment) -> bool {
-        let (rules, mut most) = (payment.terms().rules(), Rulebook::default());
+        let rules = payment.terms().rules();
+        let mut most = Rulebook::default().with(&self.rebuilt, |retry| retry.start <= moment.end);
         self.payments
             .iter()
             .filter(|(at, _)| !moment.precedes(at))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use types::{Account, AccountId, Currency, Handoff, Prefix, Timestamp};
+use types::{Account, AccountId, Cap, Currency, Handoff, Prefix, Timestamp, Transfer};
 
 use crate::{Payment, Time};
 
@@ -30,6 +30,29 @@ pub struct Run<'a> {
     pub excuse: &'a (dyn Fn(&Payment, Time) -> Duration + Sync),
     /// The ranges that could not be read in the end. Their accounts are judged only by what was seen of them before.
     pub unreadable: Vec<Prefix>,
+    /// The debits that a salvage has made again from their credits.
+    pub rebuilt: Vec<Rebuilt>,
+}
+
+/// A debit that a salvage has rebuilt. It ignores a freeze, and its rules take effect with its retry, and not at its sequence number.
+#[derive(Clone, Debug)]
+pub struct Rebuilt {
+    pub transfer: Transfer,
+    /// With its fees.
+    pub total: u64,
+    /// The most that it may leave if it is a sweep, since it comes after the credits that followed it.
+    pub max_leftover: u64,
+    /// The first retry that has counted it against a cap.
+    pub counted: Option<(Cap, Retry)>,
+    /// The first retry that has closed its account.
+    pub closed: Option<Retry>,
+}
+
+/// When the first of some retries began, and when one was first answered.
+#[derive(Clone, Copy, Debug)]
+pub struct Retry {
+    pub start: Time,
+    pub end: Time,
 }
 
 impl Run<'_> {

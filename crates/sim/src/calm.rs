@@ -104,6 +104,7 @@ impl World {
             shards: vec![Prefix::ROOT],
             handoffs: self.handoffs().to_vec(),
             outages,
+            rebuilt: Vec::new(),
             owes_isolation: true,
             excuse: &excuse,
             unreadable: Vec::new(),

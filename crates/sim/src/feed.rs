@@ -7,8 +7,10 @@ use ledger::{Prefix, Record};
 
 use crate::{Failure, Habits, World};
 
-/// With no faults, a consumer has read a whole run within this time, however small its pages.
+/// With no faults, a consumer has read a whole run within this time, unless its pages are so small that it needs thousands.
 const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(120);
+/// It then has this long for each, which is five round trips on the slowest network.
+const PAGE_WITHIN: Duration = Duration::from_millis(50);
 
 impl Habits {
     /// Those of a consumer that reads all it can, as fast as it can.
@@ -30,9 +32,10 @@ impl World {
     ) -> Result<(), Failure> {
         history.finals = self.read_all(&BTreeSet::from_iter(history.touched()))?;
         let whole = self.add_consumer(Habits::EAGER, "", self.now());
-        self.drain_feed(CAUGHT_UP_WITHIN)?;
+        let records = self.archived_records().len() as u32;
+        self.drain_feed_from(0, |habits| CAUGHT_UP_WITHIN.max(PAGE_WITHIN * (records / habits.limit)))?;
         // A hold may have expired while the slower consumers read on.
-        self.drain_feed_from(whole, CAUGHT_UP_WITHIN)?;
+        self.drain_feed_from(whole, |_| CAUGHT_UP_WITHIN)?;
         for consumer in self.consumers().iter().filter(|consumer| !consumer.is_lost) {
             let chain = Chain {
                 prefix: consumer.habits.prefix,

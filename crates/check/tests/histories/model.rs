@@ -87,6 +87,7 @@ pub fn run(opening: &(dyn Fn(AccountId) -> Option<Account> + Sync)) -> Run<'_> {
         shards: vec![Prefix::ROOT],
         handoffs: Vec::new(),
         outages: Vec::new(),
+        rebuilt: Vec::new(),
         owes_isolation: false,
         excuse: &|_, _| Duration::ZERO,
         unreadable: Vec::new(),

@@ -1,13 +1,13 @@
 //! Rules on a payment, in short histories that are written out by hand. Every account starts with 100, at sequence number 1.
 
-use check::{History, Promise};
+use check::{History, Promise, Rebuilt, Retry, Time};
 use types::{
     Amount, Cap,
     Rejection::{self, *},
     Rules, Ruling, Terms,
 };
 
-use crate::terms::{self, Step, broken};
+use crate::terms::{self, Step, broken, broken_after_salvage};
 
 fn step(id: u128, paid: u128, rules: Rules, rejection: Option<Rejection>) -> Step {
     ([id, 1, 2, paid], Terms::default().with(rules), rejection)
@@ -115,4 +115,43 @@ fn an_account_with_an_unanswered_up_to_is_still_judged() {
         history.finals[1].sequence += changes;
         assert_eq!(broken(&history) == [Promise::Answered, Promise::Progress], is_possible, "{balance} {changes}");
     }
+}
+
+/// The first step is a rebuilt debit, and `edit` says what is known of it.
+fn broken_with_rebuilt(history: &History, edit: impl FnOnce(&mut Rebuilt)) -> Vec<Promise> {
+    let transfer = history.payments[0].transfer;
+    let mut rebuilt = Rebuilt { transfer, total: transfer.amount.get(), max_leftover: 0, counted: None, closed: None };
+    edit(&mut rebuilt);
+    broken_after_salvage(history, vec![rebuilt])
+}
+
+#[test]
+fn a_rebuilt_debits_rules_hold_from_its_retry_on_and_not_before() {
+    // The second step is from 10 to 15.
+    let [before, after] = [7, 17].map(|at| Retry { start: Time(at), end: Time(at + 1) });
+    let rebuilt = || step(1, 7, Rules::default(), None);
+    for (second, is_closing, wrong_retry, promise) in [
+        (step(2, 7, capped(5), None), false, before, Promise::Capped),
+        (step(2, 7, capped(5), Some(CapExceeded)), false, after, Promise::JustRejection),
+        (step(2, 3, short_by(4, capped(5)), None), false, after, Promise::Conditional),
+        (plain(2, None), true, before, Promise::Closed),
+        (plain(2, Some(AccountClosed)), true, after, Promise::JustRejection),
+    ] {
+        let mut history = history(&[rebuilt(), second]);
+        history.finals[1].closed = is_closing;
+        for retry in [before, after] {
+            let broken = broken_with_rebuilt(&history, |it| match is_closing {
+                true => it.closed = Some(retry),
+                false => it.counted = capped(5).cap.map(|cap| (cap, retry)),
+            });
+            assert_eq!(broken, Vec::from_iter((retry.start == wrong_retry.start).then_some(promise)), "{history:?}");
+        }
+    }
+}
+
+#[test]
+fn a_rebuilt_sweep_leaves_only_what_may_have_been_credited_after_it() {
+    let history = history(&[sweep(1, 90)]);
+    let broken = [9, 10].map(|credited| broken_with_rebuilt(&history, |it| it.max_leftover = credited));
+    assert_eq!(broken, [vec![Promise::Closed], vec![]]);
 }

@@ -51,7 +51,11 @@ pub fn history(steps: &[Step]) -> History {
 }
 
 pub fn broken(history: &History) -> Vec<Promise> {
-    check_both_ways(history, &run(&opening)).broken.into_keys().collect()
+    broken_after_salvage(history, Vec::new())
+}
+
+pub fn broken_after_salvage(history: &History, rebuilt: Vec<check::Rebuilt>) -> Vec<Promise> {
+    check_both_ways(history, &check::Run { rebuilt, ..run(&opening) }).broken.into_keys().collect()
 }
 
 #[test]

@@ -80,6 +80,7 @@ pub fn judge(
         shards: watched.markers.iter().map(|marker| marker.prefix).collect(),
         handoffs: picture.handoffs.iter().map(timed).collect(),
         outages,
+        rebuilt: Vec::new(),
         owes_isolation: scenario.expect.isolation,
         excuse: &|payment, end| excuses.of(payment, end),
         unreadable: reading.unreadable,

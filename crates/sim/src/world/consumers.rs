@@ -111,11 +111,15 @@ impl World {
 
     /// Runs until every consumer has caught up with this moment, or has lost its cursor. They then rest.
     pub fn drain_feed(&mut self, within: Duration) -> Result<(), Failure> {
-        self.drain_feed_from(0, within)
+        self.drain_feed_from(0, |_| within)
     }
 
-    /// The same, but those before this number that rest go on resting.
-    pub(crate) fn drain_feed_from(&mut self, first: usize, within: Duration) -> Result<(), Failure> {
+    /// The same, but those before this number that rest go on resting, and each has a time of its own.
+    pub(crate) fn drain_feed_from(
+        &mut self,
+        first: usize,
+        within: impl Fn(&Habits) -> Duration,
+    ) -> Result<(), Failure> {
         let (began, mut operator_due) = (self.now, Some(self.now + OPERATOR_WAITS));
         for consumer in self.consumers[first..].iter_mut().filter(|consumer| !consumer.is_lost) {
             (consumer.due, consumer.habits.wait, consumer.habits.pause) =
@@ -128,7 +132,10 @@ impl World {
                     consumer.due = Duration::MAX;
                 }
             }
-            let Some(behind) = self.consumers.iter().find(|it| it.due < Duration::MAX) else { return Ok(()) };
+            let reading = self.consumers.iter().filter(|it| it.due < Duration::MAX);
+            let Some((within, behind)) = reading.map(|it| (within(&it.habits), it)).min_by_key(|it| it.0) else {
+                return Ok(());
+            };
             if self.now >= began + within {
                 return Err(Failure::Stuck(format!("a consumer never catches up: {:?}", behind.habits)));
             }

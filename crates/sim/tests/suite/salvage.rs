@@ -33,3 +33,15 @@ fn a_salvage_replays_the_archive_and_rebuilds_debits() {
     let later = (6..60).flat_map(|hundred| self::reports(Faults::Salvage, hundred * 100..(hundred + 1) * 100));
     assert!(reports.into_iter().chain(later).flat_map(|it| it.rebuilt).any(|payment| !payment.terms.fees.is_empty()));
 }
+
+/// In these a retry closed an account or counted against a cap, or a consumer needed thousands of pages.
+#[test]
+#[ignore = "long"]
+fn the_seeds_that_were_once_misjudged_pass() {
+    for seed in [9_000_067, 9_000_247, 9_001_865, 9_003_827, 9_002_442] {
+        reports(Faults::Salvage, seed..seed + 1);
+    }
+    for seed in [9_000_385, 9_003_032, 9_003_569] {
+        reports(Faults::MisdatedSalvage, seed..seed + 1);
+    }
+}

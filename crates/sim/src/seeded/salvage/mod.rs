@@ -3,6 +3,7 @@
 //! The loss comes at any stage of a handoff, and often after a survivor has fallen behind or been deposed. The salvage may be
 //! interrupted, and the lost nodes may return. [`verdict`] judges the new cluster by what the old one's clients were told.
 
+mod rebuilt;
 mod verdict;
 
 use std::{collections::BTreeSet, time::Duration};

@@ -12,6 +12,7 @@ use ledger::{
 };
 use rand::rngs::SmallRng;
 
+use super::rebuilt;
 use crate::{
     Call, Failure, World,
     seeded::{ARCHIVED_WITHIN, Report, consumers},
@@ -89,7 +90,8 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
         leave_out_currency(&mut history, lost);
     }
     leave_out_mismatches_with_lost_accounts(&mut history, report);
-    check(as_rebuilt(history, &rebuilt), old, &new, &kept, &rebuilt)?;
+    let described = rebuilt::describe(&old.history(), &history_after(old, &new), report)?;
+    check(as_rebuilt(history, &rebuilt), old, &new, &kept, described)?;
     Ok(Report {
         calls: old.calls().len() as u64,
         faults: old.faults_injected(),
@@ -185,11 +187,11 @@ fn as_partial(Instruction { transfer, terms }: &Instruction, refundable: u64) ->
 }
 
 fn check(
-    mut history: History,
+    history: History,
     old: &World,
     new: &World,
     reserves: &[Account],
-    rebuilt: &[Instruction],
+    rebuilt: Vec<check::Rebuilt>,
 ) -> Result<(), Failure> {
     let run = Run {
         opening: &|id| reserves.iter().copied().find(|reserve| reserve.id == id),
@@ -204,78 +206,11 @@ fn check(
         owes_isolation: false,
         excuse: &|_, _| Duration::ZERO,
         unreadable: Vec::new(),
+        rebuilt,
     };
-    loop {
-        // The old cluster has left calls unanswered, and the new one has settled.
-        let mut violations = check::check(&history, &run).violations.into_iter();
-        let Some(violation) = violations.find(|it| it.promise != Promise::Answered) else { return Ok(()) };
-        if violation.what.ends_with("refused by a rule that it had kept")
-            && restore_cap(&mut history, &violation, old, rebuilt)
-        {
-            continue;
-        }
-        if let Some(early) = paid_before_its_period_ended(&violation, new, rebuilt) {
-            for payment in history.payments.iter_mut().filter(|it| it.transfer.id == early) {
-                let rules = Rules { cap: None, ..payment.terms().rules().clone() };
-                payment.terms = payment.terms().clone().with(rules).boxed();
-            }
-            continue;
-        }
-        // A rebuilt capture or sweep does not say that it is one, so it seems to ignore a freeze. A closed account's does, but comes
-        // after the later credits, so it leaves those. All but its answers are judged again.
-        let is_excused = |it: &&Instruction| {
-            ["paid while it was frozen", "was not swept of all that it had"]
-                .iter()
-                .any(|fault| violation.what.ends_with(fault))
-                && violation.operations[0].contains(&format!("{:?}", it.transfer))
-        };
-        let Some(excused) = rebuilt.iter().find(is_excused) else { return Err(Failure::History(violation)) };
-        history.payments.iter_mut().filter(|it| it.transfer == excused.transfer).for_each(|it| it.answer = None);
-    }
-}
-
-/// A rebuilt payment ends older periods from its retry on, and not from its entry. Gives the key of a payment that is blamed for such
-/// a period, if it was sent before that retry was answered.
-fn paid_before_its_period_ended(
-    violation: &Violation,
-    new: &World,
-    rebuilt: &[Instruction],
-) -> Option<ledger::TransferId> {
-    let (blamed, later) =
-        violation.operations.split_first().filter(|_| violation.what.ends_with("paid in a period that was over"))?;
-    let capped = || {
-        new.calls()
-            .iter()
-            .filter_map(|call| Some((call, call.ask.payment().filter(|it| it.1.rules().cap.is_some())?.0.id)))
-    };
-    let (first, key) = capped().find(|(_, id)| blamed.contains(&format!("id: {id}")))?;
-    let is_counted =
-        |id| capped().any(|(call, it)| it == id && call.reply.as_ref().is_some_and(|(at, _)| *at < first.start));
-    let mut ending = rebuilt
-        .iter()
-        .map(|it| it.transfer.id)
-        .filter(|id| *id != key && later.iter().any(|it| it.contains(&format!("id: {id}"))));
-    ending.any(|id| !is_counted(id)).then_some(key).filter(|key| rebuilt.iter().all(|it| it.transfer.id != *key))
-}
-
-/// A retry makes a rebuilt payment count under its cap again, which the rebuilt entry does not show. Gives one such payment of the
-/// violation's account the cap that its caller named, and returns whether there was one.
-fn restore_cap(history: &mut History, violation: &Violation, old: &World, rebuilt: &[Instruction]) -> bool {
-    let asked = old.history().payments;
-    let mut own = rebuilt.iter().filter(|it| violation.what.starts_with(&format!("account {} ", it.transfer.from)));
-    own.any(|&Instruction { transfer, .. }| {
-        let mut attempts = asked.iter().filter(|it| (it.transfer.from, it.transfer.id) == (transfer.from, transfer.id));
-        let Some(cap) = attempts.find_map(|it| it.terms().rules().cap.clone()) else { return false };
-        let mut has_restored = false;
-        for payment in
-            history.payments.iter_mut().filter(|it| it.transfer == transfer && it.terms().rules().cap.is_none())
-        {
-            let rules = Rules { cap: Some(cap.clone()), ..payment.terms().rules().clone() };
-            payment.terms = payment.terms().clone().with(rules).boxed();
-            has_restored = true;
-        }
-        has_restored
-    })
+    // The old cluster has left calls unanswered, and the new one has settled.
+    let mut violations = check::check(&history, &run).violations.into_iter();
+    violations.find(|it| it.promise != Promise::Answered).map_or(Ok(()), |it| Err(Failure::History(it)))
 }
 
 fn sorted(mut legs: Vec<(Transfer, Terms)>) -> Vec<(Transfer, Terms)> {
