@@ -158,7 +158,7 @@ impl Ledger {
         let (mut progress, mut reads) = (self.shard.search(query, Absence::default()).unwrap(), 0);
         loop {
             match progress.unwrap() {
-                Progress::Undecided(_) => unreachable!("nothing was salvaged"),
+                Progress::Undecided(_) | Progress::GivenUp(_) => unreachable!("nothing was salvaged"),
                 Progress::PartlyRefunded(_) => unreachable!("no refund was looked up"),
                 Progress::Found(finding) => return (finding, reads),
                 Progress::Absent(_) => return (QueryResult::Outcome(None), reads),

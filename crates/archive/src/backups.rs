@@ -49,14 +49,14 @@ impl Archive {
         Ok(names.into_iter().collect())
     }
 
-    /// The newest backup that has a sound manifest, and began no later than `until`.
-    pub async fn newest_backup(&self, until: Timestamp) -> Result<Option<BackupName>, Error> {
+    /// The newest backup that has a sound manifest, and began no later than `until`, with its format.
+    pub async fn newest_backup(&self, until: Timestamp) -> Result<Option<(BackupName, Format)>, Error> {
         self.verify().await?;
         for name in self.backups().await?.into_iter().rev().filter(|name| name.0 <= until) {
             match self.manifest(name).await {
                 // A crash during its first part leaves a folder with no object.
                 Err(Error::BadBackup(..) | Error::NoBackup(..)) => {}
-                result => return result.map(|_| Some(name)),
+                result => return result.map(|manifest| Some((name, manifest.format))),
             }
         }
         Ok(None)
@@ -112,10 +112,11 @@ impl Archive {
         Ok(self.store.size(&report_path(name)).await?.is_some())
     }
 
-    /// Whether a salvage has made this backup without some file of history that it needed.
-    pub async fn was_salvaged_without_files(&self, name: BackupName) -> Result<bool, Error> {
+    /// The names of the files of history that a salvage needed, and has made this backup without.
+    pub async fn files_that_salvage_lacked(&self, name: BackupName) -> Result<Vec<String>, Error> {
         let report = self.store.get(&report_path(name)).await?.unwrap_or_default();
-        Ok(serde_json::from_slice::<serde_json::Value>(&report).is_ok_and(|it| it["unreadable_files"].get(0).is_some()))
+        let report: serde_json::Value = serde_json::from_slice(&report).unwrap_or_default();
+        Ok(serde_json::from_value(report["unreadable_files"].clone()).unwrap_or_default())
     }
 
     /// Whether a salvage has made any of the backups, and so has ended the cluster.

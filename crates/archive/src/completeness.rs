@@ -59,14 +59,15 @@ impl Archive {
     }
 
     /// The files that these links lead to. It reads only forks, and passes over those that are lost.
-    /// It opens only `own` files, since an ancestor's lead to none of those.
+    /// It reads those only of the files that it `opens`.
     pub(crate) async fn files_under(
         &self,
         links: impl IntoIterator<Item = (Key, Link)>,
-        own: &HashSet<FileId>,
+        opens: impl Fn(FileId) -> bool,
     ) -> Result<HashSet<FileId>, Error> {
+        let opens = &opens;
         let visit = |file, _, buckets: Vec<Key>| async move {
-            if !own.contains(&file) {
+            if !opens(file) {
                 return Ok(Vec::new());
             }
             Ok(self.unless_lost(|| self.visit(file, None, buckets.clone())).await?.unwrap_or_default())

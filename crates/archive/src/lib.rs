@@ -27,6 +27,7 @@ mod missing;
 mod moves;
 mod notes;
 mod object;
+mod origin;
 mod pages;
 mod reader;
 mod revocations;

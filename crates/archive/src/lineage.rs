@@ -172,7 +172,7 @@ impl Archive {
     }
 
     /// It fails if any is not an archive, since a prefix that has been moved seems to have no files.
-    async fn ancestor_stores(&self) -> Result<Vec<Store>, Error> {
+    pub(crate) async fn ancestor_stores(&self) -> Result<Vec<Store>, Error> {
         let mut stores = Vec::new();
         for location in Ancestors::list(&self.store).await? {
             let store = self.reader.ancestors.store(&location)?;

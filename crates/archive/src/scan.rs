@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use bytes::Bytes;
 use ledger::{FileId, Key, Link, Record, WholeFile};
 
 use crate::{
@@ -17,7 +18,9 @@ impl Archive {
     /// every archived record from after the backup's cut. The store's dates only order them.
     pub async fn files_beyond(&self, links: impl IntoIterator<Item = (Key, Link)>) -> Result<Vec<FileId>, Error> {
         let own = self.own_files().await?;
-        let known = self.files_under(links, &own.iter().copied().collect()).await?;
+        // An ancestor's files lead to none of this cluster's.
+        let listed = HashSet::<_>::from_iter(own.iter().copied());
+        let known = self.files_under(links, |file| listed.contains(&file)).await?;
         Ok(own.into_iter().filter(|file| !known.contains(file)).collect())
     }
 
@@ -31,9 +34,10 @@ impl Archive {
 
     /// The files that the `linked` links lead to and the `known` ones do not, and that neither this archive nor an ancestor can give.
     pub async fn files_missing(&self, known: &[(Key, Link)], linked: &[(Key, Link)]) -> Result<Vec<FileId>, Error> {
-        let own = HashSet::from_iter(self.own_files().await?);
-        let (known, mut missing) = (self.files_under(known.iter().copied(), &own).await?, Vec::new());
-        for file in self.files_under(linked.iter().copied(), &own).await? {
+        let own = HashSet::<_>::from_iter(self.own_files().await?);
+        let is_own = |file| own.contains(&file);
+        let (known, mut missing) = (self.files_under(known.iter().copied(), is_own).await?, Vec::new());
+        for file in self.files_under(linked.iter().copied(), is_own).await? {
             if !own.contains(&file) && !known.contains(&file) && self.reader.index(file).await.is_err() {
                 missing.push(file);
             }
@@ -64,16 +68,29 @@ impl Archive {
 
     /// The same, with what orders it among other files.
     pub async fn whole_file(&self, file: FileId) -> Result<WholeFile, Error> {
-        let bytes = self.store.get(&path(file)).await?.ok_or(Error::Missing(file))?;
-        let decode = move || {
-            let (Index { groups, era, mark, .. }, mut all) = (Index::parse(file, &bytes)?, Vec::new());
-            for Group { rows, layout, .. } in groups {
-                let part = bytes.get(rows.span.start as usize..rows.span.end as usize).unwrap_or_default();
-                rows.check(part)?;
-                all.extend(columns::read_all(&RowGroup::open(part, &layout)?)?);
-            }
-            Ok(WholeFile { era, mark, rows: all })
-        };
-        compute(decode).await.map_err(|error: parquet::errors::ParquetError| Error::Damaged(file, error.to_string()))
+        decode(file, self.store.get(&path(file)).await?.ok_or(Error::Missing(file))?).await
     }
+
+    /// The same, for an ancestor's file.
+    pub async fn whole_inherited_file(&self, file: FileId) -> Result<WholeFile, Error> {
+        for store in self.ancestor_stores().await? {
+            if let Some(bytes) = store.get(&path(file)).await? {
+                return decode(file, bytes).await;
+            }
+        }
+        Err(Error::Missing(file))
+    }
+}
+
+async fn decode(file: FileId, bytes: Bytes) -> Result<WholeFile, Error> {
+    let decode = move || {
+        let (Index { groups, era, mark, .. }, mut all) = (Index::parse(file, &bytes)?, Vec::new());
+        for Group { rows, layout, .. } in groups {
+            let part = bytes.get(rows.span.start as usize..rows.span.end as usize).unwrap_or_default();
+            rows.check(part)?;
+            all.extend(columns::read_all(&RowGroup::open(part, &layout)?)?);
+        }
+        Ok(WholeFile { era, mark, rows: all })
+    };
+    compute(decode).await.map_err(|error: parquet::errors::ParquetError| Error::Damaged(file, error.to_string()))
 }

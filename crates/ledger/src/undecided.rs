@@ -21,6 +21,8 @@ fn may_lack(cursors: &Cursors, key: Key, id: TransferId) -> bool {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Certainty {
     is_undecided: bool,
+    /// Whether the key is of a load or a refill, which go by the balances that they find.
+    is_exempt: bool,
 }
 
 /// Proof that a key has had no outcome, or a payment no refund. Only a `Certainty` makes one.
@@ -37,7 +39,13 @@ impl Certainty {
     /// Loads and refills look their derived keys up before they use them.
     pub fn of(cursors: &Cursors, account: AccountId, key: Key, id: TransferId) -> Certainty {
         let is_of_load = (account.is_distributor() || account.is_reserve()) && id.date() < END_OF_LOAD_DATES;
-        Certainty { is_undecided: may_lack(cursors, key, id) && !is_of_load && !account.is_logbook() }
+        let is_exempt = is_of_load || account.is_logbook();
+        Certainty { is_undecided: may_lack(cursors, key, id) && !is_exempt, is_exempt }
+    }
+
+    /// Ends a look-up that has found no final record, but has passed over a file that a salvage has given up.
+    pub fn conclude_past_gap(self, proof: Mark) -> Progress {
+        if self.is_exempt { self.conclude(proof) } else { Progress::GivenUp(proof) }
     }
 
     /// Ends a look-up that has found no final record.
@@ -51,11 +59,9 @@ impl Certainty {
 }
 
 impl Books<'_> {
-    /// Loads and refills derive their keys, so they could never go on with others. They go by the balances that they find.
     #[inline(always)]
     pub(crate) fn is_undecided(&self, payer: Key, transfer: &Transfer) -> bool {
-        self.may_lack(payer, transfer.id)
-            && !(transfer.is_first_funding() || transfer.from.serves_reserve() && transfer.to.serves_reserve())
+        self.may_lack(payer, transfer.id) && !transfer.is_never_undecided()
     }
 
     #[inline(always)]

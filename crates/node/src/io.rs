@@ -227,7 +227,7 @@ pub enum ArchiveResult {
     PartRead(PartId, Option<Vec<Bytes>>),
     /// False if another backup has the name.
     ManifestWritten(Result<bool, String>),
-    BackupFound(Result<Option<BackupName>, String>),
+    BackupFound(Result<Option<(BackupName, wire::Format)>, String>),
     /// With those that the archive had before.
     RevocationsWritten(Result<BTreeSet<Fingerprint>, String>),
     /// An excerpt for each part, in order. None if any of them could not be read.

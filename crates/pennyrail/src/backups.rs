@@ -72,7 +72,7 @@ async fn check(archive: &Archive, name: BackupName) -> Result<()> {
 /// Fails if a restore would leave statements or old keys without an answer.
 pub async fn check_before_restore(archive: &Archive, backup: &AuditedBackup) -> Result<()> {
     match check_history(archive, backup, Scrutiny::Index).await {
-        Ok(_) if archive.was_salvaged_without_files(backup.manifest.name).await? => anyhow::bail!(
+        Ok(_) if !archive.files_that_salvage_lacked(backup.manifest.name).await?.is_empty() => anyhow::bail!(
             "the salvage that made this backup lacked files of history, so it may have lost payments that they hold. If they are back, run \
              the salvage again, and restore its new backup. To restore this one all the same, give --skip-history-check"
         ),

@@ -158,7 +158,7 @@ impl Successor<'_> {
     /// Makes an unused folder the first node of a new cluster that will load the backup. Nothing is served
     /// until [`serve`](crate::serve).
     pub async fn found(&self, source: &Archive, backup: AuditedBackup) -> Result<Wait> {
-        let AuditedBackup { mut manifest, outlines, .. } = backup;
+        let AuditedBackup { mut manifest, outlines, links, .. } = backup;
         let disk = self.folder.disk(&self.config.addr);
         disk.check_foundable().with_context(|| self.folder.unusable())?;
         ensure!(source.cluster() != self.cluster.0, "a restored cluster needs an id of its own");
@@ -174,6 +174,7 @@ impl Successor<'_> {
             }
         };
         let found_folder = async {
+            self.archive.connect(self.cluster)?.note_origin(source, manifest.name, &links).await?;
             if let Some(ClusterId(replaced)) = self.replaces {
                 // The new cluster reads its backup and its history there, and it may have been copied a moment ago.
                 // An earlier cluster's copy keeps its mark, or it could pass for that one's fence at the end of the wait.

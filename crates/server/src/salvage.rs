@@ -105,12 +105,15 @@ impl Plan {
             latest.iter().map(|it| if it.has_majority { Provenance::Majority } else { Provenance::Minority });
         let backup = latest_backup(archive, cluster_config.origin).await?;
         let own_files = archive.own_files().await?.into_iter().collect();
+        let lacks_state = backup.is_none() && self.without_backup && !halted.hold_every_key();
+        let inherited = if lacks_state { archive.inherited_files().await? } else { None };
         let mut evidence = Stored {
             archive,
             copies: provenances.zip(copies.clone()).collect(),
             backup,
             without_backup: self.without_backup,
             own_files,
+            inherited,
             cluster_config,
             progress,
         };
@@ -192,6 +195,8 @@ struct Stored<'a> {
     backup: Option<(Archive, Manifest)>,
     without_backup: bool,
     own_files: HashSet<FileId>,
+    /// The ancestors' history up to this cluster's beginning, if some keys have no other state.
+    inherited: Option<Vec<FileId>>,
     cluster_config: wire::ClusterConfig,
     progress: Progress<'a>,
 }
@@ -208,8 +213,8 @@ impl Evidence for Stored<'_> {
         })
     }
 
-    fn began_empty(&self) -> bool {
-        self.cluster_config.origin == Origin::Empty
+    fn has_whole_history(&self) -> bool {
+        self.cluster_config.origin == Origin::Empty || self.inherited.is_some()
     }
 
     fn gives_up_backup(&self) -> bool {
@@ -226,9 +231,15 @@ impl Evidence for Stored<'_> {
 
     fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>> {
         Handle::current().block_on(async {
-            let files = self.archive.files_beyond(known.iter().copied()).await?;
-            let reads = stream::iter(&files).map(async |&file| {
-                self.archive.unless_lost(|| self.archive.whole_file(file)).await.map(|it| it.ok_or(file))
+            let own = self.archive.files_beyond(known.iter().copied()).await?;
+            let inherited = self.inherited.iter().flatten().map(|&file| (file, false));
+            let files = Vec::from_iter(inherited.chain(own.into_iter().map(|file| (file, true))));
+            let archive = self.archive;
+            let reads = stream::iter(&files).map(async |&(file, is_own)| {
+                let read = || async move {
+                    if is_own { archive.whole_file(file).await } else { archive.whole_inherited_file(file).await }
+                };
+                self.archive.unless_lost(read).await.map(|it| it.ok_or(file))
             });
             let mut unreadable = Vec::new();
             let (mut reads, mut done) = (reads.buffered(FILES_PER_CORE * crate::cores()), 0);

@@ -163,6 +163,13 @@ impl Transfer {
         self.from.is_distributor() && !self.to.serves_reserve() && self.id.date() == self.to.date_of_loads()
     }
 
+    /// Whether it is a load's or a refill's. Those derive their keys, so they could never go on with others. They go by the balances
+    /// that they find, so they need no history that a salvage has lacked.
+    #[inline]
+    pub fn is_never_undecided(&self) -> bool {
+        self.is_first_funding() || self.from.serves_reserve() && self.to.serves_reserve()
+    }
+
     /// Why a request about a key that a salvage has left undecided can never be answered.
     pub const UNDECIDED: &str = "a salvage has lacked the history that could tell whether this key has paid, or how the payment \
         that it refunds stands, so it will never have an outcome. Do not send it again: ask the payee, and pay what is still \

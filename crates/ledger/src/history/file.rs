@@ -62,6 +62,8 @@ pub enum Excerpt {
     Inactive,
     /// By rising sequence number.
     Rows(Vec<Row>),
+    /// The file is missing or damaged, and a salvage has gone on without it. So nothing should wait for it.
+    GivenUp,
 }
 
 impl Rows {

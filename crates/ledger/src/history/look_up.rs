@@ -54,6 +54,8 @@ pub(super) struct LookUp {
     /// How many of those it follows at once. Most ids are used soon after their date, so it starts with the oldest link
     /// alone. If that file does not have the id, it is late or unused, and every other file is as likely to be needed.
     width: usize,
+    /// Whether it has met a file that a salvage has given up. Its proof then says nothing of that file.
+    pub has_gap: bool,
 }
 
 /// A file did not have what its link promised.
@@ -63,8 +65,8 @@ impl LookUp {
     /// For an id that the bucket at this key does not remember.
     pub fn new(store: &Store, key: Key, id: TransferId, known: Mark) -> LookUp {
         let unknown = known.absence().before..store.header(key).forgotten;
-        let mut look_up =
-            LookUp { id, proof: known.as_of(Absence::as_of(store, key)), unknown, pending: Vec::new(), width: 1 };
+        let proof = known.as_of(Absence::as_of(store, key));
+        let mut look_up = LookUp { id, proof, unknown, pending: Vec::new(), width: 1, has_gap: false };
         look_up.descend(store.catalogue(key));
         look_up
     }
@@ -106,6 +108,7 @@ impl LookUp {
                     }
                 }
                 (1.., Excerpt::Fork(fork)) if !fork.is_empty() => self.descend(&fork),
+                (_, Excerpt::GivenUp) => self.has_gap = true,
                 _ => return Err(BrokenLink),
             }
         }

@@ -28,6 +28,9 @@ pub enum Progress {
     Absent(Unused),
     /// The history has no more than this, but a salvage may have lost some of it. Only the shard's own rules may go on from here.
     Undecided(Mark),
+    /// The same, but a file that a salvage has given up may have more, of which the shard knows nothing. Only a transfer that is
+    /// [exempt](crate::Transfer::is_never_undecided) may go on from here.
+    GivenUp(Mark),
     /// The payment has had partial refunds, and stood like this when the search began. It may have had more since.
     PartlyRefunded(Mark),
     Unfinished(Search),
@@ -197,6 +200,11 @@ impl Shard {
 }
 
 impl Search {
+    /// Why a statement cannot go on.
+    pub const GIVEN_UP: Invalid = Invalid(
+        "this page needs a file of history that a salvage has given up; ask for fewer entries, or for another period",
+    );
+
     /// The query, restated so that what the search finds can never change.
     pub fn query(&self) -> Query {
         self.query
@@ -261,6 +269,7 @@ impl Search {
                     None => pursue(query, bucket, Goal::Outcome(look_up, certainty)),
                 });
             }
+            _ if excerpts.contains(&Excerpt::GivenUp) => return Err(Search::GIVEN_UP),
             (Goal::Period(draft, mut seek), _) => {
                 seek.absorb(&draft.catalogue, excerpts).map_err(|BrokenLink| BROKEN)?;
                 Goal::Period(draft, seek)
@@ -315,7 +324,13 @@ fn seek_cursors_entry(draft: Draft, sequence: u64, seek: Box<Seek>) -> Result<Go
 /// Moves on from a goal that has no link left to follow.
 fn pursue(query: Query, bucket: Key, goal: Goal) -> Progress {
     let goal = match goal {
-        Goal::Outcome(look_up, certainty) if look_up.round().len() == 0 => return certainty.conclude(look_up.proof),
+        Goal::Outcome(look_up, certainty) if look_up.round().len() == 0 => {
+            return if look_up.has_gap {
+                certainty.conclude_past_gap(look_up.proof)
+            } else {
+                certainty.conclude(look_up.proof)
+            };
+        }
         Goal::Period(draft, seek) if seek.round().is_empty() => match seek.found {
             Some((file, sequence)) => Goal::Entries(Draft { sequence, outside: None, ..draft }, file),
             None => return Progress::Found(QueryResult::Statement(Some(Page { entries: draft.found, next: None }))),

@@ -30,7 +30,7 @@ impl Baseline {
             baseline.links.extend(shard.links().filter(|(bucket, _)| served.contains(*bucket)));
             baseline.unacknowledged.extend(Leg::unacknowledged(&shard));
         }
-        let is_lost = cuts.is_empty() && !evidence.began_empty();
+        let is_lost = cuts.is_empty() && !evidence.has_whole_history();
         Ok(Baseline { cut: cuts.into_iter().min().unwrap_or(0), is_lost, ..baseline })
     }
 

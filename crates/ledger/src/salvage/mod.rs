@@ -30,11 +30,11 @@ use crate::{
     Invalid, Key, Link, Restore, Restored, Row, Shard, Timestamp, Wanted,
 };
 
-/// Why a restored cluster cannot be salvaged. Its ancestors' files do not show which of their records the backup had.
+/// Why a restored cluster cannot be salvaged. Only that backup has the records that had not been archived at its cut.
 pub const NO_STATE: Invalid = Invalid(
     "some accounts have no replica left, the cluster has no intact backup, and the one that it was restored from is missing or \
      damaged. Put a backup back, or start a lost node. If you cannot, restore another backup, or give \
-     --without-backup, which moves those accounts' money to the loss account",
+     --without-backup, which rebuilds those accounts from all of their history, or else moves their money to the loss account",
 );
 
 /// A copy of a shard that has survived.
@@ -77,8 +77,8 @@ pub trait Evidence {
     /// One for each group that has a surviving replica.
     fn remnants(&mut self) -> Result<Vec<Remnant>, Self::Error>;
 
-    /// False if the cluster was restored from a backup.
-    fn began_empty(&self) -> bool;
+    /// Whether a [scan](Evidence::scan) goes back to the empty ledger: the cluster began so, or the scan shows what it has inherited too.
+    fn has_whole_history(&self) -> bool;
 
     /// Whether the operator accepts that keys start from nothing, if they have no replica and that backup is gone.
     fn gives_up_backup(&self) -> bool;

@@ -331,7 +331,7 @@ fn past_states<E: Evidence>(remnants: &[Remnant], evidence: &mut E, max_depth: u
         covered.push(shard.served().filter(|it| it.contains(key)).ok_or(Invalid("the backup lacks a shard"))?);
         shards.push(shard);
     }
-    if shards.is_empty() && (evidence.began_empty() || evidence.gives_up_backup()) {
+    if shards.is_empty() && (evidence.has_whole_history() || evidence.gives_up_backup()) {
         let secret = remnants.first().map_or(HashSecret::new(0), |it| it.shard.store.secret());
         shards.push(Shard::root(GroupId(0), max_depth, secret));
     }

@@ -148,7 +148,7 @@ impl World {
         let mut progress = self.owner.search(query, known).unwrap().unwrap();
         loop {
             progress = match progress {
-                Progress::Undecided(_) => unreachable!("nothing was salvaged"),
+                Progress::Undecided(_) | Progress::GivenUp(_) => unreachable!("nothing was salvaged"),
                 Progress::PartlyRefunded(_) => unreachable!("no refund was looked up"),
                 Progress::Unfinished(search) => {
                     let read = |(file, wanted): (FileId, Wanted)| self.files[file.0.get() as usize - 1].excerpt(wanted);

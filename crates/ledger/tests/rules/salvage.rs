@@ -298,7 +298,7 @@ impl Evidence for Cluster {
         Ok(self.copies().filter(|it| it.provenance != Provenance::Past).chain(restored).collect())
     }
 
-    fn began_empty(&self) -> bool {
+    fn has_whole_history(&self) -> bool {
         false
     }
 

@@ -286,7 +286,7 @@ impl Run {
             let statement = Query::Statement { account: to, period: Period::ALL, limit: 40, from: None };
             for query in [Query::Outcome { payer: from, id }, statement] {
                 match self.groups[group].shard.search(query, Absence::default()) {
-                    Ok(Ok(Progress::Undecided(_))) => unreachable!("nothing was salvaged"),
+                    Ok(Ok(Progress::Undecided(_) | Progress::GivenUp(_))) => unreachable!("nothing was salvaged"),
                     Ok(Ok(Progress::PartlyRefunded(_))) => unreachable!("no refund is partial"),
                     Ok(Ok(Progress::Found(result))) => self.hear(&result),
                     Ok(Ok(Progress::Absent(unused))) => self.hear(&unused.absence()),

@@ -19,7 +19,8 @@ use std::{
 use ledger::{BACKUP_CUT_STRIDE, GroupId, Prefix, Timestamp};
 use routing::Target;
 use wire::{
-    Answer, BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, Note, PeerOp, ShardCopy, Unavailable,
+    Answer, BackupName, BackupProgress, BackupStatus, CopyProgress, Format, Manifest, Note, PeerOp, ShardCopy,
+    Unavailable,
 };
 
 use super::timeouts::{
@@ -46,11 +47,11 @@ const ATTEMPTS_AN_INTERVAL: u32 = 4;
 pub(crate) struct Backups {
     running: Option<Backup>,
     results: VecDeque<(u64, BackupProgress)>,
-    newest: Option<BackupName>,
+    newest: Option<(BackupName, Format)>,
     trouble: Option<String>,
-    /// When the schedule last asked the archive for its newest backup, and when it last began one.
+    /// When the schedule last asked the archive for its newest backup, and when and in which format it last began one.
     looked: Option<Duration>,
-    began: Option<Duration>,
+    began: Option<(Duration, Format)>,
     /// When a caller was last told to wait for the running backup.
     queued: Option<Duration>,
     waiters: BTreeMap<u64, Waiter>,
@@ -84,6 +85,8 @@ struct Backup {
     /// None if the schedule began it.
     request: Option<u64>,
     name: BackupName,
+    /// The cluster's, when it began.
+    format: Format,
     /// The cut that is being asked for, or 0 while the copies get ready. The shards in `stored` have stored it.
     cut: u64,
     stored: BTreeMap<GroupId, ShardCopy>,
@@ -143,7 +146,11 @@ impl Backups {
             }
         } else if keeps_schedule
             && let Some(every) = self.overdue_interval(clock, net)
-            && has_passed(every / ATTEMPTS_AN_INTERVAL, self.began, net.env.now)
+            && has_passed(
+                every / ATTEMPTS_AN_INTERVAL,
+                self.began.filter(|it| it.1 == net.env.format).map(|it| it.0),
+                net.env.now,
+            )
             && has_passed(LOOK_INTERVAL.min(every / ATTEMPTS_AN_INTERVAL), self.looked, net.env.now)
             && has_passed(QUEUE_TIMEOUT, self.queued, net.env.now)
             && is_formed(net)
@@ -155,10 +162,10 @@ impl Backups {
     }
 
     /// The archive has said which is its newest complete backup.
-    pub fn found(&mut self, newest: Option<BackupName>, clock: &Clock, net: &mut Network) {
+    pub fn found(&mut self, newest: Option<(BackupName, Format)>, clock: &Clock, net: &mut Network) {
         self.newest = newest;
         if self.overdue_interval(clock, net).is_some() && self.running.is_none() {
-            self.began = Some(net.env.now);
+            self.began = Some((net.env.now, net.env.format));
             self.running = Some(Backup::new(None, clock, net));
         }
     }
@@ -215,9 +222,9 @@ impl Backups {
 
     /// Ends the running backup. Without an error, its manifest is durable.
     fn conclude(&mut self, result: Result<(), String>, net: &mut Network) {
-        let Backup { request, name, .. } = self.stop(net);
+        let Backup { request, name, format, .. } = self.stop(net);
         self.trouble = result.err();
-        self.newest = if self.trouble.is_none() { Some(name) } else { self.newest };
+        self.newest = if self.trouble.is_none() { Some((name, format)) } else { self.newest };
         net.env.output.note(Note::BackedUp { name, trouble: self.trouble.clone() });
         let result = self.trouble.clone().map_or(BackupProgress::Done(name), BackupProgress::Failed);
         self.results.extend(request.map(|request| (request, result)));
@@ -227,21 +234,21 @@ impl Backups {
     }
 
     pub fn status(&self, time: Timestamp) -> BackupStatus {
-        BackupStatus { newest: self.newest.zip(self.age(time)), trouble: self.trouble.clone() }
+        BackupStatus { newest: self.newest.map(|it| it.0).zip(self.age(time)), trouble: self.trouble.clone() }
     }
 
     /// None too if the newest is dated in the future, so that a clock that was once wrong does not stop the schedule.
     fn age(&self, time: Timestamp) -> Option<Duration> {
-        let BackupName(began) = self.newest?;
+        let (BackupName(began), _) = self.newest?;
         time.0.checked_sub(began.0).map(Duration::from_millis)
     }
 
-    /// The policy's interval, if the newest backup that this node knows of is older.
+    /// The policy's interval, if the newest backup that this node knows of is older, or of an earlier format. A salvage may have to
+    /// rebuild any payment since that backup from its credits, which say less in earlier formats.
     fn overdue_interval(&self, clock: &Clock, net: &Network) -> Option<Duration> {
-        net.hints
-            .policy()
-            .backup_every
-            .filter(|&every| self.age(clock.time(net.env.now)).is_none_or(|age| age >= every))
+        let is_current = self.newest.is_some_and(|(_, format)| format >= net.env.format);
+        let age = self.age(clock.time(net.env.now)).filter(|_| is_current);
+        net.hints.policy().backup_every.filter(|&every| age.is_none_or(|age| age >= every))
     }
 }
 
@@ -269,6 +276,7 @@ impl Backup {
         Backup {
             request,
             name: BackupName(clock.time(net.env.now)),
+            format: net.env.format,
             cut: 0,
             stored: BTreeMap::new(),
             copying: Vec::new(),

@@ -28,7 +28,7 @@ pub struct Salvage {
     archive: Option<Location>,
     // This saves the healthy shards when others have neither a replica nor a backup. It is off because those lose every balance.
     // Give it once no backup can be put back. See journal/bugs/420-a-restored-cluster-cannot-be-salvaged.md.
-    /// Go on even if some accounts are in no replica and no intact backup. Their money goes to the loss account
+    /// Go on even if some accounts are in no replica and no intact backup. They are rebuilt from all of their history
     #[arg(long)]
     without_backup: bool,
 }

@@ -327,15 +327,14 @@ fn over_http(bench: &Bench, Transfer { id, from, to, .. }: Transfer, fields: &st
     bench.http(0, &bench.cluster.admin, "POST /v1/transfers/batch", &batch)
 }
 
-#[test]
-#[ignore = "long"]
-fn an_undecided_key_its_look_up_and_its_refund_are_each_told_so_and_refills_go_on() {
-    let old = forgetful(1);
-    let paid @ Transfer { id, from, to, .. } = top_up();
-    old.runtime.block_on(old.client.transfer(paid, Wait::Settled)).unwrap();
-    // Otherwise the restored cluster might archive the credit, and the salvage would rebuild the payment from that.
-    wait_until_archived(&old);
-    let mut bench = rehearse(&old, &back_up(&old), 4);
+/// A cluster that was restored from one of `old`, and has lost its only shard's replicas and that backup. Gives its salvage's report too.
+fn salvaged_without_backup(old: &Bench, has_origin_links: bool) -> (Bench, Value) {
+    // Otherwise the restored cluster might archive the last records, and the salvage would take them from there.
+    wait_until_archived(old);
+    let name = back_up(old);
+    old.runtime.block_on(old.client.transfer(top_up(), Wait::Settled)).unwrap();
+    wait_until_archived(old);
+    let mut bench = rehearse(old, &name, 4);
     let voters = eventually(|| {
         // The first node has a replica until it has handed the shard on.
         let holders = bench.cluster.statuses().iter().filter(|node| !node.replicas.is_empty()).count();
@@ -344,9 +343,38 @@ fn an_undecided_key_its_look_up_and_its_refund_are_each_told_so_and_refills_go_o
     });
     let lost = Vec::from_iter(voters.iter().map(|voter| voter.name.to_string()));
     bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.wipe().unwrap());
-    fs::remove_dir_all(archive(&old).join("backups")).unwrap();
+    fs::remove_dir_all(archive(old).join("backups")).unwrap();
+    if !has_origin_links {
+        fs::remove_file(archive(&bench).join("origin-links")).unwrap();
+    }
     let output = bench.run_as_nodes(words(&bench, &lost.join(",")).into_iter().chain(["--without-backup".into()]));
     let report = report(&bench, output);
+    (bench, report)
+}
+
+#[test]
+#[ignore = "long"]
+fn a_restored_cluster_keeps_a_shard_whose_replicas_and_backups_are_all_gone() {
+    let (old, paid) = (forgetful(1), top_up());
+    let first = old.runtime.block_on(old.client.transfer(paid, Wait::Settled)).unwrap();
+    let (bench, report) = salvaged_without_backup(&old, true);
+    assert!(report["exposed"][0]["undecided_before"].is_null(), "{report}");
+    assert_eq!(report["losses"], serde_json::json!([]));
+    let new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
+    // The old cluster has archived a second payment, which came after the backup.
+    assert_eq!((old.balance(), new.balance()), (2, 1));
+    let retry = new.runtime.block_on(new.client.transfer(paid, Wait::Settled)).unwrap();
+    assert_eq!((retry.replayed, retry.sequence, retry.balance), (true, first.sequence, first.balance));
+    said(new.run(["audit"]));
+}
+
+#[test]
+#[ignore = "long"]
+fn an_undecided_key_its_look_up_and_its_refund_are_each_told_so_and_refills_go_on() {
+    let old = forgetful(1);
+    let paid @ Transfer { id, from, to, .. } = top_up();
+    old.runtime.block_on(old.client.transfer(paid, Wait::Settled)).unwrap();
+    let (bench, report) = salvaged_without_backup(&old, false);
     assert!(report["exposed"][0]["undecided_before"].is_string(), "a replica has survived: {report}");
     let new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
     said(new.run(["resume"]));
@@ -559,22 +587,61 @@ fn replace_and_resume(bench: &mut Bench, report: &Value) -> TempDir {
     new
 }
 
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "a new load has failed")]
-fn known_bug_802_a_load_needs_no_file_that_a_salvage_has_given_up() {
+/// The cluster has made these requests and archived them, and is salvaged without any file of history. Gives it, and its successor.
+pub fn salvaged_without_history(requests: impl FnOnce(&Bench)) -> (Bench, Bench) {
     let mut old = forgetful(3);
-    let load = |bench: &Bench, accounts| {
-        let bulk = client::Bulk { accounts, currency: currency(), balance: Some(1.try_into().unwrap()) };
-        let load = async { tokio::time::timeout(TEST_TIMEOUT, bench.client.load(bulk, |_| {})).await };
-        matches!(bench.runtime.block_on(load), Ok(Ok(_)))
-    };
-    assert!(load(&old, 2000..2100));
+    requests(&old);
     wait_until_archived(&old);
+    let is_forgotten = |status: &wire::NodeStatus| status.replicas.iter().all(|replica| replica.records == 0);
+    eventually(|| old.cluster.statuses().iter().all(is_forgotten).then_some(()));
     old.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
     fs::rename(archive(&old).join("history"), old.dir.path().join("away")).unwrap();
     let report = report(&old, salvage(&old, "n2,n3"));
     let new = crate::backups::rehearse_with(&old, report["name"].as_str().unwrap(), 1, true);
     said(new.run(["resume"]));
-    assert!(load(&new, 5000..5100), "a new load has failed");
+    (old, new)
+}
+
+#[test]
+#[ignore = "long"]
+fn loads_and_refills_need_no_file_that_a_salvage_has_given_up_and_pay_no_account_twice() {
+    let load = |bench: &Bench, accounts| {
+        let bulk = client::Bulk { accounts, currency: currency(), balance: Some(1.try_into().unwrap()) };
+        let load = async { tokio::time::timeout(TEST_TIMEOUT, bench.client.load(bulk, |_| {})).await };
+        bench.runtime.block_on(load).expect("a load has not ended").unwrap();
+    };
+    let refill = |bench: &Bench, balance| drop(said(bench.run(["cashiers", &currency().to_string(), balance])));
+    let (_old, new) = salvaged_without_history(|old| {
+        load(old, 2000..2100);
+        refill(old, "1");
+    });
+    let balance = |id| new.runtime.block_on(new.client.account(id)).unwrap().unwrap().balance;
+    let before = balance(AccountId::reserve(currency()));
+    load(&new, 5000..5100);
+    load(&new, 2000..2200);
+    refill(&new, "2");
+    assert!((2000..2200).chain(5000..5100).all(|id: u128| balance(id.into()) == 1));
+    assert_eq!(before - balance(AccountId::reserve(currency())), 200 + 1024);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_key_in_a_file_that_a_salvage_has_given_up_is_undecided_unless_the_file_is_back() {
+    let paid @ Transfer { id, from, to, .. } = top_up();
+    let (old, new) =
+        salvaged_without_history(|old| _ = old.runtime.block_on(old.client.transfer(paid, Wait::Settled)).unwrap());
+    let get = |path: String| new.http(0, &new.cluster.admin, &format!("GET /v1/accounts/{path}"), "").1.to_string();
+    for answer in [over_http(&new, paid, "").1.to_string(), get(format!("{from}/transfers/{id}"))] {
+        assert!(answer.contains(Transfer::UNDECIDED), "{answer}");
+    }
+    let statement = get(format!("{to}/entries"));
+    assert!(statement.contains("a salvage has given up"), "{statement}");
+
+    let away = old.dir.path().join("away");
+    for (path, bytes) in crate::backups::contents(&away) {
+        let path = archive(&old).join("history").join(path.strip_prefix(&away).unwrap());
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, bytes)).unwrap();
+    }
+    assert!(eventually(|| new.runtime.block_on(new.client.transfer(paid, Wait::Settled)).ok()).replayed);
+    assert_eq!(new.balance(), 1);
 }

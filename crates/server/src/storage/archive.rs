@@ -323,7 +323,7 @@ impl Store {
         query: Query,
         parts: Vec<(FileId, Wanted)>,
     ) -> Result<Vec<Excerpt>, archive::Error> {
-        let result = self.archive(cluster)?.read_all(parts.clone()).await;
+        let result = self.archive(cluster)?.read_unless_given_up(parts.clone()).await;
         // A statement starts from a cursor, and a caller can make up one that names a file that never existed.
         if let Err(archive::Error::Missing(file) | archive::Error::Damaged(file, _)) = &result
             && matches!(query, Query::Outcome { .. } | Query::RefundMark { .. })

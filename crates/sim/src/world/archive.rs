@@ -222,7 +222,7 @@ impl World {
                 let newest = self.backups.manifests.range(..=BackupName(until)).next_back();
                 // A reader syncs the manifest that it has found.
                 newest.filter(|_| result.is_ok()).inspect(|(name, _)| _ = self.unsynced.manifests.remove(name));
-                ArchiveResult::BackupFound(result.map(|()| newest.map(|(&name, _)| name)))
+                ArchiveResult::BackupFound(result.map(|()| newest.map(|(&name, it)| (name, it.format))))
             }
             ArchiveTask::Replay { query, mut replay } => {
                 let answer = loop {

@@ -116,7 +116,7 @@ impl Evidence for Stored<'_> {
         self.read_copies(false)
     }
 
-    fn began_empty(&self) -> bool {
+    fn has_whole_history(&self) -> bool {
         true
     }
 

@@ -205,3 +205,24 @@ fn a_backup_blames_the_archive_and_not_the_shard_if_a_new_leader_cannot_read_it(
     assert!(reasons[0].contains("cannot read the archive"), "{reasons:?}");
     assert!(world.now() < began + 75 * SECOND, "the minute began again with the new leader");
 }
+
+/// A salvage then rebuilds no payment from the credits of an earlier format, which say less.
+#[test]
+fn the_schedule_takes_a_backup_as_soon_as_the_format_has_risen() {
+    let before_the_upgrade = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
+    let mut world = cluster(before_the_upgrade, 1, 0, MS / 10, MS);
+    let taken_in_two_minutes = |world: &mut World| {
+        world.run_for(120 * SECOND).unwrap();
+        world.take_notes().iter().filter(|(_, note)| matches!(note, Note::BackedUp { trouble: None, .. })).count()
+    };
+    for node in Vec::from_iter(world.nodes()) {
+        world.install(node, Formats::OF_THIS_BUILD);
+        let crash = world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
+        world.heal(crash).unwrap();
+        world.run_for(3 * SECOND).unwrap();
+    }
+    schedule(&mut world, 24 * 3600 * SECOND);
+    assert_eq!(taken_in_two_minutes(&mut world), 1);
+    world.ask(0, Ask::Upgrade(Formats::OF_THIS_BUILD.newest)).unwrap();
+    assert_eq!([(); 2].map(|()| taken_in_two_minutes(&mut world)), [1, 0]);
+}

@@ -85,7 +85,7 @@ impl World {
 
     fn hear(&mut self, progress: Progress, was_paid: bool) {
         match progress {
-            Progress::Undecided(_) => unreachable!("nothing was salvaged"),
+            Progress::Undecided(_) | Progress::GivenUp(_) => unreachable!("nothing was salvaged"),
             Progress::PartlyRefunded(_) => unreachable!("no refund was looked up"),
             Progress::Found(_) => assert!(self.is_paid),
             Progress::Absent(proof) => {
