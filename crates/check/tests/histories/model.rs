@@ -55,6 +55,7 @@ pub fn check_both_ways(history: &History, run: &Run) -> Verdict {
         handoffs: run.handoffs.clone(),
         outages: run.outages.clone(),
         unreadable: run.unreadable.clone(),
+        rebuilt: run.rebuilt.clone(),
         ..*run
     };
     for count in [2, 7] {
