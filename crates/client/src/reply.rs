@@ -49,6 +49,8 @@ pub enum Reply {
     Trusted(Result<u32, Error>),
     /// The totals of each currency.
     Audited(Result<Vec<Total>, Error>),
+    /// How far the rebuild of a shard has got.
+    Rebuild(Result<wire::RebuildProgress, Error>),
     /// How far a backup has got.
     Backup(Result<BackupProgress, Error>),
     /// One node's answer to a step of a salvage.
@@ -298,6 +300,7 @@ pub(crate) enum Kind {
     Done,
     Trusted,
     Audited,
+    Rebuild,
     Backup,
     Salvage,
     Tokens,
@@ -347,6 +350,7 @@ impl Kind {
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
+            (Kind::Rebuild, Answer::Rebuild(progress)) => Reply::Rebuild(Ok(progress)),
             (Kind::Backup, Answer::Backup(progress)) => Reply::Backup(Ok(progress)),
             (Kind::Salvage, Answer::Salvage(answer)) => Reply::Salvage(Ok(answer)),
             (Kind::Tokens, Answer::Tokens(tokens)) => Reply::Tokens(Ok(tokens)),
@@ -379,6 +383,7 @@ impl Kind {
             Kind::Done => Reply::Done(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),
             Kind::Audited => Reply::Audited(Err(error)),
+            Kind::Rebuild => Reply::Rebuild(Err(error)),
             Kind::Backup => Reply::Backup(Err(error)),
             Kind::Salvage => Reply::Salvage(Err(error)),
             Kind::Tokens => Reply::Tokens(Err(error)),

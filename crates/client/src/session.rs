@@ -102,6 +102,8 @@ pub enum Ask {
     TrustWithout(Addr, Box<wire::Trust>),
     /// Ends in [`Reply::Trusted`]. It trusts nothing, but is refused to a caller who may not.
     MayTrust,
+    /// Ends in [`Reply::Rebuild`]. The first ask has that node's replica rebuild its shard, and repeats ask after that.
+    Rebuild(Addr, wire::ReplicaId),
     /// Ends in [`Reply::ReceiverRoster`].
     ReceiverRoster(Addr, Box<Handoff>),
     /// Ends in [`Reply::Reached`]. The first node calls the second.
@@ -184,6 +186,7 @@ impl Ask {
             Ask::ReceiverRoster(..) => Kind::ReceiverRoster,
             Ask::Reach(..) => Kind::Reached,
             Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
+            Ask::Rebuild(..) => Kind::Rebuild,
             Ask::Backup(..) => Kind::Backup,
             Ask::Salvage(..) | Ask::Resume(_) | Ask::Admit(..) | Ask::Paused(_) => Kind::Salvage,
             Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
@@ -235,6 +238,7 @@ impl Ask {
             ),
             Ask::ConfirmRelease(node) => (Op::Admin(AdminOp::ProbeAssign(node, Intent::Released)), None),
             Ask::TrustWithout(node, trust) => (Op::Admin(AdminOp::TrustWithout(trust)), Some(node)),
+            Ask::Rebuild(node, replica) => (Op::Admin(AdminOp::Rebuild(replica)), Some(node)),
             Ask::MayTrust => (Op::Admin(AdminOp::MayTrust), None),
             Ask::TrustWithoutArchive(node, prefix) => (Op::Admin(AdminOp::TrustWithoutArchive(prefix)), Some(node)),
             Ask::ReceiverRoster(node, split) => (Op::Admin(AdminOp::ReceiverRoster(split)), Some(node)),

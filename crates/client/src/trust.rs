@@ -105,7 +105,7 @@ impl Client {
     }
 
     /// A token is refused first, since without a quorum it would only wait in vain for the list of nodes.
-    async fn addresses_for_trust(&self) -> Result<BTreeSet<Addr>, Error> {
+    pub(crate) async fn addresses_for_trust(&self) -> Result<BTreeSet<Addr>, Error> {
         ask!(self, Ask::MayTrust, Reply::Trusted)?;
         Ok(self.addresses().await?.into_iter().chain(self.seeds().iter().cloned()).collect())
     }

@@ -65,6 +65,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     let findings = [
         unformed,
         outdated(status),
+        rebuilding(status),
         disks_lost(status).map(with_moves),
         no_majority(status, survey).map(with_moves),
         stranded(status).map(with_moves),
@@ -148,7 +149,7 @@ fn outdated(status: &Status) -> Option<Finding> {
 
 /// Whether too few voters could come back for it ever to have a majority.
 fn has_lost_its_disks(shard: &Shard) -> bool {
-    shard.state == ShardState::NoMajority && 2 * shard.wiped.len() >= shard.replicas.len()
+    shard.state == ShardState::NoMajority && !shard.is_rebuilding && 2 * shard.wiped.len() >= shard.replicas.len()
 }
 
 fn disks_lost(status: &Status) -> Option<Finding> {
@@ -156,11 +157,33 @@ fn disks_lost(status: &Status) -> Option<Finding> {
     let wiped = names(status, has_lost_its_disks, |shard| shard.wiped.clone())?;
     let summary = format!("The folders on {wiped} are not those that held {lost}, and too few copies are left.");
     let advice = format!(
-        "{} Never put back an old copy of one. If they are destroyed, those keys never serve again in this cluster: \
-         save the rest with `pennyrail salvage`, and restore its backup, as docs/guides/salvage.md says.",
-        put_folders_back(&status.shards, has_lost_its_disks)?
+        "{} Never put back an old copy of one. {}",
+        put_folders_back(&status.shards, has_lost_its_disks)?,
+        if_destroyed(&status.shards, has_lost_its_disks)
     );
     finding(Severity::Critical, "disks_lost", summary, advice)
+}
+
+/// What to do about such shards if their missing disks are gone for good.
+fn if_destroyed(shards: &[Shard], is_such: impl Fn(&Shard) -> bool) -> String {
+    const SALVAGE: &str = "run `pennyrail salvage`, as docs/guides/salvage.md says.";
+    let survivors =
+        BTreeSet::from_iter(shards.iter().filter(|shard| is_such(shard)).flat_map(|shard| &shard.survivors));
+    match Vec::from_iter(survivors.into_iter().map(String::as_str)).join(",") {
+        nobody if nobody.is_empty() => format!("If they are destroyed, {SALVAGE}"),
+        names => format!(
+            "If they are destroyed, run `pennyrail rebuild --from {names}` with the nodes' secret as its token, and leave out any \
+             node whose folder may be an old copy. That loses nothing. Only if a shard cannot be rebuilt, {SALVAGE}"
+        ),
+    }
+}
+
+fn rebuilding(status: &Status) -> Option<Finding> {
+    let rebuilding = shards(status, |shard| shard.is_rebuilding)?;
+    let summary = format!("No payments for {rebuilding} until its survivor has been copied to another node.");
+    let advice = "This ends by itself. If it lasts, check that the archive answers, and that a node on another machine has room for \
+                  a replica, in another zone if there are zones.";
+    finding(Severity::Critical, "rebuilding", summary, advice)
 }
 
 /// What to do about the nodes of such shards that run on other folders than before. None if there are none.
@@ -182,7 +205,9 @@ fn put_folders_back(shards: &[Shard], is_such: fn(&Shard) -> bool) -> Option<Str
 
 fn no_majority(status: &Status, survey: &Survey) -> Option<Finding> {
     let is_lost = |shard: &Shard| {
-        matches!(shard.state, ShardState::NoMajority | ShardState::Unknown) && !has_lost_its_disks(shard)
+        matches!(shard.state, ShardState::NoMajority | ShardState::Unknown)
+            && !has_lost_its_disks(shard)
+            && !shard.is_rebuilding
     };
     let lost = shards(status, is_lost)?;
     let needed = awaited(status, is_lost).unwrap_or("the nodes that do not answer".into());
@@ -197,7 +222,8 @@ fn no_majority(status: &Status, survey: &Survey) -> Option<Finding> {
     });
     let advice = format!(
         "Bring back {needed}, with the same data folder. {restarts}{receivers}{folders}Nothing is lost while those disks exist; never \
-         put back an old copy of one. If they are destroyed, run `pennyrail salvage`, as docs/guides/salvage.md says."
+         put back an old copy of one. {}",
+        if_destroyed(&status.shards, is_lost)
     );
     finding(Severity::Critical, "no_majority", format!("No majority, and so no payments, for {lost}."), advice)
 }

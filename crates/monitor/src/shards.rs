@@ -36,6 +36,12 @@ pub struct Shard {
     /// The voters beside which lies the replica that they replaced, and whose nodes will not trust that one.
     #[serde(skip)]
     pub replacements: Vec<String>,
+    /// The nodes that run one of its voters.
+    #[serde(skip)]
+    pub survivors: Vec<String>,
+    /// Whether its leader is a survivor that has yet to give it a majority.
+    #[serde(skip)]
+    pub is_rebuilding: bool,
     pub accounts: u64,
     /// Transfers and reads a second.
     pub ops: u32,
@@ -192,6 +198,7 @@ impl Shard {
 
         let state = match leader {
             _ if replicas.iter().any(|replica| replica.outdated) => ShardState::Outdated,
+            Some(leader) if leader.leads_alone() => ShardState::NoMajority,
             Some(leader) if !leader.vouched && prefix == route.marker.prefix => ShardState::AwaitsArchive,
             Some(leader) if !is_formed || leader.leads_a_load() => ShardState::Forming,
             Some(_) if is_sealed => ShardState::Sealed,
@@ -219,6 +226,8 @@ impl Shard {
             wiped: wiped.map(name).collect(),
             broken_logs: voters.iter().filter(has_broken_log).map(name).collect(),
             replacements: voters.iter().filter(is_trusted_alone).map(name).collect(),
+            survivors: route.roster.old_voters().iter().filter(|it| is_up(it) && !is_useless(it)).map(name).collect(),
+            is_rebuilding: leader.is_some_and(|leader| leader.leads_alone()),
             accounts: latest.map_or(0, |replica| replica.accounts),
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),

@@ -58,7 +58,7 @@ pub use flow::batching::BEAT_CYCLE;
 pub use io::{
     ArchiveResult, ArchiveTask, ClientId, Effect, Event, Lease, LogWrite, Now, Office, SnapshotId, SnapshotWrite,
 };
-pub use node::{Node, departure::Departure};
+pub use node::{Node, departure::Departure, status::Victory};
 pub use placement::{HealthSample, MachineLoad, node_load::max_accounts, params::HEALTH_PERIOD};
 pub use replica::{
     founding::{found, found_restored},

@@ -144,6 +144,8 @@ pub enum Answer {
         parcel: u64,
         digests: Vec<u64>,
     },
+    /// Since format 6.
+    Rebuild(crate::RebuildProgress),
 }
 
 impl Answer {

@@ -91,6 +91,7 @@ table! {
         46 Admit(request: Box<(AccountId, TransferId)>) in AdminOp,
         47 Paused in AdminOp,
         48 RehearsalFeed(query: Box<FeedQuery>) in DataOp,
+        49 Rebuild(survivor: crate::ReplicaId) in AdminOp,
     }
     write {
         Op::Peer(op) => Flat::Peer(op),

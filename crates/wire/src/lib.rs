@@ -26,6 +26,7 @@ pub use admin::counters::{Counters, HandoffReport, Histogram};
 pub use admin::lease::{DEFAULT_LEASE, LEASES, LeaseStatus, renewal_interval, time_to_outlast};
 pub use admin::note::{Failpoint, Note, Stage};
 pub use admin::op::AdminOp;
+pub use admin::rebuild::{Incomplete, RebuildProgress};
 pub use admin::salvage::{LogEnd, SalvageAnswer, SalvageStep, Survivor};
 pub use admin::status::{DiskSpace, Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use admin::trust::{DiskFate, Trust};

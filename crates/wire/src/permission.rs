@@ -102,7 +102,9 @@ impl AdminOp {
             ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) | SetReplicasIf(..) | Salvage(_) | Resume(_)
             | Admit(_) => Scope::Admin,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => Scope::Admin,
-            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => Scope::Admin,
+            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust | Rebuild(_) => {
+                Scope::Admin
+            }
             Assign(..) | SetPolicy(_) | EditPolicy(_) | Tokens | PutToken(..) => Scope::Admin,
         }
     }

@@ -19,7 +19,7 @@ use super::{Consensus, Position, digests, state::Backing};
 
 impl Consensus {
     /// What it has gathered in its present term, if it has won that.
-    fn backing(&self) -> Option<&Backing> {
+    pub(super) fn backing(&self) -> Option<&Backing> {
         Some(&self.backing).filter(|it| it.term == self.term() && self.leads())
     }
 
@@ -36,6 +36,7 @@ impl Consensus {
         if self.is_victory_withheld() && (self.is_endorsed() || !is_required) {
             self.take_office();
         }
+        self.review_solitude();
         let (before, on_quorum, term) = (self.raw.raft.raft_log.committed, self.backing.on_quorum, self.term());
         self.within_backing(|raw| raw.raft.raft_log.maybe_commit(on_quorum, term));
         let raft = &mut self.raw.raft;
@@ -121,7 +122,8 @@ impl Consensus {
 
     pub fn is_endorsed(&self) -> bool {
         // Raft grants a vote to a rival log that is merely as long. The archive knows nothing of what every voter has had.
-        let has_majority = |it: &Backing| !it.is_withheld || self.roster.is_quorum(|voter| self.endorses(voter));
+        let has_majority =
+            |it: &Backing| !it.is_withheld || self.leads_alone() || self.roster.is_quorum(|voter| self.endorses(voter));
         self.backing().is_some_and(|it| it.is_unopposed || it.archived.is_some() && has_majority(it))
     }
 

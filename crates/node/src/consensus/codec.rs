@@ -103,9 +103,20 @@ pub(super) fn conf_state(roster: &Roster) -> ConfState {
 
 /// The Raft configuration changes that lead from one roster to the next.
 pub(super) fn conf_changes(old: &Roster, new: &Roster) -> Vec<ConfChangeV2> {
-    // An empty change ends a joint configuration.
+    let single = |(change_type, replica): (_, ReplicaId)| ConfChangeSingle {
+        change_type,
+        node_id: replica.0,
+        ..Default::default()
+    };
+    let change =
+        |transition, changes: Vec<_>| ConfChangeV2 { transition, changes: changes.into(), ..Default::default() };
+    // An empty change ends a joint configuration. Raft cannot take one back, so that is ended and then reversed, all in one entry.
     if old.joint.is_some() {
-        return vec![ConfChangeV2::default()];
+        let kept = old.leavers().filter(|it| new.voters.contains(it)).map(|it| (ConfChangeType::AddNode, it.replica));
+        let demoted = old.new_voters().filter(|it| new.learners.contains(it));
+        let reversal = kept.chain(demoted.map(|it| (ConfChangeType::AddLearnerNode, it.replica)));
+        let reversal = reversal.map(|one| change(ConfChangeTransition::Auto, vec![single(one)]));
+        return [ConfChangeV2::default()].into_iter().chain(reversal).collect();
     }
     let promoted = new.voters.iter().filter(|voter| !old.voters.contains(voter));
     let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
@@ -114,9 +125,7 @@ pub(super) fn conf_changes(old: &Roster, new: &Roster) -> Vec<ConfChangeV2> {
         .map(|member| (ConfChangeType::AddNode, member.replica))
         .chain(added.chain(new.leavers()).map(|member| (ConfChangeType::AddLearnerNode, member.replica)))
         .chain(removed.map(|replica| (ConfChangeType::RemoveNode, replica)))
-        .map(|(change_type, replica)| ConfChangeSingle { change_type, node_id: replica.0, ..Default::default() });
-    let change =
-        |transition, changes: Vec<_>| ConfChangeV2 { transition, changes: changes.into(), ..Default::default() };
+        .map(single);
     match new.joint {
         Some(_) => vec![change(ConfChangeTransition::Explicit, changes.collect())],
         // Raft would make a joint configuration of any two changes, though learners are in no quorum.

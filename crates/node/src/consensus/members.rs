@@ -101,7 +101,8 @@ impl Consensus {
             needs_snapshot || has_started && entries_behind > MAX_ENTRIES_BEHIND
         };
         let wait = self.silence(voter, env).max(self.stall(voter, env));
-        self.leads() && (wait.as_secs() >= 1 || voter != self.id() && is_behind())
+        let is_unheard = || self.leads_alone() && !self.progress(voter).has_started;
+        self.leads() && (wait.as_secs() >= 1 || voter != self.id() && (is_behind() || is_unheard()))
     }
 
     pub fn can_change_roster(&self) -> bool {
@@ -133,7 +134,7 @@ impl Consensus {
         let old = std::mem::replace(&mut self.roster, roster);
         self.forget_boots_of_leavers();
         let new = &self.roster;
-        let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
+        let added = new.learners.iter().filter(|learner| old.member(learner.replica).is_none());
         self.heard.retain(|&replica, _| new.member(replica).is_some());
         self.heard.extend(
             added.map(|member| (member.replica, Heard { from: member.addr.clone(), at: env.now, unapplied: 0 })),

@@ -94,10 +94,21 @@ pub(super) struct Unsynced {
     pub messages: Vec<(ReplicaId, PeerMessage)>,
 }
 
+/// What a leader's term rests on, besides its backing.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Mandate {
+    /// The votes of a quorum, or a quorum that has its log since.
+    #[default]
+    Quorum,
+    /// It is a complete survivor, and stands for a quorum.
+    Alone,
+}
+
 /// What a candidate or a leader has gathered in one term.
 #[derive(Default)]
 pub(super) struct Backing {
     pub term: u64,
+    pub mandate: Mandate,
     pub is_required: bool,
     pub is_withheld: bool,
     /// Where its log ended when it won.

@@ -182,9 +182,8 @@ impl Consensus {
         let is_near = |replica| self.silence(replica, env) < env.config.limits.tick * CHECK_QUORUM_TICKS;
         let near = self.roster.voters.iter().filter(|voter| is_near(voter.replica));
         let near = near.map(|voter| voter.replica.0).collect();
-        let raft = &mut self.raw.raft;
-        if !raft.prs().has_quorum(&near) {
-            raft.become_follower(raft.term, raft::INVALID_ID);
+        if !self.raw.raft.prs().has_quorum(&near) && !self.leads_alone() {
+            self.step_down_to(self.term());
         }
     }
 }

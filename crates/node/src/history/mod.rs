@@ -5,4 +5,5 @@ pub(crate) mod key_ages;
 pub(crate) mod rollback;
 pub(crate) mod rounds;
 pub(crate) mod stand_in;
+pub(crate) mod survivor;
 mod timeouts;

@@ -65,6 +65,11 @@ impl Default for State {
     }
 }
 
+pub(crate) fn read_marks(group: &Group, env: &mut Env) {
+    let shard = &group.shard;
+    env.use_archive(ArchiveTask::ReadMarks(group.id, shard.mark_query(), shard.newest_files(MAX_SOUGHT_FILES)));
+}
+
 impl RollbackCheck {
     /// Reads the marks when a leader begins, and again whenever keys may have come to it from another shard.
     pub fn tick(&mut self, group: &Group, env: &mut Env) {
@@ -80,11 +85,7 @@ impl RollbackCheck {
             State::Reading(_) | State::Suspect | State::Overtaken => false,
         };
         if is_due {
-            env.use_archive(ArchiveTask::ReadMarks(
-                group.id,
-                group.shard.mark_query(),
-                group.shard.newest_files(MAX_SOUGHT_FILES),
-            ));
+            read_marks(group, env);
             self.state = State::Reading(marker);
         }
     }
@@ -133,7 +134,8 @@ impl RollbackCheck {
             return Some(Unavailable::Outdated);
         }
         // The receiver of a split has nothing to compare until it has taken its parcels. Its doubt lasts beyond them.
-        let is_waiting = group.consensus.is_in_doubt() && group.shard.served().is_some();
+        let is_waiting =
+            group.consensus.is_in_doubt() && group.shard.served().is_some() || group.consensus.leads_alone();
         (is_waiting || matches!(self.state, State::Suspect)).then(|| self.reason_to_wait())
     }
 

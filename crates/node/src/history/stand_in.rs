@@ -6,7 +6,8 @@
 //! The timers here decide only when to ask, and who asks. None of them lets anything go ahead without an answer.
 //!
 //! A group that may be all old copies stores nothing until it has passed a comparison, or it would shut out the latest folders.
-//! Its leader only reads the mark, which is enough for the first entry that the comparison needs.
+//! Its leader only reads the mark, which is enough for the first entry that the comparison needs. A survivor that leads alone
+//! has an operator's word that it is no old copy, and has been examined.
 
 use std::time::Duration;
 
@@ -75,7 +76,8 @@ impl StandIn {
         self.is_away |= comparison == Comparison::Unreadable;
         let (is_waived, consensus) = (self.is_waived(group), &mut group.consensus);
         let has_passed_early = consensus.is_doubt_deferred() && group.shard.marker().is_none();
-        let may_store = comparison == Comparison::Passed || has_passed_early || !consensus.may_be_all_old();
+        let may_be_all_old = consensus.may_be_all_old() && !consensus.leads_alone();
+        let may_store = comparison == Comparison::Passed || has_passed_early || !may_be_all_old;
         // Such a leader commits only the entry that stops its shard for good, and tells nobody anything.
         let is_condemned = consensus.has_forked()
             || group.shard.is_outdated()
@@ -104,7 +106,7 @@ impl StandIn {
             group.consensus.give_way_to(voter);
         } else {
             let stuck_since = self.failing_since.zip(self.held_back).map(|(failing, (_, held))| failing.max(held));
-            if stuck_since.is_some_and(|since| env.is_due(since + STALL_TIMEOUT)) {
+            if stuck_since.is_some_and(|since| env.is_due(since + STALL_TIMEOUT)) && !group.consensus.leads_alone() {
                 give_way(self.ruined.is_none(), group, peers, env);
             }
             self.ask(may_store, group, env);

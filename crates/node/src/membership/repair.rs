@@ -227,7 +227,7 @@ impl Repair {
         self.moving.take_if(has_ended);
         // This leader is the voter being replaced: it is moving, or it was thought lost and then won an election. A
         // leader never removes itself, so it leaves that to its successor.
-        if group.consensus.roster().is_leaving(group.consensus.id()) {
+        if group.consensus.roster().is_leaving(group.consensus.id()) && !group.consensus.leads_alone() {
             return abdicate("it is being replaced", group, cx);
         }
         if let Some((mut roster, reason)) = self.next_roster(may_retry, group, cx) {
@@ -327,7 +327,9 @@ impl Repair {
 
     fn next_roster(&mut self, may_place: bool, group: &Group, cx: &mut Placing) -> Option<(Roster, String)> {
         let (roster, spread) = (group.consensus.roster(), self.spread(group, cx));
-        if roster.joint.is_some() {
+        if roster.is_leaving(group.consensus.id()) {
+            return Some(take_back_joint(roster));
+        } else if roster.joint.is_some() {
             return Some(end_joint(roster));
         }
         let (env, wanted) = (&*cx.net.env, spread.replicas);
@@ -626,6 +628,14 @@ fn end_joint(roster: &Roster) -> (Roster, String) {
         _ => format!("go on with {} voters: the joint roster is committed", voters.len()),
     };
     (Roster { voters, learners, joint: None, ..*roster }, reason)
+}
+
+/// For a survivor that was being replaced. It has no successor to leave that to, since no voter that joins can be shown to be complete.
+/// A joint quorum is also one of the voters before, so this is as safe as going on.
+fn take_back_joint(roster: &Roster) -> (Roster, String) {
+    let (voters, learners) = roster.voters.split_at(roster.old_voters().len());
+    let reason = "take back the change of voters: it would replace the survivor".into();
+    (Roster { voters: voters.into(), learners: learners.into(), joint: None, ..*roster }, reason)
 }
 
 fn remove(learner: &Member, why: &str, roster: &Roster) -> (Roster, String) {

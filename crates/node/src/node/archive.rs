@@ -56,7 +56,9 @@ impl Node {
                 result.unwrap_or_else(|reason| self.cx.archive.write_failed(reason, &self.cx.env));
             }
             ArchiveResult::Marks(group, marks) => {
-                for Replica { leader, group, .. } in self.replicas.values_mut().filter(|it| it.group.id == group) {
+                let of_group = self.replicas.values_mut().filter(|it| it.group.id == group);
+                for Replica { leader, group, rebuild, .. } in of_group {
+                    rebuild.archive_marks_read(marks.as_deref().ok(), group, &self.cx.env);
                     leader.iter_mut().for_each(|it| it.marks_read(marks.as_deref().ok(), group, &self.cx.env));
                 }
                 // No file can be written until the marks have been read.
@@ -64,8 +66,16 @@ impl Node {
                     self.cx.archive.write_failed(reason, &self.cx.env);
                 }
             }
-            ArchiveResult::LogMarkRead(office, result) => self.tell_stand_in(office, result, StandIn::read),
+            ArchiveResult::LogMarkRead(office, result) => {
+                if let Some(Replica { rebuild, group, .. }) = self.replicas.get_mut(&office.leader) {
+                    rebuild.log_mark_read(office, &result, group, &mut self.cx.env);
+                }
+                self.tell_stand_in(office, result, StandIn::read)
+            }
             ArchiveResult::LogMarkRuined(office, number, reason) => {
+                if let Some(replica) = self.replicas.get_mut(&office.leader) {
+                    replica.rebuild.log_mark_ruined(office, &self.cx.env);
+                }
                 self.tell_stand_in::<()>(office, Err(reason), |it, _, group, env| it.found_ruined(number, group, env))
             }
             ArchiveResult::LogMarkWritten(office, result) => self.tell_stand_in(office, result, StandIn::written),

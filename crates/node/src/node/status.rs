@@ -154,12 +154,26 @@ impl Node {
         self.replicas.values().map(|replica| replica.group.consensus.log_bytes()).sum()
     }
 
-    /// The groups in which a replica here has won an election against others, with the term. It may not serve yet.
-    pub fn elections_won(&self) -> impl Iterator<Item = (GroupId, u64)> {
+    /// The groups in which a replica here has won a term, and has other voters. It may not serve yet.
+    pub fn elections_won(&self) -> impl Iterator<Item = Victory> {
         let groups = self.replicas.values().map(|replica| &replica.group);
         let led = groups.filter(|group| group.consensus.leads() && group.consensus.roster().voters.len() > 1);
-        led.map(|group| (group.id, group.consensus.term()))
+        led.map(|Group { id, consensus, .. }| Victory {
+            group: *id,
+            term: consensus.term(),
+            is_alone: consensus.leads_alone(),
+            is_withheld: consensus.is_victory_withheld(),
+        })
     }
+}
+
+pub struct Victory {
+    pub group: GroupId,
+    pub term: u64,
+    /// Whether a survivor has taken the term without votes, to rebuild its shard.
+    pub is_alone: bool,
+    /// Whether it may write nothing yet.
+    pub is_withheld: bool,
 }
 
 impl Replica {
@@ -183,7 +197,7 @@ impl Replica {
             roster: consensus.roster().clone(),
             role: consensus.role(),
             missing: voters.filter(|&voter| consensus.misses(voter, env) || bars_trust(voter)).collect(),
-            vouched: consensus.is_vouched() && !(consensus.leads() && awaits_archive),
+            vouched: consensus.is_vouched() && !(consensus.leads() && awaits_archive) && !consensus.leads_alone(),
             outdated: shard.is_outdated()
                 || consensus.has_forked()
                 || consensus.has_short_log()

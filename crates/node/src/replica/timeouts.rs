@@ -7,3 +7,13 @@ pub(super) const TELLING_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A copy that has stood still for this long no longer keeps others away from its nodes.
 pub(super) const COPY_STALL: Duration = Duration::from_secs(5);
+
+/// A survivor waits this long before it is examined. By then a leader that has lost its majority has stepped down, and a majority
+/// that is left has elected one.
+pub(super) const REBUILD_DELAY: Duration = Duration::from_secs(1);
+
+/// The pause before a survivor reads the archive again, when it could not.
+pub(super) const REBUILD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How long the end of a rebuild is kept for the operator's next request. A later one means another rebuild.
+pub(super) const REBUILD_RESULT_TTL: Duration = Duration::from_secs(5);

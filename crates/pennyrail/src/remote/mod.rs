@@ -12,6 +12,7 @@ mod load;
 mod money;
 pub mod nodes;
 mod policy;
+mod rebuild;
 mod resume;
 mod rules;
 mod salvage;
@@ -103,6 +104,13 @@ pub enum Command {
     /// Stop any node that you are unsure of, or give a prefix that leaves out the shards that it held at that copy's date.
     /// It needs the nodes' secret in PENNYRAIL_TOKEN.
     Trust(Remote<trust::Trust>),
+    /// Rebuild the shards that have lost most of their disks, each from a surviving replica, with nothing lost
+    ///
+    /// The other shards go on serving. A survivor that cannot be shown to hold every confirmed payment is refused, and
+    /// nothing is changed. You declare what nothing can check: that the survivor's folder or machine has not been restored from a
+    /// copy, and that the shard was not serving on `trust --without-archive` while the survivor was away.
+    /// It needs the nodes' secret in PENNYRAIL_TOKEN, and is safe to repeat.
+    Rebuild(Remote<rebuild::Rebuild>),
     /// End a cluster in which a shard has lost its majority for good, and write a backup of all that survives
     ///
     /// Every node stops serving, and never serves on its folder again. The last line is the backup's name, for `init --restore`.
@@ -147,6 +155,7 @@ impl Command {
             Command::Upgrade(remote) => remote.run(),
             Command::Token(command) => command.run(),
             Command::Trust(remote) => remote.run(),
+            Command::Rebuild(remote) => remote.run(),
             Command::Salvage(remote) => remote.run(),
             Command::Resume(remote) => remote.run(),
         }

@@ -332,7 +332,7 @@ fn a_node_whose_volume_is_not_mounted_is_not_called_empty() {
 }
 
 /// Six nodes, of which a split has chosen the three that held nothing. It is held at this stage. Gives one of those.
-fn with_a_split_held_at(stage: Stage) -> (Bench, usize) {
+pub fn with_a_split_held_at(stage: Stage) -> (Bench, usize) {
     with_a_split_held_among(6, stage)
 }
 
@@ -431,7 +431,7 @@ fn status_asks_for_the_nodes_of_a_sealed_splits_new_group_beside_those_of_its_gi
 }
 
 /// Waits until status has a finding with this code, and gives its summary and advice.
-fn await_finding(bench: &Bench, node: usize, code: &str) -> String {
+pub fn await_finding(bench: &Bench, node: usize, code: &str) -> String {
     eventually(|| {
         let printed = bench.run(["status", "--json", "--node", bench.cluster.nodes[node].addr.as_str()]).stdout;
         let status: serde_json::Value = serde_json::from_slice(&printed).ok()?;
@@ -560,7 +560,7 @@ fn assert_is_counted_on(bench: &Bench, node: usize) {
 }
 
 /// The nodes that hold a replica of a split's new group.
-fn nodes_of_the_new_group(bench: &Bench) -> Vec<usize> {
+pub fn nodes_of_the_new_group(bench: &Bench) -> Vec<usize> {
     let takes = |node: &Process| node.remote().status().unwrap().replicas.iter().any(|it| it.marker.is_none());
     Vec::from_iter((0..bench.cluster.nodes.len()).filter(|&node| takes(&bench.cluster.nodes[node])))
 }

@@ -38,6 +38,7 @@ mod nodes;
 mod overload;
 mod policy;
 mod reboots;
+mod rebuild;
 mod releases;
 mod replica_counts;
 mod revocation;

@@ -22,7 +22,7 @@ use crate::{
     tokens::grant,
 };
 
-const RIDERS: u64 = 200;
+pub const RIDERS: u64 = 200;
 const FUNDS: u64 = 1_000_000;
 
 fn words(bench: &Bench, lost: &str) -> Vec<String> {
@@ -47,11 +47,11 @@ fn may_be_lost(report: &Value, payer: AccountId, answered: SystemTime) -> bool {
     })
 }
 
-fn rider(number: u64) -> AccountId {
+pub fn rider(number: u64) -> AccountId {
     u128::from(2000 + number % RIDERS).into()
 }
 
-fn six_nodes_with_riders(is_secure: bool) -> Bench {
+pub fn six_nodes_with_riders(is_secure: bool) -> Bench {
     let mut bench = Bench::start_with(6, is_secure);
     let bulk = Bulk { accounts: 2000..2000 + RIDERS, currency: currency(), balance: Some(FUNDS.try_into().unwrap()) };
     bench.runtime.block_on(bench.client.load(bulk, |_| {})).unwrap();

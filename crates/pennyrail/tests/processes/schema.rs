@@ -26,6 +26,7 @@ pub fn schema() -> BTreeSet<String> {
         ledger::{Payee, Original, Mark, Step, Timing, Command},
         wire::{Intent, Condition, Origin, Role, Stage, Scope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
         wire::{SalvageStep, SalvageAnswer},
+        wire::{Incomplete, RebuildProgress},
         wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest}
     );
     // An extensible record has a line for each field, so that a new field changes no line.

@@ -238,6 +238,7 @@ impl World {
             Reply::Audited(Err(Error::Conflict(why))) if why.starts_with("a salvage") => return Ok(()),
             Reply::Salvage(Ok(_) | Err(Error::Conflict(_))) => return Ok(()),
             Reply::Backup(Ok(_) | Err(Error::Unknown(_))) => return Ok(()),
+            Reply::Rebuild(Ok(_) | Err(Error::Conflict(_) | Error::Unknown(_))) => return Ok(()),
             Reply::Routes(Ok(_)) if matches!(self.calls[call].ask, Ask::Routes(_)) => return Ok(()),
             Reply::NodeRecords(Ok(_)) | Reply::Status(Ok(_)) | Reply::Whole(_) | Reply::Feed(Ok(_)) => return Ok(()),
             &Reply::Opened(Ok(Opened { created })) => return self.judge_opening(call, created),

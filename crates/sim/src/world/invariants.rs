@@ -3,10 +3,14 @@
 //! Whatever any replica has applied is committed, so a group *is* the most advanced state that any of its replicas
 //! has ever reached, even if that replica has since crashed.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use check::{Time, TimedHandoff};
 use ledger::{GroupId, Handoff, Marker, Shard};
+use node::Victory;
 use rustc_hash::FxHashMap;
 use wire::ReplicaId;
 
@@ -36,6 +40,9 @@ pub struct Invariants {
     leaders: FxHashMap<(GroupId, u64), usize>,
     /// The run of a node that won each term.
     winners: FxHashMap<(GroupId, u64), u64>,
+    /// The same, of the winners that have taken office.
+    office_holders: FxHashMap<(GroupId, u64), u64>,
+    rebuilt: BTreeSet<GroupId>,
     /// Whether every disk has been put back. Logs may then differ, and only the archive bounds what the nodes may do.
     pub are_void: bool,
 }
@@ -82,8 +89,14 @@ impl Invariants {
     }
 
     /// Not even the same replica may win a term again: it may have forgotten what it wrote in it.
-    pub fn observe_victory(&mut self, group: GroupId, term: u64, run: u64) -> Result<(), Failure> {
-        if *self.winners.entry((group, term)).or_insert(run) != run && !self.are_void {
+    /// After a rebuild the lost voters may still elect each other, so a term then need only have one winner that takes office.
+    pub fn observe_victory(&mut self, victory: Victory, run: u64) -> Result<(), Failure> {
+        let Victory { group, term, is_alone, is_withheld } = victory;
+        self.rebuilt.extend(is_alone.then_some(group));
+        let has_rival = |runs: &mut FxHashMap<_, _>| *runs.entry((group, term)).or_insert(run) != run;
+        let is_second = !self.rebuilt.contains(&group) && has_rival(&mut self.winners)
+            || !is_withheld && has_rival(&mut self.office_holders);
+        if is_second && !self.are_void {
             return Err(Failure::TwoLeaders { group, term });
         }
         Ok(())

@@ -18,6 +18,7 @@ mod notices;
 mod overhearing;
 mod party;
 mod process;
+mod rebuild;
 mod resizing;
 mod restore;
 mod salvage;

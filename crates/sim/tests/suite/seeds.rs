@@ -8,6 +8,7 @@ use sim::{
     seeded::{self, Faults},
 };
 use strum::IntoEnumIterator;
+use wire::{Incomplete, RebuildProgress};
 
 fn run(seed: u64) -> seeded::Report {
     let hint = "to see why: cargo run --release -p sim -- trace";
@@ -132,6 +133,19 @@ fn a_confirmed_edit_of_the_policy_outlasts_faults_without_gossip() {
         let hint = "to see why: cargo run --release -p sim -- trace --faults orders";
         seeded::run(Faults::Orders, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
     });
+}
+
+#[test]
+#[ignore = "long"]
+fn shards_are_rebuilt_from_their_survivors_with_nothing_lost() {
+    let run = |seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults rebuild";
+        seeded::run(Faults::Rebuild, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"))
+    };
+    let ends: Vec<_> = (0..100).into_par_iter().map(|seed| run(seed).rebuilds).collect();
+    let count = |end| ends.iter().filter(|ends| ends.contains(&end)).count();
+    let (done, late) = (count(RebuildProgress::Done), count(RebuildProgress::Refused(Incomplete::Late)));
+    assert!(done >= 50 && late >= 5, "of 100 runs, {done} rebuilt a shard and {late} refused a late survivor");
 }
 
 #[test]

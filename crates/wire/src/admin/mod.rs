@@ -4,6 +4,7 @@ pub(crate) mod counters;
 pub(crate) mod lease;
 pub(crate) mod note;
 pub(crate) mod op;
+pub(crate) mod rebuild;
 pub(crate) mod salvage;
 pub(crate) mod status;
 pub(crate) mod trust;

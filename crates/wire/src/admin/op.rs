@@ -77,6 +77,9 @@ pub enum AdminOp {
     TrustWithoutArchive(Prefix),
     /// `Trusted`. It trusts nothing, but is refused to a caller who may not.
     MayTrust,
+    /// `Rebuild`, at once. The first request has this replica of the node rebuild its shard, and repeats ask after that.
+    /// Since [`Format::V6`].
+    Rebuild(crate::ReplicaId),
 
     /// `Invalid`, since it names no version.
     Assign(Addr, Intent),
@@ -111,14 +114,14 @@ impl AdminOp {
             }
             Audit | Backup(_) | Salvage(_) | ProbeAssign(..) => None,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,
-            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => None,
+            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust | Rebuild(_) => None,
             Assign(..) | SetPolicy(_) | Tokens | PutToken(..) => None,
         }
     }
 
-    /// Whether it is a form of `trust`, which takes the nodes' own secret.
+    /// Whether it vouches for a disk or a shard on the operator's word, which takes the nodes' own secret.
     pub fn is_trust(&self) -> bool {
         use AdminOp::*;
-        matches!(self, TrustWithout(_) | TrustWithoutArchive(_) | MayTrust)
+        matches!(self, TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Rebuild(_))
     }
 }

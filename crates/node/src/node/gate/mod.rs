@@ -63,6 +63,7 @@ fn need_of_admin(op: &AdminOp) -> Need {
         TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => Need::Nothing,
         // These are invalid in any state.
         Assign(..) | SetPolicy(_) | EditPolicy(_) | Tokens | PutToken(..) => Need::Nothing,
+        Rebuild(_) => Need::Membership,
         StatusOf(_) | Reach(_) | Census | Backup(_) | TokensAfter(_) | TokenAt(..) => Need::Membership,
         // A revocation should be in force by the time that a lease returns. Only its confirmation is withheld.
         PutTokenAt(..) => Need::Membership,
@@ -93,7 +94,7 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
         Redirect(_) | Retry(_) | Invalid(_) | Denied(_) | Unaudited(_) => false,
         Routes(_) | Cluster(_) | StillLeads { .. } | NodeRecords(_) | Tokens(_) => false,
         Status(_) | StatusAndFacts(..) | ReceiverRoster(_) | Reached(_) | Whole(_) | Capacity(_) => false,
-        Trusted(_) | Backup(_) | Salvage(_) => false,
+        Trusted(_) | Rebuild(_) | Backup(_) | Salvage(_) => false,
         // Only nodes get these, and what they conclude passes their own gates.
         Holds(_) | Currencies { .. } | Delivered(_) | Load { .. } => false,
         Staged { .. } | Spoiled { .. } | SpoiledInPart { .. } => false,

@@ -2,7 +2,10 @@
 
 use ledger::{Prefix, Shard};
 use routing::Target;
-use wire::{Addr, AdminOp, Answer, Denial, Intent, NodesDigest, Op, PeerOp, Policy, TokenId, Unavailable};
+use wire::{
+    Addr, AdminOp, Answer, Denial, Format, Intent, NodesDigest, Op, PeerOp, Policy, RebuildProgress, TokenId,
+    Unavailable,
+};
 
 use super::{admission::Sender, dispatch::local_owner};
 use crate::{
@@ -15,11 +18,14 @@ use crate::{
 const NEEDS_VERSION: &str =
     "an order must name a version, and this program is too old to; upgrade it. This request changed nothing";
 
-const NEEDS_SECRET: &str = "no token can run `trust`, since old folders may lack its revocation; put the nodes' \
+const NEEDS_SECRET: &str = "no token can run `trust` or `rebuild`, since old folders may lack its revocation; put the nodes' \
                             secret, from `node/secret` in the credentials, in PENNYRAIL_TOKEN";
 
 const NO_LEASE: &str = "the node has no lease and cannot read the fence, so a restore may have replaced this cluster; see \
                         docs/guides/backup.md";
+
+const NEEDS_UPGRADE: &str =
+    "only a cluster that has had `pennyrail upgrade` can rebuild a shard; see docs/guides/salvage.md";
 
 const RETRY: Answer = Answer::Retry(Unavailable::NoOwner);
 
@@ -82,6 +88,16 @@ impl Node {
             AdminOp::Backup(request) => {
                 Answer::Backup(self.backups.request(request, &self.cx.clock, network!(self.cx)))
             }
+            AdminOp::Rebuild(_) if self.cx.env.format < Format::V5 => Answer::Conflict(NEEDS_UPGRADE.into()),
+            AdminOp::Rebuild(survivor) => match self.replicas.get_mut(&survivor) {
+                Some(it) => Answer::Rebuild(it.rebuild.ask(&it.group, self.cx.archive.is_failing(), &self.cx.env)),
+                None => match self.replicas.tombstones().any(|it| it == survivor) {
+                    true => Answer::Rebuild(RebuildProgress::Gone),
+                    false => {
+                        Answer::Conflict("the node runs on another folder than the one that has the survivor".into())
+                    }
+                },
+            },
             AdminOp::Audit => return self.auditor.request(sender.caller, sender.token, network!(self.cx)),
             op => return self.open_request(sender, Op::Admin(op)),
         };

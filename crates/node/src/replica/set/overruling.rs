@@ -35,8 +35,12 @@ impl Overrulings {
     /// Overrules the leaders under `prefix` that are in doubt, or wait for the archive to stand in for a voter.
     pub fn begin(&mut self, caller: Caller, prefix: Prefix, replicas: &mut Replicas, cx: &mut Context) {
         let (mut counted, env) = (Vec::new(), &mut cx.env);
-        let is_meant =
-            |it: &Group| it.consensus.leads() && prefix.contains(it.shard.anchor().0) && !it.shard.is_outdated();
+        let is_meant = |it: &Group| {
+            it.consensus.leads()
+                && !it.consensus.leads_alone()
+                && prefix.contains(it.shard.anchor().0)
+                && !it.shard.is_outdated()
+        };
         for Replica { group, stand_in, .. } in replicas.values_mut().filter(|it| is_meant(&it.group)) {
             let (is_blocked, consensus) =
                 (stand_in.is_blocked(group, cx.archive.is_failing(), env), &mut group.consensus);

@@ -135,13 +135,13 @@ fn interrupt_a_salvage(world: &mut World, load: &mut Load, rng: &mut SmallRng) -
     contend(world, load, &mut Peace, span(rng, 1, 300))
 }
 
-fn parties_to_handoffs(world: &World) -> Vec<GroupId> {
+pub(super) fn parties_to_handoffs(world: &World) -> Vec<GroupId> {
     let held = world.nodes().flat_map(|node| world.replicas(node)).filter_map(|replica| replica.handoff);
     held.flat_map(|(handoff, _)| [handoff.giver.group, handoff.receiving_group()]).collect()
 }
 
 /// Injects no fault.
-struct Peace;
+pub(super) struct Peace;
 
 impl Adversary for Peace {
     fn due(&self) -> Duration {

@@ -44,6 +44,8 @@ impl Cast {
             }
             "followers" => followers.collect(),
             "unnamed" => followers.filter(is_unnamed).collect(),
+            "others" => members(giver).filter(is_unnamed).collect(),
+            "other_newcomers" => members(receiver()?).filter(is_unnamed).collect(),
             "outsider" => world.nodes().filter(|node| !holds(*node, giver)).filter(is_unnamed).take(1).collect(),
             "idle" => world.nodes().filter(|node| world.replicas(*node).is_empty()).collect(),
             "replicas" => members(giver).collect(),

@@ -63,6 +63,7 @@ pub enum Command {
     /// Names the `leader`, a `follower`, the `successor` (who campaigns first), the `followers` or the `replicas` of the
     /// shard that has this prefix's first key, its `unnamed` followers, or an `outsider` to it; the `idle` nodes; or the `receiver`
     /// (its leader), a `newcomer` (a follower) or the `newcomers` in a handoff of that key.
+    /// `others` are all of its replicas that have no name of their own, and `other_newcomers` those of the receiver.
     /// Its `winner` has been elected, but may have committed nothing.
     Name(String, String, Bits),
     /// Opens and funds an account, or `count` of them, whose keys start so.
@@ -162,6 +163,15 @@ pub enum Command {
         #[arg(key = "blindly", optional)] bool,
         #[arg(key = "broken_logs", optional)] bool,
     ),
+    /// Rebuilds each shard that has lost its majority from each of its replicas on these nodes, all at once. It waits up to 10 seconds.
+    Rebuild {
+        from: String,
+        /// These nodes run, but do not answer the operator.
+        #[arg(key)]
+        without: Option<String>,
+        #[arg(key)]
+        wait: Option<Duration>,
+    },
     Drain(String, #[arg(key = "undo", optional)] bool),
     Remove(String),
     /// The first client asks this node for its status, and so turns to it first afterwards.

@@ -33,6 +33,7 @@ test_each_path! { in "crates/sim/scripts/hard-cases" as hard_cases => play ignor
 test_each_path! { in "crates/sim/scripts/traps" as traps => play }
 test_each_path! { in "crates/sim/scripts/clocks" as clocks => play }
 test_each_path! { in "crates/sim/scripts/disks" as disks => play }
+test_each_path! { in "crates/sim/scripts/rebuild" as rebuild => play }
 test_each_path! { in "crates/sim/scripts/nodes" as nodes => play ignore {
     "no_better_node" => "long",
     "outlier" => "long",

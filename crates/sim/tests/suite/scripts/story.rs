@@ -201,3 +201,10 @@ fn marker(marker: Marker) -> String {
 pub fn bits(prefix: Prefix) -> String {
     if prefix == Prefix::ROOT { "root".into() } else { prefix.to_string() }
 }
+
+pub fn rebuilds(ends: Vec<(Prefix, Option<wire::RebuildProgress>)>) -> String {
+    let line = |(prefix, end): (_, Option<_>)| {
+        format!("rebuild {}: {}\n", bits(prefix), end.map_or("no answer".into(), |end| format!("{end:?}")))
+    };
+    std::collections::BTreeSet::from_iter(ends.into_iter().map(line)).into_iter().collect()
+}

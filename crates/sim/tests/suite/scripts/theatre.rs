@@ -111,6 +111,12 @@ impl Theatre {
                     self.call(name.clone(), 0, ask, SECOND)?;
                 }
             }
+            Command::Rebuild { from, without, wait } => {
+                let silent = without.as_ref().map_or(Ok(Vec::new()), |name| self.cast.nodes(name))?;
+                let answering = Vec::from_iter(self.world.nodes().filter(|node| !silent.contains(node)));
+                let patience = wait.map_or(10 * SECOND, Duration::from);
+                said = story::rebuilds(self.world.rebuild(&self.cast.nodes(from)?, answering, patience)?);
+            }
             Command::Drain(name, undo) => self.assign(name, if *undo { Intent::Serve } else { Intent::Drain })?,
             Command::Remove(name) => self.assign(name, Intent::Removed)?,
             Command::HearFrom(name) => {

@@ -1,0 +1,55 @@
+//! Decides whether a *survivor*, a replica that has outlasted its group's majority, is *complete*: whether its log holds every
+//! entry that the group has committed. Nothing else decides that.
+//!
+//! **Invariant:** a replica that passes is complete, unless it is an old copy, or its group was overruled without its knowing.
+//!
+//! Each commit is on every voter, or under a log mark, and the newest mark covers all earlier ones. So a voter that holds the newest
+//! mark's tip has everything. The commit of a roster is no exception, so its log also shows whether it is still a voter.
+//! Any new way to commit without a voter must leave a trace that is checked here.
+
+use ledger::{ArchiveMark, Command};
+use wire::{Incomplete, LogMark, Roster};
+
+use crate::group::{Change, Group};
+
+/// What the replica knows against itself. `gossiped` is the latest roster of its group that its node has heard of.
+pub(crate) fn check_alone(group: &Group, gossiped: Option<&Roster>) -> Result<(), Incomplete> {
+    let (consensus, roster) = (&group.consensus, group.consensus.last_roster());
+    // While a voter joins, entries after the one that adds it may still be committed by the roster before.
+    let is_needed = roster.old_voters().iter().any(|voter| voter.replica == consensus.id());
+    let lacks_roster = gossiped.is_some_and(|it| it.version > roster.version);
+    if group.shard.is_outdated() || consensus.has_forked() {
+        Err(Incomplete::Outdated)
+    } else if consensus.is_old_copy() {
+        Err(Incomplete::OldCopy)
+    } else if consensus.is_overruled() {
+        Err(Incomplete::Overruled)
+    } else if consensus.has_broken_log() {
+        Err(Incomplete::BrokenLog)
+    } else if consensus.last_index() == 0 || !is_needed {
+        Err(Incomplete::NoVoter)
+    } else if lacks_roster {
+        Err(Incomplete::Late)
+    } else {
+        Ok(())
+    }
+}
+
+/// `newest` must have been read after the others' last commit. If it was not, the survivor fails to store its successor.
+pub(crate) fn check_log_mark(group: &Group, newest: Option<LogMark>) -> Result<(), Incomplete> {
+    if newest.is_none_or(|mark| group.consensus.holds(mark.tip)) { Ok(()) } else { Err(Incomplete::Late) }
+}
+
+/// Exposes an old copy before it shuts out the latest folders. Entries that it has not applied may raise its keys' numbers, or move
+/// the keys. Only the comparison that every leader in doubt makes can then tell.
+pub(crate) fn check_archive_marks(group: &Group, marks: &[ArchiveMark]) -> Result<(), Incomplete> {
+    let may_catch_up = |change| match change {
+        Ok(Change::Batch(batch)) => {
+            batch.commands.iter().any(|it| matches!(it, Command::Mark(_) | Command::Handoff(_)))
+        }
+        _ => false,
+    };
+    let is_behind = marks.iter().any(|&mark| group.shard.is_behind(mark))
+        && !group.consensus.iter_after(group.applied.index).map(|entry| Change::of(&entry)).any(may_catch_up);
+    if is_behind { Err(Incomplete::OldCopy) } else { Ok(()) }
+}

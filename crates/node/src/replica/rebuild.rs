@@ -1,0 +1,166 @@
+//! `pennyrail rebuild`: takes one survivor from the operator's word to a group that has a majority again.
+//!
+//! **Invariant:** a survivor changes nothing, in its log or in the archive, until [`survivor`] has found it complete. So a refusal leaves
+//! the shard as it was, for its other replicas or for a salvage.
+//!
+//! It then [leads alone](crate::consensus::Consensus::leads_alone), and its leader does nothing but the ordinary repair.
+
+use std::time::Duration;
+
+use ledger::ArchiveMark;
+use wire::{Incomplete, LogMark, Member, RebuildProgress, ReplicaId};
+
+use super::timeouts::{REBUILD_DELAY, REBUILD_RESULT_TTL, REBUILD_RETRY_INTERVAL};
+use crate::{
+    ArchiveTask, Office,
+    context::Network,
+    env::Env,
+    group::Group,
+    history::{rollback, survivor},
+};
+
+#[derive(Default)]
+pub(crate) enum Rebuild {
+    #[default]
+    Unasked,
+    /// It is to be examined at this time, unless its group has a leader by then.
+    Due {
+        at: Duration,
+        has_failed: bool,
+    },
+    ReadingLogMark(Office),
+    /// It holds the tip of the newest log mark, which has this term.
+    ReadingArchiveMarks {
+        term: u64,
+    },
+    /// It has passed, and leads as soon as its log is at rest.
+    Complete {
+        term: u64,
+    },
+    /// It leads alone. These members count as lost unless they answer.
+    Leading {
+        lost: Vec<ReplicaId>,
+    },
+    /// The operator has not been told yet.
+    Ended {
+        at: Duration,
+        result: Result<(), Incomplete>,
+    },
+}
+
+impl Rebuild {
+    /// The first request begins a rebuild, and repeats ask after it. One that follows its end, or a lost lead, begins another.
+    pub fn ask(&mut self, group: &Group, is_archive_failing: bool, env: &Env) -> RebuildProgress {
+        let consensus = &group.consensus;
+        match *self {
+            Rebuild::Ended { at, result } if env.now < at + REBUILD_RESULT_TTL => {
+                *self = Rebuild::Unasked;
+                result.map_or_else(RebuildProgress::Refused, |()| RebuildProgress::Done)
+            }
+            Rebuild::Unasked | Rebuild::Ended { .. } => {
+                *self = Rebuild::Due { at: env.now + REBUILD_DELAY, has_failed: false };
+                RebuildProgress::Examining
+            }
+            Rebuild::Leading { ref lost } if consensus.can_change_roster() && !is_archive_failing => {
+                let is_alive = |it: &Member| !lost.contains(&it.replica) || group.is_responsive(it, env);
+                let has_place = consensus.roster().learners.iter().any(is_alive);
+                if has_place { RebuildProgress::Copying } else { RebuildProgress::AwaitsPlace }
+            }
+            Rebuild::Due { has_failed: true, .. } => RebuildProgress::AwaitsArchive,
+            _ if is_archive_failing => RebuildProgress::AwaitsArchive,
+            _ => RebuildProgress::Examining,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self, Rebuild::Unasked | Rebuild::Ended { .. })
+    }
+
+    pub fn tick(&mut self, group: &mut Group, net: &mut Network) {
+        match *self {
+            Rebuild::Unasked | Rebuild::Ended { .. } => {}
+            Rebuild::Due { at, .. } if net.env.now < at => {}
+            Rebuild::Leading { ref lost } if group.consensus.leads_alone() && !group.shard.is_outdated() => {
+                // The operator's word stands in for the wait with which a repair begins.
+                let silence = net.env.config.limits.replace_after;
+                lost.iter().for_each(|&member| group.consensus.hear_of_absence(member, silence, net.env));
+            }
+            Rebuild::Leading { .. } if group.shard.is_outdated() => {
+                group.consensus.step_down_to(0);
+                self.end(Err(Incomplete::Outdated), net.env);
+            }
+            Rebuild::Leading { .. } if !group.consensus.leads() => *self = Rebuild::Unasked,
+            _ if group.consensus.has_working_leader(net.env) && !group.shard.is_outdated() => self.end(Ok(()), net.env),
+            _ => self.examine(group, net),
+        }
+    }
+
+    fn examine(&mut self, group: &mut Group, net: &mut Network) {
+        let route = net.hints.routes().get(group.shard.anchor().0).filter(|route| route.marker.group == group.id);
+        if let Err(reason) = survivor::check_alone(group, route.map(|route| &route.roster)) {
+            return self.end(Err(reason), net.env);
+        }
+        let consensus = &mut group.consensus;
+        match *self {
+            Rebuild::Due { .. } => {
+                let office = Office { group: group.id, leader: consensus.id(), term: consensus.term() };
+                net.env.use_archive(ArchiveTask::ReadLogMark(office));
+                *self = Rebuild::ReadingLogMark(office);
+            }
+            Rebuild::Complete { term } if consensus.can_lead_alone() => {
+                let rosters = [consensus.roster(), &consensus.last_roster()];
+                let lost = rosters.iter().flat_map(|roster| roster.members()).map(|it| it.replica).collect();
+                consensus.lead_alone(term.max(route.map_or(0, |route| route.term)), net.env);
+                net.decided(group.id, "lead alone: an operator rebuilds the shard from this replica".into());
+                *self = Rebuild::Leading { lost };
+            }
+            _ => {}
+        }
+    }
+
+    pub fn log_mark_read(
+        &mut self,
+        office: Office,
+        result: &Result<Option<LogMark>, String>,
+        group: &Group,
+        env: &mut Env,
+    ) {
+        match *result {
+            _ if !self.awaits(office) => {}
+            Err(_) => self.retry(env),
+            Ok(newest) if let Err(reason) = survivor::check_log_mark(group, newest) => self.end(Err(reason), env),
+            Ok(newest) => {
+                rollback::read_marks(group, env);
+                *self = Rebuild::ReadingArchiveMarks { term: newest.map_or(0, |mark| mark.term) };
+            }
+        }
+    }
+
+    pub fn log_mark_ruined(&mut self, office: Office, env: &Env) {
+        if self.awaits(office) {
+            self.end(Err(Incomplete::RuinedMark), env);
+        }
+    }
+
+    /// `marks` is None if they could not be read.
+    pub fn archive_marks_read(&mut self, marks: Option<&[ArchiveMark]>, group: &Group, env: &Env) {
+        let Rebuild::ReadingArchiveMarks { term } = *self else { return };
+        match marks.map(|marks| survivor::check_archive_marks(group, marks)) {
+            None => self.retry(env),
+            Some(Ok(())) => *self = Rebuild::Complete { term },
+            Some(refusal) => self.end(refusal, env),
+        }
+    }
+
+    fn awaits(&self, office: Office) -> bool {
+        matches!(*self, Rebuild::ReadingLogMark(own) if own == office)
+    }
+
+    fn retry(&mut self, env: &Env) {
+        *self = Rebuild::Due { at: env.now + REBUILD_RETRY_INTERVAL, has_failed: true };
+    }
+
+    fn end(&mut self, result: Result<(), Incomplete>, env: &Env) {
+        *self = Rebuild::Ended { at: env.now, result };
+    }
+}
