@@ -88,7 +88,7 @@ impl Node {
             AdminOp::Backup(request) => {
                 Answer::Backup(self.backups.request(request, &self.cx.clock, network!(self.cx)))
             }
-            AdminOp::Rebuild(_) if self.cx.env.format < Format::V5 => Answer::Conflict(NEEDS_UPGRADE.into()),
+            AdminOp::Rebuild(_) if self.cx.env.format < Format::V6 => Answer::Conflict(NEEDS_UPGRADE.into()),
             AdminOp::Rebuild(survivor) => match self.replicas.get_mut(&survivor) {
                 Some(it) => Answer::Rebuild(it.rebuild.ask(&it.group, self.cx.archive.is_failing(), &self.cx.env)),
                 None => match self.replicas.tombstones().any(|it| it == survivor) {
