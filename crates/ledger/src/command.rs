@@ -87,7 +87,8 @@ impl Command {
     /// A transfer that has no terms.
     #[inline]
     pub fn pay(transfer: Transfer, payee: Payee, absence: Absence) -> Command {
-        Command::Pay(Payment { transfer, payee, absence, details: None })
+        let details = (absence != Absence::NONE).then(|| Details { absence, ..Details::default() }.into());
+        Command::Pay(Payment { transfer, payee, details })
     }
 
     /// A transfer with its terms. It is the same as [`Command::pay`] if nothing sets it apart from that.
@@ -98,13 +99,9 @@ impl Command {
         findings: Findings,
         manner: Manner,
     ) -> Command {
-        let (transfer, details) = (instruction.transfer, Details { terms: instruction.terms, findings, manner });
-        Command::Pay(Payment {
-            transfer,
-            payee,
-            absence,
-            details: (details != Details::default()).then(|| details.into()),
-        })
+        let (transfer, details) =
+            (instruction.transfer, Details { absence, terms: instruction.terms, findings, manner });
+        Command::Pay(Payment { transfer, payee, details: (details != Details::default()).then(|| details.into()) })
     }
 
     /// A busy stream's numbers take four or five bytes each in the log, and the gaps between them take one.

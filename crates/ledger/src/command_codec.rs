@@ -10,9 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Absence, AccountId, Amount, ArchiveMark, ClearCap, Collected, Command, Currency, Delivery, FileId, Findings,
-    Instruction, Key, Manner, Opener, Payee, Payment, Portion, Record, SetFrozen, Span, Step, Stream, Timing, Transfer,
-    TransferId, Watermark,
+    Absence, AccountId, Amount, ArchiveMark, ClearCap, Collected, Command, Currency, Delivery, Details, FileId,
+    Findings, Instruction, Key, Manner, Opener, Payee, Payment, Portion, Record, SetFrozen, Span, Step, Stream, Terms,
+    Timing, Transfer, TransferId, Watermark,
 };
 
 /// Names a variant, as a pattern or as a value.
@@ -53,15 +53,16 @@ types::table! {
         28 PayInManner { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Manner },
     }
     write {
-        Command::Pay(Payment { transfer, payee, absence, details: None }) => Flat::Pay { transfer, payee, absence },
-        Command::Pay(it @ Payment { transfer, payee, absence, .. }) if it.manner() == funding() =>
-            Flat::Fund { transfer, payee, absence },
-        Command::Pay(it @ Payment { payee, absence, .. }) if it.manner() == Manner::default() =>
-            Flat::PayWith { instruction: &instruction(it), payee, absence, findings: it.findings() },
-        Command::Pay(it @ Payment { payee, absence, .. }) if it.manner().fits_format_5() =>
-            Flat::PayAs { instruction: &instruction(it), payee, absence, findings: it.findings(), manner: &it.manner().into() },
-        Command::Pay(it @ Payment { payee, absence, .. }) =>
-            Flat::PayInManner { instruction: &instruction(it), payee, absence, findings: it.findings(), manner: &it.manner() },
+        Command::Pay(it @ Payment { transfer, payee, .. }) if has_no_terms(it) =>
+            Flat::Pay { transfer, payee, absence: &it.absence() },
+        Command::Pay(it @ Payment { transfer, payee, .. }) if it.manner() == funding() =>
+            Flat::Fund { transfer, payee, absence: &it.absence() },
+        Command::Pay(it @ Payment { payee, .. }) if it.manner() == Manner::default() =>
+            Flat::PayWith { instruction: &instruction(it), payee, absence: &it.absence(), findings: it.findings() },
+        Command::Pay(it @ Payment { payee, .. }) if it.manner().fits_format_5() =>
+            Flat::PayAs { instruction: &instruction(it), payee, absence: &it.absence(), findings: it.findings(), manner: &it.manner().into() },
+        Command::Pay(it @ Payment { payee, .. }) =>
+            Flat::PayInManner { instruction: &instruction(it), payee, absence: &it.absence(), findings: it.findings(), manner: &it.manner() },
     }
     read {
         Flat::Pay { transfer, payee, absence } => Command::pay(transfer, payee, absence),
@@ -82,6 +83,13 @@ types::table! {
             Command::pay_with(*instruction, payee, absence, findings, manner)
         },
     }
+}
+
+#[inline]
+fn has_no_terms(payment: &Payment) -> bool {
+    let is_bare =
+        |it: &Details| it.terms == *Terms::NONE && it.findings == *Findings::NONE && it.manner == Manner::default();
+    payment.details.as_deref().is_none_or(is_bare)
 }
 
 fn instruction(payment: &Payment) -> Box<Instruction> {
@@ -117,5 +125,32 @@ impl Manner {
     /// Whether a payment in this manner takes a row that format 5 has.
     fn fits_format_5(self) -> bool {
         self == funding() || self == Flags::from(self).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_payment_takes_the_shortest_row_that_holds_it_and_is_read_back_whole() {
+        let transfer = Transfer { id: 7.into(), from: 1.into(), to: 2.into(), amount: Amount::MIN };
+        let noted = Terms { reference: Some("fare".parse().unwrap()), ..Terms::default() };
+        let (plain, admitted) = (Manner::default(), Manner { passes_pause: true, ..Manner::default() });
+        let cases = [
+            (Terms::NONE, plain, 2),
+            (&noted, plain, 13),
+            (Terms::NONE, funding(), 26),
+            (&noted, admitted, 27),
+            (Terms::NONE, Manner { is_first_funding: true, ..admitted }, 28),
+        ];
+        for (terms, manner, row) in cases {
+            for absence in [Absence::NONE, postcard::from_bytes(&[9]).unwrap()] {
+                let instruction = Instruction { transfer, terms: terms.clone() };
+                let command = Command::pay_with(instruction, Payee::Missing, absence, Findings::default(), manner);
+                let bytes = postcard::to_stdvec(&command).unwrap();
+                assert_eq!((bytes[0], postcard::from_bytes(&bytes)), (row, Ok(command)));
+            }
+        }
     }
 }

@@ -6,8 +6,6 @@ use crate::{Absence, Applied, Findings, Payee, Refusal, Terms, Transfer, books::
 pub struct Payment {
     pub transfer: Transfer,
     pub payee: Payee,
-    /// What look-ups have proved of its id. An id that cannot have been forgotten needs none.
-    pub absence: Absence,
     /// A plain transfer has none. They are boxed, so that they do not make it larger.
     pub details: Option<Box<Details>>,
 }
@@ -15,6 +13,8 @@ pub struct Payment {
 /// All that sets a payment apart from a plain transfer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Details {
+    /// What look-ups have proved of its id. An id that cannot have been forgotten needs none.
+    pub absence: Absence,
     pub terms: Terms,
     pub findings: Findings,
     pub manner: Manner,
@@ -37,6 +37,11 @@ types::extensible! {
 
 impl Payment {
     #[inline]
+    pub fn absence(&self) -> Absence {
+        self.details.as_ref().map_or(Absence::NONE, |it| it.absence)
+    }
+
+    #[inline]
     pub fn terms(&self) -> &Terms {
         self.details.as_ref().map_or(Terms::NONE, |it| &it.terms)
     }
@@ -54,7 +59,7 @@ impl Payment {
 
 impl Books<'_> {
     pub(crate) fn take_payment(mut self, payment: &Payment) -> Result<Applied, Refusal> {
-        let &Payment { transfer, payee, absence, .. } = payment;
+        let (transfer, payee, absence) = (payment.transfer, payment.payee, payment.absence());
         self.manner = payment.manner();
         if self.manner.is_timed_hold {
             self.open_timed_hold(transfer, payment.terms(), absence)

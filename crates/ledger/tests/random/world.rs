@@ -276,11 +276,13 @@ impl<'a> World<'a> {
                 assert_eq!(created, !self.model.accounts.contains_key(&account.id));
                 self.model.accounts.entry(account.id).or_insert(account);
             }
-            (&Command::Pay(ledger::Payment { transfer, absence, .. }), &Ok(Applied::Paid { outcome, replayed })) => {
+            (Command::Pay(payment), &Ok(Applied::Paid { outcome, replayed })) => {
+                let (transfer, absence) = (payment.transfer, payment.absence());
                 self.count("late first attempt", absence != Absence::default() && !replayed);
                 self.model.paid(transfer, outcome, replayed)
             }
-            (&Command::Pay(ledger::Payment { transfer, payee, absence: known, .. }), Err(Refusal::Forgotten)) => {
+            (Command::Pay(payment), Err(Refusal::Forgotten)) => {
+                let (transfer, payee, known) = (payment.transfer, payment.payee, payment.absence());
                 let first = self.archive.look_up(self.shard(group), transfer, known);
                 self.model.looked_up(transfer, first.clone().ok());
                 let is_outdated = known != Absence::default();

@@ -868,7 +868,10 @@ fn retry(cluster: &mut Cluster, shard: &mut Shard, request: &Instruction) -> Res
                 other => panic!("{other:?}"),
             };
             let Command::Pay(payment) = payment(request) else { unreachable!() };
-            shard.run(Command::Pay(ledger::Payment { absence, ..payment })).map(|it| it.outcome())
+            let (payee, findings) = (payment.payee, payment.findings().clone());
+            shard
+                .run(Command::pay_with(request.clone(), payee, absence, findings, Manner::default()))
+                .map(|it| it.outcome())
         }
     }
 }
