@@ -12,6 +12,7 @@ mod crowd;
 mod days;
 mod dead_shards;
 mod distant_spare;
+mod early_commands;
 mod elections;
 mod failing_seeds;
 mod feed;

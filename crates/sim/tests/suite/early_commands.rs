@@ -1,0 +1,30 @@
+//! Nodes that could write the next format log none of its commands until the cluster is upgraded. The simulator checks each packet.
+
+use client::{Ask, Wait};
+use ledger::{AccountId, Fee, Hold, Instruction, Terms, Transfer, TransferId};
+use sim::{Fault, World};
+use wire::Formats;
+
+use crate::fixtures::one_shard;
+
+#[test]
+fn payments_and_holds_take_no_new_command_before_the_upgrade() {
+    let old = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
+    let mut world = one_shard::with_accounts(World::of_build(old, one_shard::shape(3), 0, 0).unwrap(), 1, 2, 1000);
+    for node in 0..3 {
+        world.install(node, Formats::OF_THIS_BUILD);
+        let stop = world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
+        world.heal(stop).and_then(|()| world.settle()).unwrap();
+    }
+    let (from, amount) = (AccountId::reserve("PNY".parse().unwrap()), 1.try_into().unwrap());
+    let transfer = Transfer { id: TransferId::new(world.date(), 1), from, to: 0.into(), amount };
+    let terms = Terms { fees: vec![Fee { to: 1.into(), amount }], ..Terms::default() };
+    let hold =
+        Hold { id: TransferId::new(world.date(), 2), account: 1.into(), amount, expires_in: 1.try_into().unwrap() };
+    for instruction in [Instruction { transfer, terms }, hold.into()] {
+        let call = world.ask(0, Ask::pay(instruction, Wait::Committed)).unwrap();
+        world.settle().unwrap();
+        assert!(world.calls()[call].paid().is_some());
+    }
+    world.run_for(std::time::Duration::from_secs(3)).unwrap();
+}
