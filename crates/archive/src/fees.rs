@@ -19,6 +19,8 @@ struct Whole {
     legs: Vec<Element>,
     #[serde(skip_serializing_if = "Option::is_none")]
     refund_of: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refunded_amount: Option<Amount>,
 }
 
 fn element(fee: &Fee) -> Element {
@@ -39,15 +41,15 @@ pub fn decode(json: &str) -> Option<Vec<Fee>> {
     fees(serde_json::from_str(json).ok()?)
 }
 
-pub fn encode_breakdown(Breakdown { own, fees, refund_of }: &Breakdown) -> Vec<u8> {
+pub fn encode_breakdown(&Breakdown { ref own, ref fees, refund_of, refunded_amount }: &Breakdown) -> Vec<u8> {
     let legs = [own].into_iter().chain(fees).map(element).collect();
-    let whole = Whole { legs, refund_of: refund_of.map(|id| id.to_string()) };
+    let whole = Whole { legs, refund_of: refund_of.map(|id| id.to_string()), refunded_amount };
     serde_json::to_vec(&whole).expect("a breakdown could not be encoded")
 }
 
 pub fn decode_breakdown(json: &str) -> Option<Breakdown> {
-    let Whole { legs, refund_of } = serde_json::from_str(json).ok()?;
+    let Whole { legs, refund_of, refunded_amount } = serde_json::from_str(json).ok()?;
     let (mut legs, refund_of) =
         (fees(legs)?.into_iter(), refund_of.map(|id| id.parse().map(|UsedKey(id)| id)).transpose().ok()?);
-    Some(Breakdown { own: legs.next()?, fees: legs.collect(), refund_of })
+    Some(Breakdown { own: legs.next()?, fees: legs.collect(), refund_of, refunded_amount })
 }

@@ -67,8 +67,15 @@ mod tests {
             });
             let record = Record { at: Timestamp(1), transfer, fact: Fact::Debited(entry, None), terms: terms.boxed() };
             let own = Fee { to: 1.into(), amount: Amount::MIN };
-            let breakdown =
-                Some(Breakdown { own, fees: vec![own; 2], refund_of: (unpaid > 0).then_some(transfer.id) }.into());
+            let breakdown = Some(
+                Breakdown {
+                    own,
+                    fees: vec![own; 2],
+                    refund_of: (unpaid > 0).then_some(transfer.id),
+                    refunded_amount: unpaid.try_into().ok(),
+                }
+                .into(),
+            );
             let (transfer, terms) =
                 (Transfer { from: 2.into(), to: own.to, ..transfer }, Terms { breakdown, ..Terms::default() });
             let credit = Record { transfer, fact: Fact::Credited(entry), terms: terms.boxed(), ..record };

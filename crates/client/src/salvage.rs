@@ -10,7 +10,7 @@ use std::{
 };
 
 use tokio::time::sleep;
-use types::{AccountId, GroupId, Key, Prefix, TransferId};
+use types::{AccountId, GroupId, Key, Prefix, Told, TransferId};
 use wire::{
     Addr, BackupName, ClusterId, LogEnd, NodeRecord, ReplicaId, ReplicaStatus, Roster, Route, SalvageAnswer,
     SalvageStep, Stage, StoredCopy, Survivor, Token,
@@ -247,10 +247,11 @@ impl Client {
         result
     }
 
-    /// Lets these payers' requests with these keys through a salvage's pause. A shard forgets them if its leader changes.
-    pub async fn admit(&self, requests: &[(AccountId, TransferId)]) -> Result<(), Error> {
+    /// Lets these payers' requests with these keys through a salvage's pause, to be reinstated as they were told. A shard forgets
+    /// them if its leader changes.
+    pub async fn admit(&self, requests: &[(AccountId, TransferId, Told)]) -> Result<(), Error> {
         for requests in requests.chunks(MAX_ADMISSIONS) {
-            let asks = requests.iter().map(|&(payer, id)| Ask::Admit(payer, id));
+            let asks = requests.iter().map(|&line| Ask::Admit(line.into()));
             ask_all!(self, asks, Reply::Salvage).try_for_each(|answer| answer.map(drop))?;
         }
         Ok(())

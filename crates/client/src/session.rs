@@ -121,7 +121,7 @@ pub enum Ask {
     /// Ends in [`Reply::Salvage`], once this key's shard is not paused.
     Resume(types::Key),
     /// `Salvage`: lets this payer's key through the pause.
-    Admit(AccountId, types::TransferId),
+    Admit(Box<(AccountId, types::TransferId, types::Told)>),
     /// `Salvage`: the paused shards that this node leads.
     Paused(Addr),
     /// Ends in [`Reply::Salvage`], from that node, or from any.
@@ -248,7 +248,7 @@ impl Ask {
             Ask::Audit => (Op::Admin(AdminOp::Audit), None),
             Ask::AuditAt(node) => (Op::Admin(AdminOp::Audit), Some(node)),
             Ask::Resume(key) => (Op::Admin(AdminOp::Resume(key)), None),
-            Ask::Admit(payer, id) => (Op::Admin(AdminOp::Admit((payer, id).into())), None),
+            Ask::Admit(ref line) => (Op::Admin(AdminOp::Admit(line.clone())), None),
             Ask::Paused(node) => (Op::Admin(AdminOp::Paused), Some(node)),
             Ask::Salvage(node, step) => (Op::Admin(AdminOp::Salvage(step)), node),
             Ask::Backup(node, request) => (Op::Admin(AdminOp::Backup(request)), Some(node)),

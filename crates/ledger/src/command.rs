@@ -168,7 +168,7 @@ impl Payee {
 pub struct Findings {
     /// What was found of each fee's payee, in the fees' order. The fees beyond its end are unchecked.
     pub fee_payees: Vec<Payee>,
-    /// The payment that a refund names, once that has been looked up. For an admitted capture that is no refund, its hold.
+    /// The payment that a refund names, once that has been looked up. Format 5 also put an admitted capture's hold here.
     pub original: Option<Original>,
     pub mark: Mark,
 }
@@ -305,6 +305,9 @@ pub enum Refusal {
     /// An admitted key would have had this rejection.
     #[error("{}. Just now {}", Transfer::OUT_OF_TURN, obstacle(*.0))]
     OutOfTurn(Rejection),
+    /// An admitted key's line lacks the amount that it paid, or has one that it cannot have paid.
+    #[error("{}. But first give `resume --only` the amount that it paid, in the column `paid`", Transfer::OUT_OF_TURN)]
+    AmountUntold,
 }
 
 /// What is in an admitted key's way. It names no balance, since any token may hear it.

@@ -59,7 +59,10 @@ impl Books<'_> {
         absence: Absence,
     ) -> Result<Applied, Refusal> {
         let applied = self.pay(transfer, terms, Payee::Unchecked, absence, Findings::NONE)?;
-        if let Applied::Paid { outcome: Outcome::Held { .. }, replayed: false } = applied {
+        // A reinstated hold may have ended already.
+        if let Applied::Paid { outcome: Outcome::Held { .. }, replayed: false } = applied
+            && self.store.restrictions_of(transfer.from).hold(transfer.id).is_some()
+        {
             let timer = Timer { id: transfer.id, lifetime: terms.opens_hold(), age: Duration::ZERO };
             self.change_restrictions(transfer.from, HoldEnd::Expired, |restrictions| restrictions.timers.push(timer));
         }

@@ -20,6 +20,7 @@ mod outbox;
 mod pause;
 mod payment;
 mod refund;
+mod reinstate;
 mod rules;
 mod salvage;
 mod secret;

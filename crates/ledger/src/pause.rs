@@ -3,16 +3,11 @@
 //! **Invariant:** a paused account gets no new outcome but a closing's or an admitted key's, until an operator resumes it.
 //! The pause moves with its keys, as a cursor does.
 //!
-//! An *admitted* key is one that had been confirmed, by the operator's word. Rebuilt debits have overtaken it, so it is never rejected,
-//! and is not held to what only its first place among the payer's requests could give it: a sequence number, or an open hold.
+//! An *admitted* key is one that had been confirmed, by the operator's word. It is [reinstated](crate::reinstate).
 
-use std::borrow::Cow;
+mod format5;
 
-use crate::{
-    Applied, Cursors, Fact, Findings, Key, Manner, Original, Refusal, Shard, Stream, Terms, Timestamp,
-    books::Books,
-    store::{Found, OpenHold, Restrictions},
-};
+use crate::{Applied, Cursors, Key, Manner, Refusal, Shard, Stream, Terms, Timestamp, Told, Transfer, books::Books};
 
 /// The cursor of this stream is odd at the keys that are paused, and half of it is then the date at which that began. Since format 5.
 const PAUSES: Stream = Stream(Key(u64::MAX - 16));
@@ -22,17 +17,14 @@ fn is_paused(cursors: &Cursors, key: Key) -> bool {
     !cursors.get(PAUSES, key).is_multiple_of(2)
 }
 
-/// Whether the pause keeps a new transfer of this payer from its outcome.
-#[inline(always)]
-fn defers(cursors: &Cursors, payer: Key, terms: &Terms, manner: Manner) -> bool {
-    is_paused(cursors, payer) && !terms.rules().closes && !manner.passes_pause
-}
-
 impl Shard {
-    /// Whether a new transfer of this payer would be refused as [`Refusal::Paused`].
+    /// Whether a new transfer must wait for the pause to end, or for its key to be admitted. So must a closing whose key is older than
+    /// the pause, since it may have been confirmed with another amount.
     #[inline]
-    pub fn pause_defers(&self, payer: Key, terms: &Terms, manner: Manner) -> bool {
-        defers(&self.cursors, payer, terms, manner)
+    pub fn pause_defers(&self, transfer: Transfer, terms: &Terms, manner: Manner) -> bool {
+        let payer = transfer.from.key();
+        let is_new_closing = || terms.rules().closes && transfer.id.date().0 > self.cursors.get(PAUSES, payer) / 2;
+        is_paused(&self.cursors, payer) && manner.told.is_none() && !is_new_closing()
     }
 
     /// Whether any key that it serves is paused.
@@ -49,33 +41,13 @@ impl Books<'_> {
 
     #[inline(always)]
     pub(crate) fn pause_defers(&self, payer: Key, terms: &Terms) -> bool {
-        defers(self.cursors, payer, terms, self.manner)
+        self.is_paused(payer) && !terms.rules().closes && self.manner.told.is_none() && !self.manner.passes_pause
     }
 
+    /// The answer with which the command is to be reinstated. None once the pause is over.
     #[inline(always)]
-    pub(crate) fn is_admitted(&self, payer: Key) -> bool {
-        self.manner.passes_pause && self.is_paused(payer)
-    }
-
-    /// The restrictions by which a transfer's spending is judged. An admitted capture whose hold has ended is judged as if that were
-    /// open, so it passes a freeze by the hold's amount. The holds may then exceed the balance.
-    #[inline(always)]
-    pub(crate) fn standing(&self, payer: &Found, terms: &Terms, findings: &Findings) -> Cow<'_, Restrictions> {
-        let mut restrictions = Cow::Borrowed(self.store.restrictions(payer));
-        if let Some(id) = terms.captures_hold()
-            && self.is_admitted(payer.key)
-            && restrictions.hold(id).is_none()
-        {
-            // A hold whose key is still unused could be opened later, and captured again.
-            let amount = match (self.store.outcome(payer.account.id, id), findings.original) {
-                (Some(opening), _) => (opening.fact == Fact::Held).then_some(opening.transfer.amount),
-                (None, Some(Original::Paid(amount))) if terms.refund_of.is_none() => Some(amount),
-                (None, _) => None,
-            };
-            let ended = amount.map(|amount| OpenHold { id, amount, expires: self.at.date(), delay_ms: 0 });
-            restrictions.to_mut().holds.extend(ended);
-        }
-        restrictions
+    pub(crate) fn told(&self, payer: Key) -> Option<Told> {
+        self.manner.told.filter(|_| self.is_paused(payer))
     }
 
     pub(crate) fn pause(&mut self, now: Timestamp) {

@@ -26,12 +26,18 @@ types::extensible! {
     pub struct Manner {
         /// Each of its credits gets its [`Breakdown`](crate::Breakdown).
         pub keeps_breakdown: bool,
-        /// An operator has let its key through a salvage's pause, as one that had been confirmed.
+        /// It passes a salvage's pause, but is judged again. Only logs of format 5 have this, and `told` has taken its place.
         pub passes_pause: bool,
         /// It opens a hold whose date has not been confirmed, and which gets a timer.
         pub is_timed_hold: bool,
         /// It is a load's, and has no terms. The payee must be served here, and it is rejected if that one's balance has ever changed.
         pub is_first_funding: bool,
+        /// An operator has listed it as confirmed, with this answer. During a salvage's pause it is reinstated, and not judged.
+        pub told: Option<crate::Told>,
+        /// A look-up has shown that the hold which it captures can never be opened again.
+        pub has_found_hold: bool,
+        /// The amount of the payment that it refunds, which its credits keep.
+        pub refunded_amount: Option<crate::Amount>,
     }
 }
 

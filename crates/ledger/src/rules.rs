@@ -26,17 +26,30 @@ impl Books<'_> {
         let refunded = self.judge_refund(payer, transfer, terms, findings)?;
         let judged =
             refunded.and_then(|before| Ok((before, self.amount_to_pay(payer, transfer.amount, terms, findings)?)));
-        let (outcome, ruling) = match judged {
-            Err(rejection) => (self.reject(transfer, terms, rejection)?, Ruling::NONE),
-            Ok((_, None)) => (self.sweep_nothing(payer, transfer, terms), Ruling::NONE),
-            Ok((before, Some(amount))) => {
-                let mut ruling = Ruling { unpaid: transfer.amount.get() - amount.get(), ..Ruling::NONE };
-                if terms.rules().partial {
-                    (ruling.refundable, ruling.refunds) = (before.refundable - amount.get(), before.refunds + 1);
-                }
-                (self.debit(payer, payee, Transfer { amount, ..transfer }, &terms.ruled(ruling))?, ruling)
-            }
+        match judged {
+            Err(rejection) => Ok(Applied::Paid { outcome: self.reject(transfer, terms, rejection)?, replayed: false }),
+            Ok((before, amount)) => self.pay_as_ruled(payer, payee, transfer, terms, before, amount),
+        }
+    }
+
+    /// Pays this `amount` of the transfer's. `before` is how the refunds of its payment stood, if it is a refund.
+    pub(crate) fn pay_as_ruled(
+        &mut self,
+        payer: &Found,
+        payee: Option<Found>,
+        transfer: Transfer,
+        terms: &Terms,
+        before: Ruling,
+        amount: Option<Amount>,
+    ) -> Result<Applied, Refusal> {
+        let Some(amount) = amount else {
+            return Ok(Applied::Paid { outcome: self.sweep_nothing(payer, transfer, terms), replayed: false });
         };
+        let mut ruling = Ruling { unpaid: transfer.amount.get() - amount.get(), ..Ruling::NONE };
+        if terms.rules().partial {
+            (ruling.refundable, ruling.refunds) = (before.refundable - amount.get(), before.refunds + 1);
+        }
+        let outcome = self.debit(payer, payee, Transfer { amount, ..transfer }, &terms.ruled(ruling))?;
         Ok(Applied::paid(outcome, false, ruling))
     }
 
@@ -58,7 +71,9 @@ impl Books<'_> {
             };
         } else if restrictions.closed {
             return Err(Rejection::AccountClosed);
-        } else if if_sequence.is_some_and(|sequence| sequence != payer.sequence) && !self.is_admitted(found.key) {
+        } else if if_sequence.is_some_and(|sequence| sequence != payer.sequence)
+            && !self.is_admitted_in_format_5(found.key)
+        {
             return Err(Rejection::SequenceMismatch);
         }
         let least = terms.least_total(asked);
@@ -91,7 +106,8 @@ impl Books<'_> {
         if let Some(payment) = terms.refund_of {
             self.mark_refunded(transfer, payment, terms.rules());
         }
-        if let Some(cap) = &terms.rules().cap {
+        // A reinstated payment may come after its account's closing.
+        if let Some(cap) = terms.rules().cap.as_ref().filter(|_| !self.store.restrictions(payer).closed) {
             self.change_caps(payer, |caps| caps.add(cap, terms.total(transfer.amount)));
         }
         if terms.rules().closes {

@@ -132,7 +132,10 @@ impl Records {
                 Fact::Credited(_) => {
                     let debit = records.outcomes.get(&(record.transfer.from, record.transfer.id));
                     let kept = &record.terms().breakdown;
-                    if kept.is_some() && *kept != debit.and_then(|it| it.terms().breakdown_of(it.transfer)) {
+                    let payment = debit.and_then(|it| records.outcomes.get(&(it.transfer.to, it.terms().refund_of?)));
+                    let refunded =
+                        kept.as_ref().and_then(|it| it.refunded_amount).and(payment).map(|it| it.transfer.amount);
+                    if kept.is_some() && *kept != debit.and_then(|it| it.terms().breakdown_of(it.transfer, refunded)) {
                         return Err(format!("{record:?} has another breakdown than {debit:?}"));
                     }
                     credited.push((record.transfer, record.clone().without_breakdown().terms().clone()))

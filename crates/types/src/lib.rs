@@ -20,6 +20,7 @@ mod rules;
 pub mod table;
 mod terms;
 mod terms_codec;
+mod told;
 mod totals;
 mod transfer;
 
@@ -38,6 +39,7 @@ pub use record::{Entry, Fact, HoldEnd, Record};
 pub use rules::{Cap, CapName, ClearCap, Closing, Ruled, Rules, Ruling};
 pub use terms::{Breakdown, Fee, Instruction, Reference, Terms};
 pub use terms_codec::LastTerm;
+pub use told::Told;
 pub use totals::{Sums, Tally, Total, Unacknowledged};
 pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId, UsedKey};
 

@@ -24,13 +24,17 @@ pub struct Terms {
     pub breakdown: Option<Box<Breakdown>>,
 }
 
-/// What each credit of a payment with fees keeps of the whole, so that a salvage can rebuild that from any one. Since format 5.
+/// What each credit of a refund, or of a payment with fees, keeps of the whole, so that a salvage can rebuild that from any one.
+/// Since format 5.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Breakdown {
     /// The payment's own payee, and what that was paid.
     pub own: Fee,
     pub fees: Vec<Fee>,
     pub refund_of: Option<TransferId>,
+    /// The amount of the payment that it refunds. Since format 6, so it is written beside the rest.
+    #[serde(skip)]
+    pub refunded_amount: Option<Amount>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -92,10 +96,11 @@ impl Terms {
         })
     }
 
-    /// None if there are no fees, since the one credit then shows all.
-    pub fn breakdown_of(&self, Transfer { to, amount, .. }: Transfer) -> Option<Box<Breakdown>> {
-        let whole = || Breakdown { own: Fee { to, amount }, fees: self.fees.clone(), refund_of: self.refund_of };
-        (!self.fees.is_empty()).then(|| whole().into())
+    /// None if the one credit shows all.
+    pub fn breakdown_of(&self, transfer: Transfer, refunded_amount: Option<Amount>) -> Option<Box<Breakdown>> {
+        let own = Fee { to: transfer.to, amount: transfer.amount };
+        let whole = || Breakdown { own, fees: self.fees.clone(), refund_of: self.refund_of, refunded_amount };
+        (!self.fees.is_empty() || refunded_amount.is_some()).then(|| whole().into())
     }
 
     /// Each payee with the receipt that carries its credit. If the first leg has one then all do, numbered in turn.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use types::{
     AccountId, Amount, ClearCap, Currency, Cursors, Delivery, FeedQuery, Handoff, Instruction, Key, Opener, Parcel,
-    Prefix, Query, ReceiptId, SetFrozen, Stream, Transfer, TransferId, table,
+    Prefix, Query, ReceiptId, SetFrozen, Stream, Told, Transfer, TransferId, table,
 };
 
 use crate::{
@@ -88,12 +88,15 @@ table! {
         43 Feed(query: Box<FeedQuery>) in DataOp,
         44 ClearCap(order: Box<ClearCap>) in DataOp,
         45 Resume(key: Key) in AdminOp,
-        46 Admit(request: Box<(AccountId, TransferId)>) in AdminOp,
+        46 Admit(request: Box<(AccountId, TransferId)>),
         47 Paused in AdminOp,
         48 RehearsalFeed(query: Box<FeedQuery>) in DataOp,
         49 Rebuild(survivor: crate::ReplicaId) in AdminOp,
+        50 AdmitAsTold(line: Box<(AccountId, TransferId, Told)>),
     }
     write {
+        Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() => Flat::Admit(&(line.0, line.1).into()),
+        Op::Admin(AdminOp::Admit(line)) => Flat::AdmitAsTold(line),
         Op::Peer(op) => Flat::Peer(op),
         Op::Data(DataOp::SetFrozen(change)) => Flat::SetFrozen(change),
         Op::Data(DataOp::ProbeFrozen(probe)) => Flat::SetFrozen(&probe.as_change()),
@@ -108,6 +111,8 @@ table! {
     }
     read {
         Flat::Peer(op) => Op::Peer(op),
+        Flat::Admit(request) => Op::Admin(AdminOp::Admit((request.0, request.1, Told::default()).into())),
+        Flat::AdmitAsTold(line) => Op::Admin(AdminOp::Admit(line)),
         Flat::SetFrozen(change) => Op::Data(change.as_probe().map_or(DataOp::SetFrozen(change), DataOp::ProbeFrozen)),
         Flat::EditPolicyIf(edit, known, NO_VERSION) => Op::Admin(AdminOp::ProbeEdit(edit, known)),
         Flat::AssignIf(node, Intent::Drain, NO_VERSION) => Op::Admin(AdminOp::NodeVersion(node)),

@@ -48,9 +48,9 @@ pub(super) fn book<E: Evidence>(
         let ReceiptId { stream, number } = ReceiptId::LAST_REBUILT;
         piece.shard.cursors.raise(stream, piece.prefix, number);
     }
-    for &Orphan { ref instruction, currency, .. } in orphans {
+    for orphan @ &Orphan { ref instruction, currency, .. } in orphans {
         let instruction = &losses.pieces.as_sweep_if_closed(instruction)?;
-        let mark = refunds::rules_of_mark(losses.pieces, instruction, orphans, evidence)?;
+        let mark = refunds::rules_of_mark(losses.pieces, orphan, orphans, evidence)?;
         losses.fund(instruction.transfer.from, currency, total(instruction))?;
         losses.pieces.debit(instruction, Some(&mark), currency, now)?;
         losses.report.rebuilt.push(instruction.clone());

@@ -14,7 +14,8 @@ use super::{
     pieces::{EntryName, PaymentKey, Pieces, Recorded},
 };
 use crate::{
-    AccountId, Breakdown, Currency, Fact, Fee, Instruction, Prefix, Record, Shard, Stream, Terms, Timestamp, Transfer,
+    AccountId, Amount, Breakdown, Currency, Fact, Fee, Instruction, Prefix, Record, Shard, Stream, Terms, Timestamp,
+    Transfer,
 };
 
 /// A debit that was lost, as its credits show it.
@@ -23,6 +24,8 @@ pub(super) struct Orphan {
     at: Timestamp,
     pub instruction: Instruction,
     pub currency: Currency,
+    /// The amount of the payment that it refunds, if its credits have kept that.
+    pub refunded_amount: Option<Amount>,
 }
 
 impl Orphan {
@@ -227,10 +230,10 @@ impl Payments {
 /// so it is the least of that one's credits which covers the refunds. With no refund, the largest is taken for the payment. The others are its fees.
 fn orphan(mut legs: Vec<Leg>, at: Timestamp, refunded: Option<&Refunded>) -> Option<Orphan> {
     if let Some((leg, whole)) = legs.iter().find_map(|leg| Some((leg, leg.terms.breakdown.clone()?))) {
-        let Breakdown { own: Fee { to, amount }, fees, refund_of } = *whole;
+        let Breakdown { own: Fee { to, amount }, fees, refund_of, refunded_amount } = *whole;
         let terms = Terms { reference: leg.terms.reference.clone(), fees, refund_of, ..Terms::default() };
         let instruction = Instruction { transfer: Transfer { to, amount, ..leg.transfer }, terms };
-        return Some(Orphan { at, instruction, currency: leg.currency });
+        return Some(Orphan { at, instruction, currency: leg.currency, refunded_amount });
     }
     legs.sort_by_key(|leg| (leg.terms.refund_of.is_some(), leg.transfer.amount));
     let is_refunded = |Leg { transfer, .. }: &Leg| {
@@ -241,7 +244,7 @@ fn orphan(mut legs: Vec<Leg>, at: Timestamp, refunded: Option<&Refunded>) -> Opt
     let Leg { transfer, terms, currency, .. } = legs.remove(own.unwrap_or(guess));
     let fees = legs.iter().map(|it| Fee { to: it.transfer.to, amount: it.transfer.amount }).collect();
     let instruction = Instruction { transfer, terms: Terms { fees, ..terms } };
-    Some(Orphan { at, instruction, currency })
+    Some(Orphan { at, instruction, currency, refunded_amount: None })
 }
 
 fn raise(numbers: &mut BTreeMap<Stream, u64>, stream: Stream, number: u64) {

@@ -72,9 +72,8 @@ impl Caps {
 
     /// Counts a payment, unless no count can be kept for its name and period.
     pub fn add(&mut self, cap: &Cap, paid: u64) {
-        if self.room(cap).is_err() {
-            return;
-        }
+        let Ok(storable) = self.room(&Cap { max: Amount::MAX, ..cap.clone() }) else { return };
+        let paid = paid.min(storable);
         let (known, end) = (self.of_caps().position(|counts| counts.name == cap.name), self.of_caps().count());
         let all = self.0.get_or_insert_default();
         let place = known.unwrap_or_else(|| {
@@ -97,7 +96,9 @@ impl Caps {
 
     /// Counts the rebuilt debit with this sequence number, unless it has been counted.
     pub fn add_once(&mut self, cap: &Cap, paid: u64, sequence: u64) {
-        let Ok(storable) = self.room(&Cap { max: Amount::MAX, ..cap.clone() }) else { return };
+        if self.room(cap).is_err() {
+            return;
+        }
         let (period, bit) = (FIRST_BIT_SET + sequence / MARKS, 1 << (sequence % MARKS));
         let all = self.0.get_or_insert_default();
         match all.iter_mut().map(|counts| &mut counts.periods[1]).find(|set| set.period == period) {
@@ -107,7 +108,7 @@ impl Caps {
                 all.push(Counts { name: cap.name.clone(), periods: [Count::default(), Count { period, paid: bit }] })
             }
         }
-        self.add(cap, paid.min(storable));
+        self.add(cap, paid);
     }
 
     /// Whether a ledger could have made it.

@@ -15,6 +15,9 @@ const RECORD_BYTES: usize = 64;
 const TERMS_BYTES: usize = 128;
 const _: () = assert!(size_of::<Terms>() + 2 * size_of::<(u64, Box<Terms>)>() <= TERMS_BYTES + size_of::<usize>());
 
+/// It leaves out the refunded amount, for the same reason.
+const BREAKDOWN_BYTES: usize = size_of::<Breakdown>() - size_of::<Option<crate::Amount>>();
+
 #[derive(Default)]
 pub(super) struct TermsTable {
     by_position: BTreeMap<u64, Box<Terms>>,
@@ -32,14 +35,14 @@ pub fn max_records_of(terms: &Terms) -> u64 {
     } else {
         let rules = terms.rules();
         let mark = u64::from(terms.refund_of.is_some()) + if rules.partial { weight(terms) } else { 0 };
-        let breakdowns = (usize::from(!terms.fees.is_empty()) + terms.fees.len())
+        let breakdowns = (usize::from(!terms.fees.is_empty() || terms.refund_of.is_some()) + terms.fees.len())
             * breakdown_bytes(&terms.fees).div_ceil(RECORD_BYTES);
         (2 + terms.fees.len() as u64) * (1 + weight(terms)) + mark + u64::from(rules.closes) + breakdowns as u64
     }
 }
 
 fn breakdown_bytes(fees: &[Fee]) -> usize {
-    size_of::<Breakdown>() + size_of_val(fees)
+    BREAKDOWN_BYTES + size_of_val(fees)
 }
 
 fn weight(terms: &Terms) -> u64 {

@@ -1,5 +1,8 @@
 //! Salvages random ledgers in which money is tight, from any mix of old states, overwritten tails and archived files.
 
+mod reinstating;
+mod remainders;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -849,12 +852,6 @@ fn the_payee_of_a_rebuilt_payment_can_refund_it_though_a_fee_was_larger() {
     );
 }
 
-#[test]
-#[should_panic(expected = "the shop cannot refund")]
-fn known_bug_419_the_payee_of_a_rebuilt_payment_of_format_4_can_refund_it_though_a_fee_was_larger() {
-    assert!(originals_of_a_rebuilt_sale(false, manners()[0])[0] != Original::Missing, "the shop cannot refund");
-}
-
 /// What a request gets from the salvaged ledger once that is resumed, after the look-up that a node would make.
 fn retry(cluster: &mut Cluster, shard: &mut Shard, request: &Instruction) -> Result<Option<(Outcome, bool)>, Refusal> {
     let Instruction { transfer: transfer @ Transfer { from: payer, id, .. }, ref terms } = *request;
@@ -1030,6 +1027,35 @@ fn a_rebuilt_refund_whose_payment_cannot_be_read_gets_no_later_refund_rejected()
 }
 
 #[test]
+fn a_rebuilt_refund_leaves_the_rest_of_a_payment_that_is_lost() {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    let (customer, partial) = (under("0", 30), Rules { partial: true, ..Rules::default() });
+    cluster.commit(0, Command::Open { account: customer, currency: pny() }).unwrap();
+    cluster.pay(0, transfer(99, AccountId::reserve(pny()), customer, 10).into());
+    cluster.split();
+    cluster.keep(0, Provenance::Minority);
+    // Only the credit of the refund's fee survives.
+    let (sale, fees) = (transfer(100, customer, card, 8), vec![Fee { to: shop, amount: Amount::MIN }]);
+    let terms = Terms { refund_of: Some(sale.id), fees, ..Terms::default() }.with(partial);
+    let refund = |id, amount| {
+        let Command::Pay(mut refund) = after_sale(sale, id, amount, terms.clone()) else { unreachable!() };
+        let manner = Manner { keeps_breakdown: true, refunded_amount: Some(sale.amount), ..Manner::default() };
+        refund.details.as_mut().unwrap().manner = manner;
+        refund.details.as_mut().unwrap().findings.fee_payees = vec![Payee::Holds(pny())];
+        Command::Pay(refund)
+    };
+    cluster.pay(0, sale.into());
+    cluster.commit(0, refund(101, 1)).unwrap();
+    cluster.deliver(0, 1);
+    cluster.keep(1, Provenance::Majority);
+    let shard = &mut cluster.salvage().unwrap().ledger.into_shards().remove(0);
+    shard.run(Command::Resume(card.key())).unwrap();
+    assert_eq!(send(shard, payment(&sale.into())), Ok((false, 0, 0)));
+    let answers = [(101, 1), (102, 8), (103, 7)].map(|(id, amount)| send(shard, refund(id, amount)));
+    assert_eq!(answers, [Ok((true, 0, 7)), Err(Rejection::RefundExceedsPayment), Ok((false, 0, 0))]);
+}
+
+#[test]
 fn a_missing_file_of_a_shard_with_no_replica_is_named() {
     let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
     cluster.archive_all(0);
@@ -1070,34 +1096,6 @@ fn a_cap_counts_each_of_many_rebuilt_payments_once_in_any_order() {
         shard.run(Command::CompleteRebuilt { instruction: instruction.clone(), debit: debit.clone() }).unwrap();
     }
     assert_eq!([3, 4].map(|id| send(shard, fare(id))), [Ok((false, 0, 0)), Err(Rejection::CapExceeded)]);
-}
-
-#[test]
-#[should_panic(expected = "the shop is not credited")]
-fn known_bug_421_a_payee_is_credited_though_its_shard_and_the_file_with_the_debit_are_lost() {
-    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
-    cluster.split();
-    cluster.keep(1, Provenance::Minority);
-    cluster.pay(0, transfer(100, card, shop, 7).into());
-    while cluster.groups[0].shard.receipts() > 0 {
-        cluster.deliver(0, 1);
-    }
-    cluster.archive_all(0);
-    cluster.files.clear();
-    cluster.keep(0, Provenance::Majority);
-    assert_eq!(cluster.salvage().unwrap().ledger.shards()[1].balance(shop), 17, "the shop is not credited");
-}
-
-#[test]
-#[should_panic(expected = "the card is lost")]
-fn known_bug_420_a_restored_cluster_keeps_a_shard_whose_replicas_and_backups_are_all_gone() {
-    let (mut cluster, [card, ..]) = card_shop_and_bank(SUPPLY);
-    cluster.archive_all(0);
-    cluster.split();
-    (cluster.inherited, cluster.remnants, cluster.gives_up_backup) =
-        (cluster.files.keys().copied().collect(), vec![], true);
-    cluster.keep(1, Provenance::Majority);
-    assert!(cluster.salvage().unwrap().ledger.shards()[0].account(card).unwrap().is_some(), "the card is lost");
 }
 
 #[test]
@@ -1150,7 +1148,7 @@ fn a_look_up_calls_neither_an_undecided_key_unused_nor_its_payment_unrefunded() 
     }
 }
 
-/// The card pays a neighbour in its shard, under a key that an operator has admitted.
+/// The card pays a neighbour in its shard, under a key that an operator has admitted in format 5.
 fn admitted(id: u64, amount: u64, terms: Terms) -> Command {
     let instruction = Instruction { transfer: transfer(id, under("0", 0), under("0", 1), amount), terms };
     payment_as(&instruction, Manner { passes_pause: true, ..Manner::default() })
@@ -1357,60 +1355,4 @@ fn a_closing_from_beyond_a_missing_file_comes_after_that_files_rebuilt_payments(
         let paid = records.iter().position(|it| it.is_rebuilt() && it.request() == fare.into());
         assert!(paid.is_some() && paid < records.iter().position(|it| it.fact == Fact::Closed), "{records:?}");
     }
-}
-
-/// The card's shard after a salvage, which is the same whichever of these two series of requests was lost.
-fn paused_after_either(lost: [Vec<Command>; 2]) -> Shard {
-    let [one, other] = lost.map(|lost| paused_with_rebuilt(vec![], lost));
-    assert_eq!(one.digest(), other.digest());
-    one
-}
-
-/// The card has 20. The payment took all that if it came first, and 16 if the fare did.
-#[test]
-#[should_panic(expected = "it has paid another amount")]
-fn known_bug_556_a_lost_up_to_payment_pays_what_it_first_did() {
-    let up_to = admitted(2, 50, Terms::default().with(Rules { up_to: true, ..Rules::default() }));
-    let top_up = payment(&transfer(3, under("0", 1), under("0", 0), 10).into());
-    let fare = from_the_card(4, 4, false, Rules::default());
-    let shard = &mut paused_after_either([
-        vec![up_to.clone(), top_up.clone(), fare.clone()],
-        vec![fare, up_to.clone(), top_up],
-    ]);
-    assert_eq!(send(shard, up_to).unwrap().1, 50 - 20, "it has paid another amount");
-}
-
-/// The closing swept 10 if it came before the shop's payment, which survives, and 15 if it came after.
-#[test]
-#[should_panic(expected = "it has swept another amount")]
-fn known_bug_556_a_lost_closing_sweeps_what_it_first_did() {
-    let [(mut shard, closing), (other, _)] = [true, false].map(|closes_first| {
-        let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
-        cluster.split();
-        cluster.keep(0, Provenance::Minority);
-        cluster.pay(1, transfer(100, shop, card, 5).into());
-        cluster.keep(1, Provenance::Majority);
-        let (closing, end) = (closing_to(transfer(101, card, under("0", 1), 10)), Timestamp(cluster.now.0 + 60_000));
-        for is_its_turn in [closes_first, !closes_first] {
-            if is_its_turn { cluster.pay(0, closing.clone()) } else { cluster.deliver(1, 0) }
-        }
-        assert_eq!(cluster.groups[0].shard.balance(card), if closes_first { 5 } else { 0 });
-        cluster.now = end;
-        (cluster.salvage().unwrap().ledger.into_shards().remove(0), closing)
-    });
-    assert_eq!(shard.digest(), other.digest());
-    assert_eq!(send(&mut shard, payment(&closing)).unwrap().1, Amount::MAX.get() - 10, "it has swept another amount");
-}
-
-/// The opening must hold the money if it has never arrived, and must not if it has been released.
-#[test]
-#[should_panic(expected = "the hold has opened again")]
-fn known_bug_556_a_duplicate_does_not_open_a_lost_hold_that_was_released() {
-    let (id, account) = (TransferId::new(NOW, 9), under("0", 0));
-    let opening = payment(&Hold { id, account, amount: Amount::MIN, expires_in: Lifetime::MAX }.into());
-    let release = Command::ReleaseHold { account, id };
-    let mut shard = paused_after_either([vec![opening.clone(), release.clone()], vec![release; 2]]);
-    shard.run(Command::Resume(Key(0))).unwrap();
-    send(&mut shard, opening).unwrap();
-    assert!(!shard.has_open_hold(account, id), "the hold has opened again");
 }

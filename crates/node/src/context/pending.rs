@@ -29,6 +29,8 @@ pub(crate) struct PendingRequest {
     pub findings: Option<Box<Findings>>,
     /// The rebuilt debit that a look-up has found under its id, if it has a cap which must count that.
     pub rebuilt: Option<Box<Record>>,
+    /// Whether a look-up has shown that the hold which it captures can never be opened again.
+    pub has_found_hold: bool,
 }
 
 impl PendingRequest {
@@ -45,6 +47,7 @@ impl PendingRequest {
             absence,
             findings: None,
             rebuilt: None,
+            has_found_hold: false,
         }
     }
 
@@ -62,10 +65,10 @@ impl PendingRequest {
         self.op.payment().and_then(|(transfer, terms)| Some((transfer, terms.refund_of?)))
     }
 
-    /// The look-up of the hold that it captures, unless that has been found, or the finding's place is taken by a refund's payment.
+    /// The look-up of the hold that it captures, unless that has been found.
     pub fn unchecked_hold(&self) -> Option<Query> {
-        let (transfer, terms) = self.op.payment().filter(|_| self.findings().original.is_none())?;
-        let id = terms.captures_hold().filter(|&id| id != transfer.id && terms.refund_of.is_none())?;
+        let (transfer, terms) = self.op.payment().filter(|_| !self.has_found_hold)?;
+        let id = terms.captures_hold().filter(|&id| id != transfer.id)?;
         Some(Query::Outcome { payer: transfer.from, id })
     }
 

@@ -414,8 +414,7 @@ fn an_admitted_capture_is_paid_though_its_hold_has_ended_and_been_forgotten() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "the capture is refused")]
-fn known_bug_761_so_is_one_that_is_a_refund() {
+fn so_is_one_that_is_a_refund() {
     capture_a_forgotten_hold(|sale| format!(r#", "refund_of": "{}""#, sale.id));
 }
 
@@ -440,6 +439,27 @@ fn capture_a_forgotten_hold(fields: fn(Transfer) -> String) {
     assert!(is_refused(unopened.id) && is_refused(capture.id));
     assert!(!is_refused(id), "the capture is refused");
     assert_eq!(new.balance(), 1);
+}
+
+#[test]
+#[ignore = "long"]
+fn listed_requests_get_the_answers_in_a_spreadsheets_list() {
+    let ((_old, new), [fare, hold, closing]) = (paused(1), [(); 3].map(|()| top_up()));
+    let (reserve, card, list) = (fare.from, fare.to, new.dir.path().join("confirmed.csv"));
+    let send = |line: String| new.run(line.split(' ').chain(["--json", "--timeout=2s"]));
+    let pay = || send(format!("pay {reserve} {card} 50 --up-to --key {}", fare.id));
+    let close = || send(format!("close {card} --sweep-to {reserve} --key {}", closing.id));
+    admit(&new, fare);
+    assert_fails(&pay(), "in the column `paid`");
+
+    let lines = format!("{};;20;{reserve}\r\n{};Released;;{card}\r\n{};;6;{card}\r\n", fare.id, hold.id, closing.id);
+    fs::write(&list, format!("Key;Ended;Paid;Payer\r\n{lines}")).unwrap();
+    said(new.run(["resume", "--only", list.to_str().unwrap()]));
+    assert_eq!(said(pay()).parse::<Value>().unwrap()["amount"], 20);
+    said(send(format!("hold {card} 1000 --expires-in 1h --key {}", hold.id)));
+    said(close());
+    let account = new.runtime.block_on(new.client.account(card)).unwrap().unwrap();
+    assert_eq!((account.balance, account.held, account.closed), (1 + 20 - 6, 0, true));
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub fn schema() -> BTreeSet<String> {
             }
         )*};
     }
-    trace_fields!(ledger::Manner);
+    trace_fields!(ledger::Manner, ledger::Told);
     let text = |name: String, shape: serde_json::Value| format!("{name} {shape}").replace('"', "");
     let lines = |(name, shape)| match shape {
         ContainerFormat::Enum(variants) => Vec::from_iter(

@@ -40,13 +40,6 @@ fn known_bug_830_no_held_money_is_spent() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "was told a wrong remainder")]
-fn known_bug_831_a_rebuilt_refund_leaves_the_rest_of_its_payment() {
-    assert_all_pass(&[(Faults::Salvage, 9_004_120)]);
-}
-
-#[test]
-#[ignore = "long"]
 #[should_panic(expected = "the debits owe")]
 fn known_bug_832_each_debit_of_a_restored_ledger_has_its_credit() {
     assert_all_pass(&[(Faults::Disaster, 9_003_122)]);

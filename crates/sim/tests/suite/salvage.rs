@@ -34,11 +34,11 @@ fn a_salvage_replays_the_archive_and_rebuilds_debits() {
     assert!(reports.into_iter().chain(later).flat_map(|it| it.rebuilt).any(|payment| !payment.terms.fees.is_empty()));
 }
 
-/// In these a retry closed an account or counted against a cap, or a consumer needed thousands of pages.
+/// In these a retry closed an account or counted against a cap, a refund outlived its payment, or a consumer needed thousands of pages.
 #[test]
 #[ignore = "long"]
-fn the_seeds_that_were_once_misjudged_pass() {
-    for seed in [9_000_067, 9_000_247, 9_001_865, 9_003_827, 9_002_442] {
+fn the_seeds_that_once_failed_pass() {
+    for seed in [9_000_067, 9_000_247, 9_001_865, 9_003_827, 9_004_120, 9_002_442] {
         reports(Faults::Salvage, seed..seed + 1);
     }
     for seed in [9_000_385, 9_003_032, 9_003_569] {

@@ -32,8 +32,8 @@ pub enum AdminOp {
     Salvage(Box<crate::SalvageStep>),
     /// `Salvage`, with `Resumed`. It ends a salvage's pause of this key's shard. Since [`Format::V5`].
     Resume(Key),
-    /// `Salvage`, with `Admitted`. The payer's leader lets this key through a pause, for as long as it leads. Since [`Format::V5`].
-    Admit(Box<(types::AccountId, types::TransferId)>),
+    /// `Salvage`, with `Admitted`. The payer's leader reinstates this key during a pause, for as long as it leads.
+    Admit(Box<(types::AccountId, types::TransferId, types::Told)>),
     /// `Salvage`, with `Paused`. Since [`Format::V5`].
     Paused,
 

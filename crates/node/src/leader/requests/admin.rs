@@ -15,9 +15,16 @@ impl Leader {
             self.admitted.clear();
             return self.propose_or_answer(Ok(Command::Resume(key)), request, &mut cx.env);
         }
-        if let Op::Admin(AdminOp::Admit(key)) = request.op {
-            self.admitted.extend(group.shard.has_paused_keys().then_some(*key));
-            return cx.env.output.answer(request.caller, Answer::Salvage(SalvageAnswer::Admitted));
+        if let Op::Admin(AdminOp::Admit(ref line)) = request.op {
+            let (payer, id, told) = **line;
+            let answer = match group.shard.has_paused_keys() {
+                true if cx.env.format < wire::Format::V6 => Answer::Conflict("run `pennyrail upgrade` first".into()),
+                is_paused => {
+                    self.admitted.extend(is_paused.then_some(((payer, id), told)));
+                    Answer::Salvage(SalvageAnswer::Admitted)
+                }
+            };
+            return cx.env.output.answer(request.caller, answer);
         }
         let Op::Admin(AdminOp::Split(_) | AdminOp::Merge(_)) = request.op else {
             unreachable!("a leader was given a request that the node itself should have answered")

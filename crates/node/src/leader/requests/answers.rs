@@ -185,9 +185,13 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         }
         (Err(Refusal::OpenerForgotten), _) => Answer::OpenerForgotten,
         (Err(Refusal::Paused), _) => Answer::Retry(Unavailable::Paused),
-        (Err(refusal @ (Refusal::PayeeElsewhere | Refusal::Undecided | Refusal::OutOfTurn(_))), _) => {
-            Answer::Invalid(refusal.to_string())
-        }
+        (
+            Err(
+                refusal
+                @ (Refusal::PayeeElsewhere | Refusal::Undecided | Refusal::OutOfTurn(_) | Refusal::AmountUntold),
+            ),
+            _,
+        ) => Answer::Invalid(refusal.to_string()),
         (Err(Refusal::Outdated), _) => Answer::Retry(Unavailable::Outdated),
         (Err(Refusal::Spoiled { parcel }), Op::Peer(PeerOp::Import { is_sealed: true, .. })) => {
             Answer::SpoiledInPart { parcel, digests: group.shard.staged_digests() }

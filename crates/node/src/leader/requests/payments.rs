@@ -2,8 +2,10 @@
 //!
 //! **Invariant:** one rule admits every payment, whether it comes alone, in a bundle, or after a check of the clocks.
 
-use ledger::{Absence, AccountId, Command, Instruction, Manner, Payee, Record, Shard, Terms, Transfer, max_records_of};
-use wire::{Answer, Unavailable};
+use ledger::{
+    Absence, AccountId, Command, Instruction, Manner, Original, Payee, Record, Shard, Terms, Transfer, max_records_of,
+};
+use wire::{Answer, Format, Unavailable};
 
 use super::data::has_memory;
 use crate::{
@@ -75,7 +77,14 @@ impl Leader {
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");
         let command = self.admit(transfer, terms, request.absence, group, cx).and_then(|manner| {
             let is_timed_hold = terms.opens_hold().is_some() && !is_date_confirmed;
-            command_for(transfer, terms, Manner { is_timed_hold, ..manner }, &request, &group.shard)
+            let refunded_amount = match request.findings().original {
+                Some(Original::Paid(amount)) if cx.env.format >= Format::V6 => Some(amount),
+                _ => None,
+            };
+            let keeps_breakdown = manner.keeps_breakdown || refunded_amount.is_some();
+            let has_found_hold = request.has_found_hold && manner.told.is_some();
+            let manner = Manner { is_timed_hold, refunded_amount, keeps_breakdown, has_found_hold, ..manner };
+            command_for(transfer, terms, manner, &request, &group.shard)
         });
         self.propose_or_answer(command, request, &mut cx.env);
     }
@@ -96,11 +105,11 @@ impl Leader {
         {
             return Err(Answer::Invalid(invalid.to_string()));
         }
-        let passes_pause = self.admitted.contains(&(transfer.from, transfer.id));
+        let told = self.admitted.get(&(transfer.from, transfer.id)).copied();
         let manner = Manner {
             keeps_breakdown: !terms.fees.is_empty(),
-            passes_pause,
-            is_first_funding: transfer.is_first_funding() && terms.is_empty() && !passes_pause,
+            told,
+            is_first_funding: transfer.is_first_funding() && terms.is_empty() && told.is_none(),
             ..Manner::default()
         };
         self.reason_to_defer(transfer, terms, absence, manner, group, cx)
@@ -122,7 +131,7 @@ impl Leader {
         let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
         let reason = if latest.is_some_and(|latest| date > latest) {
             Unavailable::FutureId
-        } else if shard.pause_defers(transfer.from.key(), terms, manner) {
+        } else if shard.pause_defers(transfer, terms, manner) {
             // Its token is not charged for this refusal, so it must cost no entry.
             Unavailable::Paused
         } else if cx.clock.is_tied() {

@@ -1,0 +1,56 @@
+//! What no salvage can know. Each test has two histories that leave the same evidence, and asserts the most that is right in both.
+
+use super::*;
+
+#[test]
+fn money_whose_debit_and_credit_are_both_destroyed_waits_in_the_loss_account_and_is_not_paid_again() {
+    let [one, other] = [0, 1].map(|payee| {
+        let (mut cluster, [card, payees @ ..]) = card_shop_and_bank(SUPPLY);
+        cluster.split();
+        cluster.keep(1, Provenance::Minority);
+        let fare = transfer(100, card, payees[payee], 7);
+        cluster.pay(0, fare.into());
+        while cluster.groups[0].shard.receipts() > 0 {
+            cluster.deliver(0, 1);
+        }
+        cluster.archive_all(0);
+        cluster.files.clear();
+        cluster.keep(0, Provenance::Majority);
+        let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+        assert!(!report.unreadable.is_empty() && report.unexplained[&pny()] == 7, "{report:?}");
+        let accounts = [card, payees[0], payees[1], AccountId::loss(pny())];
+        assert_eq!(accounts.map(|id| ledger.owner(id).balance(id)), [3, 10, 10, 7]);
+
+        let query = Query::Outcome { payer: card, id: fare.id };
+        let mut progress = ledger.owner(card).search(query, Absence::default()).unwrap().unwrap();
+        while let Progress::Unfinished(search) = progress {
+            let excerpts = vec![Excerpt::GivenUp; search.wants().len()];
+            progress = search.absorb(excerpts).unwrap();
+        }
+        assert!(matches!(progress, Progress::GivenUp(_)), "{progress:?}");
+        Vec::from_iter(ledger.shards().iter().map(Shard::digest))
+    });
+    assert_eq!(one, other);
+}
+
+/// The card has 20. The payment took all that if it came first, and 16 if the fare did.
+#[test]
+fn an_amount_that_no_caller_has_kept_is_never_guessed() {
+    let up_to = Instruction {
+        transfer: transfer(2, under("0", 0), under("0", 1), 50),
+        terms: Terms::default().with(Rules { up_to: true, ..Rules::default() }),
+    };
+    let (top_up, fare) =
+        (payment(&transfer(3, under("0", 1), under("0", 0), 10).into()), from_the_card(4, 4, false, Rules::default()));
+    let histories = [vec![payment(&up_to), top_up.clone(), fare.clone()], vec![fare, payment(&up_to), top_up]];
+    let [mut one, other] = histories.map(|lost| paused_with_rebuilt(vec![], lost));
+    assert_eq!(one.digest(), other.digest());
+    assert_eq!(one.run(reinstating::listed(&up_to, Told::default())), Err(Refusal::AmountUntold));
+}
+
+/// Format 4 paid the shop 2 with fees of 3 and 4, and its credits do not say which was which. One payee can refund, and only once.
+#[test]
+fn the_largest_credit_of_format_4_is_taken_for_the_payment() {
+    let originals = originals_of_a_rebuilt_sale(false, manners()[0]);
+    assert_eq!(originals, [Original::Missing, Original::Paid(4.try_into().unwrap())]);
+}
