@@ -119,9 +119,12 @@ fn main() -> ExitCode {
         heap::keep_warm();
     }
     match cli.command.run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => {
+            logs::flush();
+            ExitCode::SUCCESS
+        }
         Err(error) => {
-            let _ = writeln!(std::io::stderr(), "error: {error:#}");
+            logs::say(&format!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -5,7 +5,7 @@ use std::{
 };
 
 use access::Membership;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use archive::Location;
 use node::{Config, Limits};
 use server::{ArchivePlace, DataFolder, Options};
@@ -142,7 +142,8 @@ impl Whereabouts {
             domain: FailureDomain::new(&self.machine.clone().unwrap_or_else(server::host_name), self.zone.as_deref()),
             addr,
             seeds: Vec::new(),
-            memory_bytes: server::memory_bytes(),
+            // Only `node` goes by it, and sets it itself.
+            memory_bytes: server::memory_bytes().unwrap_or_default(),
             entropy: rand::random(),
             hash_secret: ledger::HashSecret::new(rand::random()),
             takes_back: None,
@@ -154,14 +155,19 @@ impl Whereabouts {
 
 impl Args {
     pub fn run(self) -> Result<()> {
+        crate::logs::never_wait()?;
         if self.stop_with_stdin {
             thread::spawn(|| {
                 let _ = io::copy(&mut io::stdin(), &mut io::sink());
+                crate::logs::flush();
                 process::exit(0)
             });
         }
         let mut config = Config { seeds: self.join, takes_back: self.take_back, ..self.node.config()? };
-        config.memory_bytes = self.memory.unwrap_or(config.memory_bytes);
+        config.memory_bytes = self
+            .memory
+            .or_else(server::memory_bytes)
+            .context("the size of this machine's memory is hidden; give --memory")?;
         config.limits.fit_to(config.memory_bytes);
         config.limits.max_polled = server::max_polled();
         config.limits.capacity = self.capacity;

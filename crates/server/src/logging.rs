@@ -1,7 +1,6 @@
 //! Writes a node's notes to standard error. Each line has an `event` to search by, and each decision a `why`.
 //!
 //! What an operator would ask about afterwards is at `info`. The steps in between are at `debug`.
-//! The event loop writes them itself, so an output that blocks is like a paused node.
 
 use ledger::Handoff;
 use tracing::{debug, field, info, warn};

@@ -4,14 +4,17 @@ use std::{fs, path::Path};
 
 use sysinfo::System;
 
-/// The machine's memory, or the limit of this process's cgroup or of any above it, if that is less.
-pub fn memory_bytes() -> u64 {
+/// The machine's memory, or the limit of this process's cgroup or of any above it, if that is less. None if all are hidden.
+pub fn memory_bytes() -> Option<u64> {
     let mut system = System::new();
     system.refresh_memory();
     let [cgroups, mounts] =
         ["/proc/self/cgroup", "/proc/self/mountinfo"].map(|path| fs::read(path).unwrap_or_default());
-    memory_limits(&String::from_utf8_lossy(&cgroups), &String::from_utf8_lossy(&mounts))
-        .fold(system.total_memory(), u64::min)
+    // A sandbox may hide /proc/meminfo, and a container may have a smaller one of its own.
+    let kernel = rustix::system::sysinfo();
+    let totals = [system.total_memory(), (kernel.totalram as usize as u64).saturating_mul(kernel.mem_unit.into())];
+    let totals = totals.into_iter().filter(|&bytes| bytes > 0);
+    memory_limits(&String::from_utf8_lossy(&cgroups), &String::from_utf8_lossy(&mounts)).chain(totals).min()
 }
 
 /// The limits from the process's cgroup up to the top of what is mounted, in both versions of cgroups.

@@ -165,3 +165,21 @@ fn batches_that_would_only_queue_are_refused_at_once() {
     assert!((1..=32).contains(&refused), "{refused} were refused");
     assert_eq!(send(bench.web(0, &bench.cluster.admin)).0, 200, "the room has come back");
 }
+
+/// As under systemd's `ProcSubset=pid`.
+#[test]
+#[ignore = "needs unshare"]
+fn a_node_that_cannot_read_meminfo_still_knows_its_memory() {
+    let mut bench = Bench::start(1);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    let flag = node.command.iter().position(|word| word == "--memory").unwrap();
+    node.command.drain(flag..flag + 2);
+    let hidden = ["unshare", "-rm", "sh", "-c", r#"mount --bind /dev/null /proc/meminfo && exec "$@""#, "sh"];
+    node.command.splice(..0, hidden.map(String::from));
+    node.start().unwrap();
+    bench.pay(1);
+    // A node compares its size with its memory only now and then.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(bench.http(0, &bench.cluster.admin, "PUT /v1/accounts/7", r#"{"currency": "PNY"}"#).0, 201);
+}

@@ -1,12 +1,18 @@
-//! The log says why.
+//! The log says why, and holds up nothing.
 
-use std::fs;
+use std::{
+    fs,
+    io::Write,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    process::Command,
+};
 
 use ledger::Prefix;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use wire::Policy;
 
-use crate::harness::{Bench, TEST_TIMEOUT, eventually};
+use crate::harness::{Bench, Running, TEST_TIMEOUT, eventually};
 
 /// Waits for a line, in any node's log, whose message starts so and whose `why`, if any is wanted, has these words.
 fn find(bench: &Bench, message: &str, why: &str) -> Value {
@@ -43,4 +49,24 @@ fn json_logs_say_why_a_shard_split_and_merged_and_why_a_voter_was_replaced() {
     let leader = bench.leader();
     bench.cluster.nodes[leader].kill();
     find(&bench, "add a learner", &format!("n{} has been silent", leader + 1));
+}
+
+/// Starts the node again, with a standard error that is full. Gives its reading end too.
+fn with_a_full_log(bench: &mut Bench) -> (Running, UnixStream) {
+    let (collector, mut log) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write_all(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    (Running::spawn(Command::new(&node.command[0]).args(&node.command[1..]).stderr(OwnedFd::from(log))), collector)
+}
+
+#[test]
+fn a_log_that_nobody_reads_holds_up_neither_payments_nor_a_stop() {
+    let mut bench = Bench::start(1);
+    let (mut node, _collector) = with_a_full_log(&mut bench);
+    bench.pay(1);
+    kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+    assert!(eventually(|| node.0.try_wait().unwrap()).success());
 }

@@ -73,7 +73,7 @@ impl Layout {
         let scheme = if own.tls().is_some() { "https" } else { "http" };
         let port = |i: u16| self.base_port + 2 * (i - 1);
         let addr = |i| format!("127.0.0.1:{}", port(i));
-        let memory = crate::memory_bytes() / u64::from(self.nodes);
+        let memory = crate::memory_bytes().map(|bytes| bytes / u64::from(self.nodes));
         let http_threads = crate::http_threads(crate::cores().div_ceil(self.nodes.into()));
         let process = |i: u16| {
             let (name, http) = (format!("n{i}"), format!("127.0.0.1:{}", port(i) + 1));
@@ -89,7 +89,9 @@ impl Layout {
             flag("credentials", authority(dir).node().display().to_string());
             flag("archive", self.archive(dir));
             plan.retry_window.iter().for_each(|window| flag("retry-window", format!("{}ms", window.as_millis())));
-            flag("memory", format!("{memory}B"));
+            if let Some(memory) = memory {
+                flag("memory", format!("{memory}B"));
+            }
             flag("http-threads", http_threads.to_string());
             flag("cluster", format!("{:016x}", self.cluster));
             (1..=self.nodes).filter(|&seed| seed != i).take(4).for_each(|seed| flag("join", addr(seed)));

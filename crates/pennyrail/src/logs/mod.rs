@@ -1,9 +1,13 @@
 //! Where the log goes, and in what form.
 
-use std::io::{IsTerminal, stderr};
+mod queue;
+
+use std::io::{IsTerminal, Write, stderr};
 
 use tracing::Level;
 use tracing_subscriber::{filter::Targets, prelude::*};
+
+pub use self::queue::{flush, never_wait};
 
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Logging")]
@@ -27,7 +31,7 @@ impl Logs {
 
     pub fn start(self) {
         // Stderr may be on the very disk that is full, and a complaint about that would panic.
-        let logs = tracing_subscriber::fmt().with_writer(stderr).log_internal_errors(false);
+        let logs = tracing_subscriber::fmt().with_writer(|| queue::Stderr).log_internal_errors(false);
         let logs = logs.with_max_level(self.log_level).with_target(false);
         // The S3 client reports each retry, and a store that throttles causes hundreds.
         let s3 = if self.log_level == Level::INFO { Level::WARN } else { self.log_level };
@@ -37,4 +41,10 @@ impl Logs {
             Format::Json => logs.json().flatten_event(true).finish().with(targets).init(),
         }
     }
+}
+
+/// Writes the last words of a process, after its log.
+pub fn say(text: &str) {
+    _ = queue::Stderr.write_all(format!("{text}\n").as_bytes());
+    flush();
 }
