@@ -30,8 +30,16 @@ export function handoffs({ status }) {
   );
 }
 
+function loss({ up, replicas, loss_stops_keys, stopped_shards, last_copies }) {
+  if (up === 0 && replicas > 0) return "it is out";
+  if (last_copies > 0) return `the last copy of ${whole(last_copies)} of the shards`;
+  if (loss_stops_keys > 0) return `${Math.ceil(100 * loss_stops_keys)}% of the keys`;
+  return stopped_shards > 0 && `${whole(stopped_shards)} of its shards stopped already`;
+}
+
 export function zones({ status }) {
-  const row = ({ name, nodes, up, replicas, leads, loss_stops_keys }) =>
+  const losses = status.zones?.map(loss);
+  const row = ({ name, nodes, up, replicas, leads }, place) =>
     h(
       "tr",
       { "data-key": name },
@@ -39,9 +47,7 @@ export function zones({ status }) {
       h("td", h(up > 0 ? "span.state.serving" : "span.state.dead", `${whole(up)} of ${whole(nodes)}`)),
       h("td.number", whole(replicas)),
       h("td.number", whole(leads)),
-      loss_stops_keys > 0
-        ? h("td.number.trouble", `${Math.ceil(100 * loss_stops_keys)}% of the keys`)
-        : h("td.number.quiet", "nothing"),
+      losses[place] ? h("td.number.trouble", losses[place]) : h("td.number.quiet", "nothing"),
     );
   const headings = ["Name", "Nodes up", ">Replicas", ">Leads", ">Its loss would stop"];
   return status.zones?.length > 0 && card("zones", "Zones", null, table(headings, status.zones.map(row)));

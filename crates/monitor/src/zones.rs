@@ -23,6 +23,26 @@ pub struct Zone {
     pub loss_stops_shards: usize,
     /// Their share of all keys, from 0 to 1.
     pub loss_stops_keys: f64,
+    /// The shards that have stopped already, and have a sound copy here.
+    pub stopped_shards: usize,
+    /// The shards whose only sound copies are here, whether or not they have stopped.
+    pub last_copies: usize,
+}
+
+impl Zone {
+    /// What its loss would do, in words.
+    pub fn loss(&self) -> String {
+        let shards = |count: usize| if count == 1 { "1 shard".into() } else { format!("{count} shards") };
+        match (100.0 * self.loss_stops_keys).ceil() {
+            _ if self.up == 0 && self.replicas > 0 => "it is out".into(),
+            _ if self.last_copies > 0 => format!("its loss would take the last copy of {}", shards(self.last_copies)),
+            0.0 if self.stopped_shards > 0 => {
+                format!("it has copies of {} already stopped", shards(self.stopped_shards))
+            }
+            0.0 => "its loss would stop nothing".into(),
+            percent => format!("its loss would stop {percent}% of the keys"),
+        }
+    }
 }
 
 /// By name. There are none unless some node names one.
@@ -43,7 +63,13 @@ pub(crate) fn zones(nodes: &[Node], shards: &[Shard]) -> Vec<Zone> {
         };
         let present = shard.staying.iter().filter(|(_, is_present)| *is_present);
         let present = Vec::from_iter(present.filter_map(|(voter, _)| node_at.get(voter.as_str()).copied()));
+        // A replica of a shard with no leader keeps up with nobody, and is a copy all the same.
+        let answering = shard.staying.iter().filter_map(|(voter, _)| node_at.get(voter.as_str()));
+        let copies = Vec::from_iter(answering.filter(|node| node.is_up() && !shard.wiped.contains(&node.name)));
         for (&name, zone) in &mut zones {
+            let here = copies.iter().filter(|node| node.zone.as_deref() == Some(name)).count();
+            zone.stopped_shards += usize::from(here > 0 && !can_commit(&present));
+            zone.last_copies += usize::from(here > 0 && here == copies.len());
             let elsewhere = Vec::from_iter(present.iter().copied().filter(|node| node.zone.as_deref() != Some(name)));
             if can_commit(&present) && !can_commit(&elsewhere) {
                 zone.loss_stops_shards += 1;

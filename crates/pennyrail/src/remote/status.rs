@@ -51,14 +51,8 @@ fn overview(status: &Status) -> String {
     )
 }
 
-fn zone(Zone { name, nodes, up, replicas, leads, loss_stops_keys, .. }: &Zone) -> String {
-    let stopped = match (100.0 * loss_stops_keys).ceil() {
-        0.0 => "nothing".into(),
-        percent => format!("{percent}% of the keys"),
-    };
-    format!(
-        "zone      {name}: {up} of {nodes} up, {replicas} replicas, {leads} leading; its loss would stop {stopped}\n"
-    )
+fn zone(zone @ Zone { name, nodes, up, replicas, leads, .. }: &Zone) -> String {
+    format!("zone      {name}: {up} of {nodes} up, {replicas} replicas, {leads} leading; {}\n", zone.loss())
 }
 
 fn advice(finding: &Finding) -> String {

@@ -48,6 +48,17 @@ fn a_shard_splits_while_a_zone_is_out_and_status_says_what_a_second_loss_would_s
     eventually(|| (column(&expect(&bench, &[])["zones"], "replicas") == json!([2, 2, 2])).then_some(()));
 }
 
+#[test]
+fn status_says_that_the_last_zone_has_the_last_copy() {
+    let mut bench = start(3);
+    expect(&bench, &[]);
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    let status = || String::from_utf8(bench.run_as(bench.nodes_secret().secret().reveal(), ["status"]).stdout).unwrap();
+    let status =
+        eventually(|| Some(status()).filter(|it| it.contains("z2: 0 of 1 up") && it.contains("z3: 0 of 1 up")));
+    assert!(status.contains("the last copy of 1 shard") && !status.contains("would stop nothing"), "{status}");
+}
+
 /// Bug 800.
 #[test]
 #[ignore = "long"]
