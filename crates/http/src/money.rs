@@ -48,7 +48,7 @@ pub async fn put_currency(
     responses(
         (status = 201, description = "Opened, and empty", body = view::Account),
         (status = 200, description = "It exists with this currency", body = view::Account),
-        (status = 409, description = "It exists with another currency", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "It exists with another currency, or has been closed", body = Problem, content_type = MEDIA_TYPE),
         (status = 422, description = "There is no such currency", body = Problem, content_type = MEDIA_TYPE),
         (status = 507, description = "A node has no memory for it", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),

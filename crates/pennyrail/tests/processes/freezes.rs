@@ -75,3 +75,18 @@ fn a_change_from_the_present_version_takes_one_entry() {
     }
     assert!(applied() - before < 2 * CHANGES, "each change took two entries");
 }
+
+#[test]
+fn a_closed_account_is_not_reported_as_open() {
+    let bench = Bench::start(1);
+    for command in ["open 7 PNY", "close 1001 --sweep-to 7"] {
+        assert!(bench.run(command.split(' ')).status.success());
+    }
+    crate::harness::assert_fails(&bench.run(["open", "1001", "PNY"]), "has been closed");
+    let send = |request, body| bench.http(0, &bench.cluster.admin, request, body);
+    for request in ["PUT /v1/accounts/1001", "PUT /v1/accounts/%31001"] {
+        assert_eq!(send(request, r#"{"currency": "PNY"}"#).0, 409);
+    }
+    let (_, batch) = send("POST /v1/accounts/batch", r#"{"currency": "PNY", "ids": ["7", "1001", "8"]}"#);
+    assert!(batch["open"] == 2 && batch["failures"][0]["id"] == "1001", "{batch}");
+}

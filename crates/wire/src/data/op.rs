@@ -26,7 +26,7 @@ pub enum DataOp {
     /// `Feed`, or `Conflict` from any cluster but a rehearsal. Since format 6.
     RehearsalFeed(Box<FeedQuery>),
 
-    /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency.
+    /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency or has been closed.
     Open { account: AccountId, currency: Currency },
     /// Like `Open`, but it creates nothing, and gets `NotOpen` where it would have.
     ProbeOpen { account: AccountId, currency: Currency },

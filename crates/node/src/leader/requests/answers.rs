@@ -104,8 +104,8 @@ impl Leader {
                     (Write::Pay { transfer, .. }, Ok(Applied::Paid { outcome, replayed })) => {
                         (transfer, outcome, replayed)
                     }
-                    (_, Ok(Applied::Opened { created })) => {
-                        cx.env.output.answer(origin.caller(call), Answer::Opened { created });
+                    (&Write::Open { account, .. }, Ok(Applied::Opened { created })) => {
+                        cx.env.output.answer(origin.caller(call), answer_opening(account, created, group));
                         continue;
                     }
                     (_, result) => {
@@ -152,6 +152,9 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
     let answer = match (result, &request.op) {
         (Ok(Applied::Paid { outcome, replayed }), _) => Answer::Paid { outcome, replayed },
         (Ok(Applied::Ruled(ruled)), _) => Answer::Ruled(ruled),
+        (Ok(Applied::Opened { created }), Op::Data(op)) if let Some((account, _)) = op.opening() => {
+            answer_opening(account, created, group)
+        }
         (Ok(Applied::Opened { created }), _) => Answer::Opened { created },
         (Ok(Applied::Frozen(account)), _) => Answer::account(account.map(|account| *account)),
         (Ok(Applied::Released { was_open }), _) => Answer::Released { was_open },
@@ -215,6 +218,14 @@ fn answer_reads(Bundle { mut origin, calls, .. }: Bundle<Read>, group: &Group, c
             }
         }
     }
+}
+
+/// An account is closed for good, so it does not matter whether a later command of the same entry has closed it.
+fn answer_opening(account: AccountId, created: bool, group: &Group) -> Answer {
+    if !created && matches!(group.shard.account(account), Ok(Some(it)) if it.closed) {
+        return Answer::Conflict("that account has been closed, and cannot be opened again; choose another id".into());
+    }
+    Answer::Opened { created }
 }
 
 fn answer_feed(request: PendingRequest, group: &Group, cx: &mut Context) {
