@@ -15,4 +15,4 @@
 **What was tried.** Two prefixes in one file, a pipe, a file that begins too late, another ledger, a cursor in the middle of a window, and clocks that were a year ahead before the upgrade, before the cut and after it.
 The first version wanted the file's first event to be before `since`. But a window is in the order of its keys, so it refused a file that had the whole ledger.
 
-**What is left.** A consumer of one's own must act on `rewind`. The decision shows that no answer can make one right that only skips ids. That argument is about a lost payment which is kept. Ids made from keys would end the double count, at the price that the decision gives. `known_bug_590_*` shows the double count.
+**What is left.** A consumer of one's own must act on `rewind`. The decision shows that no answer can make one right that only skips ids. That argument is about a lost payment which is kept. Ids made from keys would end the double count, at the price that the decision gives. So this belongs to the fault model. `a_consumer_that_has_a_lost_payment_gets_no_event_until_it_rewinds_and_then_counts_it_once` asserts the most that is possible.

@@ -1,6 +1,6 @@
 # 636. A rewind takes a consumer from `now` back before its own start
 
-**Found by** independent testing of the feed. **It is open.**
+**Found by** independent testing of the feed.
 
 **How it showed.** A consumer began 25 s after 20 payments. Their shard lost every replica, so its cut was the backup before them. After its rewind the consumer got those payments, with the ids that they had always had.
 
@@ -15,4 +15,14 @@ These lost by argument:
 - Pass over only what lies before each range's own cut. That is safe, but the payments above lie beyond it.
 - Have the salvage store where its replay ends, and pass over no more. That needs a new stored value, and a new answer to carry it. It must also leave out a minority's tail, where an overwritten payment can have an earlier date than the retry that was confirmed.
 
-**The tests** are `known_bug_636_*`, and `a_consumer_from_now_misses_no_payment_*`, which any fix must pass too. The script is `before_now.py` in `scripts/salvage`.
+- Begin an era at each restore, and pass over only earlier eras. `complete_until` would be null in all history from before any restore, a salvage takes a later era for a step of the clocks, and a reader cannot tell a restore's era from a step's.
+
+**Fix.** The third. A cursor keeps its start, in bytes that an earlier version passes over. A salvage after its replay, and a restore after its load, move the present on by a millisecond and store it. A rewind goes no further back than the start or that time, whichever is earlier.
+
+**What is left.** In three cases a rewind still gives true events from before the start, since to pass over them could lose one:
+
+- A range was salvaged from a minority's tail, or the clocks stepped back after its copy. Its events from its cut on come again.
+- The places differ in over 33 ranges, which a cursor has no room for. Neighbours then share the earliest.
+- The cursor was made or passed on by an earlier version, and so has no start.
+
+**The tests** are `a_consumer_from_now_rewinds_no_further_than_its_start`, `a_rewind_gives_a_chain_from_now_nothing_from_before_its_start`, and `a_consumer_from_now_misses_no_payment_*`, which is unchanged.

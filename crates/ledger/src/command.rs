@@ -60,6 +60,8 @@ pub enum Command {
     BeginEra(u16),
     /// Takes this portion of a backup's copy, if it is the next. Since format 4.
     Load(Box<Portion>),
+    /// `Load`, after whose last portion the change feed can tell the backup's records from all later ones. Since format 6.
+    LoadAndSeparate(Box<Portion>),
     /// It does nothing if the account has no such cap. Since format 5.
     ClearCap(Box<crate::ClearCap>),
     /// Ends a salvage's pause of all the keys that this key's shard serves. Since format 5.

@@ -51,6 +51,7 @@ types::table! {
         26 Fund { transfer: Transfer, payee: Payee, absence: Absence },
         27 PayAs { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Flags },
         28 PayInManner { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Manner },
+        29 LoadAndSeparate(portion: Box<Portion>) in Command,
     }
     write {
         Command::Pay(it @ Payment { transfer, payee, .. }) if has_no_terms(it) =>

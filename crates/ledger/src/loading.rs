@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Applied, HashSecret, Marker, Refusal, Shard, snapshot::absorb_slice, state::ShardState};
+use crate::{Applied, FeedTime, HashSecret, Marker, Refusal, Shard, snapshot::absorb_slice, state::ShardState};
 
 /// What a restore tells a shard's group to load.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -59,7 +59,11 @@ impl Shard {
         if let ShardState::Loading(loading) = &self.state { Some(loading) } else { None }
     }
 
-    pub(crate) fn load(&mut self, Portion { from, to, ends, rest }: Portion) -> Result<Applied, Refusal> {
+    pub(crate) fn load(
+        &mut self,
+        Portion { from, to, ends, rest }: Portion,
+        separates: bool,
+    ) -> Result<Applied, Refusal> {
         let loading = match &mut self.state {
             ShardState::Loading(loading) if loading.next == from => loading,
             _ => return Err(Refusal::Stale),
@@ -73,7 +77,12 @@ impl Shard {
                 self.adopt(ending).or(Err(Refusal::Impossible))?;
                 self.cuts.number = self.cuts.number.max(taken);
                 self.keep_only(plan.marker);
+                // A salvage has ended the feed itself, and has made records since.
+                let is_plain_backup = self.shared_with(plan.cluster, plan.marker.prefix) == FeedTime::START;
                 self.end_feed(plan.cluster);
+                if separates && is_plain_backup {
+                    self.end_inheritance(plan.cluster);
+                }
                 return Ok(Applied::Done);
             }
         }

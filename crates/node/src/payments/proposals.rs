@@ -126,7 +126,7 @@ impl Proposals {
         self.due = Some(self.due.map_or(due, |other| other.min(due)));
         self.own_steps += u64::from(matches!(waiter, Waiter::Step));
         self.unapplied.add(&waiter);
-        let queue = if matches!(command, Command::Handoff(_) | Command::Load(_)) {
+        let queue = if matches!(command, Command::Handoff(_) | Command::Load(_) | Command::LoadAndSeparate(_)) {
             &mut self.steps
         } else {
             &mut self.commands

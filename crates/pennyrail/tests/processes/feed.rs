@@ -1,6 +1,7 @@
 //! The change feed, over HTTP and from the command line.
 
 use std::{
+    collections::BTreeSet,
     thread,
     time::{Duration, Instant},
 };
@@ -223,5 +224,31 @@ fn a_feed_answers_only_the_requests_that_are_meant_for_its_kind_of_cluster() {
             assert!(printed.stdout.is_empty());
             assert_fails(&printed, "check the address");
         }
+    }
+}
+
+#[test]
+fn a_rewind_gives_a_chain_from_now_nothing_from_before_its_start() {
+    let mut old = forgetful(1);
+    old.cluster.split_to(4, TEST_TIMEOUT).unwrap();
+    // The backup is taken under load, so that each shard has a cut of its own, with events around it.
+    let name = thread::scope(|scope| {
+        let backup = scope.spawn(|| back_up(&old));
+        while !backup.is_finished() {
+            old.pay(20);
+        }
+        backup.join().unwrap()
+    });
+    let (_, cursor) = catch_up(&old, "limit=100", "now");
+    let new = rehearse(&old, &name, 1);
+    let refusal =
+        eventually(|| Some(get(&new, 0, &format!("rehearsal=true&cursor={cursor}"))).filter(|it| it.0 == 410)).1;
+    new.pay(1);
+    let mut made_anew = catch_up(&new, "rehearsal=true&limit=10000", "").0;
+    let ids = BTreeSet::from_iter(catch_up(&old, "limit=10000", "").0.iter().map(|event| event["id"].to_string()));
+    made_anew.retain(|event| !ids.contains(&event["id"].to_string()));
+    for rewind in [&refusal["rewind"], &refusal["rewind"]["by_range"]] {
+        let (events, _) = catch_up(&new, "rehearsal=true", rewind["cursor"].as_str().unwrap());
+        assert!(events.len() >= 2 && events == made_anew, "{events:?}");
     }
 }
