@@ -32,10 +32,10 @@ NARROW = {
 
 
 def allows(bearer, action):
-    """A token that names its payers names one wallet: the one that `pay` pays from."""
+    """A token that names its payers names one wallet: the one that `pay` pays from. The reads are of others."""
     if action in NARROW:
         scope, limit = NARROW[action]
         return scope in bearer["scopes"] and limit not in bearer
-    if bearer.get("payers") and "_from_" in action:
+    if bearer.get("payers") and ("_from_" in action or NEEDS[action] == "read"):
         return False
     return not {NEEDS[action], "admin"}.isdisjoint(bearer["scopes"])

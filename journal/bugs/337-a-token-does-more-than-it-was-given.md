@@ -13,12 +13,19 @@ The test is `a_gate_closes_no_large_hold_whose_opening_is_still_being_committed`
 
 The paused leader and the unread ancestor are in [18](18-revoked-token-works.md) and [87](87-revocations-that-no-link-leads-to.md).
 
-## What is left
+## A token without `read` was told a balance by paying
 
-A token without `read` learns a balance by paying: `known_bug_337_*`. No design can prevent that. Take two histories that differ only in a balance, 4 in one and 5 in the other. A payment of 5 must be rejected in the first, since no balance goes negative, and is paid in the second.
-A gate must be told which (promises 1 and 2), and so it finds any balance by halving with holds, or by paying until it is refused.
+We first held that nothing could be done. Take two histories that differ only in a balance, 4 in one and 5 in the other. A payment of 5 must be rejected in the first and paid in the second, and a gate must be told which. So it can find any balance by halving, below its `--max-amount`. That still stands.
+But one payment of 1 gave the exact figure, at any size, and that can be ended.
 
-Leaving the number out of the answer would only make that slower, and was weighed. The released guide promises it to gates, for their display. The released Rust library and the schema of the HTTP answer have no paid outcome without a balance, and a thief would speak their version.
-So they would have to be told a false one, or something that they cannot read, for a payment that was made.
+**Fix.** An outcome has a balance only for the new scope `balance`, or for `read` or `freeze`. At the binary port such an answer is a variant of its own, so an earlier library fails to read it, and is never told a false figure.
 
-An answer that comes later, or a limit on attempts, only slows the search too. So nothing is left to try. Promise 18 holds, since the token makes only requests that it was given, and `--max-amount` bounds what it can probe.
+| option | verdict |
+| --- | --- |
+| Hide it from every token without `read` | The released packages take an answer without a balance for no answer, so every gate would stop at the upgrade. A display would need `read`, which shows far more |
+| An option to hide it | The default would stay wrong |
+| A scope, whose *lack* is what is stored | **Chosen.** Tokens that exist keep their bytes and their balances, and are listed with the scope. Format 5 cannot store the lack, so until the upgrade a new token gets the scope too |
+
+`freeze` stays a scope for balances: its answer is the account, and a closing tells what it swept.
+
+**Test.** `a_token_is_told_a_payers_balance_only_if_it_has_a_scope_for_that`, and `a_token_from_before_the_upgrade_keeps_its_balances_and_is_listed_so`.

@@ -8,7 +8,7 @@ from recorder import batches
 from recorder.api import Api, open_loop
 from recorder.opening import WALLET, fund
 
-SCOPES = (["pay"], ["pay"], ["pay", "read"], ["open"], ["freeze"], ["read"], ["open", "pay", "freeze"])
+SCOPES = (["pay", "balance"], ["pay", "balance"], ["pay", "read"], ["open"], ["freeze"], ["read"], ["open", "pay", "freeze"])
 
 
 class Gates:
@@ -24,6 +24,8 @@ class Gates:
         payer, payee, stranger = self.rng.sample(self.accounts, 3)
         limits = {"payers": [payer], "payees": [payee], "max_amount": self.rng.randint(2, WALLET)}
         wish = {"scopes": self.rng.choice(SCOPES), **{name: limit for name, limit in limits.items() if self.rng.random() < 0.7}}
+        if "pay" not in wish["scopes"]:  # limits on payments would be refused
+            wish = {name: wish[name] for name in ("scopes", "payers") if name in wish}
         status, reply = await self.api.call("mint", "POST", "/v1/tokens", {"name": "gate", **wish}, patience=8.0)
         if status == 201:
             api, bearer = Api({**self.api.cluster, "token": reply["token"]}, self.api.writer, self.rng), {"id": reply["id"], **wish}

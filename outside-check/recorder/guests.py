@@ -15,7 +15,7 @@ from recorder.clients import Clients
 from recorder.opening import SUPPLY
 from recorder.web import Endpoint, is_dead
 
-SCOPES = (["read"], ["pay"], ["pay"], ["reserve"], ["read", "pay"], ["admin"])
+SCOPES = (["read"], ["pay", "balance"], ["pay", "balance"], ["reserve", "balance"], ["read", "pay"], ["admin"])
 RATE = 20  # of a throttled token
 PATIENCE = 5  # for a node to hang up
 

@@ -10,7 +10,7 @@ import type { NoAnswer, Refused } from "./errors.js";
 import { type Answer, type Failure, failureOf, isObject, isSuccess, judge, judgeProblem, type Result } from "./judging.js";
 
 /** The fields by which a transfer's success is told from a proxy's own JSON. */
-export const TRANSFER = ["id", "status", "from", "to", "amount", "balance", "sequence"];
+export const TRANSFER = ["id", "status", "from", "to", "amount", "sequence"];
 
 /** A node takes 1,000 transfers and 256,000 bytes. This leaves room for the commas and the rest. */
 const MAX_TRANSFERS = 1_000;

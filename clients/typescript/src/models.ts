@@ -241,7 +241,10 @@ export interface components {
         PastStatus: "committed" | "settled" | "rejected" | "held";
         PastTransfer: components["schemas"]["Terms"] & {
             amount: number;
-            /** @description The payer's balance and sequence number just after the debit or the closing, if there was one. */
+            /**
+             * @description The payer's balance and sequence number just after the debit or the closing, if there was one. The balance is
+             *     null too unless the token has the scope `balance`, `read` or `freeze`.
+             */
             balance?: number | null;
             code?: null | components["schemas"]["RejectionCode"];
             from: string;
@@ -323,7 +326,7 @@ export interface components {
          *     `admin` is everything.
          * @enum {string}
          */
-        Scope: "read" | "open" | "pay" | "reserve" | "freeze" | "feed" | "admin";
+        Scope: "read" | "open" | "pay" | "reserve" | "balance" | "freeze" | "feed" | "admin";
         Statement: {
             /** @description Newest first. None is left out, except by `since` and `until`. */
             entries: components["schemas"]["Entry"][];
@@ -403,8 +406,8 @@ export interface components {
         Transfer: components["schemas"]["Terms"] & {
             /** @description What the payee was paid. With `up_to`, that may be less than was asked. */
             amount: number;
-            /** @description The payer's balance just after the debit. */
-            balance: number;
+            /** @description The payer's balance just after the debit. Left out unless the token has the scope `balance`, `read` or `freeze`. */
+            balance?: number;
             from: string;
             /** @description The idempotency key. */
             id: string;

@@ -16,7 +16,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let transfer = Transfer { id, from: 1001.into(), to: 1002.into(), amount: 250.try_into()? };
     loop {
         match client.transfer(transfer, Wait::Settled).await {
-            Ok(commit) => break println!("paid, leaving {}; replayed: {}", commit.balance, commit.replayed),
+            Ok(commit) => break println!("paid, as entry {}; replayed: {}", commit.sequence, commit.replayed),
             Err(PayError::Rejected { reason, .. }) => break println!("not paid: {reason}"),
             Err(PayError::Conflict) => {
                 break println!("the id was used: {:?}", client.look_up(transfer.from, id).await?);

@@ -10,9 +10,11 @@ use std::{
 use access::{Credentials, TokenState};
 use tokio::{sync::Mutex, time::Instant};
 use types::{Account, AccountId, Amount, ClearCap, Closing, Currency, Instruction, SetFrozen};
-use wire::{Addr, Denial, Scope, TokenId};
+use wire::{Addr, Denial, TokenId};
 
-use crate::{Ask, Closed, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link, new_transfer_id};
+use crate::{
+    Ask, Closed, Commit, Concealment, Error, Opened, PayError, Reply, Unknown, Wait, driver, link, new_transfer_id,
+};
 
 /// Outlasts any failover or handoff in which the shards keep their majorities.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -81,8 +83,8 @@ pub struct Client {
     pub(crate) timeout: Duration,
     settle_timeout: Duration,
     on_behalf_of: TokenId,
-    /// Whether that token may read balances.
-    may_read: bool,
+    /// Which balances that token is not told.
+    concealment: Concealment,
     /// Whether the feed that it reads is to be a rehearsal's.
     pub(crate) reads_rehearsal: bool,
 }
@@ -130,7 +132,7 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             settle_timeout: DEFAULT_SETTLE_TIMEOUT,
             on_behalf_of: TokenId::NONE,
-            may_read: true,
+            concealment: Concealment::None,
             reads_rehearsal: false,
         }
     }
@@ -186,7 +188,7 @@ impl Client {
     /// A handle whose calls take that token's share of each node's queues. Nodes heed it only from the nodes' secret.
     /// Its replies show no balance that a node would conceal from that token.
     pub fn on_behalf_of(&self, token: &TokenState) -> Client {
-        Client { on_behalf_of: token.id, may_read: token.grant.has(Scope::Read), ..self.clone() }
+        Client { on_behalf_of: token.id, concealment: (&token.grant).into(), ..self.clone() }
     }
 
     /// Pays, at most once for this payer and id, however often it is called.
@@ -256,12 +258,20 @@ impl Client {
         ask!(self, Ask::ClearCap(order.into()), Reply::Done)
     }
 
+    /// Format 5 cannot store a token that pays without seeing balances. Until the upgrade it gets that scope, and is listed so.
+    pub(crate) async fn storable(&self, mut grant: wire::Grant) -> Result<wire::Grant, Error> {
+        if grant.conceals_balances() && self.status(None).await?.format < wire::Format::V6 {
+            grant.scopes.insert(wire::Scope::Balance);
+        }
+        Ok(grant)
+    }
+
     /// Like [`Client::set_frozen`], for a caller that repeats the change itself, with the same nonce.
     pub async fn make_change(&self, change: SetFrozen) -> Result<Option<Account>, Error> {
         ask!(self, Ask::SetFrozen(change), Reply::Read)
     }
 
-    /// Opens an empty account, unless it exists with this currency.
+    /// Opens an empty account, unless it is open with this currency. One that has been closed is a conflict.
     pub async fn open(&self, id: AccountId, currency: Currency) -> Result<Opened, Error> {
         ask!(self, Ask::Open(id, currency), Reply::Opened)
     }
@@ -296,9 +306,7 @@ impl Client {
         let own_driver = if asks.iter().any(Ask::is_new) { Some(self.second_driver().await) } else { None };
         let replies = own_driver.as_deref().unwrap_or(&self.driver).call(self.on_behalf_of, asks, deadline).await;
         let mut replies = replies.unwrap_or_else(|why| kinds.into_iter().map(|kind| kind.failed(why.into())).collect());
-        if !self.may_read {
-            replies.iter_mut().for_each(Reply::conceal_balance);
-        }
+        replies.iter_mut().for_each(|reply| reply.conceal(self.concealment));
         replies
     }
 }

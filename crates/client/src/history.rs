@@ -5,7 +5,7 @@ use std::time::Duration;
 use types::{AccountId, Bookmark, Fact, Page, Period, Query, Record, TransferId};
 
 use crate::{
-    Ask, Client, Error, Reply,
+    Ask, Client, Error, Found, Reply,
     client::{ask, ask_all},
 };
 
@@ -17,6 +17,8 @@ const SETTLE_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct PastTransfer {
     /// The payer's debit or rejection.
     pub record: Record,
+    /// Whether the record has 0 in place of a balance that the token may not see.
+    pub is_concealed: bool,
     /// Whether every payee is known to have the money.
     pub settled: bool,
 }
@@ -53,9 +55,10 @@ impl Client {
 
     /// What became of a transfer. None is not final, as an attempt may still be on its way.
     pub async fn look_up(&self, payer: AccountId, id: TransferId) -> Result<Option<PastTransfer>, Error> {
-        let Some(record) = ask!(self, Ask::Search(Query::Outcome { payer, id }), Reply::LookedUp)? else {
+        let Some(found) = ask!(self, Ask::Search(Query::Outcome { payer, id }), Reply::LookedUp)? else {
             return Ok(None);
         };
+        let Found { record, is_concealed } = *found;
         let settled = match record.fact {
             Fact::Debited(_, Some(receipt)) => {
                 let receipts = record.terms().receipts(record.transfer, receipt);
@@ -64,6 +67,6 @@ impl Client {
             }
             fact => matches!(fact, Fact::Debited(_, None) | Fact::NothingSwept { .. }),
         };
-        Ok(Some(PastTransfer { record: *record, settled }))
+        Ok(Some(PastTransfer { record, is_concealed, settled }))
     }
 }

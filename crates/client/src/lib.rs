@@ -13,7 +13,7 @@
 //! let transfer = Transfer { id: new_transfer_id(), from: 1001.into(), to: 1002.into(), amount: 250.try_into()? };
 //! loop {
 //!     match client.transfer(transfer, Wait::Committed).await {
-//!         Ok(commit) => break println!("paid; {} left", commit.balance),
+//!         Ok(commit) => break println!("paid, as entry {}", commit.sequence),
 //!         Err(PayError::Rejected { reason, .. }) => break println!("not paid: {reason}"),
 //!         Err(PayError::Unknown(Unknown::Silence | Unknown::Unavailable(_))) => continue,
 //!         // Waiting will not help, and the id may have paid. Keep it: the error says what to do.
@@ -59,7 +59,7 @@ pub use ids::{new_transfer_id, transfer_id_for};
 pub use nodes::{Node, NodeState};
 pub use policy::Ordered;
 pub use rebuild::{Rebuilt, Survivor, Wreck};
-pub use reply::{Closed, Commit, Error, Held, Opened, PayError, Reply, Unknown, is_of_salvage};
+pub use reply::{Closed, Commit, Concealment, Error, Found, Held, Opened, PayError, Reply, Unknown, is_of_salvage};
 pub use routing::{Dialling, Routes};
 pub use salvage::{LatestReplica, Survivors};
 pub use session::{Ask, Session, Wait};

@@ -6,7 +6,9 @@ use types::{
     Account, Amount, FeedAnswer, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Ruling,
     Timestamp, Total, Transfer,
 };
-use wire::{Addr, Answer, BackupProgress, Denial, NodeRecord, NodeStatus, Roster, Route, Token, Unavailable};
+use wire::{
+    Addr, Answer, BackupProgress, Denial, Grant, NodeRecord, NodeStatus, Roster, Route, Scope, Token, Unavailable,
+};
 
 /// How a [`Session`](crate::Session)'s call ended. Each [`Ask`](crate::Ask) names the variant that answers it.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,7 +26,7 @@ pub enum Reply {
     /// A page of entries, or `None` if the account does not exist.
     Statement(Result<Option<Page>, Error>),
     /// The payer's record of a transfer, or `None` if it has none yet.
-    LookedUp(Result<Option<Box<Record>>, Error>),
+    LookedUp(Result<Option<Box<Found>>, Error>),
     /// One shard's answer about the change feed.
     Feed(Result<Box<FeedAnswer>, Error>),
     /// An account has been opened, or a currency created.
@@ -63,13 +65,57 @@ pub enum Reply {
 
 impl Reply {
     /// Leaves out the balances that [`Answer::conceal_from`] does.
-    pub fn conceal_balance(&mut self) {
+    pub fn conceal(&mut self, concealment: Concealment) {
+        let is_total = concealment == Concealment::All;
         match self {
+            _ if concealment == Concealment::None => {}
+            Reply::Paid(Ok(commit)) if is_total => commit.balance = None,
             Reply::Paid(Err(PayError::Rejected { reason, .. }))
             | Reply::Held(Err(PayError::Rejected { reason, .. })) => reason.conceal_balance(),
-            Reply::LookedUp(Ok(Some(record))) => record.conceal_balance(),
+            Reply::LookedUp(Ok(Some(found))) => {
+                found.record.conceal_balance();
+                found.is_concealed |= is_total && found.record.erase_balance();
+            }
             _ => {}
         }
+    }
+}
+
+/// Which balances a token is not told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Concealment {
+    /// It may read balances.
+    None,
+    /// Those that come with rejections.
+    Rejections,
+    /// Those that come with payments too.
+    All,
+}
+
+impl From<&Grant> for Concealment {
+    fn from(grant: &Grant) -> Concealment {
+        match (grant.has(Scope::Read), grant.conceals_balances()) {
+            (true, _) => Concealment::None,
+            (false, false) => Concealment::Rejections,
+            (false, true) => Concealment::All,
+        }
+    }
+}
+
+/// What a look-up has found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Found {
+    /// The payer's debit or rejection.
+    pub record: Record,
+    /// Whether the record has 0 in place of a balance that the token may not see.
+    pub is_concealed: bool,
+}
+
+impl std::ops::Deref for Found {
+    type Target = Record;
+
+    fn deref(&self) -> &Record {
+        &self.record
     }
 }
 
@@ -78,8 +124,8 @@ impl Reply {
 pub struct Commit {
     /// The payer's sequence number just after the debit.
     pub sequence: u64,
-    /// The payer's balance just after the debit.
-    pub balance: u64,
+    /// The payer's balance just after the debit. None unless the token has the scope `balance`, `read` or `freeze`.
+    pub balance: Option<u64>,
     /// What carries the credit, or the first of [them](crate::Terms::receipts). With none, every payee was credited in the same step.
     pub receipt: Option<ReceiptId>,
     /// Whether every payee is known to have the money already.
@@ -98,9 +144,9 @@ impl Commit {
         asked.get().saturating_sub(self.unpaid)
     }
 
-    /// What the ledger has recorded. Only the closing of an empty account is committed with nothing paid.
+    /// What the ledger has recorded, with 0 for a concealed balance. Only the closing of an empty account is committed with nothing paid.
     pub fn outcome(&self) -> Outcome {
-        let Commit { sequence, balance, receipt, .. } = *self;
+        let (Commit { sequence, receipt, .. }, balance) = (*self, self.balance.unwrap_or(0));
         match self.paid(Amount::MAX) {
             0 => Outcome::NothingSwept { sequence },
             _ => Outcome::Committed { sequence, balance, receipt },
@@ -115,7 +161,15 @@ impl Commit {
             Outcome::Rejected(reason) => return Err(PayError::rejected(reason, replayed)),
             Outcome::Held { .. } => return Err(PayError::Unknown(Unknown::Misunderstood)),
         };
-        Ok(Commit { sequence, balance, receipt, settled: receipt.is_none(), replayed, unpaid, refundable })
+        Ok(Commit {
+            sequence,
+            balance: Some(balance),
+            receipt,
+            settled: receipt.is_none(),
+            replayed,
+            unpaid,
+            refundable,
+        })
     }
 }
 
@@ -314,6 +368,9 @@ impl Kind {
                 Reply::Paid(Commit::of(outcome, replayed, Ruling::NONE))
             }
             (Kind::Paid, Answer::Ruled(it)) => Reply::Paid(Commit::of(it.outcome, it.replayed, it.ruling)),
+            (Kind::Paid, Answer::PaidConcealed(it)) => {
+                Reply::Paid(Commit::of(it.outcome, it.replayed, it.ruling).map(|it| Commit { balance: None, ..it }))
+            }
             (Kind::Held, Answer::Paid { outcome, replayed }) => Reply::Held(match outcome {
                 Outcome::Held { expires } => Ok(Held { expires, replayed }),
                 Outcome::Rejected(reason) => Err(PayError::rejected(reason, replayed)),
@@ -327,7 +384,12 @@ impl Kind {
             (Kind::Read, Answer::ClosedAccount(account)) => Reply::Read(Ok(Some(account))),
             (Kind::Read | Kind::Done, Answer::OtherVersion(version)) => self.failed(Error::OtherVersion(version)),
             (Kind::Statement, Answer::Found(QueryResult::Statement(page))) => Reply::Statement(Ok(page)),
-            (Kind::LookedUp, Answer::Found(QueryResult::Outcome(record))) => Reply::LookedUp(Ok(record)),
+            (Kind::LookedUp, Answer::Found(QueryResult::Outcome(record))) => {
+                Reply::LookedUp(Ok(record.map(|record| Found { record: *record, is_concealed: false }.into())))
+            }
+            (Kind::LookedUp, Answer::FoundConcealed(record)) => {
+                Reply::LookedUp(Ok(Some(Found { record: *record, is_concealed: true }.into())))
+            }
             (Kind::Feed, Answer::Feed(answer)) => Reply::Feed(Ok(answer)),
             (Kind::Opened, Answer::Opened { created }) => Reply::Opened(Ok(Opened { created })),
             (Kind::Opened, Answer::OpenerForgotten) => self.failed(Unknown::Opener.into()),

@@ -131,7 +131,7 @@ impl Client {
     /// Creates a token. Its secret is generated here, and the cluster is told only the secret's fingerprint.
     pub async fn make_token(&self, grant: Grant) -> Result<(Secret, Spread), Error> {
         grant.validate_new().map_err(|problem| Error::Invalid(problem.into()))?;
-        let secret = access::new_secret();
+        let (grant, secret) = (self.storable(grant).await?, access::new_secret());
         let token = Token { fingerprint: access::fingerprint(&secret), grant, revoked: false };
         Ok((secret, self.spread(token, &mut self.audience().await?).await?))
     }

@@ -77,7 +77,7 @@ async fn a_broken_connection_is_opened_again_for_the_same_transfer() {
         committed(attempts, None).filter(|_| attempts == 3)
     });
     let commit = Client::new(vec![node.await], Credentials::default()).transfer(sent, Wait::Settled).await.unwrap();
-    assert_eq!((commit.balance, commit.settled), (3, true));
+    assert_eq!((commit.balance, commit.settled), (Some(3), true));
 }
 
 #[tokio::test]
@@ -89,7 +89,7 @@ async fn a_batch_too_big_for_one_frame_keeps_its_order() {
     let transfers: Vec<_> = (1..=60_000).map(transfer).collect();
     let outcomes =
         Client::new(vec![node.await], Credentials::default()).transfer_batch(&transfers, Wait::Committed).await;
-    assert!(outcomes.into_iter().map(|outcome| outcome.unwrap().balance).eq(1..=60_000));
+    assert!(outcomes.into_iter().map(|outcome| outcome.unwrap().balance.unwrap()).eq(1..=60_000));
 }
 
 #[tokio::test]

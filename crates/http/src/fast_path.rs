@@ -9,9 +9,9 @@
 use std::{sync::Arc, time::Duration};
 
 use access::TokenState;
-use client::{Error, PayError, Release, Reply, Unknown};
+use client::{Concealment, Error, PayError, Release, Reply, Unknown};
 use types::{AccountId, TransferId, UsedKey};
-use wire::{Scope, TokenId};
+use wire::TokenId;
 
 use crate::{
     BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, OPENINGS, Problem, TRANSFERS,
@@ -160,7 +160,7 @@ impl Admitted {
                 Work::Statement(Listing::start(caller.clone(), account, query?, load, call)?)
             }
         };
-        Ok(Job { token: caller.id, may_read: caller.grant.has(Scope::Read), caller, work })
+        Ok(Job { token: caller.id, concealment: (&caller.grant).into(), caller, work })
     }
 }
 
@@ -168,7 +168,7 @@ impl Admitted {
 /// done, even if its caller has hung up.
 pub struct Job {
     pub token: TokenId,
-    may_read: bool,
+    concealment: Concealment,
     caller: Arc<TokenState>,
     work: Work,
 }
@@ -186,9 +186,7 @@ enum Work {
 
 impl Job {
     pub fn hear(&mut self, place: u16, mut reply: Reply, call: impl Calls) {
-        if !self.may_read {
-            reply.conceal_balance();
-        }
+        reply.conceal(self.concealment);
         if let Reply::Paid(Err(PayError::Unknown(why)))
         | Reply::Held(Err(PayError::Unknown(why)))
         | Reply::Read(Err(Error::Unknown(why))) = reply

@@ -120,6 +120,7 @@ pub enum Scope {
     Open,
     Pay,
     Reserve,
+    Balance,
     Freeze,
     Feed,
     Admin,

@@ -120,8 +120,8 @@ impl From<Spread> for TokenChange {
 
 pub async fn make(client: &Client, new: NewToken) -> Result<TokenChange, Problem> {
     let scopes = new.scopes.iter().map(|scope| scope.parse()).collect::<Result<_, _>>();
-    let scopes =
-        scopes.map_err(|_| Problem::invalid("the scopes are read, open, pay, reserve, freeze, feed and admin"))?;
+    let scopes = scopes
+        .map_err(|_| Problem::invalid("the scopes are read, open, pay, reserve, balance, freeze, feed and admin"))?;
     let payers = new.payers.map(|ids| accounts("payers", &ids)).transpose()?;
     let payees = new.payees.map(|ids| accounts("payees", &ids)).transpose()?;
     let max_amount = new.max_amount.map(|units| parse::amount("max_amount", Some(units))).transpose()?;

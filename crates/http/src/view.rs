@@ -112,8 +112,10 @@ pub struct Transfer {
     pub amount: u64,
     #[serde(flatten)]
     pub terms: Terms,
-    /// The payer's balance just after the debit.
-    pub balance: u64,
+    /// The payer's balance just after the debit. Left out unless the token has the scope `balance`, `read` or `freeze`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub balance: Option<u64>,
     /// The payer's sequence number just after the debit.
     pub sequence: u64,
 }
@@ -427,14 +429,15 @@ pub struct PastTransfer {
     pub amount: u64,
     #[serde(flatten)]
     pub terms: Terms,
-    /// The payer's balance and sequence number just after the debit or the closing, if there was one.
+    /// The payer's balance and sequence number just after the debit or the closing, if there was one. The balance is
+    /// null too unless the token has the scope `balance`, `read` or `freeze`.
     pub balance: Option<u64>,
     pub sequence: Option<u64>,
     pub time: String,
 }
 
 impl From<client::PastTransfer> for PastTransfer {
-    fn from(client::PastTransfer { record, settled }: client::PastTransfer) -> PastTransfer {
+    fn from(client::PastTransfer { record, is_concealed, settled }: client::PastTransfer) -> PastTransfer {
         let (status, code) = match record.fact {
             Fact::Rejected(reason) => ("rejected", Some(crate::problem::code_of(reason))),
             Fact::Held => ("held", None),
@@ -456,7 +459,7 @@ impl From<client::PastTransfer> for PastTransfer {
                 record.transfer.amount.get()
             },
             terms: (&record).into(),
-            balance,
+            balance: balance.filter(|_| !is_concealed),
             sequence,
             time: rfc3339(record.at),
         }

@@ -183,7 +183,7 @@ impl Records {
                         || matches!(other.ask, Ask::Hold(hold) if (hold.account, hold.id) == (payer, id)))
                         && other.reply.as_ref().is_some_and(|(at, _)| *at < call.start)
                 };
-                found.as_deref() == first || found.is_none() && !calls.iter().any(has_ended)
+                found.as_ref().map(|found| &found.record) == first || found.is_none() && !calls.iter().any(has_ended)
             }
             (&Ask::Search(Query::Statement { account, period, from, .. }), Some(Reply::Statement(Ok(Some(page)))))
                 if period != Period::ALL =>

@@ -152,6 +152,13 @@ impl Record {
         }
     }
 
+    /// Puts 0 in place of a debit's balance, and says whether the record is one.
+    pub fn erase_balance(&mut self) -> bool {
+        let Fact::Debited(entry, _) = &mut self.fact else { return false };
+        entry.balance = 0;
+        true
+    }
+
     /// Whether a look-up must be able to find it by its transfer's payer and id: it is an outcome or a refund's mark.
     #[inline]
     pub fn is_keyed(&self) -> bool {

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use types::{
-    Account, AccountId, Currency, Cursors, FeedAnswer, Handoff, Marker, Outcome, Prefix, QueryResult, Ruled, Ruling,
-    Stream, Sums, Total,
+    Account, AccountId, Currency, Cursors, FeedAnswer, Handoff, Marker, Outcome, Prefix, QueryResult, Record, Ruled,
+    Ruling, Stream, Sums, Total,
 };
 
 use crate::{
@@ -146,6 +146,10 @@ pub enum Answer {
     },
     /// Since format 6.
     Rebuild(crate::RebuildProgress),
+    /// `Ruled` or `Paid` for a payment that was made, with 0 in place of a balance that the token may not see. Since format 6.
+    PaidConcealed(Box<Ruled>),
+    /// `Found` for the record of such a payment, likewise. Since format 6.
+    FoundConcealed(Box<Record>),
 }
 
 impl Answer {

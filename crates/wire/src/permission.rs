@@ -1,6 +1,6 @@
 //! Who may ask what, what they may see of the answer, and what a request costs their token.
 
-use types::{AccountId, Instruction, Outcome, Query, QueryResult, Record, Terms, Transfer, Want};
+use types::{AccountId, Instruction, Outcome, Query, QueryResult, Record, Ruled, Ruling, Terms, Transfer, Want};
 
 use crate::{AdminOp, Answer, DataOp, Denial, Fingerprint, Grant, Intent, NodesDigest, Op, Scope, TokenId};
 
@@ -111,15 +111,39 @@ impl AdminOp {
 }
 
 impl Answer {
-    /// Makes it fit for a token without [`Scope::Read`]. Such a token is told a balance only where money has moved,
-    /// which shows on the account's statement.
+    /// Makes it fit for a token without [`Scope::Read`]. Such a token is never told a balance with a rejection, and with a payment
+    /// only if it has a scope for that.
     pub fn conceal_from(&mut self, grant: &Grant) {
+        let concealed = |mut paid: Ruled| {
+            if let Outcome::Committed { balance, .. } = &mut paid.outcome {
+                *balance = 0;
+            }
+            Answer::PaidConcealed(paid.into())
+        };
         match self {
             Answer::Found(QueryResult::Outcome(Some(record))) if !grant.may_see(record) => {
                 *self = Answer::Denied(Denial::Forbidden)
             }
             Answer::Paid { outcome: Outcome::Rejected(reason), .. } => reason.conceal_balance(),
-            Answer::Found(QueryResult::Outcome(Some(record))) => record.conceal_balance(),
+            &mut Answer::Paid { outcome: outcome @ Outcome::Committed { .. }, replayed }
+                if grant.conceals_balances() =>
+            {
+                *self = concealed(Ruled { outcome, replayed, ruling: Ruling::NONE })
+            }
+            Answer::Ruled(paid) if grant.conceals_balances() && matches!(paid.outcome, Outcome::Committed { .. }) => {
+                *self = concealed(Ruled::clone(paid))
+            }
+            Answer::Ruled(ruled) => {
+                if let Outcome::Rejected(reason) = &mut ruled.outcome {
+                    reason.conceal_balance()
+                }
+            }
+            Answer::Found(QueryResult::Outcome(Some(record))) => {
+                record.conceal_balance();
+                if grant.conceals_balances() && record.erase_balance() {
+                    *self = Answer::FoundConcealed(record.clone())
+                }
+            }
             _ => {}
         }
     }

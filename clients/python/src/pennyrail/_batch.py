@@ -13,7 +13,7 @@ from ._transport import Answer, Failure, Result, Transport, is_success, judge, j
 from .errors import Error
 
 # The fields by which a transfer's success is told from a proxy's own JSON.
-TRANSFER = {"id", "status", "from", "to", "amount", "balance", "sequence"}
+TRANSFER = {"id", "status", "from", "to", "amount", "sequence"}
 
 # A node takes 1,000 transfers and 256,000 bytes. This leaves room for the commas and the rest.
 _MAX_TRANSFERS = 1000

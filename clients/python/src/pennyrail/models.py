@@ -313,7 +313,9 @@ class Rules(TypedDict):
     up_to: NotRequired[bool]
 
 
-Scope: TypeAlias = Literal["read", "open", "pay", "reserve", "freeze", "feed", "admin"]
+Scope: TypeAlias = Literal[
+    "read", "open", "pay", "reserve", "balance", "freeze", "feed", "admin"
+]
 """
 `read` is any balance, statement, audit or status. `open` is opening wallets, `pay` is paying from them, and
 `reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `feed` is the change feed.
@@ -633,7 +635,7 @@ Transfer = TypedDict(
         "reference": NotRequired[str],
         "refund_of": NotRequired[str],
         "amount": int,
-        "balance": int,
+        "balance": NotRequired[int],
         "from": str,
         "id": str,
         "sequence": int,

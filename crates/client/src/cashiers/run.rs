@@ -219,7 +219,7 @@ impl<'a> Run<'a> {
                 open.iter().map(|&pair| Ask::Search(Query::Outcome { payer: pair.0, id: keys.get(pair, place) }));
             let mut credits = Vec::new();
             for record in ask_all!(self.client, asks, Reply::LookedUp) {
-                let Record { transfer, fact, .. } = *record?.ok_or(Unknown::Misunderstood)?;
+                let Record { transfer, fact, .. } = record?.ok_or(Unknown::Misunderstood)?.record;
                 if let Fact::Debited(_, Some(receipt)) = fact {
                     credits.push(Ask::Settle { payee: transfer.to, receipt });
                 }

@@ -206,7 +206,8 @@ async fn keep_paying(client: Client, number: u32, traffic: Arc<Traffic>, until: 
         log.sample = outcomes[0].clone().ok().map(|commit| (transfers[0], commit));
         for ((outcome, payment), transfer) in outcomes.into_iter().zip(&mut log.payments[first..]).zip(transfers) {
             let commit = outcome.with_context(|| format!("{transfer:?} should have been committed"))?;
-            (payment.sequence, payment.balance) = (commit.sequence.try_into()?, commit.balance);
+            (payment.sequence, payment.balance) =
+                (commit.sequence.try_into()?, commit.balance.context("no balance is shown")?);
         }
     }
     Ok(log)

@@ -42,7 +42,15 @@ impl Model {
         });
         let rejected = PayError::Rejected { reason: Rejection::InsufficientFunds { sequence, balance }, replayed };
         is_paid
-            .then_some(Commit { sequence, balance, receipt: None, settled: true, replayed, unpaid: 0, refundable: 0 })
+            .then_some(Commit {
+                sequence,
+                balance: Some(balance),
+                receipt: None,
+                settled: true,
+                replayed,
+                unpaid: 0,
+                refundable: 0,
+            })
             .ok_or(rejected)
     }
 }

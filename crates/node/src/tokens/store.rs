@@ -245,6 +245,10 @@ impl Tokens {
     pub(crate) fn put(&mut self, caller: Caller, token: Arc<Token>, is_news: bool, hints: &Hints, env: &mut Env) {
         let refusal = match (token.grant.validate(), &caller) {
             (Err(problem), _) => Answer::Invalid(problem.into()),
+            // An earlier version could not read it. This node may only be late to hear of the upgrade.
+            _ if token.grant.conceals_balances() && env.format < wire::Format::V6 => {
+                Answer::Retry(wire::Unavailable::NoOwner)
+            }
             (_, Caller::Node(..) | Caller::Overlay(..) | Caller::Mail(_)) => {
                 Answer::Invalid("a token cannot be relayed".into())
             }

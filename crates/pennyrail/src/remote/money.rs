@@ -108,10 +108,10 @@ impl Action for Pay {
         // Under a new key, only this command's own attempt can have paid.
         let paid = if commit.replayed && key.is_some() { "already paid" } else { "paid" };
         let text = format!(
-            "{paid} {} from {from} to {to}{}, leaving {} ({}, key {})",
+            "{paid} {} from {from} to {to}{}{} ({}, key {})",
             view.amount,
             describe(&view.terms),
-            view.balance,
+            view.balance.map(|balance| format!(", leaving {balance}")).unwrap_or_default(),
             view.status,
             view.id
         );

@@ -35,7 +35,7 @@ pub struct Create {
     /// Who it is for
     #[arg(value_parser = crate::typed::word)]
     name: String,
-    /// Any of read, open, pay, reserve, freeze, feed and admin
+    /// Any of read, open, pay, reserve, balance, freeze, feed and admin
     #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true, value_parser = crate::typed::word)]
     scopes: Vec<String>,
     /// The only accounts that it may pay from, open, freeze or read [default: any]

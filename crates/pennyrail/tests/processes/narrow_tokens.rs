@@ -230,13 +230,48 @@ fn only_an_admin_undoes_what_a_stolen_token_did_to_an_accounts_caps() {
 }
 
 #[test]
-#[should_panic(expected = "was shown the balance")]
-fn known_bug_337_a_token_without_read_learns_no_balance_by_paying() {
+fn a_token_is_told_a_payers_balance_only_if_it_has_a_scope_for_that() {
     let bench = start();
-    let (gate, _) = bench.token(grant(&["pay"], None));
-    let (status, paid) = bench.http(0, &gate, "POST /v1/transfers", &as_json(&fare(OPERATOR, 1)).to_string());
-    assert_eq!(status, 201);
-    assert!(paid["balance"].is_null(), "the gate was shown the balance");
+    for (scopes, is_told) in [(&["pay"][..], false), (&["pay", "balance"], true), (&["pay", "read"], true)] {
+        let (gate, _) = bench.token(grant(scopes, None));
+        // A payment that is cut short by its cap has an answer of another kind.
+        let (plain, mut capped, client) = (fare(OPERATOR, 1), fare(OPERATOR, 9), bench.client_with(&gate));
+        let cap = Some(Cap { name: scopes.concat().parse().unwrap(), period: 1, max: 1.try_into().unwrap() });
+        capped.terms = capped.terms.with(Rules { up_to: true, cap, ..Rules::default() });
+        for payment in [plain, capped] {
+            let commit = bench.runtime.block_on(client.transfer(payment.clone(), Wait::Settled)).unwrap();
+            let (id, balance) = (payment.transfer.id, Some(bench.balance()).filter(|_| is_told));
+            assert_eq!((commit.paid(payment.transfer.amount), commit.balance), (1, balance));
+            let past = bench.runtime.block_on(client.look_up(wallet(), id)).unwrap().unwrap();
+            assert_eq!((past.is_concealed, past.record.entry().unwrap().balance), (!is_told, balance.unwrap_or(0)));
+            let (_, past) = bench.http(0, &gate, &format!("GET /v1/accounts/1001/transfers/{id}"), "");
+            assert_eq!((&past["status"], past["balance"].as_u64()), (&json!("settled"), balance));
+            // A thief would read the frames themselves.
+            let answer = ask(&bench.cluster.nodes[0].addr, &gate, Op::pay(payment)).unwrap();
+            assert_eq!(format!("{answer:?}").contains(&format!("balance: {}", bench.balance())), is_told);
+        }
+        let mut body = as_json(&fare(OPERATOR, 1));
+        let (_, alone) = bench.http(0, &gate, "POST /v1/transfers", &body.to_string());
+        body["id"] = alone["id"].clone();
+        let (_, batch) = bench.http(0, &gate, "POST /v1/transfers/batch", &json!({ "transfers": [body] }).to_string());
+        for paid in [&alone, &batch["outcomes"][0]["transfer"]] {
+            assert_eq!((&paid["amount"], paid["balance"].is_u64()), (&json!(1), is_told), "{paid}");
+        }
+    }
+}
+
+#[test]
+fn a_token_from_before_the_upgrade_keeps_its_balances_and_is_listed_so() {
+    let bench = Bench::start_before_the_upgrade(1);
+    let (gate, _) = bench.token(grant(&["reserve"], None));
+    assert!(bench.run(["upgrade"]).status.success());
+    let paid = bench.runtime.block_on(bench.client_with(&gate).transfer(crate::harness::top_up(), Wait::Settled));
+    assert!(paid.unwrap().balance.is_some());
+    let (_, list) = bench.http(0, &bench.cluster.admin, "GET /v1/tokens", "");
+    assert!(
+        list["tokens"].as_array().unwrap().iter().any(|it| it["scopes"] == json!(["reserve", "balance"])),
+        "{list}"
+    );
 }
 
 #[test]

@@ -54,6 +54,7 @@ pub struct Token {
 pub struct Grant {
     /// For people.
     pub name: String,
+    #[serde(with = "stored_scopes")]
     pub scopes: BTreeSet<Scope>,
     /// The only accounts that it may pay from, open, freeze or read. With none, any.
     pub payers: Option<BTreeSet<AccountId>>,
@@ -87,6 +88,35 @@ pub enum Scope {
     Open,
     /// The change feed, of all accounts. Since format 4.
     Feed,
+    /// Seeing the payer's balance in the outcome of a payment that it may make. `Read` and `Freeze` include it.
+    #[serde(rename = "WithoutBalance")]
+    Balance,
+}
+
+/// Until format 6 every token that paid saw the payer's balance, and those tokens still do. So what is stored is the lack of
+/// [`Scope::Balance`], and a token that has it is written as it always was.
+mod stored_scopes {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    /// It is its own inverse.
+    fn inverted(mut scopes: BTreeSet<Scope>) -> BTreeSet<Scope> {
+        let has_any = |any: &[Scope]| any.iter().any(|scope| scopes.contains(scope));
+        let matters = has_any(&[Scope::Pay, Scope::Reserve]) && !has_any(&[Scope::Read, Scope::Freeze, Scope::Admin]);
+        if !scopes.remove(&Scope::Balance) && matters {
+            scopes.insert(Scope::Balance);
+        }
+        scopes
+    }
+
+    pub fn serialize<S: Serializer>(scopes: &BTreeSet<Scope>, serializer: S) -> Result<S::Ok, S::Error> {
+        inverted(scopes.clone()).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeSet<Scope>, D::Error> {
+        BTreeSet::deserialize(deserializer).map(inverted)
+    }
 }
 
 /// Why a request was not looked at.
@@ -134,7 +164,7 @@ impl Grant {
         if !(1..=Grant::MAX_NAME_BYTES).contains(&self.name.len()) || !self.name.chars().all(is_plain) {
             Err("a token's name is 1 to 64 letters, digits, dots, dashes and underscores")
         } else if self.scopes.is_empty() {
-            Err("a token needs at least one scope: read, open, pay, reserve, freeze, feed or admin")
+            Err("a token needs at least one scope: read, open, pay, reserve, balance, freeze, feed or admin")
         } else if (lists().next().is_some() || self.max_amount.is_some()) && self.scopes.contains(&Scope::Admin) {
             Err("an admin token cannot be limited to accounts or to an amount, since it could make itself another")
         } else if lists().next().is_some() && self.scopes.contains(&Scope::Feed) {
@@ -151,13 +181,27 @@ impl Grant {
     /// [`validate`](Self::validate), for a token that is yet to be made. It also refuses a limit that would limit nothing.
     pub fn validate_new(&self) -> Result<(), &'static str> {
         self.validate()?;
-        if (self.payees.is_some() || self.max_amount.is_some()) && !self.has(Scope::Pay) && !self.has(Scope::Reserve) {
+        if (self.payees.is_some() || self.max_amount.is_some()) && !self.pays() {
             return Err(
                 "payees and a largest amount limit only payments, so they need the scope pay or reserve; to limit \
                         what a token reads, opens or freezes, list its payers",
             );
         }
+        if self.scopes.contains(&Scope::Balance) && !self.pays() {
+            return Err(
+                "the scope balance shows balances only in the outcomes of payments, so it needs pay or reserve",
+            );
+        }
         Ok(())
+    }
+
+    fn pays(&self) -> bool {
+        self.has(Scope::Pay) || self.has(Scope::Reserve)
+    }
+
+    /// Whether it may pay, but must not be told the payer's balance. Such a token can be stored only from format 6 on.
+    pub fn conceals_balances(&self) -> bool {
+        self.pays() && ![Scope::Balance, Scope::Read, Scope::Freeze].into_iter().any(|scope| self.has(scope))
     }
 
     pub fn has(&self, scope: Scope) -> bool {

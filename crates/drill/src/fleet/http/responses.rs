@@ -158,7 +158,15 @@ impl<'a> Response<'a> {
             (Ask::Search(_), 200) => {
                 let PastSweepBody { amount, balance, sequence } = self.json()?;
                 let (receipt, unpaid) = (Some(UNNAMED_RECEIPT), Amount::MAX.get().saturating_sub(amount));
-                Reply::Paid(Ok(Commit { sequence, balance, receipt, settled: false, replayed, unpaid, refundable: 0 }))
+                Reply::Paid(Ok(Commit {
+                    sequence,
+                    balance: Some(balance),
+                    receipt,
+                    settled: false,
+                    replayed,
+                    unpaid,
+                    refundable: 0,
+                }))
             }
             (_, 201) if let Some((transfer, terms, _)) = payment => {
                 Reply::Paid(Ok(self.json::<PaidBody>()?.commit(transfer, terms, replayed)?))
@@ -243,7 +251,7 @@ impl PaidBody<'_> {
         ensure!(matches!(status, "committed" | "settled"), "its status is unknown");
         Ok(Commit {
             sequence,
-            balance,
+            balance: Some(balance),
             receipt: Some(UNNAMED_RECEIPT),
             settled: status == "settled",
             replayed,

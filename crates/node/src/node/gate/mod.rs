@@ -90,6 +90,7 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
     match answer {
         Paid { .. } | Ruled(_) | Account(_) | ClosedAccount(_) | Found(_) | Feed(_) | Audited(_) => true,
         Opened { .. } | NotOpen { .. } | OpenerForgotten | UnknownCurrency | Released { .. } | HoldIsOpen => true,
+        PaidConcealed(_) | FoundConcealed(_) => true,
         Done | Conflict(_) | OtherVersion(_) | Begun(_) | TokenPut(_) => true,
         Redirect(_) | Retry(_) | Invalid(_) | Denied(_) | Unaudited(_) => false,
         Routes(_) | Cluster(_) | StillLeads { .. } | NodeRecords(_) | Tokens(_) => false,

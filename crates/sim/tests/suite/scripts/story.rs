@@ -101,7 +101,7 @@ fn state_of(call: &Call) -> Option<String> {
         None => "no answer yet".into(),
         Some(Reply::Paid(Ok(commit))) => {
             let status = if call.settled.is_some() { "settled" } else { "committed" };
-            format!("{status} as entry {} of the payer, leaving {}", commit.sequence, commit.balance)
+            format!("{status} as entry {} of the payer, leaving {}", commit.sequence, commit.balance.unwrap())
         }
         Some(Reply::Paid(Err(PayError::Rejected { reason: Rejection::InsufficientFunds { balance, .. }, .. }))) => {
             format!("rejected, as the payer had {balance}")
