@@ -147,6 +147,7 @@ That includes zeroing the log's segments before each use.
 ## The evidence
 
 - [checker.md](verification/checker.md): checking every operation without a search, and what that cannot see.
+- [what-checks-each-promise.md](verification/what-checks-each-promise.md): the scripts, scenarios and tests behind each promise.
 - [drill.md](verification/drill.md): real processes, faults at a moment, and what excuses a stall.
 - [simulator.md](verification/simulator.md): seeds, planted bugs, and where they are too shallow.
 - [fuzzing.md](verification/fuzzing.md): what was fuzzed, what that found, and what is left out.
@@ -200,4 +201,5 @@ That includes zeroing the log's segments before each use.
 - [the-rush-on-twelve-machines.md](measurements/the-rush-on-twelve-machines.md): the production rush on twelve machines.
 - [rules-through-every-interface.md](measurements/rules-through-every-interface.md): the rules on a payment, through every interface.
 - [the-final-build.md](measurements/the-final-build.md): the final build of format 4.
+- [figures-up-to-7e23de0a.md](measurements/figures-up-to-7e23de0a.md): the latest run of each kind, against its target, as of that release.
 - [peers.md](measurements/peers.md): against PostgreSQL, and the cost of a batched transfer.

@@ -89,3 +89,47 @@ So the least step is 2 MiB, and a disk with room keeps to it. In the fourth and 
 In [that run](../measurements/after-the-first-pass.md#one-run-each-of-d0efe2d1), commits fell to half of the load in seconds 35 and 36. The generator's own lag rose from 3 ms to 39, 245 and 643 in seconds 34 to 36, on cores that no node used.
 A split was sealed at 34.7 s, but its gap was 4 ms, and the median payment of all shards took over 500. So the seal did not stall. The rows above with a busy host look the same, so we suspect the host.
 A generator that falls behind once its callers wait would fit too. The nodes' logs were not kept, and we cannot tell which.
+
+## Snapshots and checkpoints, as tuned in `7e23de0a`
+
+A snapshot is a shard exactly as it was at one log index. It is taken in small slices between other work. Each slice carries some new records and the changes to
+those already taken, so the whole stands for the moment of the last slice. A leader streams the same format to a member that is too far behind for the log.
+
+A node receives 32 snapshots at once, or one while more would pass its limit on accounts. The others wait. A sender goes on for as long as its slices are answered. Once more has been added to the shard meanwhile than there was to copy, the leader looks for another spare, and the learner gives way only if one answers. Each time that a node has been given up, a change to it or from it takes eight times as much. If a learner's copy fails, or it needs a third, the group tries another node first. So it does if the learner never comes within half a second of the log, but a group that is short of a voter takes such a node when no other is left to try.
+
+All the snapshots for one node share a window of bytes on its link (`crates/node/src/flow/links.rs`). It starts at 64 KiB, grows while slices queue for under 150 ms, and shrinks
+while they queue for over 400. A slice takes only as many changes as the link was last seen to carry in 2 s, or a window of them, or 64 KiB, and the rest follow in later slices. It is sent again only once the link has carried or lost it.
+
+A slice has no bound in bytes, since records differ in size and a giver's last slice holds its parcels and its backlog. So a long one goes in *fragments*, which the member joins before it writes them.
+A fragment is 4 MiB at most, and about 3 s of its link, or a window and a half, or 96 KiB. While the shard applies nothing it may be waiting for that member, and a fragment is then a window at most, so that heartbeats pass.
+
+A checkpoint keeps the log bounded. It starts when the log has outgrown both 256 MiB and the snapshots, or both 8 MiB and eight times the snapshots. It rewrites the node's Raft state and unapplied
+entries at the end of the log, snapshots each replica in turn, and then drops the older segments.
+Each byte that is added to the log meanwhile pays for about three of a snapshot.
+
+While the log is fast, a checkpoint is put off until the log reaches the least of five times the snapshots, a quarter of the node's memory, and a 16th of the disk's free room.
+Each node uses its own share of that limit, from a half to all, so that they do not checkpoint together. A node that restarts meanwhile has that much more to replay.
+
+The code is in `crates/node/src/replica/snapshot` and `crates/node/src/replica/checkpoint.rs`.
+
+## Room on the disk, as tuned in `7e23de0a`
+
+A node's files take about three times its *state* at most, or seven if its log has been fast and the disk has room to spare. The state is 24 bytes for each account of its replicas, and 64 for each record or receipt that they hold.
+
+| part | at most, in states |
+| --- | --- |
+| snapshots, with the changes that were made while they were taken | 1.2 |
+| one replica's new snapshot, beside its old one | that replica's share |
+| the log when a checkpoint starts; segments are then kept for use again | 1, or 256 MiB; 5 for a fast log |
+| what is logged during the checkpoint | 0.33 |
+| deleted files, which are freed gradually so that the log's syncs do not wait | about 3 s of deletions, and a 128th of the free room up to 512 MiB |
+
+A write to the log that finds no room stops the node, so background work gives way first:
+
+| room left | the node |
+| --- | --- |
+| under 1 GiB | frees deleted files at once, and keeps no segments for later |
+| under 1.5 times what its next checkpoint could add | is *short of disk*. It checkpoints once the log is an eighth of the state. Its shards take no handoff, and forget archived records beyond 262,144. Its replicas move to other nodes, and it is chosen last for new ones. A shard tries a node that it has left or failed at only after a pause, which grows to 15 minutes. The leader's replica moves last, and waits over twice as long |
+| under 128 MiB, and under the size of a snapshot that it is writing | deletes that snapshot, and begins it again when there is room |
+
+Nodes that share a disk each count all of its room as their own. The code is in `crates/node/src/replica/disk_room.rs`.

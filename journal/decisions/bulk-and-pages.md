@@ -112,3 +112,9 @@ So the festival gains about 7% from all of the above, by adding up the parts. It
 
 **Not built: applying one shard's entry on several threads**, each with a range of buckets. By the profile it would give 1.75 times the rate for a tenth more CPU. Payments depend on each other's order,
 so it needs a pass that proves a batch independent, which repeats the rules of payment. A shard that is short of a core can split.
+
+## Bulk loads, as tuned in `7e23de0a`
+
+`pennyrail load` opens its accounts in the order of their keys, and funds them by distributor. So a chunk of 1,024 goes to one leader in one frame, and touches few of its buckets.
+Each leader has its own window of up to 12 chunks, and the load reads the routes again as it goes. Up to 12 threads send the chunks. Beyond 64 shards, a distributor pays into several, by receipts.
+A load pauses while any shard has used an eighth of its archive budget. The code is in `crates/client/src/bulk/windows.rs`.

@@ -94,3 +94,21 @@ Leaders' entries are not lent, since each is answered from the shard as it leave
 | one client, one transfer | 684 | 1,220 | 686 | 1,510 |
 
 The CPU meets its target of 0.45 times. The rate is twice that of 0.1.0, and **misses** three times. A lone call was meant to get cheaper, and these runs show it 16 to 24% dearer. We did not find out how much of that is LTO, noise or another change.
+
+## Frames and bundles, as tuned in `7e23de0a`
+
+A frame costs about as much as thirty transfers in it. So while a node owes a caller answers, the caller's next payments and reads for it **linger** until they are half as many as those, or 64, or 3 ms old.
+A caller with two unanswered calls or fewer never waits. Any other request, such as a retry, leaves at once and takes them along.
+
+Among a hundred nodes, that alone would leave two or three calls in a frame. So a caller with more than 12 nodes also keeps to 4,000 frames a second, and its nodes take turns. A call waits for its turn
+for up to a quarter of a millisecond for each node, and 20 ms at most. A caller that sends fewer frames never waits for one, and nor does a full frame.
+
+To a caller with that many nodes, any slow answer looks like a silence. So it asks early about a leader only while no more than one suspicion a second proves false, and it suspects none
+before twice its median latency.
+
+In the node, one token's plain payments and bulk openings for one shard in one turn form a **bundle**, and so do its reads. A bundle is admitted, has its payees looked up, and is proposed and answered as a whole.
+A call that needs more is **singled out**, and goes on alone: a payee that another node must confirm, a late key that needs the archive, a payer with an open hold, a moved range or any refusal.
+A frame of 1,024 calls or more goes into entries of 1,024, so that its first answers leave while the rest is applied.
+The library likewise keeps first attempts in a ring, and gives a call a record and a timer of its own only after a redirect, a refusal, a pause or a silence.
+
+The code is in `crates/routing/src/calls/frames.rs`, `crates/routing/src/calls/first_attempts.rs` and `crates/node/src/payments/bundle.rs`.

@@ -37,3 +37,15 @@ With cashiers the busiest node does no more than the next, and with the reserve 
 None of this has been measured on small machines.
 
 `scenarios/top-ups.toml` resends a tenth of its top-ups across two splits, a merge and a killed leader. It passed, with 401,080 transfers.
+
+## What one account can take, as tuned in `7e23de0a`
+
+| account | measured | what limits it |
+| --- | --- | --- |
+| the reserve, as payer | 50,000 top-ups a second took 1.06 cores on its leader, with a p99 of 14 ms. At 200,000 a second the p99 was 2.5 s | Its leader takes every request, checks every payee, and writes a receipt for each |
+| the largest merchant, as payee | 418,000 credits a second, at a p99 of 34 ms to commit. We did not find its limit | Its shard applies and archives every credit, but gets them in batches |
+
+These are single runs of 12 nodes on one overloaded machine of 32 cores, with few clients. The journal has
+the rest. On small machines with thousands of clients, expect the reserve to take what any one leader takes: see performance.
+A merchant that outgrows its shard needs several accounts, such as one for each station. Choose among them by something stored with the order,
+so that a retry names the same one.

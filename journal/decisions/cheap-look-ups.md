@@ -83,3 +83,52 @@ beginning or resuming a look-up, reading a round, archiving and forgetting. That
 resumes from every earlier position. The simulator fetches the parts of a round one by one, and any may fail. It does not run the file format, so the
 filters and the cache have their own exhaustive test, pinned hashes, and the test that damages every byte of a file. Seven new planted bugs are aimed at these,
 and each was caught. 3,000 fresh seeds passed, and 1,936 of them read several files in one round. DuckDB still reads the files.
+
+## Old keys, as tuned in `7e23de0a`
+
+A shard remembers each idempotency key for the retry window, which is 60 seconds (`--retry-window`), or less if it is
+short of memory or of disk. When a shard with over 262,144 records splits or merges, the accounts that move may keep only the newest eighth of theirs. After that the paying account keeps only a *floor*: the date of the newest key that it has forgotten.
+
+- A key dated after the floor is new, however old its date. So is one far from all forgotten dates. It needs no read of the archive.
+- Any other key is looked up in the archive. If it is there, it gets its first outcome. If not, it is a new transfer, and is
+  applied as any other. So a gate that was offline for hours charges each fare once, even if the rider has paid since.
+
+While over a tenth of a busy shard's new keys arrive up to an hour late, as in an overload, it remembers for four to eight times their age, as far as its memory allows.
+
+Only a key that is being looked up waits for the archive. While that is slow or down, its caller is told to try again.
+
+### What a look-up costs
+
+The key's date leads to the file of that time, in 9 steps at most after ten years. If the key is not there, the look-up tests every
+later file whose late keys span that date, 64 at a time. Three things keep that cheap:
+
+- **Filters.** Each row group has a Bloom filter of its keys, and each file's index lists fingerprints of its late keys. About 99 in 100 keys
+  that were never used are shown to be new without reading a row. A filter never rules out a used key.
+- **A cache.** Each node keeps up to 128 MiB of indexes, filters and row groups. Retries that arrive together were mostly paid together, so they
+  share a few row groups, whatever their age. The cache is empty until something is read, and losing it costs only time.
+- **Shared requests.** A part is fetched once, however many look-ups wait for it. What is cached is answered while the store is down.
+
+Accounts hold nothing for this, and a handoff moves nothing more. Two cases still cost more:
+
+- A retry whose row group is not cached fetches it, which is up to 200 KB. A node has 16 requests at the store at once, so a store that is 30 ms
+  away answers a few hundred such retries a second on each node.
+- While late keys of all ages keep arriving, an unused key tests one index for every 10 seconds of its age. That takes under a millisecond of CPU for
+  an hour. A new leader must first fetch those indexes, with two requests each.
+
+Searches run on threads of their own, one for every four cores, and four at most. A node keeps 1,024 under way, and tells further callers to
+try again. A caller whose key waits for the store backs off to about one attempt a second. The journal has the measurements.
+
+### After keys with wrong dates
+
+If most clocks are ahead, and the store's too, keys of a wrong date get in, and raise their payers' floors to that date. A floor never falls.
+So each bucket of accounts also keeps the spans of dates that it has forgotten, and a key outside them is new even below the floor.
+Once the clocks are right, fresh keys fall in the gap below the wrong dates, and every account pays without the archive.
+
+In these cases, fresh keys of the accounts that paid with a wrong date are checked against the archive first, which is slower:
+
+| case | for how long |
+| --- | --- |
+| The wrong dates really come. | As long as the fault lasted, plus any gap of under 16 seconds before it. |
+| The fault lasted longer than the clocks were ahead, so those dates have come already. | As long as the clocks were ahead. |
+| Keys were accepted with five or more different wrong dates, whose distances from each other are within a factor of four. | Until the last date of the span that they form. |
+| Callers with right clocks paid during the fault, and it lasted for over half of the time by which the nodes' clocks were ahead. | Until the last wrong date. |

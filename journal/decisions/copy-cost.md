@@ -71,3 +71,17 @@ nodes, where the trace showed up to 70% of the event loop in imports. Their paye
 
 Now an import takes a slot on the node that applies it, a fully booked receiver says so, and only an urgent split multiplies its minimum rate. The same seven took 3 to 7 s, with a p99 of 13 to 26 ms.
 That is one run each, and not a clean comparison: the second had 40 million accounts, and a build with link-time optimisation on a machine that it did not fill.
+
+## The budget for background work, as tuned in `7e23de0a`
+
+Copies run on the event loop, where payments wait behind them. So do snapshots, checkpoints, backups, archiving, and freeing the records that a handoff leaves behind. All of these are *jobs* that share one
+budget for each node: a slot for one step every 2 ms, taken in turn. While the node's queueing delay says that it is congested, the slots are 8 ms apart.
+
+| priority | jobs | an ordinary step |
+| --- | --- | --- |
+| low | a merge, a move, a checkpoint, a backup, archiving, freeing | 2,560 accounts, or as much other work |
+| high | a split; a snapshot for a group that is short of a voter | twice that |
+| urgent | a split that races a rising load, or whose shard has saturated its node | four times that, every 2 ms, without queueing |
+
+A step grows with what has been added to its job since the last, so every job outruns its inflow however seldom its turn comes. A handoff or a checkpoint takes only a third more than that needs. A merge takes 2,560 accounts a step for each half million that it moves, up to 15,360. A sealed range that must be
+copied again is not paced at all. Each parcel that a node imports takes a slot too. A receiver that has none free, or a follower that lags, says so, and the giver then keeps only one parcel in flight.

@@ -72,3 +72,38 @@ average of over 80, so it settles little. The second may be worth another try on
 - **`swamped-in-a-full-cluster` had passed by luck.** A saturated shard split only onto a node that would lead less than its own, by
   throughput. In the new layout its throughput fell to about 700 a second of 4,500 offered, and no node qualified. It now goes by the
   most that it has done in 15 s.
+
+## Copysets, as tuned in `7e23de0a`
+
+Nodes are divided into disjoint sets of three, called copysets, and a group lives within one. So a node replicates with two
+partners however many shards it holds and however large the cluster is. If the count of nodes does not divide by three, one or
+two sets have a fourth node, whose members have three partners. Five nodes are one set.
+
+Nothing is stored. Each leader works the sets out from its routes: the voters of existing groups form sets, and the other nodes are
+taken in address order, or in a large cluster in that of a hash, as far apart as voters must be. Placing a group on a set leaves all the sets unchanged, so leaders agree even
+while many split at once.
+
+```text
+shard                 *   1   01  11  001  101  011  111      numbered as even splitting makes them
+set A (n1 n2 n3)      n1      n2      n3        n1            the node that leads it;
+set B (n4 n5 n6)          n4      n5       n6        n4       the rest of its set follows
+```
+
+| a replica for | goes to |
+| --- | --- |
+| a split | the new shard's **home**, as dealt above. If the home is not fit, already has its share, or has half again the traffic of the emptiest set, it goes to the emptiest. Among more than 16 sets, a home whose first node leads nothing is asked alone at first, and its traffic is not compared. A set borrows a node for a member that does not answer. |
+| a repair, a drain, or a move off a degraded or strained node | a node of its own set that holds less than the rest; else a spare node, the same one for all of the set's groups; else the next set |
+| consolidation at night | the fullest node with room, whatever its set. The few groups that are left then define the sets. |
+
+A node with the memory for the replica comes before all of these. A repair takes no node that it would put over its limit on accounts, and waits if there is no other.
+
+Many leaders may find the same room, so the receiver has the last word (`crates/node/src/replica/set/reservations.rs`). An invitation says how large the shard is. The node reserves that much, or refuses, and the repair,
+move or split goes elsewhere or waits. A copy that outgrows its reservation is dropped if it does not fit. A split or merge is aborted if it fills a node of the receiver.
+A replica that replaces one on the same node needs no more room, if it is at most an eighth larger. A node counts its reservations in its answers.
+
+After whole rounds of an operator's splits, as `up`, `drill` and `drill prepare` make them, nodes differ by at most one lead.
+One lead is a large difference when there are few: with 128 shards on 120 nodes, eight nodes carry twice what the rest do. For even
+loads, use as many shards as nodes, or at least four times as many. With 512 on 120, the busiest node is 17% above the mean.
+
+Sets are not rebuilt once they are mixed. A repair with no spare node leaves some nodes with more partners, and a node that comes
+back or joins gets replicas only from later splits, repairs and moves. The journal has the figures.

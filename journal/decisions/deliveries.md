@@ -88,3 +88,17 @@ That is twice its merchants, in a cache of 524,000. About 38,000 are paid three 
 ```sh
 NODES=128 SHARDS=128 RATE=2500 cargo test --release -p sim --test work -- --nocapture
 ```
+
+## What a delivery costs, as tuned in `7e23de0a`
+
+**A delivery seldom starts a round of Raft.** It waits up to 10 ms for the next payment's entry, or 100 ms if it is a letter, unless a caller waits for its stream to settle. The
+sender's record that it was credited waits up to 200 ms in the same way.
+
+**A large merchant gets about 4,000 deliveries a second at most**, however large the cluster, because each sender keeps to its share of that
+(`crates/node/src/receipts/delivery_rate.rs`). So its receipts arrive many to a delivery, and take longer to settle: up to a quarter of a millisecond more for each shard.
+The other payees of its shard have a second share of the same size, and do not wait for it.
+
+**A shard that cannot keep up with its credits keeps no payer waiting for long.** It lets two entries' worth of credits into its log at a time
+(`crates/node/src/receipts/incoming.rs`), and refuses a delivery that has waited 100 ms. The sender halves the size of its deliveries after a refusal or a timeout, and lets it grow again
+with each that is credited. The backlog stays in the senders' outboxes, which are bounded. Every receipt for that shard
+settles late meanwhile, since a stream is credited in order.

@@ -63,3 +63,24 @@ Neither change was kept. The second may buy a few milliseconds of p99 for 6% of 
 A profile of the workers over HTTPS is flat. The kernel has 60%, and no function of ours has 2%. A single request costs a read and a write of its own, and up to half as many again for the relay, so only callers that gather can do much better.
 The router's handlers, such as statements and the opening of accounts, still use a client with sockets, also to their own node. They share one thread, where they had up to eight.
 Those two [later moved to the fast path](single-calls.md#other-calls-over-https).
+
+## Passes, as tuned in `7e23de0a`
+
+A worker reads every connection that has input, round-robin, hands what it has read to the event loop in one batch, and writes all that has been answered.
+A pass takes at most 512 reads, 2,048 requests and 256 KiB from each protocol, so neither starves the other, and callers cannot hold up a heartbeat.
+Each connection's timeouts and token are checked once a second, 256 connections in a pass.
+
+Among thousands of connections, each has left the processor's cache by its next request. So a pass prefetches its connections, and a connection holds all that a request needs in one block.
+Four fifths of a binary worker's time is then the kernel's, for one read and one write a request.
+
+## Threads follow the load, as tuned in `7e23de0a`
+
+| when | then |
+| --- | --- |
+| the event loop runs the first worker, and is over 75% busy for 50 ms | a thread takes that worker |
+| a thread is over 75% busy for 100 ms | another joins |
+| one thread fewer would be under 55% busy, for 2 s | one leaves |
+| the event loop could do the last thread's work and be under 65% busy | it takes the worker back |
+
+Connections are dealt to the workers by their serial numbers. One whose worker has changed moves when it next has input, so an idle one costs nothing.
+An HTTP connection moves between requests. A binary one moves at any time, and its responses follow it. With one core there is no `clients` thread.

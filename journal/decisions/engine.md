@@ -92,3 +92,10 @@ a second engine until a logged conversion, and a reader of the first for ever; n
 **Lazy digests** would save about a sixth of the instructions. But a digest worked out as a copy is packed would no longer notice memory that had been damaged before.
 
 [bulk-and-pages.md](bulk-and-pages.md) has the next round.
+
+## Applying on other cores, as tuned in `7e23de0a`
+
+Applying entries is most of a busy event loop's work. When a turn has entries for several replicas, it **lends** each follower's shard to another thread, with its entries if they come to 16 KiB, and serves its leaders meanwhile.
+Every loan comes back within the turn, and the event loop applies one itself if no thread has begun it. A node has two such threads fewer than it has cores, and four at most. They end after an idle second.
+
+The code is in `crates/node/src/replica/loan.rs` and `crates/server/src/appliers.rs`.

@@ -189,3 +189,55 @@ to a minute, at 11 ms against 3, which failed the existing test of recovery. Wit
 **It exposed a test that passes by its seed.** `a_cluster_that_is_overloaded_everywhere_stops_splitting` allows 18 shards, and a draft made 21. Callers with few routes were relaying through nodes that led, so now only those
 that have every route do. But over 12 seeds the code before this change made 11 to 34, and over 18 in four. In the run that we traced, the slowest node was chosen for eight splits in a row, since it still reported that it led nothing.
 Each copy on a node now counts as at least an idle lead. The 12 seeds then made 15 to 21, and **four are still over 18**. The test's own seed makes exactly 18.
+
+## Admission by priority, as tuned in `7e23de0a`
+
+| priority | work | on a congested node | refused when |
+| --- | --- | --- | --- |
+| 1 | Raft, credits, a handoff's steps | The event loop reads other nodes' packets itself, before any client's. A step goes ahead of queued commands. | Raft never. Calls at 65,536 open requests, and a payee check at half of that |
+| 2 | answering what is committed | It comes before reading more from clients. | never |
+| 3 | clients' requests | They wait in their sockets, and their callers are paced. A pass reads 512 sockets, or about 2,000 requests. | 16,384 are open, by each token's share |
+| 4 | copies, snapshots, checkpoints, archiving | They share one budget: a step every 8 ms, in place of every 2. A split that races the load does not yield, and each new record pays for its own archiving. | never: each job keeps ahead of its own inflow |
+
+At most about 4,096 requests wait between the sockets and the event loop, and a turn takes about that many. It also takes no more than the node lately got through in 50 ms, unless that is under 256. So a slow machine that wins an election
+still sends its heartbeats while it works through the calls that were waiting.
+
+A pass decodes clients' frames one request at a time, and stops after 256 KiB. Statements, statuses and lists of shards or nodes wait in a queue of their own, since their
+callers choose their cost. A turn walks about 4,000 records for them, and a second a million. The token that has been charged least goes first.
+
+## Pacing callers, as tuned in `7e23de0a`
+
+A congested node keeps a schedule for each token. Each answer books the next slot, and carries the **pause** until then. The caller gathers its calls,
+sends them in one frame when the pause ends, and sends no other until that is answered. A call that waits so is not timed, so a pause is never taken for silence.
+
+- Slots are 1.1 to 1.4 times as far apart as the node has lately served frames. So frames return evenly, however many callers there are.
+- Without congestion the slots close up again. Pacing ends once every request could have a slot of its own.
+- A pause is at most 2 s, and no longer than the longest queue that it stands in for.
+- Pacing begins only while frames hold under six answers on average.
+- Only the busiest tokens are paced, and never a frame of 32 answers or more. Nor is a question about the cluster, such as its status.
+- A leader's answers may be stuck behind its queue. A caller that asks a follower about the silence takes the leader's delay as its pause.
+- `placement` counts the pause and the delay as load, so pacing does not hide the need to split.
+
+A caller that ignores pauses is limited by admission. After a refusal the library sends four calls as a trial, and two more for each that is answered.
+Its window grows by at most 64 calls in 10 ms, so busy callers get about equal parts of a full node. A refused call keeps its place at the front.
+An HTTP request waits in its node's own client, which is paced like any other. After 5 s it gets a 503 with `Retry-After: 1`.
+
+## One shard's outage, as tuned in `7e23de0a`
+
+Callers retry, so the calls that need a dead shard pile up. Three rules keep them from costing the other shards anything.
+
+**What waits for a shard holds only that shard's share.** At a node, that is a request whose payee or refunded payment is being looked up, one that is being relayed, and one
+whose shard has no leader. A shard is given more only while it holds less than is still free of 16,384 places, so one takes half at most. The rest are told to try again.
+A refund's look-up has room beyond its token's share, since the refund holds a place while it waits. In a client, calls whose shard is failing are *stalled*. Up to
+100,000 of those count neither among its 50,000 open calls nor among the transfers of HTTP batches.
+In the library there may be any number, and calls that wait for the archive are stalled too.
+
+**A call for a shard that is known to be down is not sent.** A shard is *down* for a caller once its calls there have failed for 2 s with no sign of life. One call at a time goes on, as a
+trial. The library holds the others until the trial succeeds or their time is up. A node, and its HTTP server, refuse new ones at once, and give a trial 1 s. So over HTTP a request that needs
+that shard gets its 503 at once, and frees its connection; a transfer to it that has committed is answered `committed` at once. Without failures for 2 s, the outage is forgotten.
+Payee checks have an outage of their own, since any replica can answer them.
+
+**Such a refusal slows no other call.** A payment that is refused because its payee's shard cannot be reached, or takes no more receipts, waits in a queue for that shard alone.
+Four go as a trial after each backoff, and more as they succeed. The queue follows a change of leader.
+
+The code is in `crates/node/src/flow/waits.rs` and `crates/routing/src/calls/outage.rs`.

@@ -131,3 +131,24 @@ We think that such callers used to gather once they were paced, and now never ha
 gave 24 s for 28 on one seed. We did not keep that, since it could also send the evening rush's callers through gateways after one slow second. The table of diverted nodes has since come back for long queues only: see [bug 44](../bugs/44-late-recovery-from-an-overload-everywhere.md).
 
 [Among a hundred leaders](many-leaders.md), busy callers swamped their gateways. They no longer use one, and the queue at which a thin caller does grows with the cluster.
+
+## Gateways, as tuned in `7e23de0a`
+
+A pause gathers little for a caller that spreads its calls over a hundred leaders. Such a caller can send all of them through one node, its **gateway**,
+in a frame every few milliseconds. The gateway relays them through the overlay, and answers every 8 ms. That adds 20 ms, or twice that among a hundred nodes, and saves most of the packets.
+
+- **The caller decides**, because the queue may be anywhere on the way. It switches when, for a second, most of its payments take longer than its fastest by 10 ms with 8 shards,
+  and by 5 ms more for each doubling.
+  It stays direct if it has nothing to save: under 80 frames a second, four or more calls in a frame, or fewer than eight shards.
+- **A caller of 4,000 calls a second or more uses no gateway.** Each node on the way handles its calls one by one, so it would swamp them.
+- **It returns when its own rate has halved**. A short queue is no reason to return, since gathering is what shortened it.
+  It also tries the leaders again after 3 s. If the congestion comes back, each stay is up to as long as the congestion has lasted, and 10 minutes at most.
+- The gateway leads the shard of a key that the caller picks at random. So it is never a node that is known to be dead, slow or idle, and callers spread out as shards split.
+- A former leader passes a relayed payment on to its successor, so a handoff costs it one more hop.
+- Only a first attempt goes this way. After a silence, a refusal or a broken connection the call goes straight to its leader, and a silent gateway is replaced.
+  Silence is judged against four times the median latency of such calls, and at least 120 ms.
+
+A single swamped leader uses its followers in the same way. Once it asks for a pause of 60 ms, or is said to be that far behind, each caller picks one of the shard's voters, and sends through it
+if it leads nothing. That lasts until 4 s after the last such sign, or the follower's last pause. So three nodes serve the frames of one shard.
+
+When four leaders or more show such signs, even a caller with few frames sends its calls for each of them through its gateway. That lasts until 4 s after the last sign, and beyond that by the same rule, for a minute at most. That is how the backlog of an overload everywhere is cleared.

@@ -57,3 +57,16 @@ Seconds until 3,000 hellos that arrive together are all answered, on eight cores
 | **the same, for 64 each** | 0.61, 0.56 | 0.44, 0.55 |
 
 So a crowd at the HTTP port of one large node is let in more slowly than before, though known callers no longer share its threads.
+
+## Handshakes, as tuned in `7e23de0a`
+
+No request of a known caller waits for a handshake, since the door has a thread to itself. Nor does a payment wait for its own caller's:
+
+- An HTTP caller keeps its connection through handoffs and failovers, since any node takes any request.
+- The Python and TypeScript packages give a request whichever connection is free first. If all are busy they dial a spare for every four requests that wait, and 32 at once at most.
+- With TLS, the Rust library connects ahead of need: to one more voter or seed every 2 s or so, with at least eight calls between, until it has 16 connections. It tries each node once.
+- It sends a call for a leader that it is not connected to through the node that it last heard from, the **carrier**. That adds one round trip between nodes.
+  With one such call in eight, at random, it also connects, and from then on its calls go straight there. So a busy caller connects at once, and a crowd over seconds.
+  If the carrier refuses the call, hangs up or is silent for 120 ms, the call goes straight to its leader.
+
+A caller's very first connection has no such way round. The door answers about 2,600 TLS hellos a second on one thread, and twice that on four. It uses up to `--http-threads` for a crowd, and sessions are not resumed.

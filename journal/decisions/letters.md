@@ -74,3 +74,21 @@ Three small changes followed, which one pair of runs measured together:
 Only the first is beyond the noise. A delivery that is credited whole also leaves its queue in one step.
 
 With all of 200,000 payments a second going to one merchant, the commit p99 was 14 ms. Other transfers settled with a p99 of 26 ms, and an eighth of them went to that merchant's shard.
+
+## Letters, as tuned in `7e23de0a`
+
+In a cluster that uses the overlay, a delivery first goes as a **letter**: a message with no retries, which waits for packets and entries that go anyway.
+Its answer is a letter too, and says how far the cursors have come. Each node combines all the letters for one neighbour in one message, with four bytes for each address.
+
+A stream writes about 1,000 letters a second to all shards together, so its receipts for one shard gather for a millisecond for each shard, up to 128 ms or 32 receipts.
+They do not gather behind a receipt that a caller waits for, or one whose payee had to be checked, or while callers wait for a third of them.
+
+| a delivery goes at once, as a call, if | how the sender knows |
+| --- | --- |
+| a caller waits for one of its receipts to settle | The payee's leader sends a reminder. A busy node's letters are as fast as calls, so it sends a letter at once, and a call only if one is 80 ms old. |
+| its letter was refused, or credited only in part | The letter is returned. |
+| its letter was lost | There is no answer for 1.5 s. |
+| over 256 receipts wait for that shard, or 31,250 for all | |
+
+A quiet node sends the letters that have found no packet every 100 ms, and a busy one up to once a round. So among hundreds of quiet nodes, **a credit that nobody waits for takes a few
+tenths of a second**. A caller who needs it sooner waits for `settled`.

@@ -95,3 +95,30 @@ On ext4 over a loop device whose flushes hung three times for 1.5 s and then fai
 
 **It was not kept.** Both suites of faults replace `fdatasync`, so the path that makes money durable would be untested wherever tests lack root. A dead process's last write may also land after its folder's lock has gone.
 With those two solved, the gain is worth having.
+
+## The write-ahead log, as tuned in `7e23de0a`
+
+All replicas on a node share one log, so one `fdatasync` commits a turn's writes for all of them (group commit). No message leaves the node before the write that it
+rests on is synced. A new segment is filled before its first use, so a sync allocates no blocks. That is done 256 KiB at a time, while the log passes through the first half of the segment before.
+The *filler* derives from the segment's salt and the offset, and has no zero byte.
+Filling doubles the bytes written, so once the mean sync is over 16 KiB a new segment is only allocated.
+A segment that is used again keeps its old bytes. In both of those, and in one that has had to grow, each write ends with a block of filler of its own.
+Each sync begins a new block of 4 KiB, so a power cut that destroys the
+sector being written harms nothing that was synced before, even if that sector then gives an error. A start cannot tell whether the last sync succeeded, so it replaces the last segment with a synced copy, and writes nothing in place.
+
+| file | holds |
+| --- | --- |
+| `head` | the disk's id, which segments make up the log, and whether a start has dropped a broken record |
+| `log-N` | one segment of the log |
+| `snapshot-N` | one replica's state, in slices |
+| `syncing` | an empty file that is there while a start syncs the others. A start that finds it writes them anew, since a sync may have failed |
+| `rejected-N/` | files that could not be trusted. The node never erases them |
+
+Every record has a CRC-32 and a number, and says which records had been synced when it was written. That lets recovery tell a torn tail from corruption:
+if a later record says that a missing one had been synced, the disk is damaged. Otherwise the log ends at the gap. If less than a block of filler follows, or anything else lies where filler was written, zeros included, and no witness says
+that nothing more was synced, a record that was acknowledged may be lost, and the disk remembers that.
+
+A damaged disk is never repaired in place. Its files are set aside, the node joins as a new one, and its replicas are copied again from their leaders. A failed write or
+sync stops the node, but a lack of file descriptors only makes it wait. Vouching covers a disk that is intact but may be old.
+
+The code is in `crates/disk`.

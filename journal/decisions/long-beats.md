@@ -89,3 +89,25 @@ The benchmark's 256 callers each wait for their answer, and lose about 6%, which
 
 - **The log on `io_uring`** has been [built and measured](log.md#io_uring-a-second-time), with its faults at the block device. Long beats leave it three eighths of the syncs to save on, and the logs' threads take 0.5 of a core in all.
 - **Nothing here helps a node with under 1,100 requests a second.** On 8 shared cores, 12,000 calls a second over 16 shards took 5 cores, which is as much as 30,000 did. [A quiet node](quiet-nodes.md) is unchanged too.
+
+## Beats, as tuned in `7e23de0a`
+
+An entry costs three syncs and about a dozen wake-ups, whatever it holds. So all of a node's leaders propose together, on a **beat**. Beats are half a commit apart, and 1 to 3 ms.
+
+A node with over 1,100 requests a second spaces them by about two commits, up to 3 ms, and puts them on whole multiples of their interval by the wall clock. Such nodes beat together as far as their
+clocks agree, so that a follower gets all its leaders' entries at once. A write waits up to 0.4 ms while another group's entry is due, so that they share a sync. Clocks that disagree cost only that saving.
+A leader's own entry counts for nothing until a follower has answered, so it may wait for half a commit, up to 2 ms. That lets it share a sync with entries from other zones.
+
+### Long beats
+
+A busy node that is short of CPU doubles its interval, to 6 ms at most. At the rush's peak that saves 12 to 22% of the CPU that serving takes. It adds about 2 ms to a commit's median, 3 to 4 to its p99, and 5 to 8 to the p99 of settling.
+
+| beats | when |
+| --- | --- |
+| become long | Serving has taken over half a core for a second. |
+| are short again | It takes under 0.4 of a core. |
+| stay short | The node leads either side of a handoff, or did in the last 2 s. |
+| are short for half a second | After the first second, then every 8 s, and whenever requests fall by 13%. |
+| stay short for 30 s | Short beats brought 15% more requests, both before long ones and after. So callers who wait for each answer keep most of their rate. |
+
+A node's heat is reckoned as if its beats were short, since they will be during a split.

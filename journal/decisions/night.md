@@ -92,3 +92,60 @@ These shards hold a few hundred accounts, so their copies take no time. The runs
 - Replicas gather while their shards still have merges ahead, so some are moved for nothing.
 - With a `split_above`, a split does not wait for a cool node, and nothing moves a shard to a machine that arrives later. In the drill, 16 shards were on 10 nodes while 19 were on.
 - No real small machine has run any of this.
+
+## Released nodes, as tuned in `7e23de0a`
+
+`fleet.rs` turns one survey of all nodes into advice on which to switch off or on.
+The advice may be stale, so the guard is in the node:
+
+1. A release is sent to the node itself. It refuses if it holds a replica, or if any route that it knows names it.
+2. From then on it refuses every `Create`. A group that had already chosen it repairs itself, or, with no
+   majority, is never activated, and its split is aborted.
+3. It offers its release to the first shard's leader, who counts the machines, and writes a record with the intent `Released` in two rounds at the voters, as for a drain. Others then leave it out of gossip, surveys and copysets.
+   A refusal is written too, and makes every copy of the offer void. Only after that does the node take replicas again, so one that gets no answer withdraws its offer until it has one.
+4. When it next starts, it publishes `Serve`. Nobody will write to it first, so it asks 16 nodes in each round, released or not, until it has a route.
+
+## Sizing, as tuned in `7e23de0a`
+
+Each shard has three replicas, on different machines. So a cluster needs three machines, and without zones **four to repair
+itself** or to let you drain one. Size the cluster to carry its peak with one zone gone. Leave headroom: on small machines an
+overloaded cluster did not catch up while the load lasted. If your rush comes in much less than a minute, keep the shards
+spread out: in the policy, set `merge_below` to 0 and raise `min_nodes`.
+
+| | allow | from |
+| --- | --- | --- |
+| cores | 4 a node, for low latency. Six such nodes were half busy at 40,000 transfers a second; 32 of 5 cores were a third busy at 150,000 | long-run.md |
+| | With 2 cores, allow 2,500 transfers a second for each machine, and as many shards as machines: 64 carried 160,000 at a p99 of 25 ms | many-small-machines.md |
+| | With 1 core, allow 1,100 a second for each machine, and state `--capacity 1700`: 128 carried 142,000 at a p99 of 150 ms. On 863 the p99 at the peak was 250 to 700 ms, in a run whose answers were never checked | many-small-machines.md |
+| | Under the ledger's own scaling, on 2 cores, 40,000 took 13 to 22 nodes, and 150,000 took 32, at a p99 of 46 to 94 ms | small-machines.md |
+| memory | for each replica, 35 to 55 bytes an account and 100 to 180 for each transfer of the last minute, by the length of the ids; then three times that, for logs, splits and repairs | store.md |
+| memory, while the archive is down | up to a quarter of `--memory` more, and twice that while others go on paying its shards | history.md |
+| memory, while another node is down | up to an eighth of `--memory` more, or 72 MiB if that is more, for the log that the other node lacks | the journal |
+| disk | a local SSD that honours `fsync`, as large as the memory, and of 20 GB at least | long-run.md |
+| | For each 100,000 transfers a second, three replicas together write about 35 MB a second, and 55 during checkpoints and splits | festival.md |
+| archive | 50 to 103 bytes a transfer, for ever: up to 9 GB a day for each 1,000 a second | archive-files.md |
+| | Keep it near the nodes: while a node is away, its shards are as slow as the archive | log-marks.md |
+| network | one region. A payment takes a round trip between nodes, and an election starts after 110 to 250 ms of silence | guarantees.md |
+
+Forty million accounts at 150,000 transfers a second thus come to at most 3 replicas × (2.6 + 1.6) × 3 = 38 GB in all.
+A run of that size also used 22 GB of disk. Opening accounts in bulk can take twice the usual memory for some minutes.
+
+A restart reads the node's whole folder. At that size it takes 1 to 7 seconds in a cluster of 32 nodes, and up to 13 in one of 16. It takes longer at a node that has put off its checkpoints.
+Beyond 10 seconds its replicas are replaced, which is safe but wasteful, so prefer more nodes to larger ones. These figures are from virtual machines:
+play a scenario on your own before you rely on them.
+
+### Memory at high rates
+
+Memory bounds how long a busy shard answers retries without reading the archive, and how long it serves while the archive is down.
+A shard may remember records in a 32nd of `--memory`, and keep unarchived ones in an eighth. All of a node's replicas together get a 16th and a quarter.
+So with up to two replicas on a node:
+
+| `--memory` | transfers a second on the shard | retries answered from memory | outage of the archive |
+| --- | --- | --- | --- |
+| 4 GiB | 10,000 | 60 s | 400 s |
+| 16 GiB | 100,000 | 28 s | 120 s |
+| 64 GiB | 100,000 | 60 s | 480 s |
+| 64 GiB | 1,000,000 | 11 s | 48 s |
+
+For a minute of outage, give a node 43 kB of `--memory` for each transfer a second that its replicas apply, or twice that if they are all on one shard.
+For a minute of retries, give it 350 kB for each transfer a second on its busiest shard. An older retry gets the same answer, a few reads of the archive later.

@@ -78,3 +78,42 @@ in the tunnel, where the receiver cannot see it. In the simulator, 15,750 receip
 
 Those machines are 90% busy at 1,100 payments a second, and we guessed that the beat of 3 ms and the overlay's rounds sent too many packets. `226bbb3` let both stretch to twice as long. A machine
 then sent 2,420 packets a second against 2,490, the p50 was 82 ms as before, and `nodes/steep-dusk` failed. It is removed.
+
+## The overlay, as tuned in `7e23de0a`
+
+While twelve nodes or fewer hold replicas, they send these messages straight to each other. Beyond that, they forward them.
+
+```mermaid
+flowchart LR
+    subgraph one [a copyset]
+        A[payer's leader] === B
+    end
+    subgraph two [another]
+        C === D
+    end
+    subgraph three [a third]
+        E === F[payee's leader]
+    end
+    B -. ring .- C
+    D -. ring .- E
+```
+
+- **Neighbours.** A node's neighbours are its partners in replication, and the nodes beside it on two rings in hash order: six in all, as a rule. Partners
+  exchange a packet every few milliseconds anyway, so what rides with those costs no packet. Only the rings' links send their own.
+- **Wake-ups.** A busy node sends those on a beat, when it is awake anyway, and a payee check in any turn. A link that always has envelopes to forward sends once a round, which is 4.5 ms. Nor does a connection that carries only
+  envelopes wake it before its next beat.
+- **Routes.** Each node finds shortest paths in that graph, which it derives from its routing map. They are about log n hops long.
+  It builds the graph again only after a change, and keeps it for a millisecond for each shard at least, or four if it carries little.
+- **Failures.** A node probes each neighbour that it relies on, and the others five times a second while it uses the overlay at all. A quiet node does so four times a second, and once. If the probe does not come back in 200 ms, or the neighbour is
+  slow, it writes a path around that neighbour into the envelope.
+- **New nodes.** Gossip takes seconds to tell a thousand nodes of a new shard. Until then they reach its nodes through the next node on
+  the first ring. A new group opens its own links while it is being copied.
+- **A refund's look-up** of its payment goes this way too. So do the payments that a gateway relays, audits, backups, and questions about who leads.
+- **Retries** stay in the overlay, or a split or a failover would make every leader connect to one node. They go direct to a node from
+  which it has brought no answer for 500 ms, so no message depends on a third node for long. After 32 such nodes, a node adds four a second at most.
+- **A delivery that is large enough to fill a packet** goes direct.
+
+A forwarder stores nothing and decides nothing: it is only more network. It forwards in its own packets, which carry its number of the
+audit's cut, so a receipt never reaches a shard ahead of the cut that it was sent after.
+
+The journal compares this with hubs, a mesh, and direct links, and letters with calls.

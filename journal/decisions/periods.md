@@ -64,3 +64,26 @@ refuses the second, and its leader draws again.
 
 Half of the simulator's statements have a period, and after each run six periods are read to their end. Each page must equal the archive's entries of that period. The planted bugs are
 `link-takes-times-to-rise`, `statement-ends-at-an-earlier-time`, `fork-misses-an-active-account`, `seek-takes-an-older-entry`, `seek-skips-its-own-file` and `file-of-two-days`.
+
+## Statements, as tuned in `7e23de0a`
+
+`GET /v1/accounts/1001/entries?limit=20`, `Client::statement` and `pennyrail statement 1001` give an account's entries,
+newest first, starting with the very latest. Pass `next` as `cursor` for the older ones, until it is null. A cursor names
+no shard and never expires, though a restore refuses one that leads to entries which it lost. A page of 20 takes 21 reads of the archive at most, and a few more to find where to start: one
+more each time the ledger's age grows eightfold, so 8 in its tenth year. A page of over 63 entries can be short and still have a `next`, but
+no page is empty while entries remain.
+
+### Between two times
+
+`?since=2027-01-05T00:00:00Z&until=2027-01-06T00:00:00Z`, `Client::statement_in` and `pennyrail statement 1001 --since ... --until ...` give
+exactly the entries whose `time` is at or after `since` and before `until`. The times are RFC 3339, with any offset, and either may be left out.
+Send the same times with each `cursor`. Any page may be short, and the last may be empty: only a null `next` says that there are no more.
+
+The cost does not depend on how many entries came after the period, or on how long the account was idle. To find where a page starts takes a search of the
+catalogue, eight reads at a time, and so does learning that no entry is left. Each entry takes one read at most. Among 20,000 files, the costliest
+page of 20 that we found took 121 reads. The bound for a search is about 200, and 24 more each time the ledger's age grows eightfold.
+A very busy account's entries that are not archived yet are passed over 4,096 at a time, with one request to its shard for each such step.
+
+An entry's `time` is what the cluster's clocks said, and clocks can be wrong. An entry is always found at the `time` that it shows,
+and entries are always in the order of their sequence numbers. So after a clock has jumped, a period can have a gap in its sequence numbers,
+and each jump across the period costs one more search of the catalogue.

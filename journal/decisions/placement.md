@@ -225,3 +225,46 @@ That is one run, in which the generator was 14 s late, and the old policy was no
 
 The first two rules were chosen with these scripts in view. The third was a fault of the policy.
 Our first form passed the scripts' own seed, and failed `swamped-in-a-full-cluster` under six seeds of eight and `steep-dusk` under three. Counting the growth of the queue as demand did not mend the first. A test now plays all four under eight.
+
+## Day and night, as tuned in `7e23de0a`
+
+The ledger goes by each node's **heat**: the share of time that it works, counted up to twice over if payments wait
+there for more than 12 ms. It looks at that, and at memory. Each leader measures how much of its work grows with the load, and
+forecasts only that part, so a faster node keeps fewer, fuller shards.
+
+| when | it does |
+| --- | --- |
+| a node's heat stays over 0.65 for 3 s, or will pass it in 15 s if the load keeps growing, or 1.6 times that load would keep it 90% busy | splits that node's busiest shards, onto sets of three nodes that have room. Where the node leads much less than most, it waits 7 s |
+| the same, and the load will grow by 30% in those 15 s | splits all such shards at once, and hurries their copies. Payments may wait longer meanwhile |
+| a node is **saturated**: it works over 90% of the time, most payments wait, and a shard has 128 requests open | splits its busiest shards in the same way |
+| a shard has half again the load that most nodes lead, that load is rising, and its node is over 0.45, or would be hot at twice the load | splits it |
+| a shard holds over 16 million accounts, or over one for each 512 bytes of its node's `--memory` | splits it, whatever its load |
+| a node stays over 0.8, or holds more accounts than its memory should | moves one replica at a time to a node with room; for heat, only one that follows, to a node with under half as many |
+| two siblings together would have stayed under 0.39, or under 3,000 operations a second, for `merge_after`, and their load is not rising | merges them, unless they hold over three quarters of the accounts that would split a shard |
+| the load has been low for a little longer than that | **consolidates**, or *gathers*: moves replicas from the emptiest nodes to the fullest, up to a heat of 0.39 (0.55 under 8,000 operations a second), three quarters of their memory, and 24 million accounts |
+| a node holds more than 24 million accounts, and the load is level | moves one replica at a time to a cool node with room |
+
+A shard's load is its transfers and reads, each counted once however often it is sent. Some things hold these rules back:
+
+- **No split divides one account**, so a shard splits for load only if 30% of that lies outside its hottest bucket.
+- **A split for heat must be able to help.** The shard must take 4,000 a second, or have 128 requests open on a saturated node, and some other node
+  must be able to take the half and still lead less. So an even overload ends with fewer than two shards a node.
+
+  | the shard has | the other node must |
+  | --- | --- |
+  | no more than one node's share of the keys and of the load | lead nothing, and be under 0.45 |
+  | more than one node's share of the keys | be under 0.45, or merely unsaturated, if this one is saturated and the shard has half again that share |
+  | half again the load that most nodes lead | be cooler than this one, unless this one is saturated |
+- **A full machine takes no more.** From four shards on, no shard splits for heat onto a node whose cores are 85% busy, and which has to wait for them.
+- **Slow is not always busy.** If a node was lately cool under the same load, slow payments are put down to the disk, the
+  network or a crowded machine.
+- **The top of a rush is left alone.** After a split, or a climb of a fifth, a shard with 2,000 operations a second or more
+  neither merges nor gathers for four `merge_after`s, unless its load falls again. A `split_above` or a `merge_below` turns this off.
+
+With a `split_above`, that rate takes the place of heat as the reason to split. It is ignored for 15 s after a power cut, while callers catch up. After a stall, what they send to make up for it is left out too. Under a rising load, a shard with millions of accounts begins up to 15 s before it would reach that rate, from two thirds of it. The copy hurries once a steep rise has passed the rate. Replicas then gather only while their shard
+takes under a third of it, and there is no limit of 24 million accounts a node.
+
+**The policy cannot follow every rise** from the night's load to the rush. It needs about 4 s to see a rise, and then as long as a copy takes. That is why it stops gathering at 24 million accounts a node,
+so that 40 million keep six nodes. On machines of 2 cores those followed a rise of 3,000 more operations each second, and had doubled their shards
+after 9 to 11 s. Machines that are much slower can still fall far behind. Before a rush that you can
+foresee, set `merge_below` to 0, raise `min_nodes`, and split by hand.

@@ -68,3 +68,12 @@ And 250 nodes on 8 cores had waits of seconds from the start of their one run, t
 
 About 30 entries a second remain, and each takes nine wake-ups on its three nodes. At this machine's prices that alone is about 0.025 of a core. Meeting the aim therefore needs fewer copies made at once,
 or payments that wait for each other. We built neither: the first gives up slack, and the second would multiply a lone payment's wait.
+
+## Quiet nodes, as tuned in `7e23de0a`
+
+A wake-up costs a quiet node more than the work that it brings, so the node avoids them.
+
+- **Ticks.** Raft's timers count ticks of 10 ms. A node sleeps through those at which no timer would fire, and counts them when it wakes. Its other periodic work then runs every 50 to 70 ms.
+  It skips none while a request waits for a leader, a group is changing, a sync is slow or a link is lossy, nor in the first half second in which it cannot serve.
+- **Heartbeats.** An entry stands for a heartbeat while every member keeps up. A node's idle leaders send theirs together, so each other node gets one packet for them all.
+- **Letters** for a partner in replication wait for a heartbeat or its answer. A post may be 33 ms late, if that saves a wake-up.

@@ -78,3 +78,42 @@ or at a load average of 900. So we do not know which of the three signals it was
 | **A probation of ten times the trouble, and 30 s at most** | Leads leave as fast as before. It treats all three signals alike. |
 
 The same control now names the node for 4.8 s. Spells less than 30 s apart add up, so a node that flaps is soon kept out altogether. The price is that one which is slow for 0.4 s at a time may get its leads back up to seven times first.
+
+## Slow nodes, as tuned in `7e23de0a`
+
+A node judges itself, ten times a second, against the figures in its peers' packets. It uses signals that leading does not
+cause, so a busy leader is not slow, and a slow node still looks slow after its leads have left.
+
+| signal | measured by | slow at |
+| --- | --- | --- |
+| stalls | a thread that counts any lateness of its sleeps beyond 4 ms. They last about 100 ms until one is late or a peer stalls, and then about 10. Only the short ones can show that a node is well | 20% of the time |
+| distance, among three zones or more | four calls a second to another zone, and to a second unless the first is near: the shortest round trip, less the node's own queueing | 40 ms |
+| packet loss | TCP's count of retransmissions, on the node's median link, in the worse direction | 2% |
+
+The figure must also be twice the median peer's, in four samples in a row. If a peer outside its zone has lately stalled for 10% of the time, that must last 2 s. So when all nodes have the same trouble, none is slow. In each median a zone counts once.
+
+One lossy link does not show which end is at fault. A node that has one sends 100 probes a second on it, and to two other
+nodes, and counts only what it has sent since. A healthy cluster sends no probes.
+
+A slow disk is a third cause. A node is slow if, for 200 ms of the last 640 and in more than one sync, other replicas had committed entries that came
+100 ms or more into its own sync. One long sync makes its leaders hand over, and brings no probation.
+
+| condition | begins | effect |
+| --- | --- | --- |
+| slow | at the first such verdict, and lasts after the last for ten times as long as the node was slow: 4 s at least, and 30 at most. Spells less than 30 s apart add up | It gives up its leads, and is the last choice for a new replica. Status has the warning `node_slow`. |
+| degraded | after 20 s of such verdicts while it leads nothing | Its replicas move to nodes that are well, even with autoscaling off. |
+
+If a slow leader's successor has not confirmed every entry within 250 ms, the leader tells it to campaign all the same, and steps down.
+
+To see it, run `pennyrail drill` on `scenarios/stuttering-leader.toml`, `lossy-leader.toml` or `equally-slow.toml`, or read
+the scripts in `crates/sim/scripts/slow`. The journal has the figures.
+
+These cases are not covered:
+
+- A node whose every instruction is slower, or whose stalls are all under 4 ms, only looks busier. The rules for heat apply to it.
+- Without three zones, a constant network delay is not slowness, and loss only between a node and its clients is not seen.
+- If every voter of a shard is slow, its lead stays, and so do the replicas of any slow node that leads. In a cluster of three,
+  two lossy nodes look like three.
+- A container that its own load drives into its CPU quota stalls because it leads. Its leads then move to a partner, and may
+  come back after 30 s. Give nodes whole cores.
+- Where every link loses 10%, Raft's own timers can still start elections.

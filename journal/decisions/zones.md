@@ -90,3 +90,20 @@ So **the target of twice is still missed in some runs**, and these few hardly te
 with a thread for each replica, on cores that they share with the other nodes and the load. The full size has not been played.
 
 A new leader also reports no load until its first sample, so several leads may go to one idle node at once, and one then moves again. That stands.
+
+## Zones, as tuned in `7e23de0a`
+
+A node's machine and zone are its `FailureDomain`. One predicate, `Spread::admits`, says whether a voter may be
+beside some others. Founding, copysets, splits, repairs, moves, drains, releases and status all ask it, and both halves of a joint roster satisfy it.
+Zones are counted from the nodes' records, and not from who answers, so an outage never loosens the rule. The guide has the shares.
+
+| case | what happens |
+| --- | --- |
+| founding, or a restore | A founder that names a zone expects three, until no node has joined for 3 s. |
+| a split while a zone is out, or leaving on notice | The new group's roster names a **placeholder** on the disk of the giver's voter there. Only a candidate has it made, as an empty replica that votes. A leader replaces it as soon as the zone has a place. |
+| the number of replicas changes | All of a group's new voters are learners together, and join through one joint roster. Its surplus voters leave through one. So it never has a number in between, such as four. |
+| a zone returns | A replica goes back to the node that lost it, and a placeholder's to its copyset. Any other node gets it only after 30 s, and while most of the zone is silent only within its memory. |
+| a node returns later than that | Replicas move to it from fuller nodes of its zone, if autoscaling is off or shards take over 0.4 of `split_above`. Otherwise the rules for strain and headroom apply. |
+
+While a placeholder is not made, every entry needs all the other zones. If a second zone then loses its disks, the placeholder and the survivor elect a leader as soon as the
+first is back. After a reboot it starts unvouched, like any replica on that disk. So the new shard recovers in every case in which its giver does.
