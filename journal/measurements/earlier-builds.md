@@ -208,7 +208,7 @@ cargo run --release -- drill scenarios/evening-rush.toml --report rush.json    #
 bench/plot rush.json > day.svg
 ```
 
-![Load, shards and latency over the day](../../docs/images/day.svg)
+![Load, shards and latency over the day](day.svg)
 
 The plot shows the second of three runs. A target is met only if all three meet it.
 

@@ -28,7 +28,7 @@ moving payers to all is no sign that moving is free. Merges had a p99 of 4 to 7.
 **No earlier build ran in turn with these**, so they show no gain or loss in waits or CPU. The host probably explains much: half an hour later, with a delay of 15,
 `d2021c3` held the same peak at a p99 of 7 to 11 a second [between backups](#backups). That was another build and another scenario, so it is not a control.
 
-[The plot](../../docs/images/day.svg) is of the second run. It was drawn from a rounded copy of the series: waits to within 9%, and the load at every fifth second.
+[The plot](day.svg) is of the second run. It was drawn from a rounded copy of the series: waits to within 9%, and the load at every fifth second.
 
 ## Failovers
 
