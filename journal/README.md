@@ -5,7 +5,7 @@ won. Wrong guesses stay in, and so do figures that later builds have overtaken: 
 
 The load throughout is a transit wallet's day. *Riders* pay *merchants* a fare for each *tap*; the *night* is 4,000 transfers a
 second, the *rush* 150,000, and *dusk* is the minute between them. A *drill* runs real processes, and a *seed* or a *script* runs in
-the simulator. The [glossary](../docs/reference/glossary.md) has the other words, and promises go by [their numbers](../docs/concepts/guarantees.md).
+the simulator. The [glossary](../docs/reference/glossary.md) has the manual's words, and `git show 7e23de0a:docs/reference/glossary.md` the others, and promises go by [their numbers](../docs/concepts/guarantees.md).
 
 The work on beats, deliveries, gateways and large clusters came into the history as one commit, `d96b85a`. Its entries name the builds that they measured by hashes that are not in this history,
 so those builds, and the switches that some of them had, cannot be checked out.
@@ -130,6 +130,8 @@ Older entries also use these words:
 - [festival.md](decisions/festival.md): why the festival collapsed.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
+
+[changes-up-to-7e23de0a.md](changes-up-to-7e23de0a.md) and [changes-before-0.1.0.md](changes-before-0.1.0.md) list the changes of earlier versions.
 
 ## The bugs
 
