@@ -15,7 +15,7 @@ from judge.history import History
 from judge.lifetimes import seconds
 from recorder.feed import Chain, following
 from recorder.opening import SUPPLY
-from scenes.restores import Doomed, archived_entries, back_up, replace
+from scenes.restores import SHORT_LEASE, Doomed, archived_entries, back_up, replace
 from scenes.stage import Stage, Unstaged, until, within
 from scenes.storms import storm
 from scenes.volumes import claim_service, cut_power, found_on_volumes
@@ -177,7 +177,7 @@ async def feed_needs_its_scope(stage: Stage) -> None:
 
 async def feed_through_restores(stage: Stage) -> None:
     """Twice, a cluster goes on after its backup, and is lost. Cursors from before the backup go on, and later ones are refused."""
-    await stage.found(4)
+    await stage.found(4, init=SHORT_LEASE)
     callers, chains, beyond = await stage.callers(), consumers(stage), []
     for generation in range(2):
         async with following(chains), stage.rush(callers):

@@ -200,7 +200,7 @@ async def rival_replacements(stage: Stage) -> None:
 
     aside = fence.rename(fence.with_name("aside"))
     code, said = await restore(blind[0])
-    stage.claim("N1", "a restore that cannot close the fence is refused", code and "--destroyed" in said, said)
+    stage.claim("N1", "a restore that cannot close the fence is refused", code and "--without-fence" in said, said)
     aside.rename(fence)
     results = await asyncio.gather(*(restore(nodes[0]) for nodes in rivals))
     founded = [nodes for nodes, (code, _) in zip(rivals, results) if not code]

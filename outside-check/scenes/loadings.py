@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from faults import network
 from faults.node import Node
-from scenes.restores import back_up, cluster_of
+from scenes.restores import SHORT_LEASE, back_up, cluster_of
 from scenes.stage import WAIT, Stage, Unstaged, within
 from scenes.zones import claim_spread
 
@@ -14,7 +14,7 @@ IDLE, BALANCE = 100_000, 7
 
 
 async def restore_through(stage: Stage, fault: Callable[[list[Node]], Awaitable[None]]) -> None:
-    await stage.found(3)
+    await stage.found(3, init=SHORT_LEASE)
     callers = await stage.callers()
     await stage.must("currency", "IDLE", IDLE * BALANCE * 10)
     await stage.must("load", IDLE, "IDLE", "--balance", BALANCE, "--timeout", "60s")
@@ -28,7 +28,7 @@ async def restore_through(stage: Stage, fault: Callable[[list[Node]], Awaitable[
         await stage.kill(*stage.nodes)
         nodes = stage.nodes = stage.make_nodes(9, place="successor", zones=3)
         stage.api, stage.archive, cluster = stage.api_for(nodes), nodes[0].archive, await cluster_of(stage, archive)
-        await stage.must("init", *nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster, "--stopped", cluster, "--nodes", len(nodes))
+        await stage.must("init", *nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster, "--nodes", len(nodes))
 
         async def is_loading() -> bool:
             _, status = await stage.ask("GET", "/v1/status", at=nodes[0], headers={"Authorization": f"Bearer {stage.secret}"})

@@ -15,6 +15,7 @@ from scenes.stage import Stage, within
 
 ENTRIES = """SELECT DISTINCT ON (account, sequence) account, amount, transfer FROM read_parquet('history/*/*.parquet')
 WHERE kind IN ('issue', 'debit', 'credit')"""  # the view in docs/guides/analytics.md
+SHORT_LEASE = ("--lease", "8s")  # for a cluster that will be replaced, since its successor waits that out
 
 
 def install_duckdb(_, folder):
@@ -57,7 +58,7 @@ async def rehearsal_beside_the_live_ledger(stage):
 
 async def disaster_under_load(stage):
     """Every machine is lost under load, some time after a backup. The old cluster runs once more, only so that its books can be read."""
-    old = await stage.found(5, init=["--replicas", "5"])
+    old = await stage.found(5, init=["--replicas", "5", *SHORT_LEASE])
     stolen = await stage.make_token("admin")
     await stage.split_to(2)
     async with stage.load(), stage.load():
@@ -111,14 +112,14 @@ async def replace(stage, name, archive, place, count):
     stage.nodes = stage.make_nodes(count, place=place)
     stage.api, stage.archive = stage.api_for(stage.nodes), stage.nodes[0].archive
     cluster = await cluster_of(stage, archive)
-    await stage.must("init", *stage.nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster, "--stopped", cluster)
+    await stage.must("init", *stage.nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster)
     await stage.start(*stage.nodes)
     await stage.order("GET", "/v1/audit")
 
 
 async def restores_of_restores(stage):
     """Each cluster archives payments, refunds and captures after its backup, and is lost. The callers then retry any payment or hold."""
-    await stage.found(4)
+    await stage.found(4, init=SHORT_LEASE)
     callers = await stage.callers()
     for generation in range(3):
         async with stage.rush(callers):
@@ -167,7 +168,7 @@ async def backup_that_lacks_history(stage: Stage) -> None:
             await stage.await_archive()
         return sorted(stage.archive.glob("history/*/*.parquet"))
 
-    await stage.found(3)
+    await stage.found(3, init=SHORT_LEASE)
     inherited = await make_history("", "0")
     name = (await back_up(stage))["name"]
     await stage.kill(*stage.nodes)

@@ -13,7 +13,7 @@ from judge.lifetimes import seconds
 from recorder.api import Api, each, insist
 from recorder.commuters import Apart, Commuters
 from recorder.feed import Chain, following
-from scenes.restores import back_up, replace
+from scenes.restores import SHORT_LEASE, back_up, replace
 from scenes.salvages import Salvage, leave_a_lagging_replica
 from scenes.stage import Stage
 from scenes.storms import Batching, storm
@@ -88,7 +88,7 @@ async def commuters_alone(stage: Stage) -> Commuters:
 
 async def rules_through_a_restore(stage: Stage) -> None:
     """The backup is taken under load, just after a merge."""
-    await stage.found(4)
+    await stage.found(4, init=SHORT_LEASE)
     commuters = await commuters_alone(stage)
     async with stage.repeating(commuters.act, RATE):
         await stage.split_to(2)
@@ -109,7 +109,7 @@ async def salvage_and_go_on(stage: Stage, commuters: Commuters, lost: list[Node]
 
 
 async def rules_salvaged_from_a_lagging_replica(stage: Stage) -> None:
-    healthy, harmed = await stage.found_two_shards_apart()
+    healthy, harmed = await stage.found_two_shards_apart(init=SHORT_LEASE)
     commuters = await commuters_alone(stage)
     async with stage.repeating(commuters.act, 2 * RATE):
         await sleep(15)
@@ -119,7 +119,7 @@ async def rules_salvaged_from_a_lagging_replica(stage: Stage) -> None:
 
 
 async def rules_salvaged_from_the_archive(stage: Stage) -> None:
-    _, harmed = await stage.found_two_shards_apart()
+    _, harmed = await stage.found_two_shards_apart(init=SHORT_LEASE)
     commuters = await commuters_alone(stage)
     async with stage.repeating(commuters.act, 2 * RATE):
         await sleep(10)

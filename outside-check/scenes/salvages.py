@@ -17,7 +17,7 @@ from recorder.closing import await_credits, read_whole_statement
 from recorder.feed import Chain, following
 from scenes.feeds import consumers
 from scenes.leases import ANSWERS, calls
-from scenes.restores import back_up, replace
+from scenes.restores import SHORT_LEASE, back_up, replace
 from scenes.stage import RATE, WAIT, Stage, Unstaged
 
 AHEAD = 1800  # seconds, which is less than the holds last
@@ -124,7 +124,7 @@ async def await_event(nodes: list[Node], event: str) -> None:
 
 async def salvage_of_two_replicas(stage: Stage) -> None:
     """The operator first makes each mistake. Afterwards the survivors restart, and the lost nodes return on their disks."""
-    healthy, harmed = await stage.found_two_shards_apart()
+    healthy, harmed = await stage.found_two_shards_apart(init=SHORT_LEASE)
     salvage, lost = Salvage(stage), [node.name for node in harmed[:2]]
     async with salvage.under_load():
         await salvage.claim_refused("no shard has lost its majority", *lost)
@@ -154,7 +154,7 @@ async def leave_a_lagging_replica(stage: Stage, harmed: list[Node]) -> None:
 
 async def salvage_from_a_lagging_replica(stage: Stage) -> None:
     """The survivor and the archive miss the shard's last seconds, so payments must be rebuilt from their credits."""
-    _, harmed = await stage.found_two_shards_apart()
+    _, harmed = await stage.found_two_shards_apart(init=SHORT_LEASE)
     salvage = Salvage(stage)
     async with salvage.under_load():
         await leave_a_lagging_replica(stage, harmed)
@@ -176,7 +176,7 @@ def claim_windows(salvage: Salvage, harmed_from: float) -> None:
 
 async def salvage_while_clocks_are_ahead(stage: Stage) -> None:
     """The survivor's last records have dates that are yet to come."""
-    _, harmed = await stage.found_two_shards_apart()
+    _, harmed = await stage.found_two_shards_apart(init=SHORT_LEASE)
     salvage = Salvage(stage, with_feed=False)
     async with salvage.under_load():
         set_clocks(stage, AHEAD)
@@ -190,7 +190,7 @@ async def salvage_while_clocks_are_ahead(stage: Stage) -> None:
 
 async def salvage_after_the_dates_stepped_back(stage: Stage) -> None:
     """The only copy is a backup whose dates are later than those of all history since. The dates take ten minutes to follow the clocks back."""
-    _, harmed = await stage.found_two_shards_apart()
+    _, harmed = await stage.found_two_shards_apart(init=SHORT_LEASE)
     async with stage.load():
         set_clocks(stage, AHEAD)
         await sleep(8)
@@ -215,7 +215,7 @@ async def salvage_after_the_dates_stepped_back(stage: Stage) -> None:
 
 
 async def salvage_of_three_replicas(stage: Stage) -> None:
-    _, harmed = await stage.found_two_shards_apart()
+    _, harmed = await stage.found_two_shards_apart(init=SHORT_LEASE)
     salvage = Salvage(stage)
     async with salvage.under_load():
         await back_up(stage)
@@ -227,7 +227,7 @@ async def salvage_of_three_replicas(stage: Stage) -> None:
 
 async def salvage_of_the_first_shard(stage: Stage) -> None:
     """That shard holds the tokens. The command is interrupted once the nodes have halted, and one of those restarts."""
-    harmed, healthy = await stage.found_two_shards_apart()
+    harmed, healthy = await stage.found_two_shards_apart(init=SHORT_LEASE)
     kept, revoked = await stage.make_token("read"), await stage.make_token("read")
     await stage.order("DELETE", f"/v1/tokens/{revoked['id']}")
     salvage = Salvage(stage)
@@ -252,7 +252,7 @@ async def salvage_of_the_first_shard(stage: Stage) -> None:
 
 async def salvage_in_a_handoff(stage: Stage, verb: str, harmed_prefix: str) -> None:
     """The lone shard splits, or shard 1 merges into shard 0, on slow disks. The other nodes run in short steps, and two nodes die once the moving range refuses a read."""
-    nodes = await stage.found(6, first=3)
+    nodes = await stage.found(6, first=3, init=SHORT_LEASE)
     await stage.start(*nodes[3:])
     await stage.await_nodes(6)
     if prefix := "1" * (verb == "merge"):

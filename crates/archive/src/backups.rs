@@ -19,7 +19,7 @@ use crate::{
     sealed::{self, seal},
 };
 
-const FOLDER: &str = "backups";
+pub(crate) const FOLDER: &str = "backups";
 /// The parts that are read at once to check a backup, at about 4 MB each.
 const MAX_CHECKS: usize = 8;
 
@@ -38,6 +38,7 @@ impl Archive {
     pub async fn write_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
         let (is_own, size) = tokio::join!(self.verify(), self.size_of_parts(manifest));
         is_own.and(size)?;
+        self.back_up_link(manifest.name).await?;
         let path = manifest_path(manifest.name);
         self.create_once(manifest.name, &path, seal(&path, manifest)).await
     }

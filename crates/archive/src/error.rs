@@ -73,15 +73,22 @@ pub enum Error {
     DamagedLink(Location, u64),
     #[error("the fence has been changed, but its new link could not be copied, so run the command again: {0}")]
     LinkNotCopied(Box<Error>),
-    #[error("this cluster does not wait for {0:016x}")]
-    NotAwaited(u64),
     #[error(
-        "a node of cluster {0:016x} still runs, and has just answered at its fence; stop every one, or do not declare it stopped"
+        "a move of the fence to {0} is unfinished, and the last revocations at its old place cannot be read: {2}. If that is gone for good, \
+         delete the object `{1}`, and revoke again what was revoked during the move"
     )]
-    StillRuns(u64),
+    MoveUnfinished(Location, &'static str, Box<Error>),
+    #[error(
+        "the earlier archive {1} cannot be read: {2}. The object `ancestors` at {0} names it. If it is elsewhere now, as in a replica of \
+         its bucket, edit its line there"
+    )]
+    AncestorUnread(Location, String, Box<Error>),
     #[error("the object `{1}` at {0} is damaged; delete it")]
     DamagedNote(Location, &'static str),
-    #[error("the revocations of an earlier cluster cannot be read: {0}")]
+    #[error(
+        "the revocations of an earlier cluster cannot be read: {0}. If it is gone for good, delete the line, and revoke again every token \
+         that was revoked there"
+    )]
     RevocationsUnread(Box<Error>),
     #[error(
         "this node's `--archive` is a copy, or a place that the archive has left; give it the right one, or if this is it, run \
@@ -107,7 +114,9 @@ impl Error {
             Error::Fenced(_) => "the archive is fenced",
             Error::Overwrites(_) => "the archive's store has no conditional writes",
             Error::StaleReads(_) => "the archive's store gives stale answers",
-            Error::NoArchive(_) | Error::BadLineage(..) => "an earlier cluster's archive cannot be found",
+            Error::NoArchive(_) | Error::BadLineage(..) | Error::AncestorUnread(..) => {
+                "an earlier cluster's archive cannot be found"
+            }
             Error::NameTaken(_) => "a backup has the name of another",
             Error::NoBackup(..) | Error::BadBackup(..) | Error::LacksHistory(..) => {
                 "a backup is missing, incomplete or damaged"
@@ -124,8 +133,7 @@ impl Error {
             | Error::FenceChanged(_)
             | Error::DamagedLink(..)
             | Error::LinkNotCopied(_)
-            | Error::NotAwaited(_)
-            | Error::StillRuns(_)
+            | Error::MoveUnfinished(..)
             | Error::DamagedNote(..)
             | Error::WrongSuccessor(_)
             | Error::UnfitPlace(..)

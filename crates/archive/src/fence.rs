@@ -30,7 +30,7 @@ const FOLDER: &str = "leases";
 pub struct FenceState {
     pub number: u64,
     /// Where the next link goes.
-    place: Place,
+    pub(crate) place: Place,
     /// The length of a lease that is taken now.
     pub lease: Duration,
     /// The longest lease that one of the cluster's nodes may still hold. It is longer only after `lease` has been shortened.
@@ -73,7 +73,7 @@ impl FenceState {
         }
     }
 
-    fn late(place: Place) -> FenceState {
+    pub(crate) fn late(place: Place) -> FenceState {
         FenceState { began_late: true, ..FenceState::first(place, wire::DEFAULT_LEASE, BTreeMap::new()) }
     }
 
@@ -89,14 +89,10 @@ impl FenceState {
     }
 
     /// With all of the change but its place.
-    fn changed(mut self, change: &FenceChange) -> Result<FenceState, Error> {
-        if let Some(&cluster) = change.stopped.iter().find(|cluster| !self.awaited.contains_key(cluster)) {
-            return Err(Error::NotAwaited(cluster));
-        }
-        self.awaited.retain(|cluster, _| !change.stopped.contains(cluster));
+    fn changed(mut self, change: &FenceChange) -> FenceState {
         self.lease = change.lease.unwrap_or(self.lease);
         self.longest = self.longest.max(self.lease);
-        Ok(self)
+        self
     }
 
     /// What a replacement of `cluster`, whose link this is, must wait for.
@@ -112,8 +108,6 @@ impl FenceState {
 pub struct FenceChange {
     pub lease: Option<Duration>,
     pub place: Option<Location>,
-    /// The replaced clusters of which the operator has declared that no node runs.
-    pub stopped: Vec<u64>,
 }
 
 /// The last link that was read, and a connection to the place that it names.
@@ -157,7 +151,7 @@ impl Fence {
     /// Begins the chain of a cluster that an earlier version has founded. If that restored it, it applied no revocations.
     pub async fn found_late(archive: &Archive) -> Result<(), Error> {
         archive.verify().await?;
-        archive.store_revocations(&Vec::from_iter(archive.ancestors_revocations().await?)).await?;
+        archive.inherit_revocations().await?;
         archive.create_link(&FenceState::late(archive.describe().await?)).await
     }
 
@@ -242,10 +236,9 @@ impl Fence {
         Fence { state: self.state.clone(), place: self.place.through(Store::prompt), archive: None }
     }
 
-    /// Goes on to the next link, and returns whether there is one. Unlike a [refresh](Fence::refresh), it proves no link the last.
-    pub(crate) async fn step(&mut self) -> Result<bool, Error> {
-        let Some(next) = self.place.link(self.state.number + 1).await? else { return Ok(false) };
-        self.adopt(next).await.map(|()| true)
+    /// The same, for a task that limits its own time.
+    pub fn patient(&self) -> Fence {
+        Fence { state: self.state.clone(), place: self.place.patient(), archive: None }
     }
 
     /// Keeps this link in the archive, and the archive's next one at this place. So a place that was declared gone, and is
@@ -287,15 +280,18 @@ impl Fence {
         self.state.successor.as_ref().map_or(Ok(()), |_| Err(Error::Fenced(self.place.location.clone())))
     }
 
-    /// It is safe to repeat, unless it declares a cluster stopped. It fails if the state is no longer the last link.
+    /// It is safe to repeat. It fails if the state is no longer the last link.
     pub async fn change(&mut self, change: &FenceChange) -> Result<(), Error> {
         self.check_open()?;
-        let mut next = self.state.clone().changed(change)?;
+        let (mut next, archive) = (self.state.clone().changed(change), self.archive.as_ref().unwrap_or(&self.place));
         if let Some(location) = &change.place {
-            let place = self.archive.as_ref().unwrap_or(&self.place).prepare_move(location, Some(&self.place)).await?;
-            next.place = place.describe().await?;
+            next.place = archive.prepare_move(location, Some(&self.place)).await?.describe().await?;
         }
-        self.append(next).await
+        if next.longest > self.state.longest {
+            archive.announce_lease(self.state.number + 1, next.longest).await?;
+        }
+        self.append(next).await?;
+        self.place.finish_move().await
     }
 
     /// The caller must have let the [wait](FenceState::wait) pass since it first saw this link.
@@ -319,11 +315,12 @@ impl Fence {
         }
         let copies = [place.presumed_link().await?, archive.presumed_link().await?];
         let unknown = || FenceState { number: 0, longest: *wire::LEASES.end(), ..FenceState::late(described.clone()) };
-        let last = copies.into_iter().flatten().max_by_key(|link| link.number).unwrap_or_else(unknown);
+        let last = copies.into_iter().flatten().max_by_key(|link| (link.number, link.longest)).unwrap_or_else(unknown);
         let is_halted = last.is_halted || archive.has_salvage().await?;
-        let state = FenceState { number: last.number + 1, place: described, is_halted, ..last }.changed(change)?;
+        let state = FenceState { number: last.number + 1, place: described, is_halted, ..last }.changed(change);
         let fence = Fence { state, place, archive: Some(archive.patient()) };
         fence.check_open()?;
+        archive.announce_lease(fence.state.number, fence.state.longest).await?;
         fence.place.create_link(&fence.state).await?;
         fence.spread().await.map(|()| fence)
     }
@@ -382,22 +379,6 @@ impl Archive {
         Ok(places.pop().is_some_and(|last| last.identity != own.identity) && places.contains(&own))
     }
 
-    /// What must be assumed of a fence that cannot be read: the latest sound link here, under the highest number that is taken.
-    /// A link that is lost or damaged may have given leases of any length.
-    pub async fn presumed_link(&self) -> Result<Option<FenceState>, Error> {
-        let (numbers, longest) = (self.link_numbers().await?, *wire::LEASES.end());
-        let Some(&number) = numbers.last() else { return Ok(None) };
-        for &earlier in numbers.iter().rev() {
-            match self.link(earlier).await {
-                Ok(None) | Err(Error::DamagedLink(..)) => {}
-                sound => return Ok(sound?.map(|link| FenceState { number, longest, ..link })),
-            }
-        }
-        // Nothing says that the wait for a replaced cluster has ended.
-        let awaited = BTreeMap::from_iter(self.parent().await?.map(|parent| (parent.cluster, longest)));
-        Ok(Some(FenceState { number, longest, awaited, ..FenceState::late(self.describe().await?) }))
-    }
-
     /// Makes sure that a sound and durable copy of a link is here. It fails if another link has its number.
     pub async fn keep_link(&self, link: &FenceState) -> Result<(), Error> {
         match self.link(link.number).await {
@@ -424,14 +405,13 @@ impl Archive {
         link.filter(|link| link.address() == address)
     }
 
-    async fn link_numbers(&self) -> Result<BTreeSet<u64>, Error> {
+    pub(crate) async fn link_numbers(&self) -> Result<BTreeSet<u64>, Error> {
         Ok(self.store.names(&FOLDER.into()).await?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
-    async fn link(&self, number: u64) -> Result<Option<FenceState>, Error> {
+    pub(crate) async fn link(&self, number: u64) -> Result<Option<FenceState>, Error> {
         let Some(bytes) = self.store.get_durable(&path(number)).await? else { return Ok(None) };
-        let link = serde_json::Deserializer::from_slice(&bytes).into_iter::<FenceState>().next().and_then(Result::ok);
-        let link = link.filter(|link| link.number == number && self.encode(link).as_bytes() == bytes);
+        let link = self.decode(&bytes).filter(|link| link.number == number);
         link.map(Some).ok_or_else(|| Error::DamagedLink(self.location.clone(), number))
     }
 
@@ -441,12 +421,18 @@ impl Archive {
     }
 
     /// A line of JSON, and one with the cluster's id and a checksum.
-    fn encode(&self, link: &FenceState) -> String {
+    pub(crate) fn encode(&self, link: &FenceState) -> String {
         let json = serde_json::to_string(link).expect("a fence's state could not be encoded");
         format!("{json}\n{:016x} {:08x}\n", self.cluster, crc32fast::hash(json.as_bytes()))
     }
 
-    fn parse(&self, address: &str) -> Result<Location, Error> {
+    /// None unless it is a sound link of this cluster's.
+    pub(crate) fn decode(&self, bytes: &[u8]) -> Option<FenceState> {
+        let link = serde_json::Deserializer::from_slice(bytes).into_iter::<FenceState>().next()?.ok();
+        link.filter(|link| self.encode(link).as_bytes() == bytes)
+    }
+
+    pub(crate) fn parse(&self, address: &str) -> Result<Location, Error> {
         address.parse().map_err(|_| Error::BadLineage(self.location.clone(), FOLDER))
     }
 

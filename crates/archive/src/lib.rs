@@ -18,10 +18,10 @@ mod filter;
 mod fitness;
 mod folder;
 mod gateway;
-mod holders;
 mod index;
 mod lineage;
 mod location;
+mod lost_fence;
 mod marks;
 mod missing;
 mod moves;
@@ -31,7 +31,6 @@ mod origin;
 mod pages;
 mod reader;
 mod revocations;
-mod roll_call;
 mod rules;
 mod scan;
 mod sealed;
@@ -59,9 +58,7 @@ use crate::{
     store::Store,
 };
 pub use fence::{Fence, FenceChange, FenceState};
-pub use holders::Sign;
 pub use index::VERSION;
-pub use roll_call::{Declared, Doubt};
 
 /// Holds the id of the cluster that the archive belongs to.
 const OWNER: &str = "cluster";

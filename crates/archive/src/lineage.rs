@@ -23,14 +23,12 @@ use bytes::Bytes;
 use ledger::FileId;
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Location, OWNER, environment, fence::Place, owner_in, path, store::Store};
+use crate::{Archive, Error, Location, OWNER, environment, owner_in, path, store::Store};
 
 const ANCESTORS: &str = "ancestors";
 const INHERITED_DAYS: &str = "inherited-days";
 const FENCE: &str = "fence";
 const REPLACED: &str = "leases/replaced";
-const REPLACED_ARCHIVES: &str = "leases/replaced-archives";
-const LIVE_ARCHIVE: &str = "leases/archive";
 const TRIAL: &str = "trial-write";
 /// Follows the owner's id in a fenced archive, so that the one read by which a node checks its archive shows the fence.
 pub(crate) const REPLACED_BY: &str = "replaced by ";
@@ -74,68 +72,32 @@ impl Archive {
         Archive::open_with(location, &self.variables).await.map(Some)
     }
 
-    /// Notes at a fence's place which archive its cluster's nodes write, so that a restore can tell that one from its copies.
-    pub async fn note_archive(&self, archive: &Archive) -> Result<(), Error> {
-        if self.names_archive(archive).await.unwrap_or(false) {
-            return Ok(());
+    /// Fails unless every ancestor can be read.
+    pub async fn check_ancestors(&self) -> Result<(), Error> {
+        for location in Ancestors::list(&self.store).await? {
+            self.ancestor(location).await?;
         }
-        self.write_note(LIVE_ARCHIVE, &archive.describe().await?).await
+        Ok(())
     }
 
-    async fn names_archive(&self, archive: &Archive) -> Result<bool, Error> {
-        Ok(Some(archive.describe().await?) == self.read_note(LIVE_ARCHIVE).await?)
+    pub(crate) async fn ancestor(&self, location: Location) -> Result<Archive, Error> {
+        let opened = Archive::open_with(location.clone(), &self.variables).await;
+        opened.map_err(|why| Error::AncestorUnread(self.location.clone(), location.to_string(), why.into()))
     }
 
-    /// Notes where the replaced clusters write revocations: `old`, whose fence is at `place`, and those that it has replaced.
+    /// Notes where the fences are of `old`, which is at `place`, and of the clusters that it has replaced.
     pub async fn note_replaced(&self, old: &Archive, place: Option<&Archive>) -> Result<(), Error> {
         let mut places: BTreeMap<u64, String> = old.read_note(REPLACED).await?;
-        let mut archives: BTreeMap<u64, Place> = old.read_note(REPLACED_ARCHIVES).await?;
         if let Some(place) = place {
             places.insert(old.cluster, place.location.absolute()?.to_string());
-            if place.names_archive(old).await.unwrap_or(false) {
-                archives.insert(old.cluster, old.describe().await?);
-            }
         }
-        self.write_note(REPLACED, &places).await?;
-        self.write_note(REPLACED_ARCHIVES, &archives).await?;
-        self.inherit_holders(old).await
+        self.write_note(REPLACED, &places).await
     }
 
     /// The place of a replaced cluster's fence. None if it was gone, or an earlier version made the restore.
     pub async fn replaced_fence(&self, cluster: u64) -> Result<Option<Archive>, Error> {
         let places: BTreeMap<u64, String> = self.read_note(REPLACED).await?;
-        self.connect_to(cluster, places.get(&cluster))
-    }
-
-    /// The same, but it fails if a copy is there: one from before the restore is open, and a later one is known by its mark.
-    pub(crate) async fn closed_fence(&self, cluster: u64) -> Result<Option<Archive>, Error> {
-        let Some(place) = self.replaced_fence(cluster).await? else { return Ok(None) };
-        let is_closed = match place.verify().await {
-            Err(Error::Fenced(_)) => true,
-            Err(error) => return Err(error),
-            // A restore that failed half way may have written only the link.
-            Ok(()) => place.latest_link().await?.is_some_and(|link| link.successor.is_some()),
-        };
-        if !is_closed || place.store.is_original().await? == Some(false) {
-            return Err(Error::CopiedFence(place.location.clone(), place.location.to_string()));
-        }
-        Ok(Some(place))
-    }
-
-    /// The archive that a replaced cluster's nodes write. None if the restore, or this machine, may have only a copy of it.
-    pub(crate) async fn replaced_archive(&self, cluster: u64) -> Result<Option<Archive>, Error> {
-        let noted = self.read_note::<BTreeMap<u64, Place>>(REPLACED_ARCHIVES).await?.remove(&cluster);
-        let Some(archive) = self.connect_to(cluster, noted.as_ref().map(|it| &it.address))? else { return Ok(None) };
-        let is_same = match archive.location {
-            // Fencing it has changed the inode that was noted.
-            Location::Folder(_) => archive.store.is_original().await? == Some(true),
-            Location::Bucket { .. } => Some(archive.describe().await?) == noted,
-        };
-        Ok((is_same && matches!(archive.verify().await, Err(Error::Fenced(_)))).then_some(archive))
-    }
-
-    fn connect_to(&self, cluster: u64, address: Option<&String>) -> Result<Option<Archive>, Error> {
-        let place = address.and_then(|address| address.parse().ok());
+        let place = places.get(&cluster).and_then(|address| address.parse().ok());
         place.map(|place| Archive::connect(place, cluster, self.variables.clone())).transpose()
     }
 

@@ -9,6 +9,8 @@ use crate::{Archive, Error, Fence, HISTORY, Location, vacancy::is_same};
 /// Both are beside the links, which every node may read.
 const OWN: &str = "leases/generation";
 const LATEST: &str = "leases/latest-generation";
+/// The place that the fence has come from, until its last revocations have been copied.
+const MOVING_FROM: &str = "leases/moving-from";
 /// Nodes give it to an archive that has none, which tells that from the copies that were made under an earlier version.
 const FIRST: u64 = 1;
 
@@ -46,21 +48,36 @@ impl Archive {
         let place = self.claim_other(location).await?;
         self.adopt_copy().await?;
         place.take_revocations(self).await?;
-        place.take_holders(self).await?;
         place.adopt_copy().await?;
         let own = self.generation(OWN).await?;
         let mut latest = own.max(FIRST).max(place.generation(LATEST).await?);
         let mut is_copy = place.is_an_archive().await? && place.generation(OWN).await? >= own;
         if let Some(present) = present {
+            present.finish_move().await?;
             place.take_revocations(present).await?;
-            place.take_holders(present).await?;
             latest = latest.max(present.generation(LATEST).await?);
             is_copy &= present.describe().await? != place.describe().await?;
         }
+        let from = present.filter(|present| !is_same(&present.location, location));
+        let from = from.map(|from| from.location.absolute()).transpose()?;
+        place.write_note(MOVING_FROM, &from.map(|from| from.to_string())).await?;
         for (keeper, name) in [(if is_copy { &place } else { self }, OWN), (&place, LATEST)] {
             keeper.write_note(name, &(latest + 1)).await?;
         }
         Ok(place)
+    }
+
+    /// Nodes keep revocations at the old place until the link that leads here exists, so those are copied once more after that.
+    /// The command may have stopped in between, so whoever needs them all calls this.
+    pub async fn finish_move(&self) -> Result<(), Error> {
+        let Some(from) = self.read_note::<Option<String>>(MOVING_FROM).await? else { return Ok(()) };
+        let take = async {
+            let from = self.other(self.parse(&from)?).await?;
+            from.check_owner().await?;
+            self.take_revocations(&from).await
+        };
+        take.await.map_err(|why| Error::MoveUnfinished(self.location.clone(), MOVING_FROM, why.into()))?;
+        self.write_note(MOVING_FROM, &None::<String>).await
     }
 
     /// Whether it is more than a fence's place.

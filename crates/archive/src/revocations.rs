@@ -1,10 +1,11 @@
 //! The revoked tokens: empty objects under `revoked/`, each named for a token's fingerprint. A backup has the tokens as they
 //! were at its cut, and these keep a restore, or an old copy of a node's folder, from bringing back one that was revoked later.
 //!
-//! **Invariant:** an archive never loses its way to a revocation. Readers follow every link, to ancestors and along fences, and
-//! a fence is changed only once its own archive holds all the revocations that it led to. No link leads to a rehearsal.
-//! A copy of the archive lacks the later ones. So they are kept at the fence's place too, where every replacement goes:
-//! when it closes the fence, and again when the old leases have ended.
+//! **Invariant:** a revocation is confirmed only once it has been stored at the fence's place, and the fence has *then* been found
+//! open. A restore closes the fence, and *then* lists that place. So it sees every revocation that is ever confirmed.
+//!
+//! And an archive never loses its way to one. A restored cluster has all that its ancestors had before it gives a lease, and a
+//! fence is changed only once its own archive holds all the revocations that it led to. No link leads to a rehearsal.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -14,17 +15,54 @@ use object_store::path::Path;
 use tokio::time::timeout;
 use wire::Fingerprint;
 
-use crate::{Archive, Declared, Error, Fence, Location, lineage::Ancestors};
+use crate::{Archive, Error, Fence, Location, lineage::Ancestors};
 
 const FOLDER: &str = "revoked";
-/// An earlier archive may be gone for good, and must not use up the time of a node's look at its fence.
+/// Says that the revocations here include those of every ancestor. It is beside the links, where every node may write.
+const INHERITED: &str = "leases/revocations-inherited";
+/// An earlier place may be gone for good, and must not use up the time of a node's look at its fence.
 const LINEAGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The place of a replaced cluster's fence may be in a region that answers nothing.
-const PLACE_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Fence {
+    /// Stores these, and gives all those that any restore is now sure to see. It fails if the fence is closed.
+    pub async fn keep_revocations(&mut self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
+        loop {
+            let (place, link) = (self.place(), self.state().number);
+            let stored = async {
+                place.store_revocations(revoked).await?;
+                // A restore goes by a listing, which a gateway that has swallowed a write cannot fake.
+                let listed = place.own_revocations().await?;
+                place.store.sync(&FOLDER.into()).await.map(|()| listed)
+            };
+            let stored = stored.await;
+            self.refresh().await?;
+            self.check_open()?;
+            // Otherwise the fence may have moved.
+            if self.state().number == link {
+                return stored;
+            }
+        }
+    }
+
+    /// Gives the place what the replaced clusters have revoked since the restore, as far as that can be read. Only nodes of format
+    /// 5's program confirm such a revocation, but any may have told an operator that it is in force.
+    pub async fn take_late_revocations(&self, archive: &Archive) -> Result<(), Error> {
+        let (mut at_fences, mut in_archives) = (BTreeSet::new(), BTreeSet::new());
+        let read_fences = async {
+            for &replaced in self.state().awaited.keys() {
+                if let Ok(Some(place)) = archive.replaced_fence(replaced).await {
+                    at_fences.extend(place.own_revocations().await.unwrap_or_default());
+                }
+            }
+        };
+        let read_archives = archive.gather_revocations(&mut in_archives);
+        _ = timeout(LINEAGE_TIMEOUT, async { tokio::join!(read_fences, read_archives) }).await;
+        self.place().store_revocations(&Vec::from_iter(&at_fences | &in_archives)).await.map(drop)
+    }
+}
 
 impl Archive {
-    /// Stores those that the archive does not have yet, and returns those that it had. A fenced archive takes them too, since its
-    /// nodes confirm revocations until they have seen that.
+    /// Stores those that the archive does not have yet, and returns those that it had. A fenced archive takes them too.
     pub async fn write_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
         self.check_owner().await?;
         self.add_revocations(revoked, async |path| self.store.create(&path, Bytes::new()).await.map(drop)).await
@@ -43,51 +81,51 @@ impl Archive {
         Ok(())
     }
 
-    /// Stores here, and at the place of this archive's `fence`, what a replaced cluster has revoked since the restore. Every end of a
-    /// wait needs that.
-    pub async fn take_late_revocations(&self, replaced: u64, fence: Option<&Fence>) -> Result<(), Error> {
-        let take = async {
-            let at_fence = async { revocations_at(self.closed_fence(replaced).await?).await };
-            let in_archive = async { revocations_at(self.replaced_archive(replaced).await?).await };
-            let mut revoked = match timeout(LINEAGE_TIMEOUT, in_archive).await {
-                // Nodes write there first, so the new ones need no right to read the old fence.
-                Ok(Ok(Some(revoked))) => match timeout(LINEAGE_TIMEOUT, at_fence).await {
-                    Ok(Ok(Some(mirrored))) => &revoked | &mirrored,
-                    _ => revoked,
-                },
-                _ => at_fence.await?.unwrap_or_default(),
-            };
-            // The old nodes may have reached their archive, and not their fence.
-            _ = timeout(LINEAGE_TIMEOUT, self.gather_revocations(&mut revoked)).await;
-            self.store_revocations(&Vec::from_iter(revoked)).await?;
-            fence.map_or(self, Fence::place).take_revocations(self).await
+    /// Whether this place has been given the revocations of every ancestor.
+    pub async fn has_inherited(&self) -> Result<bool, Error> {
+        self.read_note(INHERITED).await
+    }
+
+    /// `revoked` must include those of every ancestor.
+    pub async fn inherit(&self, revoked: &BTreeSet<Fingerprint>) -> Result<(), Error> {
+        self.store_revocations(&Vec::from_iter(revoked.iter().copied())).await?;
+        self.write_note(INHERITED, &true).await
+    }
+
+    /// For a cluster that an earlier version has restored.
+    pub async fn inherit_revocations(&self) -> Result<(), Error> {
+        self.check_owner().await?;
+        self.inherit(&self.ancestors_revocations().await?).await
+    }
+
+    /// What this archive may have missed. It fails unless it can read each ancestor up to one that has missed nothing.
+    async fn ancestors_revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
+        let read = async {
+            let mut revoked = BTreeSet::new();
+            if !self.has_missed_none().await? {
+                for location in Ancestors::list(&self.store).await? {
+                    let ancestor = self.ancestor(location).await?;
+                    revoked.extend(ancestor.own_revocations().await?);
+                    if ancestor.has_missed_none().await? {
+                        break;
+                    }
+                }
+                // An ancestor's fence may lead to a restore that was abandoned and deleted.
+                _ = timeout(LINEAGE_TIMEOUT, self.gather_revocations(&mut revoked)).await;
+            }
+            Ok(revoked)
         };
-        take.await.map_err(|why| Error::RevocationsUnread(why.into()))
+        read.await.map_err(|why: Error| Error::RevocationsUnread(why.into()))
     }
 
-    /// The same, for a wait that an operator ends. A cluster that is declared destroyed need not be read, and the reason is then given.
-    pub async fn take_last_revocations(
-        &self,
-        (cluster, word): (u64, Declared),
-        fence: Option<&Fence>,
-    ) -> Result<Option<Error>, Error> {
-        let taken = timeout(PLACE_TIMEOUT, self.take_late_revocations(cluster, fence)).await;
-        match taken.unwrap_or(Err(Error::TimedOut(PLACE_TIMEOUT))) {
-            Err(why) if word == Declared::Destroyed => Ok(Some(why)),
-            taken => taken.map(|()| None),
-        }
-    }
-
-    /// What this archive leads to. It fails unless every ancestor can be read.
-    pub async fn ancestors_revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
-        let mut revoked = BTreeSet::new();
-        for location in Ancestors::list(&self.store).await? {
-            let read = async { Archive::open_with(location, &self.variables).await?.own_revocations().await };
-            revoked.extend(read.await.map_err(|why| Error::RevocationsUnread(why.into()))?);
-        }
-        // An ancestor's fence may lead to a restore that was abandoned and deleted.
-        _ = self.gather_revocations(&mut revoked).await;
-        Ok(revoked)
+    /// A restore that founded a fence has applied all that its own source had, but before format 6 it could pass over an older archive.
+    async fn has_missed_none(&self) -> Result<bool, Error> {
+        Ok(self.has_inherited().await?
+            || match Ancestors::list(&self.store).await?.len() {
+                0 => true,
+                1 => self.presumed_link().await?.is_some_and(|link| !link.began_late),
+                _ => false,
+            })
     }
 
     pub(crate) async fn check_owner(&self) -> Result<(), Error> {
@@ -96,7 +134,12 @@ impl Archive {
 
     /// Stores here all that another place of this cluster has.
     pub async fn take_revocations(&self, other: &Archive) -> Result<(), Error> {
-        self.store_revocations(&Vec::from_iter(other.own_revocations().await?)).await.map(drop)
+        let has_inherited = other.has_inherited().await?;
+        let revoked = other.own_revocations().await?;
+        if has_inherited && !self.has_inherited().await? {
+            return self.inherit(&revoked).await;
+        }
+        self.store_revocations(&Vec::from_iter(revoked)).await.map(drop)
     }
 
     /// A restore does this in archives that are fenced, and in copies, which refuse a node's way of writing.
@@ -120,9 +163,9 @@ impl Archive {
     }
 
     /// What a restore from this archive must revoke. It fails if a fence leads to no archive, as that may only be unmounted.
-    /// It does without an ancestor that cannot be read, which the new cluster's nodes go on asking.
+    /// It also fails without an ancestor whose revocations this archive may have missed.
     pub async fn revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
-        let mut revoked = BTreeSet::new();
+        let mut revoked = self.ancestors_revocations().await?;
         self.gather_along_fences(&mut revoked).await?;
         _ = self.gather_revocations(&mut revoked).await;
         Ok(revoked)
@@ -168,10 +211,4 @@ impl Archive {
         let names = self.store.names(&FOLDER.into()).await?;
         Ok(names.iter().filter_map(|name| FromHex::from_hex(name).ok()).map(Fingerprint).collect())
     }
-}
-
-async fn revocations_at(place: Option<Archive>) -> Result<Option<BTreeSet<Fingerprint>>, Error> {
-    let Some(place) = place else { return Ok(None) };
-    place.check_owner().await?;
-    place.own_revocations().await.map(Some)
 }

@@ -176,6 +176,8 @@ pub enum ArchiveTask {
     FindBackup(Timestamp),
     /// Notes that the tokens with these fingerprints are revoked, and finds which others are.
     WriteRevocations(Vec<Fingerprint>),
+    /// Stores these revocations at the fence's place, lists that, and then finds the fence open.
+    KeepAtFence(Vec<Fingerprint>),
     /// Reads parts of files, for the search with this query.
     Read {
         query: Query,
@@ -230,6 +232,8 @@ pub enum ArchiveResult {
     BackupFound(Result<Option<(BackupName, wire::Format)>, String>),
     /// With those that the archive had before.
     RevocationsWritten(Result<BTreeSet<Fingerprint>, String>),
+    /// All the revocations that were listed there. None if the fence is away, or closed.
+    KeptAtFence(Option<BTreeSet<Fingerprint>>),
     /// An excerpt for each part, in order. None if any of them could not be read.
     Read(Query, Option<Vec<Excerpt>>),
     /// None if any file could not be read.

@@ -5,18 +5,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use archive::{Archive, Declared, Error, Fence, FenceChange, Location};
+use anyhow::{Context, Result, ensure};
+use archive::{Archive, Error, Fence, FenceChange, Location};
 use humantime::format_duration;
-use wire::ClusterId;
 
-use crate::{serve::cluster_id, typed};
+use crate::typed;
 
 const ADVICE: &str = "the fence cannot be used. If its place is gone for good, and no restore has replaced this cluster, give \
                       --move-to PLACE --old-place-gone";
-
-pub const TO_END_A_WAIT: &str = "To end the wait early, stop every old node and run `pennyrail fence --stopped ID` where their \
-                                 ports can be reached, or delete their machines and give it --destroyed ID.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,19 +31,6 @@ pub struct Args {
     /// Declare that nobody can reach the fence's present place any more, and that no restore has replaced this cluster
     #[arg(long, requires = "move_to")]
     old_place_gone: bool,
-    /// Declare that no node of these replaced clusters runs, or will, so that this one need not wait for their leases
-    #[arg(long, value_name = "CLUSTER_ID", value_delimiter = ',', value_parser = cluster_id)]
-    stopped: Vec<ClusterId>,
-    // This ends a wait for machines, or a fence's place, that will never answer. It is off because those that are only cut off
-    // look the same, and can spend until their leases end. See journal/decisions/checking-declarations.md.
-    /// The same, for clusters whose machines or fence have been deleted, and so cannot show that
-    #[arg(long, value_name = "CLUSTER_ID", value_delimiter = ',', value_parser = cluster_id)]
-    destroyed: Vec<ClusterId>,
-    // This ends a wait that a stranger at an old address would draw out. It is off because a paused node looks the same. Give it once
-    // you have seen what listens there. See journal/decisions/checking-declarations.md.
-    /// Declare that other programs have taken these addresses of the old nodes
-    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', value_parser = typed::word)]
-    reused: Vec<String>,
 }
 
 impl Args {
@@ -60,42 +43,26 @@ impl Args {
     }
 
     async fn change(&self, archive: &Archive) -> Result<Fence> {
-        let stopped = self.stopped.iter().chain(&self.destroyed).map(|cluster| cluster.0).collect();
-        let change = FenceChange { lease: self.lease, place: self.move_to.clone(), stopped };
+        let change = FenceChange { lease: self.lease, place: self.move_to.clone() };
         let mut fence = match Fence::find_original(archive).await {
             // A place that refuses these keys is not gone.
             Err(error @ Error::Denied(_)) if !self.old_place_gone => return Err(error.into()),
             Err(error @ Error::Fenced(_)) => return Err(error.into()),
             // The operator's word is taken only if the place cannot speak for itself.
-            Err(_) if self.old_place_gone => {
-                ensure!(
-                    change.stopped.is_empty(),
-                    "move the fence first, and then declare a cluster stopped or destroyed"
-                );
-                return Ok(Fence::recreate(archive, &change).await?);
-            }
+            Err(_) if self.old_place_gone => return Ok(Fence::recreate(archive, &change).await?),
             found => found.context(ADVICE)?,
         };
         if change != FenceChange::default() {
-            self.check_words(archive, &fence).await?;
+            let longest = fence.state().longest;
             fence.change(&change).await?;
-        }
-        Ok(fence)
-    }
-
-    /// Fails unless the wait for the declared clusters may end.
-    async fn check_words(&self, archive: &Archive, fence: &Fence) -> Result<()> {
-        let awaited = fence.state().awaited.keys();
-        let words = awaited.filter_map(|&cluster| Declared::of(cluster, &self.stopped, &self.destroyed));
-        if let Some(doubt) = archive.check_stopped(Some(fence), words.clone(), &self.reused).await?.first() {
-            bail!("{doubt}. {TO_END_A_WAIT}");
-        }
-        for word in words {
-            if let Some(why) = archive.take_last_revocations(word, Some(fence)).await? {
-                writeln!(stdout(), "Revoke again any token that was revoked since the restore: {why}")?;
+            if fence.state().longest > longest {
+                writeln!(
+                    stdout(),
+                    "Bring every copy of the archive up to date, so that it knows of the longer lease."
+                )?;
             }
         }
-        Ok(())
+        Ok(fence)
     }
 }
 
@@ -109,6 +76,10 @@ fn describe(cluster: u64, fence: &Fence) -> String {
     lines.extend(state.is_halted.then(|| "It gives no more leases, since a salvage has ended the cluster.".into()));
     let (lease, wait) = (format_duration(state.lease), format_duration(wire::time_to_outlast(state.longest)));
     lines.push(format!("A lease lasts {lease}. A replacement would wait {wait}."));
+    if state.longest > state.lease {
+        let shorter = format_duration(wire::time_to_outlast(state.lease));
+        lines.push(format!("That falls to {shorter} once a node has run for so long."));
+    }
     lines
         .extend(state.awaited.keys().map(|old| format!("It gives none until those of cluster {old:016x} have ended.")));
     lines.join("\n")

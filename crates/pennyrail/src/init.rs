@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use archive::{Archive, Location};
-use server::{
-    DataFolder, FencePlan,
-    restore::{Successor, Wait},
-};
+use server::{DataFolder, FencePlan, restore::Successor};
 use wire::{BackupName, ClusterId, Policy};
 
 use crate::{
@@ -49,19 +46,13 @@ pub struct Args {
     /// Make the restored cluster the live ledger, and fence this one for good. The new one serves once the old one's leases have ended
     #[arg(long, value_name = "CLUSTER_ID", requires = "restore", value_parser = cluster_id)]
     replace: Option<ClusterId>,
-    // This saves the wait for the old nodes' leases, which is 16.5 minutes by default. It is off because no roll call finds
-    // a node that is paused or cut off, which can spend until its lease ends. Give it once you have stopped every one yourself. See
-    // journal/decisions/fence-lease.md.
-    /// Declare that no node of these clusters runs, or will, so that the new one need not wait for their leases
+    // This lets a cluster be replaced whose nodes take no leases. It is off because nothing can stop one of those that still runs. Give
+    // it once you have stopped every one yourself. See journal/decisions/always-wait.md.
+    /// Declare that no node of these clusters runs, or will. Only one from before leases needs it, and it shortens no wait
     #[arg(long, value_name = "CLUSTER_ID", requires = "replace", value_delimiter = ',', value_parser = cluster_id)]
     stopped: Vec<ClusterId>,
-    // This lets a restore go on whose old fence is lost. It is off because an old cluster that does return is then a second
-    // live ledger, for good. Give it only once its machines or disks are deleted. See journal/decisions/fence-lease.md.
-    /// Declare that no node of these clusters can ever run again, which a restore needs if their fence is lost
-    #[arg(long, value_name = "CLUSTER_ID", requires = "replace", value_delimiter = ',', value_parser = cluster_id)]
-    destroyed: Vec<ClusterId>,
-    // This lets a ledger be restored that has no fence left. It is off because only the fence keeps restores from two copies of
-    // an archive from both serving. Give it only once the fence's place is deleted. See
+    // This lets a ledger be restored that has no fence left. It is off because only the fence stops the old nodes, and keeps restores
+    // from two copies of an archive from both serving. Give it only once the fence's place is deleted. See
     // journal/bugs/301-two-restores-leave-two-ledgers.md.
     /// Declare that the old fence is gone for good or never existed, and that no other restore has replaced its cluster
     #[arg(long, requires = "replace")]
@@ -85,7 +76,7 @@ impl Args {
         }
         let folder = self.node.lock()?;
         let places = (self.node.archive(), &self.node.fence, self.lease);
-        let wishes = format!("{:?}", (places, self.source.get(), self.replace, &self.stopped, &self.destroyed));
+        let wishes = format!("{:?}", (places, self.source.get(), self.replace));
         match self.cluster {
             Some(cluster) => self.found(&folder, &config, cluster),
             None => folder.found_with(&config.addr, &wishes, |cluster| self.found(&folder, &config, cluster)),
@@ -106,7 +97,6 @@ impl Args {
                 nodes: self.nodes,
                 replaces: self.replace,
                 stopped: &self.stopped,
-                destroyed: &self.destroyed,
                 without_fence: self.without_fence,
             };
             tokio::runtime::Runtime::new()?.block_on(self.restore(successor, name, from))?;
@@ -127,8 +117,8 @@ impl Args {
         let source = Archive::open(from.clone()).await?;
         let mut backup = restore::audit(&source, name).await?;
         if !self.source.skip_history_check {
+            source.check_ancestors().await.map_err(|why| anyhow!("{why}. If it is lost, give --skip-history-check"))?;
             crate::backups::check_before_restore(&source, &backup).await?;
-            source.ancestors_revocations().await.context("--skip-history-check would restore it anyway")?;
         }
         println!("{}", restore::summary(&backup));
         backup.manifest.policy.autoscale &= !self.no_autoscale;
@@ -137,14 +127,8 @@ impl Args {
         println!("Copies of each shard: {replicas}. The cluster serves once it has nodes on that many machines.");
         self.nodes.inspect(|nodes| println!("No shard is loaded until {nodes} nodes have joined."));
         let is_salvaged = source.is_salvaged(name).await?;
-        let Wait { length: wait, doubts } = successor.found(&source, backup).await?;
-        doubts.iter().for_each(|doubt| {
-            println!("The old leases are waited for, since {doubt}. {}", crate::fence::TO_END_A_WAIT)
-        });
+        let wait = successor.found(&source, backup).await?;
         match self.replace {
-            Some(old) if self.destroyed.contains(&old) && wait.is_zero() => {
-                println!("No node of cluster {:016x} may ever run again.", old.0)
-            }
             Some(old) if wait.is_zero() => {
                 println!("Cluster {:016x} is fenced. Make sure that none of its nodes still runs.", old.0)
             }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Declared, Doubt, Error, Fence, FenceState};
+use archive::{Archive, Error, Fence, FenceState};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{GroupId, HashSecret, Key, Link, Outline, Provenance, Remnant, RemnantReader, Restored, Shard, Total};
 use node::Config;
@@ -61,21 +61,12 @@ pub struct Successor<'a> {
     pub nodes: Option<u32>,
     /// The cluster that holds the ledger now, and is to stop. With none, this is a rehearsal.
     pub replaces: Option<ClusterId>,
-    /// The clusters of which the operator has declared that no node runs, or will. Their leases are not waited for.
+    /// The clusters of which the operator has declared that no node runs, or will. Only one from before leases needs that, and it
+    /// shortens no wait.
     pub stopped: &'a [ClusterId],
-    /// The same, for clusters none of whose nodes can ever run again.
-    pub destroyed: &'a [ClusterId],
     /// The operator's word that the replaced cluster's fence is gone for good, or never existed, and that no restore from
     /// another copy of its archive has replaced it.
     pub without_fence: bool,
-}
-
-/// How long a new cluster's nodes wait for the leases of those that it replaces.
-#[derive(Default)]
-pub struct Wait {
-    pub length: Duration,
-    /// Why declarations have not shortened it.
-    pub doubts: Vec<Doubt>,
 }
 
 /// The cluster that a restore replaces.
@@ -156,8 +147,8 @@ fn damaged(name: BackupName, why: &str) -> Error {
 
 impl Successor<'_> {
     /// Makes an unused folder the first node of a new cluster that will load the backup. Nothing is served
-    /// until [`serve`](crate::serve).
-    pub async fn found(&self, source: &Archive, backup: AuditedBackup) -> Result<Wait> {
+    /// until [`serve`](crate::serve). Returns how long the new nodes wait for the leases of the old ones.
+    pub async fn found(&self, source: &Archive, backup: AuditedBackup) -> Result<Duration> {
         let AuditedBackup { mut manifest, outlines, links, .. } = backup;
         let disk = self.folder.disk(&self.config.addr);
         disk.check_foundable().with_context(|| self.folder.unusable())?;
@@ -170,7 +161,7 @@ impl Successor<'_> {
                 _ = timeout(REHEARSAL_FENCE_TIMEOUT, source.gather_at_fence(&mut revoked)).await;
                 manifest.policy.backup_every = None;
                 self.found_archive(source, None, BTreeMap::new()).await?;
-                (Origin::Rehearsal(manifest.name), Wait::default())
+                (Origin::Rehearsal(manifest.name), Duration::ZERO)
             }
         };
         let found_folder = async {
@@ -179,9 +170,12 @@ impl Successor<'_> {
                 // The new cluster reads its backup and its history there, and it may have been copied a moment ago.
                 // An earlier cluster's copy keeps its mark, or it could pass for that one's fence at the end of the wait.
                 if source.cluster() == replaced { source.adopt_copy().await } else { source.sync_copy().await }?;
-                // Any that come later are read when the wait for the old leases ends.
+                // The fence is closed, so none that comes later is confirmed.
                 revoked.extend(source.revocations().await?);
             }
+            let archive = self.archive.connect(self.cluster)?;
+            archive.inherit(&revoked).await?;
+            archive.mirror_revocations().await?;
             revoke(&mut manifest.tokens, revoked);
             let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
             let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
@@ -192,31 +186,34 @@ impl Successor<'_> {
     }
 
     /// Founds the new archive, and fences `cluster`. Returns the wait for its leases.
-    async fn replace(&self, source: &Archive, manifest: &Manifest, cluster: ClusterId) -> Result<Wait> {
+    async fn replace(&self, source: &Archive, manifest: &Manifest, cluster: ClusterId) -> Result<Duration> {
         let holder = holder(source).await?;
         if holder.0.cluster() == self.cluster.0 {
             // An earlier attempt of this restore has got that far.
-            return Ok(Wait { length: holder.1?.state().wait().unwrap_or_default(), doubts: Vec::new() });
+            return Ok(holder.1?.state().wait().unwrap_or_default());
         }
         let Replaced { archive: old, fence, state } = self.replaceable(source, holder, manifest, cluster).await?;
         let mut awaited = state.as_ref().map_or_else(BTreeMap::new, |state| state.leases(cluster.0));
         old.check_fenceable().await?;
         // Of two restores at once, only a conditional write there refuses one.
         fence.as_ref().map_or(&old, Fence::place).check_store().await?;
-        let words = awaited.keys().filter_map(|&cluster| Declared::of(cluster, self.stopped, self.destroyed));
-        let doubts = old.check_stopped(fence.as_ref(), words.clone(), &[]).await?;
-        for earlier in words.filter(|word| word.0 != cluster.0) {
-            old.take_last_revocations(earlier, None).await?;
+        match &fence {
+            Some(fence) => fence.place().finish_move().await?,
+            None => {
+                // With no link at all, leases of any length may run, unless the cluster is older than they are.
+                let unknown = Some(*wire::LEASES.end()).filter(|_| state.is_none() && manifest.format >= Format::V4);
+                // A copy of the archive may be older than the last lengthening, of which only the operator then knows.
+                if let Some(longest) = awaited.get(&cluster.0).copied().or(unknown) {
+                    awaited.insert(cluster.0, longest.max(self.fence.lease.unwrap_or_default()));
+                }
+            }
         }
-        awaited.retain(|&it, _| !self.has_stopped(ClusterId(it)) || doubts.iter().any(|doubt| doubt.cluster == it));
-        let wait = Wait { length: wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default()), doubts };
+        let wait = wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default());
 
         let archive = self.found_archive(source, state.map(|state| state.lease), awaited).await?;
         let take_over = async {
             archive.note_replaced(&old, fence.as_ref().map(Fence::place)).await?;
             if let Some(mut fence) = fence {
-                // It is the original, but its mark may be missing or stale, and the end of the wait goes by that.
-                fence.place().adopt_copy().await?;
                 fence.close(&archive).await?;
                 old.take_revocations(fence.place()).await?;
             }
@@ -247,10 +244,6 @@ impl Successor<'_> {
         format!("the restore has failed half way{}. Mend the cause, and run it again", fenced.unwrap_or_default())
     }
 
-    fn has_stopped(&self, cluster: ClusterId) -> bool {
-        self.stopped.contains(&cluster) || self.destroyed.contains(&cluster)
-    }
-
     /// Fails unless `cluster` is the one that holds the backup's ledger now, and something will keep it from spending.
     async fn replaceable(
         &self,
@@ -271,7 +264,7 @@ impl Successor<'_> {
         );
         let holds_leases = manifest.format >= Format::V4;
         ensure!(
-            holds_leases || self.has_stopped(cluster),
+            holds_leases || self.stopped.contains(&cluster),
             "backup {name} is of format {}, so the nodes of cluster {id} may hold no lease, and no wait is sure to stop them. \
              Stop each for good, and give --stopped {id}",
             manifest.format
@@ -279,7 +272,7 @@ impl Successor<'_> {
         // The backup's format says nothing of a later cluster.
         let began_late = cluster.0 != source.cluster() && fence.as_ref().is_ok_and(|it| it.state().began_late);
         ensure!(
-            !began_late || self.has_stopped(cluster),
+            !began_late || self.stopped.contains(&cluster),
             "cluster {id} was founded by an earlier version, so its nodes may hold no lease. Stop each for good, and give \
              --stopped {id}"
         );
@@ -287,17 +280,12 @@ impl Successor<'_> {
             Ok(fence) => return Ok(Replaced { archive, state: Some(fence.state().clone()), fence: Some(fence) }),
             Err(why) => why,
         };
-        ensure!(
-            self.destroyed.contains(&cluster) || !holds_leases && matches!(why, Error::NoFence(_)),
-            "the fence that cluster {id} reads cannot be closed, so its nodes could spend the same balances again. If none of \
-             them can ever run again, give --destroyed {id}: {why}"
-        );
-        // The fence is all that restores from different copies of an archive have in common.
+        // The fence is all that the old nodes, and restores from different copies of an archive, have in common.
         ensure!(
             self.without_fence,
-            "the fence of cluster {id} cannot be closed, so a restore from another copy of its archive could make a second \
-             live ledger. If the fence can come back, wait for it. If it is gone for good or never existed, and no other \
-             restore has replaced this cluster, give --without-fence: {why}"
+            "the fence of cluster {id} cannot be closed, so its nodes, or a restore from another copy of its archive, could make a \
+             second live ledger. If the fence can come back, wait for it. If no node can ever reach it again, and no other restore has \
+             replaced this cluster, give --without-fence: {why}"
         );
         Ok(Replaced { state: archive.presumed_link().await?, archive, fence: None })
     }

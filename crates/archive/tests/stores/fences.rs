@@ -148,7 +148,49 @@ async fn a_fence_that_is_made_anew_withholds_leases_only_for_those_of_the_replac
     let mut fence = apart.lose_and_recreate().await;
     assert_eq!(fence.state().wait(), Some(Duration::from_secs(11)));
     fence.end_wait().await.unwrap();
-    assert_eq!(fence.state().leases(CLUSTER), [(CLUSTER, *wire::LEASES.end())].into());
+    assert_eq!(fence.state().leases(CLUSTER), [(CLUSTER, LEASE)].into());
+}
+
+#[tokio::test]
+async fn a_fence_that_is_made_anew_allows_for_a_longer_lease_whose_link_never_reached_the_archive() {
+    let mut apart = Apart::awaiting(&[]).await;
+    apart.fence.change(&lasting(2 * LEASE)).await.unwrap();
+    fs::remove_file(apart.path("archive/leases/2")).unwrap();
+    assert_eq!(apart.lose_and_recreate().await.state().longest, 2 * LEASE);
+}
+
+#[tokio::test]
+async fn a_lease_is_not_lengthened_while_the_archive_is_away() {
+    let mut apart = Apart::awaiting(&[]).await;
+    fs::rename(apart.path("archive"), apart.path("away")).unwrap();
+    assert!(apart.fence.change(&lasting(2 * LEASE)).await.is_err());
+    apart.fence.refresh().await.unwrap();
+    assert_eq!(apart.fence.state().lease, LEASE);
+}
+
+const STOLEN: wire::Fingerprint = wire::Fingerprint([7; 32]);
+
+#[tokio::test]
+async fn a_revocation_follows_the_fence_through_a_move_and_is_not_kept_once_that_is_closed() {
+    let mut apart = Apart::awaiting(&[]).await;
+    let mut node = apart.fence.patient();
+    apart.fence.change(&moving(Location::Folder(apart.path("new")))).await.unwrap();
+    assert_eq!(node.keep_revocations(&[STOLEN]).await.unwrap(), [STOLEN].into());
+    assert_eq!(apart.fence.place().own_revocations().await.unwrap(), [STOLEN].into());
+    apart.fence.close(&in_folder(&apart.path("successor"), CLUSTER + 1)).await.unwrap();
+    assert!(matches!(node.keep_revocations(&[STOLEN]).await, Err(Error::Fenced(_))));
+}
+
+/// The first attempt of the move has copied the revocations, and has stopped just after its link.
+#[tokio::test]
+async fn a_revocation_that_was_kept_during_a_move_reaches_the_new_place() {
+    let mut apart = Apart::awaiting(&[]).await;
+    let (old, new) = (apart.fence.place().patient(), Location::Folder(apart.path("new")));
+    fs::create_dir(apart.path("archive/leases/2")).unwrap();
+    assert!(matches!(apart.fence.change(&moving(new)).await, Err(Error::LinkNotCopied(_))));
+    old.write_revocations(&[STOLEN]).await.unwrap();
+    apart.fence.place().finish_move().await.unwrap();
+    assert_eq!(apart.fence.place().own_revocations().await.unwrap(), [STOLEN].into());
 }
 
 #[tokio::test]
@@ -194,7 +236,7 @@ async fn a_change_with_a_wrong_place_changes_nothing() {
     let mut apart = Apart::awaiting(&[(9, LEASE)]).await;
     in_folder(&apart.path("taken"), CLUSTER + 1).claim().await.unwrap();
     let (before, place) = (apart.fence.state().clone(), Some(Location::Folder(apart.path("taken"))));
-    assert!(apart.fence.change(&FenceChange { lease: Some(2 * LEASE), place, stopped: vec![9] }).await.is_err());
+    assert!(apart.fence.change(&FenceChange { lease: Some(2 * LEASE), place }).await.is_err());
     assert_eq!(*Fence::find(&apart.archive).await.unwrap().state(), before);
 }
 

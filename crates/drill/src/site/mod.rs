@@ -98,6 +98,7 @@ impl Site {
         ensure!(is_empty, "{} is not empty; a drill needs a folder of its own", dir.display());
         let (nodes, replicas) = (shape.nodes.into(), shape.replicas);
         let plan = Plan {
+            lease: None,
             zones: shape.zones.map_or(0, u16::from),
             restore: None,
             skips_history_check: false,

@@ -100,6 +100,7 @@ impl Node {
                 self.backups.not_found(self.cx.archive.is_reached(), &self.cx.clock, network!(self.cx))
             }
             ArchiveResult::RevocationsWritten(result) => self.tokens.archived(result.ok(), &mut self.cx.env),
+            ArchiveResult::KeptAtFence(kept) => self.tokens.hear_fence(kept, &mut self.cx.env),
             ArchiveResult::Revoked(revoked) => self.tokens.revoke_listed(revoked, &mut self.cx.env),
             ArchiveResult::Lost(files) => self.cx.archive.lost_files = files,
             ArchiveResult::Replayed(ended) => self.replays.ended(ended.0, ended.1, &mut self.cx.env),

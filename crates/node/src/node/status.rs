@@ -138,10 +138,9 @@ impl Node {
         self.cx.env.cluster_config.map(|cluster_config| cluster_config.cluster)
     }
 
-    /// The address of each node that has a record, and of this one, with whether that node is on.
-    pub fn addresses(&self) -> Vec<(wire::Addr, bool)> {
-        let recorded = self.cx.hints.node_records().values().map(|it| (it.addr.clone(), it.intent.is_on()));
-        recorded.chain([(self.cx.env.config.addr.clone(), true)]).collect()
+    /// Whether its cluster was founded from a backup.
+    pub fn is_restored(&self) -> bool {
+        self.cx.env.cluster_config.is_some_and(|cluster_config| cluster_config.origin != wire::Origin::Empty)
     }
 
     /// Each replica's state, and the index of the last entry applied to it.

@@ -75,6 +75,7 @@ pub struct Tokens {
     listed: BTreeSet<Fingerprint>,
     /// Whether the cluster's own archive is among those.
     pub(crate) has_listed_archive: bool,
+    pub(super) at_fence: super::at_fence::AtFence,
 }
 
 impl Tokens {
@@ -224,6 +225,7 @@ impl Tokens {
     }
 
     pub(crate) fn tell(&mut self, env: &mut Env) {
+        self.release_answers(env);
         let ready = Vec::from_iter(self.requesters.extract_if(.., |_, (_, write)| env.wal.is_synced(*write)));
         for (requester, (theirs, _)) in ready {
             let (since, mut tokens): (_, Vec<_>) = match self.changes_since(theirs) {
@@ -256,8 +258,11 @@ impl Tokens {
                 Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"))
             }
             (_, &Caller::Client(client, _, id)) => {
-                self.learn(token, env);
+                self.learn(token.clone(), env);
                 let answer = Answer::TokenPut(hints.nodes().iter().filter(|_| is_news).cloned().collect());
+                if token.revoked {
+                    return self.answer_once_kept(token.fingerprint, client, Response::new(id, answer), env);
+                }
                 return env.wal.after_sync(Effect::Respond(client, vec![Response::new(id, answer)]));
             }
         };
@@ -474,6 +479,10 @@ mod tests {
     fn turn(node: &mut Node, disk: &mut Recovery) -> Vec<Effect> {
         let effects = Vec::from_iter(node.turn(Now::default()));
         for effect in &effects {
+            if let Effect::Archive(_, ArchiveTask::KeepAtFence(revoked)) = effect {
+                let kept = crate::ArchiveResult::KeptAtFence(Some(revoked.iter().copied().collect()));
+                node.handle(Now::default(), Event::Archive(kept));
+            }
             if let Effect::Log(write) = effect {
                 disk.replay(&write.bytes).unwrap();
                 node.handle(Now::default(), Event::Logged(write.number));

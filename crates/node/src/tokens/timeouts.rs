@@ -15,6 +15,11 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The caller is then told to try again.
 pub(super) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// The pause after an attempt to keep revocations at the fence has failed.
+pub(super) const FENCE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How long the answer to a revocation waits for the fence. The caller is then told to try again.
+pub(super) const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
 const _: () = {
     // The pause between rounds only grows.
     assert!(ENROLMENT_INTERVAL[0].as_millis() <= ENROLMENT_INTERVAL[1].as_millis());

@@ -42,6 +42,12 @@ impl Bench {
         Bench::start_as(&plan, dir)
     }
 
+    /// Its replacement waits for seconds, and not for minutes.
+    pub fn start_with_a_short_lease(nodes: usize, tls: bool) -> Bench {
+        let (dir, lease) = (tempfile::tempdir().unwrap(), Some(Duration::from_secs(3)));
+        Bench::start_as(&Plan { drill: true, tls, lease, ..Plan::new(PROGRAM, dir.path().into(), nodes) }, dir)
+    }
+
     /// A cluster that the last release has founded. Its nodes run this one, and still write the older format.
     pub fn start_before_the_upgrade(nodes: usize) -> Bench {
         Bench::start_founded_with(nodes, &format!("--formats={0}-{0}", wire::Formats::OF_THIS_BUILD.oldest))

@@ -43,7 +43,7 @@ pub fn await_finding(bench: &Bench, code: &str) {
     });
 }
 
-fn pays(bench: &Bench) -> bool {
+pub fn pays(bench: &Bench) -> bool {
     bench.pay_within(1, Duration::from_secs(1))[0].is_ok()
 }
 
@@ -64,7 +64,7 @@ pub fn give_archive(bench: &mut Bench, folder: &Path) {
     switch(bench, command);
 }
 
-fn cut_off_from_the_archive(bench: &mut Bench) {
+pub fn cut_off_from_the_archive(bench: &mut Bench) {
     give_archive(bench, &bench.dir.path().join("archive-unmounted"));
 }
 
@@ -140,17 +140,17 @@ fn a_fenced_node_fails_the_load_balancers_probe_until_it_stops() {
 
 #[test]
 #[ignore = "long"]
-fn a_restore_from_a_copy_of_a_lost_archive_is_refused_unless_the_old_cluster_is_declared_destroyed() {
-    let mut old = Bench::start(1);
+fn a_restore_from_a_copy_of_a_lost_archive_is_refused_unless_the_fence_is_declared_gone() {
+    let mut old = Bench::start_with_a_short_lease(1, false);
     let (name, original, new) = (back_up(&old), archive(&old), tempdir().unwrap());
     old.cluster.nodes[0].kill();
     let (id, copy) = (cluster_of(&original), copy(&original));
     fs::rename(&original, old.dir.path().join("away")).unwrap();
-    assert_fails(&replace_from(&copy, &old, &name, &id, &new, &["--stopped", &id]).0, "--destroyed");
+    assert_fails(&replace_from(&copy, &old, &name, &id, &new, &["--stopped", &id]).0, "--without-fence");
     fs::rename(&copy, &original).unwrap();
     assert_fails(&replace_from(&original, &old, &name, &id, &new, &[]).0, "only a copy");
 
-    let (output, command) = replace_from(&original, &old, &name, &id, &new, &["--destroyed", &id, "--without-fence"]);
+    let (output, command) = replace_from(&original, &old, &name, &id, &new, &["--without-fence"]);
     said(output);
     switch(&mut old, command);
     old.pay(1);
@@ -159,12 +159,12 @@ fn a_restore_from_a_copy_of_a_lost_archive_is_refused_unless_the_old_cluster_is_
 #[test]
 #[ignore = "long"]
 fn a_fence_in_a_third_place_stops_the_old_cluster_and_admits_one_restore_from_any_copy() {
-    let mut old = Bench::start(1);
+    let mut old = Bench::start_with_a_short_lease(1, false);
     move_fence_to_a_third_place(&mut old);
     let (name, id) = (back_up(&old), cluster_of(&archive(&old)));
     old.cluster.nodes[0].lose_power().unwrap();
     let [second, third] = [(); 2].map(|()| tempdir().unwrap());
-    said(replace_from(&copy(&archive(&old)), &old, &name, &id, &second, &[]).0);
+    said(replace_from(&copy(&archive(&old)), &old, &name, &id, &second, &["--lease=1s"]).0);
     old.cluster.nodes[0].start().unwrap();
     assert!(eventually(|| old.cluster.nodes[0].died()).contains("a restore has replaced this cluster"));
 
@@ -172,11 +172,11 @@ fn a_fence_in_a_third_place_stops_the_old_cluster_and_admits_one_restore_from_an
     assert_fails(&replace_from(&archive(&old), &old, &name, &id, &third, &[]).0, &format!("give --replace {second}"));
     // The second cluster never ran, but the first one's leases must still be waited for.
     let (output, command) = replace_from(&archive(&old), &old, &name, &second, &third, &["--stopped", &second]);
-    assert!(said(output).contains("16m 30s"));
+    assert!(said(output).contains("3s 300ms"));
+    let started = Instant::now();
     switch(&mut old, command);
-    await_finding(&old, "no_lease");
-    said(fence(&third.path().join("archive"), &["--stopped", &id]));
     old.pay(1);
+    assert!(started.elapsed() > LEASE);
 }
 
 #[test]
@@ -221,9 +221,8 @@ fn a_copy_of_the_fence_gives_no_lease_until_the_original_is_declared_gone() {
     assert!(!pays(&bench) && !pays(&bench), "a copy of the fence has given a lease");
     await_finding(&bench, "only a copy");
 
-    // The copy may have missed a link that lengthened the lease.
     let moved = said(fence(&place, &["--move-to", place.to_str().unwrap(), "--old-place-gone"]));
-    assert!(moved.contains("would wait 7days"), "{moved}");
+    assert!(moved.contains("would wait 16m 30s"), "{moved}");
     bench.pay(1);
 }
 
@@ -275,7 +274,7 @@ fn restores_from_a_copy_and_from_an_original_that_was_away_leave_one_ledger() {
     let (name, original, away) = (back_up(&old), archive(&old), old.dir.path().join("away"));
     old.cluster.nodes[0].kill();
     let (id, copy, [first, second]) = (cluster_of(&original), copy(&original), [(); 2].map(|()| tempdir().unwrap()));
-    let restore = |from, new| replace_from(from, &old, &name, &id, new, &["--destroyed", &id]).0;
+    let restore = |from, new| replace_from(from, &old, &name, &id, new, &[]).0;
     fs::rename(&original, &away).unwrap();
     assert_fails(&restore(&copy, &first), "second live ledger");
     fs::rename(&away, &original).unwrap();
@@ -316,26 +315,6 @@ fn a_link_is_not_believed_until_its_reader_has_synced_it() {
     };
     assert_fails(&read(Disk::LosingNames), "Input/output error");
     said(read(Disk::Sound));
-}
-
-#[test]
-#[ignore = "long"]
-fn a_cluster_whose_node_runs_cannot_be_declared_stopped() {
-    let old = Bench::start(1);
-    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
-    for word in ["--stopped", "--destroyed"] {
-        assert_fails(&replace_from(&archive(&old), &old, &name, &id, &new, &[word, &id]).0, "still runs");
-    }
-    assert!(!said(fence(&archive(&old), &[])).contains("closed"));
-}
-
-#[test]
-#[ignore = "long"]
-fn a_node_answers_a_roll_call_just_after_its_fence_has_moved() {
-    let old = Bench::start(1);
-    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
-    said(fence(&archive(&old), &["--move-to", old.dir.path().join("moved").to_str().unwrap()]));
-    assert_fails(&replace_from(&archive(&old), &old, &name, &id, &new, &["--stopped", &id]).0, "still runs");
 }
 
 /// `faulty` is the folder that lies on this disk: the new node's `data`, or the `copy` of the archive.
@@ -380,44 +359,6 @@ fn a_wrong_place_for_the_fence_is_refused_before_anything_is_claimed() {
 
 #[test]
 #[ignore = "long"]
-fn a_node_that_is_cut_off_from_its_fence_and_declared_stopped_is_waited_for() {
-    for word in ["--stopped", "--destroyed"] {
-        let mut bench = Bench::start(1);
-        let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
-        cut_off_from_the_archive(&mut bench);
-        bench.pay(1);
-        let (output, _) = replace_from(&archive(&bench), &bench, &name, &id, &new, &[word, &id]);
-        let (new, node) = (new.path().join("archive"), bench.cluster.nodes[0].addr.clone());
-        assert!(said(fence(&new, &[])).contains("gives none"), "both serve");
-        assert!(said(output).contains(node.as_str()));
-
-        bench.cluster.nodes[0].pause().unwrap();
-        assert_fails(&fence(&new, &[word, &id]), node.as_str());
-        bench.cluster.nodes[0].kill();
-        assert!(!said(fence(&new, &[word, &id])).contains("gives none"));
-    }
-}
-
-/// A listener whose queue is full drops connections, as a cut does.
-#[test]
-#[ignore = "long"]
-fn a_machine_that_does_not_answer_is_waited_for_unless_it_is_declared_destroyed() {
-    let mut bench = Bench::start(1);
-    let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
-    bench.cluster.nodes[0].kill();
-    let (addr, _runtime) = (bench.cluster.nodes[0].addr.as_str().parse().unwrap(), bench.runtime.enter());
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.set_reuseaddr(true).and_then(|()| socket.bind(addr)).unwrap();
-    let _full = (socket.listen(0).unwrap(), std::net::TcpStream::connect(addr).unwrap());
-    let restored = said(replace_from(&archive(&bench), &bench, &name, &id, &new, &["--stopped", &id]).0);
-    assert!(restored.contains("does not answer") && restored.contains("16m 30s"), "{restored}");
-    let new = new.path().join("archive");
-    assert_fails(&fence(&new, &["--stopped", &id]), "does not answer");
-    assert!(!said(fence(&new, &["--destroyed", &id])).contains("gives none"));
-}
-
-#[test]
-#[ignore = "long"]
 fn a_node_that_has_not_yet_found_a_fence_that_was_made_anew_is_waited_for() {
     let mut old = Bench::start(1);
     move_fence_to_a_third_place(&mut old);
@@ -427,11 +368,8 @@ fn a_node_that_has_not_yet_found_a_fence_that_was_made_anew_is_waited_for() {
     let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
     fs::rename(old.dir.path().join("fence"), old.dir.path().join("gone")).unwrap();
     said(fence(&archive(&old), &["--move-to", old.dir.path().join("anew").to_str().unwrap(), "--old-place-gone"]));
-    let (output, _) = replace_from(&archive(&old), &old, &name, &id, &new, &["--stopped", &id]);
-    match output.status.success() {
-        true => assert!(said(fence(&new.path().join("archive"), &[])).contains("gives none"), "both serve"),
-        false => assert_fails(&output, "still runs"),
-    }
+    assert!(said(replace_from(&archive(&old), &old, &name, &id, &new, &["--stopped", &id]).0).contains("16m 30s"));
+    assert!(said(fence(&new.path().join("archive"), &[])).contains("gives none"), "both serve");
 }
 
 /// Its witness still has most of a lease.
@@ -472,19 +410,6 @@ fn a_copy_of_a_local_cluster_keeps_to_the_fence_that_a_restore_would_close() {
 }
 
 #[test]
-#[ignore = "long"]
-#[should_panic(expected = "both serve")]
-fn known_bug_400_a_node_that_was_declared_stopped_does_not_pay_if_it_is_started_without_its_fence() {
-    let mut bench = Bench::start(1);
-    let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
-    bench.cluster.nodes[0].kill();
-    said(replace_from(&archive(&bench), &bench, &name, &id, &new, &["--stopped", &id]).0);
-    cut_off_from_the_archive(&mut bench);
-    let waits = said(fence(&new.path().join("archive"), &[])).contains("gives none");
-    assert!(waits || bench.pay_within(1, Duration::from_secs(30))[0].is_err(), "both serve");
-}
-
-#[test]
 fn a_local_cluster_keeps_to_a_third_place_that_is_away_when_it_starts() {
     let (dir, far) = (tempdir().unwrap(), tempdir().unwrap());
     let (plan, own) = (Plan::new(PROGRAM, dir.path().into(), 1), dir.path().join("archive"));
@@ -508,70 +433,6 @@ fn a_fence_that_has_the_mark_of_its_earlier_folder_is_no_copy() {
     let before = adopt();
     fs::copy(archive(&bench).join("original"), moved.join("original")).unwrap();
     assert_eq!([said(fence(&moved, &[])), adopt()], [&*before; 2]);
-}
-
-#[test]
-fn a_node_that_outlives_its_fence_and_is_declared_destroyed_is_waited_for() {
-    let mut old = Bench::start(1);
-    move_fence_to_a_third_place(&mut old);
-    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
-    eventually(|| archive(&old).join("leases/holders").exists().then_some(()));
-    fs::rename(old.dir.path().join("fence"), old.dir.path().join("gone")).unwrap();
-    old.cluster.nodes[0].pause().unwrap();
-    said(replace_from(&archive(&old), &old, &name, &id, &new, &["--destroyed", &id, "--without-fence"]).0);
-    assert!(said(fence(&new.path().join("archive"), &[])).contains("gives none"), "both serve");
-    fs::rename(archive(&old), old.dir.path().join("away")).unwrap();
-    assert_fails(&fence(&new.path().join("archive"), &["--stopped", &id]), "still takes connections");
-}
-
-#[test]
-fn a_node_whose_fence_is_lost_during_the_wait_cannot_be_declared_destroyed() {
-    let mut old = Bench::start(1);
-    move_fence_to_a_third_place(&mut old);
-    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
-    eventually(|| archive(&old).join("leases/holders").exists().then_some(()));
-    old.cluster.nodes[0].pause().unwrap();
-    said(replace_from(&archive(&old), &old, &name, &id, &new, &[]).0);
-    fs::rename(old.dir.path().join("fence"), old.dir.path().join("gone")).unwrap();
-    assert_fails(&fence(&new.path().join("archive"), &["--destroyed", &id]), "still takes connections");
-    old.cluster.nodes[0].kill();
-    assert!(!said(fence(&new.path().join("archive"), &["--destroyed", &id])).contains("gives none"));
-}
-
-#[test]
-#[ignore = "long"]
-fn a_declaration_is_checked_though_an_earlier_version_has_made_the_restore() {
-    let mut old = Bench::start(1);
-    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
-    eventually(|| archive(&old).join("leases/holders").exists().then_some(()));
-    old.cluster.nodes[0].pause().unwrap();
-    said(replace_from(&archive(&old), &old, &name, &id, &new, &[]).0);
-    let (restored, away) = (new.path().join("archive"), old.dir.path().join("away"));
-    for note in ["replaced", "replaced-archives", "replaced-holders"] {
-        fs::remove_file(restored.join("leases").join(note)).unwrap();
-    }
-    for word in ["--stopped", "--destroyed"] {
-        assert_fails(&fence(&restored, &[word, &id]), "still takes connections");
-    }
-    old.cluster.nodes[0].kill();
-    fs::rename(archive(&old), away).unwrap();
-    assert_fails(&fence(&restored, &["--stopped", &id]), "may still run");
-    assert!(!said(fence(&restored, &["--destroyed", &id])).contains("gives none"));
-}
-
-#[test]
-#[ignore = "long"]
-fn a_wait_can_be_ended_though_another_program_has_taken_an_old_address() {
-    let mut old = Bench::start(1);
-    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
-    eventually(|| archive(&old).join("leases/holders").exists().then_some(()));
-    old.cluster.nodes[0].kill();
-    let addr = old.cluster.nodes[0].addr.as_str();
-    let _other = std::net::TcpListener::bind(addr).unwrap();
-    said(replace_from(&archive(&old), &old, &name, &id, &new, &[]).0);
-    let declare = |reused| fence(&new.path().join("archive"), &["--destroyed", &id, "--reused", reused]);
-    assert_fails(&declare("elsewhere:7100"), &format!("--reused {addr}"));
-    assert!(!said(declare(addr)).contains("gives none"));
 }
 
 /// It may be the live ledger, and the original's archive all that a restore has.

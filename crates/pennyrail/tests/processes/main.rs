@@ -12,6 +12,7 @@ mod careless;
 mod clones;
 mod controls;
 mod dashboard;
+mod declarations;
 mod disks;
 mod edge;
 mod failed_commands;

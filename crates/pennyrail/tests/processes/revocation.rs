@@ -34,9 +34,10 @@ fn stolen_token(bench: &Bench) -> (Credentials, u64) {
     (stolen, id)
 }
 
-/// Keeps revocations from reaching the archive, so that a node can hear of them only from another.
+/// Takes the revocations from the archive, and keeps them out, so that a node can hear of them only from another.
 fn block_the_archives_list(bench: &Bench) {
-    fs::write(archive(bench).join("revoked"), "").unwrap();
+    let list = archive(bench).join("revoked");
+    eventually(|| fs::remove_dir_all(&list).and_then(|()| fs::write(&list, "")).ok());
 }
 
 fn wait_until_archived(bench: &Bench) {
@@ -83,7 +84,6 @@ fn shun(bench: &Bench, those: &[usize], these: &[usize]) {
 #[ignore = "long"]
 fn released_nodes_take_no_token_that_was_revoked_meanwhile_and_do_not_convince_each_other() {
     let mut bench = Bench::start(5);
-    block_the_archives_list(&bench);
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
     for node in &idle {
         let release = format!("POST /v1/nodes/n{}/release", node + 1);
@@ -91,6 +91,7 @@ fn released_nodes_take_no_token_that_was_revoked_meanwhile_and_do_not_convince_e
     }
     shun(&bench, &busy, &idle);
     revoke_without(&bench, busy[0], id, &[]);
+    block_the_archives_list(&bench);
     assert_refused(&bench, idle[0], &stolen);
 
     for (node, other) in [(idle[0], idle[1]), (idle[1], idle[0])] {
@@ -112,7 +113,6 @@ fn released_nodes_take_no_token_that_was_revoked_meanwhile_and_do_not_convince_e
 #[ignore = "long"]
 fn an_old_folder_and_a_node_that_missed_the_revocation_are_no_majority() {
     let mut bench = Bench::start(3);
-    block_the_archives_list(&bench);
     let (stolen, id) = stolen_token(&bench);
     let (data, old) = (bench.cluster.nodes[2].data.clone(), bench.dir.path().join("old"));
     bench.cluster.nodes[2].kill();
@@ -121,6 +121,7 @@ fn an_old_folder_and_a_node_that_missed_the_revocation_are_no_majority() {
     bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
     bench.cluster.nodes[1].kill();
     revoke_without(&bench, 0, id, &[1]);
+    block_the_archives_list(&bench);
 
     bench.cluster.nodes[0].kill();
     bench.cluster.nodes[2].lose_power().unwrap();
@@ -236,9 +237,6 @@ fn start_and_wait(bench: &mut Bench) {
 /// A cluster whose nodes are all stopped, on copies of their folders from before that token's revocation.
 fn roll_back_a_revocation(nodes: usize, is_archived: bool) -> (Bench, Credentials) {
     let mut bench = Bench::start(nodes);
-    if !is_archived {
-        block_the_archives_list(&bench);
-    }
     let (stolen, id) = stolen_token(&bench);
     for node in &mut bench.cluster.nodes {
         node.kill();
@@ -250,6 +248,8 @@ fn roll_back_a_revocation(nodes: usize, is_archived: bool) -> (Bench, Credential
     revoke_without(&bench, 0, id, &[]);
     if is_archived {
         wait_until_archived(&bench);
+    } else {
+        block_the_archives_list(&bench);
     }
     for node in &mut bench.cluster.nodes {
         node.lose_power().unwrap();
@@ -475,16 +475,16 @@ fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Crede
     });
 }
 
-/// After a power cut only the first node of three starts, on a folder from before a token's revocation. The archive never had it.
+/// After a power cut only the first node of three starts, on a folder from before a token's revocation. The archive lacks it.
 fn roll_one_voter_back_past_a_revocation() -> (Bench, Credentials) {
     let mut bench = Bench::start(3);
-    block_the_archives_list(&bench);
     let (stolen, id) = stolen_token(&bench);
     let (data, old) = (bench.cluster.nodes[0].data.clone(), bench.dir.path().join("old"));
     bench.cluster.nodes[0].kill();
     assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
     bench.cluster.nodes[0].start().unwrap();
     revoke_without(&bench, 1, id, &[]);
+    block_the_archives_list(&bench);
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
     start_and_wait(&mut bench);

@@ -52,7 +52,7 @@ pub fn rider(number: u64) -> AccountId {
 }
 
 pub fn six_nodes_with_riders(is_secure: bool) -> Bench {
-    let mut bench = Bench::start_with(6, is_secure);
+    let mut bench = Bench::start_with_a_short_lease(6, is_secure);
     let bulk = Bulk { accounts: 2000..2000 + RIDERS, currency: currency(), balance: Some(FUNDS.try_into().unwrap()) };
     bench.runtime.block_on(bench.client.load(bulk, |_| {})).unwrap();
     bench.cluster.set_policy(PolicyEdit { min_nodes: Some(6), ..PolicyEdit::default() }, TEST_TIMEOUT).unwrap();
@@ -278,8 +278,7 @@ fn a_salvage_names_a_missing_file_and_must_be_run_again_once_that_is_back() {
     _ = fs::remove_dir_all(&place);
     fs::rename(&away, &place).unwrap();
     let (id, new) = (cluster_of(&archive(&bench)), tempdir().unwrap());
-    let (output, _) =
-        replace_from(&archive(&bench), &bench, report["name"].as_str().unwrap(), &id, &new, &["--stopped", &id]);
+    let (output, _) = replace_from(&archive(&bench), &bench, report["name"].as_str().unwrap(), &id, &new, &[]);
     assert_fails(&output, "run the salvage again");
 }
 
@@ -504,11 +503,10 @@ fn known_bug_k1_a_healthy_shard_serves_through_the_salvage_of_another() {
 #[test]
 #[ignore = "long"]
 fn a_salvage_does_not_end_a_cluster_that_is_only_loading() {
-    let mut bench = Bench::start(3);
+    let mut bench = Bench::start_with_a_short_lease(3, false);
     let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
-    let (output, command) =
-        replace_from(&archive(&bench), &bench, &name, &id, &new, &["--stopped", &id, "--nodes", "6"]);
+    let (output, command) = replace_from(&archive(&bench), &bench, &name, &id, &new, &["--nodes", "6"]);
     said(output);
     bench.cluster.nodes[0].command = command;
     bench.cluster.nodes[0].start().unwrap();
@@ -557,11 +555,11 @@ fn two_shards_apart(bench: &mut Bench) -> (Vec<String>, [AccountId; 2]) {
 
 #[test]
 fn prune_keeps_the_backup_of_a_replacement_until_that_has_one_of_its_own() {
-    let mut bench = Bench::start(1);
+    let mut bench = Bench::start_with_a_short_lease(1, false);
     let ([origin, _], old, new) = ([(); 2].map(|()| back_up(&bench)), archive(&bench), tempdir().unwrap());
     let id = cluster_of(&old);
     bench.cluster.nodes[0].kill();
-    let (output, command) = replace_from(&old, &bench, &origin, &id, &new, &["--stopped", &id]);
+    let (output, command) = replace_from(&old, &bench, &origin, &id, &new, &[]);
     said(output);
     let prune = || said(backups(&old, &["prune", "--keep", "1"])).contains(&format!("deleted {origin}"));
     assert!(!prune());
@@ -598,8 +596,7 @@ fn a_narrow_token_releases_no_large_hold_by_repeating_a_rebuilt_payment() {
 fn replace_and_resume(bench: &mut Bench, report: &Value) -> TempDir {
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
     let (id, new) = (cluster_of(&archive(bench)), tempdir().unwrap());
-    let (output, command) =
-        replace_from(&archive(bench), bench, report["name"].as_str().unwrap(), &id, &new, &["--stopped", &id]);
+    let (output, command) = replace_from(&archive(bench), bench, report["name"].as_str().unwrap(), &id, &new, &[]);
     said(output);
     bench.cluster.nodes[0].command = command;
     bench.cluster.nodes[0].start().unwrap();

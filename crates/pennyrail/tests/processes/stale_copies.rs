@@ -83,7 +83,7 @@ fn a_file_that_was_once_missed_is_reported_until_it_is_back() {
 #[ignore = "long"]
 fn a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy() {
     for loses_original in [false, true] {
-        let (mut bench, new) = (Bench::start(1), tempdir().unwrap());
+        let (mut bench, new) = (Bench::start_with_a_short_lease(1, false), tempdir().unwrap());
         if loses_original {
             move_fence_to_a_third_place(&mut bench);
         }
@@ -91,13 +91,11 @@ fn a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy() {
         let (name, id, copy) = (back_up(&bench), cluster_of(&archive(&bench)), bench.dir.path().join("copy"));
         copy_live(&archive(&bench), &copy);
         said(bench.run(["token", "revoke", &format!("{token:016x}")]));
-        let revoked = bench.dir.path().join(if loses_original { "fence/revoked" } else { "archive/revoked" });
-        eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
         bench.cluster.nodes[0].kill();
         if loses_original {
             fs::remove_dir_all(archive(&bench)).unwrap();
         }
-        let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &["--stopped", &id]);
+        let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &[]);
         said(output);
         switch(&mut bench, command);
         bench.pay(1);
@@ -105,60 +103,80 @@ fn a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy() {
     }
 }
 
+/// The node still has its lease, and has not looked at the fence since.
 #[test]
-#[ignore = "long"]
-fn a_token_that_is_revoked_just_after_a_restore_from_a_copy_stays_revoked() {
+fn a_revocation_just_after_a_restore_from_a_copy_is_not_confirmed() {
     let (mut bench, new) = (Bench::start(1), tempdir().unwrap());
     move_fence_to_a_third_place(&mut bench);
-    let (stolen, token) = bench.token(grant(&["admin"], None));
+    let (_, token) = bench.token(grant(&["admin"], None));
     let (name, id, copy) = (back_up(&bench), cluster_of(&archive(&bench)), bench.dir.path().join("copy"));
     copy_live(&archive(&bench), &copy);
-    let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &[]);
-    said(output);
-    said(bench.run(["token", "revoke", &format!("{token:016x}")]));
-    let revoked = bench.dir.path().join("fence/revoked");
-    eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
-    switch(&mut bench, command);
-    said(fence(&new.path().join("archive"), &["--stopped", &id]));
-    eventually(|| bench.pay_within(1, std::time::Duration::from_secs(1))[0].is_ok().then_some(()));
-    assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
+    said(replace_from(&copy, &bench, &name, &id, &new, &[]).0);
+    assert!(!bench.run(["token", "revoke", &format!("{token:016x}")]).status.success(), "it was confirmed");
+}
+
+#[test]
+fn a_revocation_is_in_force_at_once_while_the_fence_is_away_and_is_confirmed_only_once_that_is_back() {
+    let bench = Bench::start(1);
+    let (stolen, token) = bench.token(grant(&["admin"], None));
+    let (away, revoke) = (bench.dir.path().join("away"), || bench.run(["token", "revoke", &format!("{token:016x}")]));
+    fs::rename(archive(&bench), &away).unwrap();
+    assert!(!revoke().status.success(), "it was confirmed");
+    assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401);
+    fs::rename(&away, archive(&bench)).unwrap();
+    eventually(|| revoke().status.success().then_some(()));
+}
+
+/// Whatever has become of the old places by the end of the wait, the restore has had what was confirmed.
+#[test]
+#[ignore = "long"]
+fn a_copy_in_the_place_of_the_old_fence_revives_no_token() {
+    for folder in ["archive", "fence"] {
+        let (new, mut bench) = (tempdir().unwrap(), Bench::start_with_a_short_lease(1, false));
+        if folder == "fence" {
+            move_fence_to_a_third_place(&mut bench);
+        }
+        let (stolen, token) = bench.token(grant(&["admin"], None));
+        let (name, id) = (back_up(&bench), cluster_of(&archive(&bench)));
+        let [place, source, clone, away] = [folder, "source", "clone", "away"].map(|it| bench.dir.path().join(it));
+        copy_live(&archive(&bench), &source);
+        copy_live(&place, &clone);
+        said(bench.run(["token", "revoke", &format!("{token:016x}")]));
+        bench.cluster.nodes[0].kill();
+        let (output, command) = replace_from(&source, &bench, &name, &id, &new, &[]);
+        said(output);
+        fs::rename(&place, &away).and_then(|()| fs::rename(&clone, &place)).unwrap();
+        switch(&mut bench, command);
+        bench.pay(1);
+        assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
+    }
 }
 
 #[test]
 #[ignore = "long"]
 fn a_replacement_that_waits_out_the_lease_has_the_revocations_of_that_time() {
-    assert_a_late_revocation_holds("fence", |bench, command, _| {
-        let [place, away] = ["fence", "away"].map(|it| bench.dir.path().join(it));
-        fs::rename(&place, &away).unwrap();
-        switch(bench, command);
-        await_finding(bench, "the revocations of an earlier cluster");
-        fs::rename(&away, &place).unwrap();
-    });
+    assert_a_late_revocation_holds("fence", |bench, command, _| _ = switch(bench, command));
 }
 
 #[test]
 #[ignore = "long"]
 fn a_late_revocation_holds_that_has_reached_only_the_old_archive() {
     assert_a_late_revocation_holds("", |bench, command, _| {
-        let path = |name| bench.dir.path().join(name);
-        let [place, away, late, archived] = ["fence", "away", "revoked", "copy/revoked"].map(path);
-        // That keeps the wait from ending until the node has started, and the revocation has come.
-        fs::rename(&place, &away).unwrap();
+        let [late, archived] = ["revoked", "copy/revoked"].map(|it| bench.dir.path().join(it));
         switch(bench, command);
-        await_finding(bench, "the revocations of an earlier cluster");
-        fs::rename(late, archived).and_then(|()| fs::rename(&away, &place)).unwrap();
+        await_finding(bench, "the leases of the replaced cluster");
+        fs::rename(late, archived).unwrap();
     });
 }
 
 #[test]
 #[ignore = "long"]
-fn a_late_revocation_holds_after_a_second_restore_has_ended_the_wait() {
+fn a_late_revocation_holds_after_a_second_restore_has_taken_over_the_wait() {
     let third = tempdir().unwrap();
     assert_a_late_revocation_holds("fence", |bench, _, name| {
         let copy = bench.dir.path().join("copy");
         let second = &fs::read_to_string(copy.join("fence")).unwrap()[..16];
-        let both = format!("{},{second}", cluster_of(&copy));
-        let (output, command) = replace_from(&copy, bench, name, second, &third, &["--stopped", &both]);
+        let (output, command) = replace_from(&copy, bench, name, second, &third, &[]);
         said(output);
         switch(bench, command);
     });
@@ -167,72 +185,25 @@ fn a_late_revocation_holds_after_a_second_restore_has_ended_the_wait() {
 #[test]
 #[ignore = "long"]
 fn a_replacement_from_the_original_archive_needs_no_way_to_the_old_fence() {
-    let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=3s"));
+    let (new, mut bench) = (tempdir().unwrap(), Bench::start_with_a_short_lease(1, false));
     move_fence_to_a_third_place(&mut bench);
     let (stolen, token) = bench.token(grant(&["admin"], None));
     let (name, id) = (back_up(&bench), cluster_of(&archive(&bench)));
     let [place, revoked, late] = ["fence", "archive/revoked", "late"].map(|it| bench.dir.path().join(it));
     said(bench.run(["token", "revoke", &format!("{token:016x}")]));
-    eventually(|| fs::read_dir(place.join("revoked")).ok()?.flatten().find(|file| file.file_name().len() == 64));
-    eventually(|| place.join("leases/archive").exists().then_some(()));
+    eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
     bench.cluster.nodes[0].kill();
     fs::rename(&revoked, &late).and_then(|()| fs::remove_dir_all(place.join("revoked"))).unwrap();
     let (output, command) = replace_from(&archive(&bench), &bench, &name, &id, &new, &[]);
     said(output);
-    let (share, copy, away) = (archive(&bench), crate::leases::copy(&archive(&bench)), bench.dir.path().join("away"));
     fs::rename(&late, &revoked).and_then(|()| fs::remove_dir_all(place)).unwrap();
-    // A copy at its path will not do.
-    fs::rename(&share, &away).and_then(|()| fs::rename(&copy, &share)).unwrap();
     switch(&mut bench, command);
-    await_finding(&bench, "the revocations of an earlier cluster");
-    fs::rename(&share, &copy).and_then(|()| fs::rename(&away, &share)).unwrap();
     bench.pay(1);
     assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
 }
 
-#[test]
-#[ignore = "long"]
-fn a_copy_in_the_place_of_the_old_fence_does_not_end_the_wait() {
-    for (folder, is_early) in [("archive", true), ("archive", false), ("fence", false)] {
-        let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=2s"));
-        if folder == "fence" {
-            move_fence_to_a_third_place(&mut bench);
-        }
-        let (name, id) = (back_up(&bench), cluster_of(&archive(&bench)));
-        bench.cluster.nodes[0].kill();
-        let [place, source, away] = [folder, "source", "away"].map(|it| bench.dir.path().join(it));
-        copy_live(&archive(&bench), &source);
-        // An earlier version has left no mark.
-        fs::remove_file(place.join("original")).unwrap();
-        let early = is_early.then(|| crate::leases::copy(&place));
-        let (output, command) = replace_from(&source, &bench, &name, &id, &new, &[]);
-        said(output);
-        let copy = early.unwrap_or_else(|| crate::leases::copy(&place));
-        fs::rename(&place, &away).and_then(|()| fs::rename(&copy, &place)).unwrap();
-        switch(&mut bench, command);
-        await_finding(&bench, "the revocations of an earlier cluster");
-        fs::rename(&place, &copy).and_then(|()| fs::rename(&away, &place)).unwrap();
-        bench.pay(1);
-    }
-}
-
-#[test]
-#[ignore = "long"]
-fn a_second_restore_does_not_make_a_copy_pass_for_the_old_fence() {
-    let ([first, second], mut bench) = ([(); 2].map(|()| tempdir().unwrap()), Bench::start(1));
-    let (name, id, source) = (back_up(&bench), cluster_of(&archive(&bench)), archive(&bench));
-    bench.cluster.nodes[0].kill();
-    said(replace_from(&source, &bench, &name, &id, &first, &[]).0);
-    let (copy, away) = (crate::leases::copy(&source), bench.dir.path().join("away"));
-    fs::rename(&source, &away).and_then(|()| fs::rename(&copy, &source)).unwrap();
-    said(replace_from(&source, &bench, &name, &cluster_of(&first.path().join("archive")), &second, &[]).0);
-    let end_wait = || fence(&second.path().join("archive"), &["--stopped", &id]);
-    assert_fails(&end_wait(), "only a copy");
-    fs::rename(&source, &copy).and_then(|()| fs::rename(&away, &source)).unwrap();
-    said(end_wait());
-}
-
-/// The revocation appears in `folder` after a restore from a copy. `start` is given the new node's command, and the backup's name.
+/// The revocation appears in `folder` after a restore from a copy, as one that was not confirmed may.
+/// `start` is given the new node's command, and the backup's name.
 fn assert_a_late_revocation_holds(folder: &str, start: impl FnOnce(&mut Bench, Vec<String>, &str)) {
     let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=3s"));
     move_fence_to_a_third_place(&mut bench);
@@ -375,7 +346,7 @@ fn a_restore_from_a_copy_finds_a_successor_that_was_founded_without_the_fence() 
     said(replace_from(&original, &old, &name, &id, &deleted, &[]).0);
     drop(deleted);
     ["fence", "leases/2"].iter().for_each(|object| fs::remove_file(original.join(object)).unwrap());
-    let restore = |from, new| replace_from(from, &old, &name, &id, new, &["--destroyed", &id, "--without-fence"]).0;
+    let restore = |from, new| replace_from(from, &old, &name, &id, new, &["--without-fence"]).0;
     said(restore(&original, &second));
     assert_fails(&restore(&copy, &third), "this ledger is held by");
 }

@@ -82,6 +82,7 @@ impl Gate {
                     ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut.map(|()| true)),
                     ArchiveResult::BackupFound(_) => ArchiveResult::BackupFound(cut.map(|()| None)),
                     ArchiveResult::RevocationsWritten(had) => ArchiveResult::RevocationsWritten(cut.and(had)),
+                    ArchiveResult::KeptAtFence(_) => ArchiveResult::KeptAtFence(None),
                     ArchiveResult::Revoked(_) => return None,
                     lost @ ArchiveResult::Lost(_) => lost,
                 }))

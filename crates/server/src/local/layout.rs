@@ -146,6 +146,7 @@ impl Layout {
             .args(["--archive", &self.archive(dir)])
             .args(["--cluster", &format!("{:016x}", self.cluster), "--data"])
             .arg(&first.data)
+            .args(plan.lease.map(|lease| format!("--lease={}ms", lease.as_millis())))
             // An earlier version of the program would refuse the flag.
             .env("PENNYRAIL_NO_BACKUPS", "true")
             // A rehearsal may be started in the live ledger's environment.

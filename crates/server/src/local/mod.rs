@@ -54,6 +54,8 @@ pub struct Plan {
     pub archive: Option<archive::Location>,
     /// With none, the nodes' default.
     pub retry_window: Option<Duration>,
+    /// For a new cluster. With none, the default.
+    pub lease: Option<Duration>,
     /// Whether the nodes take a drill's controls.
     pub drill: bool,
     /// Whether a new cluster gets certificates. Any has tokens.
@@ -77,6 +79,7 @@ impl Plan {
             base_port,
             archive,
             retry_window,
+            lease: None,
             drill,
             tls,
             restore,

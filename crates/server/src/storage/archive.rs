@@ -285,7 +285,7 @@ impl Store {
         }
     }
 
-    /// No revocation waits for this, since the fence may be away while the archive is not.
+    /// This brings the fence those that were never confirmed, since it was away.
     async fn mirror_revocations(self: Arc<Store>, cluster: ClusterId) {
         loop {
             self.has_revocations.notified().await;
@@ -346,7 +346,9 @@ impl Store {
     async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
         match task {
             ArchiveTask::Check => self.check(cluster).await,
-            ArchiveTask::LookAtFence { .. } => unreachable!("a look at the fence was given to the archive's threads"),
+            ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) => {
+                unreachable!("a task at the fence was given to the archive's threads")
+            }
             ArchiveTask::FindOwner => {
                 let find = async { self.welcoming(cluster)?.owner().await };
                 ArchiveResult::Owner(self.report(find.await).ok().map(ClusterId))

@@ -25,9 +25,9 @@ use tokio::{
     task::{JoinHandle, spawn_blocking},
     time::{sleep, timeout},
 };
-use wire::{Addr, ClusterId, Fingerprint};
+use wire::{ClusterId, Fingerprint};
 
-use super::unfenced::Unfenced;
+use super::{revocations::RevocationKeeper, unfenced::Unfenced};
 use crate::{
     ArchivePlace,
     inbox::{InboxSender, Message},
@@ -72,8 +72,8 @@ pub struct Look {
     pub since: Now,
     /// What the node's clocks are [read](crate::clock::read) with.
     pub clocks: (Instant, i64),
-    /// The address of each node that this one knows, and whether that node is on.
-    pub nodes: Vec<(Addr, bool)>,
+    /// Whether the cluster was founded from a backup.
+    pub is_restored: bool,
 }
 
 struct Lookout {
@@ -87,10 +87,8 @@ struct Lookout {
     timeout: Duration,
     /// The fence's last link, and when this run first saw it. A fence that is made anew may use a number again.
     seen: (Option<FenceState>, Instant),
-    /// Lists the nodes at that link's place and in the archive, and reconciles the two. No look waits for it.
+    /// Reconciles that link's place with the archive. No look waits for it.
     copying: Option<JoinHandle<Result<(), Error>>>,
-    /// Answers roll calls, wherever the fence moves.
-    answering: Option<JoinHandle<()>>,
     /// Reads the store's clock. One that hangs is not joined by another.
     reading: Option<JoinHandle<Option<RangeInclusive<Timestamp>>>>,
     /// Whether that clock differed from this machine's when it was last read.
@@ -111,7 +109,10 @@ pub fn spawn(
     (witness, cluster): (Option<LocalFile>, Option<ClusterId>),
     unfenced: Unfenced,
     to_loop: InboxSender,
-) -> io::Result<Sender<Look>> {
+) -> io::Result<(Sender<Look>, RevocationKeeper)> {
+    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("fence").enable_all().build()?;
+    let keeper = RevocationKeeper::new(runtime.handle().clone(), to_loop.clone());
+    let follower = keeper.clone();
     let tell = move |result| to_loop.post(Message::Event(Event::Archive(result)));
     let witness = witness.zip(*crate::clock::MACHINE_BOOT);
     let kept =
@@ -131,7 +132,6 @@ pub fn spawn(
         timeout: FIRST_LOOK_TIMEOUT,
         seen,
         copying: None,
-        answering: None,
         reading: None,
         do_clocks_differ: false,
         witness,
@@ -140,7 +140,6 @@ pub fn spawn(
         inherited: None,
     };
     let (sender, looks) = channel();
-    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("fence").enable_all().build()?;
     thread::Builder::new().name("fence".into()).spawn(move || {
         for look in looks {
             let Look { since, .. } = look;
@@ -152,6 +151,7 @@ pub fn spawn(
                     never = refusals => match never {},
                 }
             });
+            lookout.fence.iter().for_each(|fence| follower.follow(fence));
             let has_read = matches!(result, ArchiveResult::Lease(Ok(_)));
             tell(ArchiveResult::StoreTime { since, shown: runtime.block_on(lookout.read_clock(since, has_read)) });
             if let Some(revoked) = lookout.inherited.as_mut().filter(|it| !it.is_empty()) {
@@ -160,7 +160,7 @@ pub fn spawn(
             tell(result);
         }
     })?;
-    Ok(sender)
+    Ok((sender, keeper))
 }
 
 /// Runs beside a look, which retries a bucket's errors until it times out. A check of the clocks may be waiting for that look,
@@ -264,18 +264,13 @@ impl Lookout {
     }
 
     /// If it fails, the next look tries again.
-    fn copy_link(&mut self, &Look { cluster, ref nodes, .. }: &Look) {
+    fn copy_link(&mut self, &Look { cluster, .. }: &Look) {
         if let Some(fence) = &self.fence
             && self.copying.as_ref().is_none_or(JoinHandle::is_finished)
         {
             let (place, archive, fence) = (self.archive.clone(), self.connected.clone(), fence.for_task());
-            let [on, off] = [true, false]
-                .map(|is_on| nodes.iter().filter(|it| it.1 == is_on).map(|(addr, _)| addr.to_string()).collect());
             self.copying = Some(tokio::spawn(async move {
-                let listed = fence.place().update_holders(&on, &off).await;
-                let archive = archive.get_or_try_init(|| connect(place, cluster)).await?;
-                fence.reconcile(archive).await?;
-                archive.update_holders(&on, &off).await.and(listed).and(fence.place().note_archive(archive).await)
+                fence.reconcile(archive.get_or_try_init(|| connect(place, cluster)).await?).await
             }));
         }
     }
@@ -297,21 +292,28 @@ impl Lookout {
         fence.check_open()?;
         if self.seen.0.as_ref() != Some(fence.state()) {
             self.seen = (Some(fence.state().clone()), Instant::now());
-            self.answering.replace(tokio::spawn(fence.answer_roll_calls())).inspect(JoinHandle::abort);
         }
         let wait = fence.state().wait().map(|wait| wait.saturating_sub(self.seen.1.elapsed()));
+        let archive = || self.connected.get_or_try_init(|| connect(self.archive.clone(), look.cluster));
         let end_wait = (wait == Some(Duration::ZERO)).then_some(async {
-            for &replaced in fence.state().awaited.keys() {
-                let archive = self.connected.get_or_try_init(|| connect(self.archive.clone(), look.cluster)).await?;
-                archive.take_late_revocations(replaced, Some(fence)).await?;
+            if !fence.state().awaited.is_empty() {
+                fence.take_late_revocations(archive().await?).await?;
             }
             fence.end_wait().await
         });
         let ended = OptionFuture::from(end_wait.map(|it| within(&mut self.timeout, it))).await.unwrap_or(Ok(()));
         if fence.state().awaited.is_empty() {
-            // Whoever ended a wait, or founded a fence late, has left there what the restore could not apply.
-            if self.inherited.is_none() && (fence.state().number > 1 || fence.state().began_late) {
-                self.inherited = Some(within(&mut self.timeout, fence.place().own_revocations()).await?);
+            // The place has what the restore could not apply, and what this node may have confirmed before it went back to an old folder.
+            if self.inherited.is_none() && (look.is_restored || fence.state().number > 1) {
+                let list = async {
+                    if look.is_restored && !fence.place().has_inherited().await? {
+                        let archive = archive().await?;
+                        archive.inherit_revocations().await?;
+                        fence.place().take_revocations(archive).await?;
+                    }
+                    fence.place().own_revocations().await
+                };
+                self.inherited = Some(within(&mut self.timeout, list).await?);
             }
             return Ok(Ok(fence.state().lease));
         }

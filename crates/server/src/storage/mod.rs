@@ -6,6 +6,7 @@ pub mod fence;
 mod founding;
 mod lost_files;
 pub mod notice;
+pub mod revocations;
 pub mod space;
 pub(crate) mod unfenced;
 pub mod writers;

@@ -217,6 +217,9 @@ impl World {
                 ArchiveResult::ManifestWritten(result.map(|()| true))
             }
             // The simulated nodes have no credentials, so there is no token to keep.
+            ArchiveTask::KeepAtFence(revoked) => {
+                ArchiveResult::KeptAtFence(result.ok().map(|()| revoked.into_iter().collect()))
+            }
             ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(result.map(|()| Default::default())),
             ArchiveTask::FindBackup(until) => {
                 let newest = self.backups.manifests.range(..=BackupName(until)).next_back();
@@ -297,6 +300,7 @@ impl World {
             | ArchiveTask::WriteLogMark(..)
             | ArchiveTask::WriteManifest(_)
             | ArchiveTask::WriteRevocations(_)
+            | ArchiveTask::KeepAtFence(_)
             | ArchiveTask::FindBackup(_) => 0,
             ArchiveTask::Replay { .. } => self.archived_rows().take(GROUP_ROWS).count(),
             ArchiveTask::ReadPart(part) => {
@@ -311,12 +315,16 @@ impl World {
     }
 
     fn rng_for(&mut self, task: &ArchiveTask) -> &mut SmallRng {
-        if matches!(task, ArchiveTask::LookAtFence { .. }) { &mut self.leases.rng } else { &mut self.rng }
+        if matches!(task, ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_)) {
+            &mut self.leases.rng
+        } else {
+            &mut self.rng
+        }
     }
 
     fn archive_trouble(&self, node: usize, task: &ArchiveTask) -> Option<(Duration, f64)> {
         let is_spared = match task {
-            ArchiveTask::LookAtFence { .. } => self.leases.is_apart,
+            ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) => self.leases.is_apart,
             ArchiveTask::ReadLogMark(_) | ArchiveTask::WriteLogMark(..) => self.log_marks.is_none(),
             _ => false,
         };
@@ -342,6 +350,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
+        ArchiveTask::KeepAtFence(_) => ArchiveResult::KeptAtFence(None),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
         ArchiveTask::FindOwner
         | ArchiveTask::ReadMarks(..)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, Reply};
 use sim::{Fault, FaultId, Parties, Party, Shape, World};
-use wire::Formats;
+use wire::{Fingerprint, Formats, Grant, NodesDigest, Token};
 
 use crate::archive_access::{cut, leader, open_account, pay};
 
@@ -54,6 +54,24 @@ fn a_cluster_that_cannot_reach_its_fence_warns_then_stops_and_serves_again_once_
     assert_eq!(world.replicas(0)[0].records, records, "a payment was applied without a lease");
     world.heal(outage).unwrap();
     assert!(pays_within(2 * SECOND, &mut world));
+}
+
+#[test]
+fn a_revocation_is_in_force_at_once_and_is_confirmed_only_while_the_fence_can_be_reached() {
+    let (mut world, node) = (cluster(), Party::Node(0).addr());
+    let token = Token { fingerprint: Fingerprint([7; 32]), grant: Grant::unlimited("stolen"), revoked: true };
+    let reply_to = |world: &mut World, ask| {
+        let call = world.ask(0, ask).unwrap();
+        world.run_for(SECOND).unwrap();
+        world.calls()[call].reply.clone().map(|(_, reply)| reply)
+    };
+    let revoke = Ask::PutTokenAt(node.clone(), token.clone().into(), NodesDigest::default());
+    let outage = world.inject(cut(Parties::NODES)).unwrap();
+    assert!(!matches!(reply_to(&mut world, revoke.clone()), Some(Reply::TokenPut(Ok(_)))), "it was confirmed");
+    let known = reply_to(&mut world, Ask::TokenAt(node, token.fingerprint.id()));
+    assert!(matches!(known, Some(Reply::Tokens(Ok(tokens))) if tokens == [token.into()]));
+    world.heal(outage).unwrap();
+    assert!(matches!(reply_to(&mut world, revoke), Some(Reply::TokenPut(Ok(_)))));
 }
 
 #[test]

@@ -84,10 +84,13 @@ deploy() {
     guide deploy 'pennyrail credentials'
     guide deploy 'mkdir -m 700'
     on "$1" set_up
-    on 10.0.0.1 guide deploy 'pennyrail init'
+    on 10.0.0.1 guide deploy 'pennyrail init' "${2-}"
     on "$1" start
     guide deploy 'pennyrail currency'
 }
+
+# An edit for `deploy`, so that a replacement need not wait for minutes.
+short_lease='s/pennyrail init/& --lease 8s/'
 
 healthy() { until pennyrail status > /dev/null; do sleep 1; done; }
 

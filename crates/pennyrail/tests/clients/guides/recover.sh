@@ -1,5 +1,5 @@
 # A lost disk, power cuts, and then a lost majority and its salvage.
-deploy '10.0.0.1 10.0.0.2 10.0.0.3'
+deploy '10.0.0.1 10.0.0.2 10.0.0.3' "$short_lease"
 ln -s pennyrail-keys keys
 set -a; . ~/pennyrail-kit/env; set +a
 
@@ -46,7 +46,7 @@ PENNYRAIL_TOKEN=$(cat keys/node/secret) says 'has ended' guide salvage 'pennyrai
 backup=$(tail -1 said) cluster=$(grep -oP '^Cluster \K\w+' said)
 on 10.0.0.1 guide backup data.old
 on '10.0.0.1 10.0.0.2 10.0.0.3' guide backup ledger-2 "s/ledger-2|/&; s|ledger-fence|fence-2|/"
-on 10.0.0.1 guide backup 'pennyrail init' "s/^BACKUP=[^ ]* OLD=[^ ]*/BACKUP=$backup OLD=$cluster/; s/--replace .OLD/& --stopped \$OLD/"
+on 10.0.0.1 guide backup 'pennyrail init' "s/^BACKUP=[^ ]* OLD=[^ ]*/BACKUP=$backup OLD=$cluster/"
 on '10.0.0.1 10.0.0.2 10.0.0.3' start
 until pennyrail audit; do sleep 1; done
 guide salvage --only

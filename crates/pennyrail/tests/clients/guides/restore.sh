@@ -1,11 +1,10 @@
 # Backups, two rehearsals, and a cluster's replacement on new machines.
 old='10.0.0.1 10.0.0.2 10.0.0.3 10.0.0.4' new='10.0.1.1 10.0.1.2 10.0.1.3 10.0.1.4' spare='10.0.9.1 10.0.9.2 10.0.9.3'
-deploy "$old"
+deploy "$old" "$short_lease"
 kept=$(pennyrail key) lost=$(pennyrail key)
 pennyrail pay reserve:PNY 1001 5000 --key "$kept"
 guide backup backup-every
 guide backup 'backups prune'
-says '1h' guide backup 'fence --lease'
 backup=$(pennyrail backup | tail -1)
 cluster=$(pennyrail backups list | sed -nE '1s/.*\b([0-9a-f]{16})\b.*/\1/p')
 pennyrail pay reserve:PNY 1001 7 --key "$lost"
@@ -44,4 +43,5 @@ guide backup 'pennyrail credentials'
 on "$new" set_up
 on "$new" guide backup ledger-2
 guide backup 'backups list --from'
-restore "$new" 's/--replace $OLD/& --stopped $OLD --nodes 4/'
+restore "$new" 's/--replace $OLD/& --nodes 4/'
+says '1h' guide backup 'fence --lease'
