@@ -1,0 +1,9 @@
+# Tests that changed when service in format 4 ended
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `reverted_machines::known_bug_614_*`, `known_bug_617_*` | Removed. | Their stories and seeds now run in the ordinary tests beside them, in formats 5 and 6. |
+| `replica_counts::the_number_of_replicas_does_not_change_in_three_zones_before_the_upgrade` | Removed. | It asserted a refusal that only format 4 gave. |
+| `early_commands::no_cap_is_cleared_before_the_upgrade` | Replaced by a test of payments and holds before the upgrade to 6. | Format 5 has caps' clearing. The planted bug `new-command-before-the-order` now writes format 6's row for a payment. |
+| `memory::*` | The count for format 4 is gone. | No node writes that. |
+| `lost_disks`, `reservations`, and the scripts of upgrades | Each format's number is one higher. | They test the oldest format in service. |
