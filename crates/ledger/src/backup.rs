@@ -177,6 +177,7 @@ impl Shard {
         ancestors.filter_map(Prefix::sibling).for_each(|other| self.store.clear(other));
         while self.store.sweep() {}
         self.cursors = self.cursors.clipped(marker.prefix);
+        self.timelines = self.timelines.clipped(marker.prefix);
         self.state = ShardState::Serving(marker, HandoffRole::Free);
         self.recount_unserved();
     }

@@ -69,6 +69,8 @@ pub enum Command {
     /// The retry of this debit, which a salvage has rebuilt. It does what the debit had done to its cap, its hold
     /// or its closure. Since format 5.
     CompleteRebuilt { instruction: Box<Instruction>, debit: Box<Record> },
+    /// Since format 6.
+    Time(Box<crate::TimeStep>),
 }
 
 /// What a leader has found out about the time of one hold.
@@ -310,6 +312,8 @@ pub enum Refusal {
     /// An admitted key's line lacks the amount that it paid, or has one that it cannot have paid.
     #[error("{}. But first give `resume --only` the amount that it paid, in the column `paid`", Transfer::OUT_OF_TURN)]
     AmountUntold,
+    #[error("an overdue hold would decide the payment, or a new hold's start is out of date")]
+    Untimely,
 }
 
 /// What is in an admitted key's way. It names no balance, since any token may hear it.

@@ -52,6 +52,7 @@ types::table! {
         27 PayAs { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Flags },
         28 PayInManner { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Manner },
         29 LoadAndSeparate(portion: Box<Portion>) in Command,
+        30 Time(step: Box<crate::TimeStep>) in Command,
     }
     write {
         Command::Pay(it @ Payment { transfer, payee, .. }) if has_no_terms(it) =>

@@ -7,29 +7,20 @@
 //! A closed hold leaves no trace but its records. That is enough: a duplicate of the opening finds its
 //! outcome, in memory or in the archive, and is only a replay.
 //!
-//! A hold expires by its deadline, unless it has a *timer*. That counts for how long the hold has surely been open, and only
-//! the leader's word closes such a hold.
+//! A hold has a date and an end. From its date it is *overdue*, and decides no payment. It expires at its end, which is a count of
+//! a [timeline](crate::timeline).
 
 use std::time::Duration;
 
 use crate::{
-    Absence, AccountId, Applied, Fact, Findings, HoldEnd, Lifetime, Outcome, Payee, Refusal, Terms, Timestamp, Timing,
-    Transfer, TransferId,
+    AccountId, Applied, Fact, HoldEnd, HoldStart, Lifetime, Millis, Moment, Outcome, Refusal, Terms, Transfer,
+    TransferId,
     books::Books,
-    store::{Found, OpenHold, Restrictions, StoredRecord, Timer},
+    store::{Found, OpenHold, Restrictions, StoredRecord},
 };
 
-/// An open hold, with its timer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TimedHold {
-    pub account: AccountId,
-    pub id: TransferId,
-    /// Its [deadline](OpenHold::deadline).
-    pub expires: Timestamp,
-    /// The age that it must reach. None if `expires` is known to cover its lifetime.
-    pub lifetime: Option<Lifetime>,
-    pub age: Duration,
-}
+/// An opening that is dated longer after its start is refused. The clocks may have stepped, and the hold would be late by that.
+const MAX_OPENING_DELAY: Duration = Duration::from_secs(3);
 
 impl Books<'_> {
     /// Opens the hold that the transfer asks for. [`judge_spending`](crate::spending::judge_spending) must have allowed it.
@@ -39,67 +30,72 @@ impl Books<'_> {
         transfer: Transfer,
         terms: &Terms,
         lifetime: Lifetime,
-    ) -> Outcome {
+    ) -> Result<Outcome, Refusal> {
         let (current, expires) = (self.store.restrictions(payer), lifetime.end(self.at.date()));
-        let holds =
-            [&current.holds[..], &[OpenHold { id: transfer.id, amount: transfer.amount, expires, delay_ms: 0 }]]
-                .concat();
+        let end_of = |HoldStart { moment, date }| {
+            let is_sound =
+                self.timelines.covers(transfer.from, moment.timeline) && self.at.date() <= date.plus(MAX_OPENING_DELAY);
+            let span = expires.0 - date.min(self.at.date()).0;
+            is_sound.then_some(Moment { count: moment.count.saturating_add(span as Millis), ..moment })
+        };
+        let end = self.manner.hold_start.map(|start| end_of(start).ok_or(Refusal::Untimely)).transpose()?;
+        let hold = OpenHold { id: transfer.id, amount: transfer.amount, expires, delay_ms: 0, end };
+        let holds = [&current.holds[..], &[hold]].concat();
         let restrictions =
             Restrictions { holds, timers: current.timers.clone(), caps: current.caps.clone(), ..*current };
         let mut editor = self.store.edit(payer.key);
         editor.restrict(payer, restrictions);
         editor.append_with(&StoredRecord::new(self.at, transfer, Fact::Held, 0), terms);
-        Outcome::Held { expires }
+        Ok(Outcome::Held { expires })
     }
 
-    pub(crate) fn open_timed_hold(
-        &mut self,
-        transfer: Transfer,
-        terms: &Terms,
-        absence: Absence,
-    ) -> Result<Applied, Refusal> {
-        let applied = self.pay(transfer, terms, Payee::Unchecked, absence, Findings::NONE)?;
-        // A reinstated hold may have ended already.
-        if let Applied::Paid { outcome: Outcome::Held { .. }, replayed: false } = applied
-            && self.store.restrictions_of(transfer.from).hold(transfer.id).is_some()
-        {
-            let timer = Timer { id: transfer.id, lifetime: terms.opens_hold(), age: Duration::ZERO };
-            self.change_restrictions(transfer.from, HoldEnd::Expired, |restrictions| restrictions.timers.push(timer));
+    /// Gives the judge's verdict, unless that would differ without the holds that are overdue.
+    /// Holds that have no end are left out, since the formats that made them had no such rule.
+    #[inline(always)]
+    pub(crate) fn judge_unless_overdue<T: PartialEq>(
+        &self,
+        restrictions: &Restrictions,
+        judge: impl Fn(&Restrictions) -> T,
+    ) -> Result<T, Refusal> {
+        let is_overdue = |hold: &OpenHold| hold.end.is_some() && hold.expires <= self.at.date();
+        let verdict = judge(restrictions);
+        if restrictions.holds.iter().any(is_overdue) {
+            let mut without = restrictions.clone();
+            without.holds.retain(|hold| !is_overdue(hold));
+            if judge(&without) != verdict {
+                return Err(Refusal::Untimely);
+            }
         }
-        Ok(applied)
+        Ok(verdict)
     }
 
-    /// An account that is served elsewhere is left to its owner.
-    pub(crate) fn time_holds(&mut self, timings: &[(AccountId, TransferId, Timing)]) -> Result<Applied, Refusal> {
+    pub(crate) fn expire(&mut self, holds: &[(AccountId, TransferId)]) {
         let served = self.served;
-        for &(account, id, timing) in timings.iter().filter(|(account, ..)| served.contains(account.key())) {
-            self.change_restrictions(account, HoldEnd::Expired, |Restrictions { holds, timers, .. }| {
-                let Some(place) = holds.iter().position(|hold| hold.id == id) else { return };
-                let timer = timers.extract_if(.., |timer| timer.id == id).next();
-                match timing {
-                    Timing::Aged(age) => {
-                        let timer = timer.unwrap_or(Timer { id, lifetime: None, age });
-                        timers.push(Timer { age: timer.age.max(age), ..timer });
-                    }
-                    Timing::Dated(end) => holds[place].expires = holds[place].expires.max(end),
-                    Timing::Left(left) => {
-                        let (lifetime, age) = Lifetime::covering(left);
-                        let new = Timer { id, lifetime: Some(lifetime), age };
-                        timers.push(timer.filter(|timer| timer.lifetime.is_some()).unwrap_or(new));
-                    }
-                    Timing::Due(end) => {
-                        let hold = &mut holds[place];
-                        hold.delay_ms = hold.delay_ms.max(end.0.saturating_sub(hold.expires.0));
-                    }
-                    Timing::Expired => _ = holds.remove(place),
-                }
-            });
+        for &(account, id) in holds.iter().filter(|(account, _)| served.contains(account.key())) {
+            self.close_holds(account, HoldEnd::Expired, |hold| hold.id == id);
         }
-        Ok(Applied::Done)
+    }
+
+    pub(crate) fn count_holds(&mut self, ends: &[(AccountId, TransferId, Moment)]) {
+        for &(account, id, end) in ends {
+            if self.served.contains(account.key()) && self.timelines.covers(account, end.timeline) {
+                self.change_restrictions(account, HoldEnd::Expired, |Restrictions { holds, timers, .. }| {
+                    timers.retain(|timer| timer.id != id);
+                    for hold in holds.iter_mut().filter(|hold| hold.id == id && hold.end.is_none()) {
+                        (hold.end, hold.delay_ms) = (Some(end), 0);
+                    }
+                });
+            }
+        }
     }
 
     /// Any hold that the change closes is recorded with this `end`.
-    fn change_restrictions(&mut self, account: AccountId, end: HoldEnd, change: impl FnOnce(&mut Restrictions)) {
+    pub(crate) fn change_restrictions(
+        &mut self,
+        account: AccountId,
+        end: HoldEnd,
+        change: impl FnOnce(&mut Restrictions),
+    ) {
         let Some(account) = self.store.find(account) else { return };
         let mut restrictions = self.store.restrictions(&account).clone();
         change(&mut restrictions);
@@ -114,17 +110,6 @@ impl Books<'_> {
     pub(crate) fn release_hold(&mut self, account: AccountId, id: TransferId) -> Result<Applied, Refusal> {
         self.check_owner(account.key())?;
         Ok(Applied::Released { was_open: self.close_holds(account, HoldEnd::Released, |hold| hold.id == id) })
-    }
-
-    /// An account that is served elsewhere is left to its owner.
-    pub(crate) fn expire_holds(&mut self, accounts: &[AccountId], now: Timestamp) -> Result<Applied, Refusal> {
-        let served = self.served;
-        for &account in accounts.iter().filter(|account| served.contains(account.key())) {
-            self.change_restrictions(account, HoldEnd::Expired, |Restrictions { holds, timers, .. }| {
-                holds.retain(|hold| hold.deadline() > now || timers.iter().any(|timer| timer.id == hold.id))
-            });
-        }
-        Ok(Applied::Done)
     }
 
     /// Says whether it closed any.

@@ -30,6 +30,8 @@ mod spending;
 mod state;
 mod store;
 mod supply;
+mod timeline;
+mod timers;
 mod undecided;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};
@@ -41,7 +43,6 @@ pub use history::{
     Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, MARKS, MarkQuery, Progress,
     Row, Rows, Search, Span, Wanted,
 };
-pub use holds::TimedHold;
 pub use loading::{LoadPlace, LoadPlan, Loading, Portion};
 pub use outbox::Outbox;
 pub use payment::{Details, Manner, Payment};
@@ -54,6 +55,8 @@ pub use secret::HashSecret;
 pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};
 pub use store::{Garbage, MAX_OPENERS, OpenHold, max_records_of};
+pub use timeline::{Anchor, HoldStart, Moment, TimeStep, Timekeeper, Timeline, TimelineId, Timelines};
+pub use timers::TimedHold;
 pub use types::*;
 pub use undecided::Unused;
 

@@ -38,6 +38,8 @@ types::extensible! {
         pub has_found_hold: bool,
         /// The amount of the payment that it refunds, which its credits keep.
         pub refunded_amount: Option<crate::Amount>,
+        /// It opens a hold that is counted from this.
+        pub hold_start: Option<crate::HoldStart>,
     }
 }
 

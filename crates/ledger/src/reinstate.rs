@@ -57,7 +57,7 @@ impl Books<'_> {
             }
             self.check_funds(payer, transfer.amount.get(), |_| false)?;
         }
-        let outcome = self.open_hold(payer, transfer, terms, lifetime);
+        let outcome = self.open_hold(payer, transfer, terms, lifetime)?;
         ended.into_iter().for_each(|end| _ = self.close_holds(transfer.from, end, |hold| hold.id == transfer.id));
         Ok(Applied::Paid { outcome, replayed: false })
     }

@@ -24,8 +24,13 @@ impl Books<'_> {
         findings: &Findings,
     ) -> Result<Applied, Refusal> {
         let refunded = self.judge_refund(payer, transfer, terms, findings)?;
-        let judged =
-            refunded.and_then(|before| Ok((before, self.amount_to_pay(payer, transfer.amount, terms, findings)?)));
+        let judge = |restrictions: &_| self.amount_to_pay(payer, restrictions, transfer.amount, terms);
+        let judged = match refunded {
+            Ok(before) => {
+                self.judge_unless_overdue(&self.standing(payer, terms, findings), judge)?.map(|it| (before, it))
+            }
+            Err(rejection) => Err(rejection),
+        };
         match judged {
             Err(rejection) => Ok(Applied::Paid { outcome: self.reject(transfer, terms, rejection)?, replayed: false }),
             Ok((before, amount)) => self.pay_as_ruled(payer, payee, transfer, terms, before, amount),
@@ -57,11 +62,11 @@ impl Books<'_> {
     fn amount_to_pay(
         &self,
         found: &Found,
+        restrictions: &Restrictions,
         asked: Amount,
         terms: &Terms,
-        findings: &Findings,
     ) -> Result<Option<Amount>, Rejection> {
-        let (payer, restrictions) = (&found.account, &self.standing(found, terms, findings));
+        let payer = &found.account;
         let Rules { if_sequence, ref cap, closes, .. } = *terms.rules();
         if closes {
             return if restrictions.holds.is_empty() {

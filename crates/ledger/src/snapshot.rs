@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursors, GroupId, HashSecret, Invalid, Prefix, Shard,
+    Cursors, GroupId, HashSecret, Invalid, Prefix, Shard, Timelines,
     backup::BackupCopy,
     cut::Cuts,
     state::ShardState,
@@ -40,6 +40,9 @@ pub(crate) struct Ending {
     cut: u64,
     is_outdated: bool,
     digest: u64,
+    /// They [follow](Timelines::append_to) the slice.
+    #[serde(skip)]
+    timelines: Timelines,
 }
 
 #[derive(Default)]
@@ -98,8 +101,10 @@ impl Shard {
             cut: self.cuts.number,
             is_outdated: self.is_outdated,
             digest: self.digest(),
+            timelines: Timelines::default(),
         });
-        batch.encode_in(|batch| Contents { batch, ending })
+        let slice = batch.encode_in(|batch| Contents { batch, ending });
+        if ends { self.timelines.append_to(slice) } else { slice }
     }
 
     /// The changes that wait in memory for this copy's next slices.
@@ -151,16 +156,19 @@ impl Restore {
 
 /// Gives the slice's ending, if it has that of this cut or a later one.
 pub(crate) fn absorb_slice(store: &mut Store, slice: &[u8], cut: u64) -> Result<Option<Ending>, Invalid> {
-    let contents: Contents =
-        postcard::from_bytes(slice).map_err(|_| Invalid("a snapshot slice could not be decoded"))?;
+    let (contents, rest): (Contents, _) =
+        postcard::take_from_bytes(slice).map_err(|_| Invalid("a snapshot slice could not be decoded"))?;
     store.absorb(Prefix::ROOT, &contents.batch)?;
     store.sweep();
-    Ok(contents.ending.filter(|ending| ending.cut >= cut))
+    let ending = contents.ending.filter(|ending| ending.cut >= cut);
+    ending.map(|ending| Ok(Ending { timelines: Timelines::from_rest(rest)?, ..ending })).transpose()
 }
 
 impl Shard {
     /// Becomes the shard that a copy ends with. It must have that copy's store.
-    pub(crate) fn adopt(&mut self, Ending { state, cursors, cut, is_outdated, digest }: Ending) -> Result<(), Invalid> {
+    pub(crate) fn adopt(&mut self, ending: Ending) -> Result<(), Invalid> {
+        let Ending { state, cursors, cut, is_outdated, digest, timelines } = ending;
+        self.timelines = timelines;
         (self.state, self.cursors, self.cuts, self.is_outdated) = (state, cursors, Cuts::after(cut), is_outdated);
         if self.digest() != digest {
             return Err(Invalid("snapshot digest mismatch"));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Contents;
 use crate::{
-    Cursors, Handoff, Parcel, Refusal, digest,
+    Cursors, Handoff, Parcel, Refusal, Timelines, digest,
     store::{Copier, Store},
 };
 
@@ -66,7 +66,7 @@ impl Giving {
     pub(super) fn pack(
         &mut self,
         store: &Store,
-        cursors: &Cursors,
+        (cursors, timelines): (&Cursors, &Timelines),
         imported: u64,
         records: u32,
         sound: Option<&BTreeSet<u32>>,
@@ -82,7 +82,10 @@ impl Giving {
                 let digest = digest(&moving);
                 (moving, digest)
             });
-            let contents = batch.encode_in(|batch| Contents { batch, cursors });
+            let mut contents = batch.encode_in(|batch| Contents { batch, cursors });
+            if closes {
+                contents = timelines.clipped(self.handoff.moving()).append_to(contents);
+            }
             self.parcels.push_back(Parcel { number: self.next, opens: self.next == self.opening, closes, contents });
             self.next += 1;
             if is_last {
@@ -91,12 +94,12 @@ impl Giving {
         }
     }
 
-    pub(super) fn seal(&mut self, store: &Store, cursors: &Cursors) -> Result<(), Refusal> {
+    pub(super) fn seal(&mut self, store: &Store, beside: (&Cursors, &Timelines)) -> Result<(), Refusal> {
         if !self.is_packed() {
             return Err(Refusal::Stale);
         }
         self.sealed = true;
-        self.pack(store, cursors, 0, 0, None);
+        self.pack(store, beside, 0, 0, None);
         Ok(())
     }
 

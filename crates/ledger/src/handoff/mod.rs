@@ -27,7 +27,7 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 struct Contents {
     batch: Batch,
-    /// In a closing parcel: the cursors of the moving keys, and their digest.
+    /// In a closing parcel: the cursors of the moving keys, and their digest. Their timelines follow it.
     cursors: Option<(Cursors, u64)>,
 }
 
@@ -74,12 +74,16 @@ impl Shard {
         match step {
             Step::Begin { handoff, address } => self.begin(handoff, address)?,
             Step::Expect(handoff) => return self.expect(handoff),
-            Step::Pack { handoff, imported, records } => {
-                self.state.giving_of(handoff)?.pack(&self.store, &self.cursors, imported, records, None)
-            }
+            Step::Pack { handoff, imported, records } => self.state.giving_of(handoff)?.pack(
+                &self.store,
+                (&self.cursors, &self.timelines),
+                imported,
+                records,
+                None,
+            ),
             Step::PackPatch { handoff, imported, records, sound } => {
                 let giving = Some(self.state.giving_of(handoff)?).filter(|it| it.is_sealed()).ok_or(Refusal::Stale)?;
-                giving.pack(&self.store, &self.cursors, imported, records, Some(&sound))
+                giving.pack(&self.store, (&self.cursors, &self.timelines), imported, records, Some(&sound))
             }
             Step::Import { handoff, parcel } => return self.import(handoff, &parcel, false),
             Step::Patch { handoff, parcel } => return self.import(handoff, &parcel, true),
@@ -126,10 +130,11 @@ impl Shard {
 
     fn import(&mut self, handoff: Handoff, parcel: &Parcel, is_patch: bool) -> Result<Applied, Refusal> {
         let taking = self.state.taking_of(handoff)?;
-        let Some(cursors) = taking.import(&mut self.store, parcel, is_patch)? else {
+        let Some((cursors, timelines)) = taking.import(&mut self.store, parcel, is_patch)? else {
             return Ok(Applied::Staged { next: taking.next() });
         };
         self.cursors.adopt(&cursors);
+        self.timelines.adopt(timelines);
         let marker = match handoff.receiver {
             Receiver::New(group) => Marker { prefix: handoff.moving(), epoch: handoff.giver.epoch.next(), group },
             Receiver::Sibling(mine) => Marker {
@@ -147,7 +152,7 @@ impl Shard {
         if giving.is_sealed() {
             return Ok(());
         }
-        giving.seal(&self.store, &self.cursors)?;
+        giving.seal(&self.store, (&self.cursors, &self.timelines))?;
         let giving = giving.clone();
         self.state = match handoff.receiver {
             Receiver::New(_) => {
@@ -184,6 +189,7 @@ impl Shard {
         *role = HandoffRole::Free;
         self.store.clear(handoff.moving());
         self.cursors = self.cursors.clipped(marker.prefix);
+        self.timelines = self.timelines.clipped(marker.prefix);
         Ok(())
     }
 }

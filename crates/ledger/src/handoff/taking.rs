@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Contents;
-use crate::{Cursors, Handoff, Invalid, Parcel, Refusal, digest, store::Store};
+use crate::{Cursors, Handoff, Invalid, Parcel, Refusal, Timelines, digest, store::Store};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Taking {
@@ -28,13 +28,13 @@ impl Taking {
         self.next
     }
 
-    /// Stages the parcel, unless it is a repeat or leaves a gap. Gives the moving keys' cursors if it closed the copy.
+    /// Stages the parcel, unless it is a repeat or leaves a gap. Gives the moving keys' cursors and timelines if it closed the copy.
     pub(super) fn import(
         &mut self,
         store: &mut Store,
         parcel: &Parcel,
         is_patch: bool,
-    ) -> Result<Option<Cursors>, Refusal> {
+    ) -> Result<Option<(Cursors, Timelines)>, Refusal> {
         let fits = (parcel.number == self.next && !self.spoiled) || (parcel.number > self.next && parcel.opens);
         if fits {
             if parcel.opens && !is_patch {
@@ -50,15 +50,15 @@ impl Taking {
         if self.spoiled { Err(Refusal::Spoiled { parcel: self.next }) } else { Ok(None) }
     }
 
-    fn stage(&self, store: &mut Store, parcel: &Parcel) -> Result<Option<Cursors>, Invalid> {
+    fn stage(&self, store: &mut Store, parcel: &Parcel) -> Result<Option<(Cursors, Timelines)>, Invalid> {
         let moving = self.handoff.moving();
-        let contents: Contents =
-            postcard::from_bytes(&parcel.contents).map_err(|_| Invalid("a parcel could not be decoded"))?;
+        let (contents, rest): (Contents, _) =
+            postcard::take_from_bytes(&parcel.contents).map_err(|_| Invalid("a parcel could not be decoded"))?;
         let is_whole = store.absorb(moving, &contents.batch)?;
         match contents.cursors {
             None if !parcel.closes => Ok(None),
             Some((cursors, sum)) if parcel.closes && is_whole && digest(&cursors) == sum => {
-                Ok(Some(cursors.clipped(moving)))
+                Ok(Some((cursors.clipped(moving), Timelines::from_rest(rest)?.clipped(moving))))
             }
             _ => Err(Invalid("a parcel's closing flag, digest and cursors do not agree")),
         }

@@ -367,5 +367,6 @@ fn copy(shard: &Shard, prefix: Prefix) -> Result<Shard, Invalid> {
         copy.store.absorb(prefix, &copier.step(&shard.store, BATCH_RECORDS))?;
     }
     copy.cursors = shard.cursors.clone();
+    copy.timelines = shard.timelines.clone();
     Ok(copy)
 }

@@ -205,7 +205,7 @@ impl Books<'_> {
     fn decide_again(&mut self, record: &Record) {
         let (id, terms) = (record.account(), record.terms());
         if let (Fact::Held, Some(account), Some(lifetime)) = (record.fact, self.store.find(id), terms.opens_hold()) {
-            self.open_hold(&account, record.transfer, terms, lifetime);
+            self.open_hold(&account, record.transfer, terms, lifetime).expect("a hold with no start was refused");
         } else {
             self.store.edit(id.key()).append_with(&StoredRecord::new(self.at, record.transfer, record.fact, 0), terms);
         }

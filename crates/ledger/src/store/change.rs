@@ -8,7 +8,9 @@ use super::{
     accounts::{MAX_DATE, MAX_NUMBER},
     restrictions::{Additions, Delay},
 };
-use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Terms, Timestamp};
+use crate::{
+    AccountId, Amount, Currency, Invalid, Key, Link, Moment, Prefix, Receipt, Stream, Terms, Timestamp, TransferId,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Change {
@@ -43,6 +45,8 @@ pub(super) enum Change {
     RuledRestrictions(AccountId, Box<Restrictions>, Box<Additions>),
     /// `Terms`, with those of the record at the second key and position. Since format 5.
     SameTerms(Key, u64, Key, u64),
+    /// `RuledRestrictions`, with the ends of the account's holds. Since format 6.
+    CountedRestrictions(AccountId, Box<Restrictions>, Box<(Additions, Vec<(TransferId, Moment)>)>),
 }
 
 impl Change {
@@ -63,6 +67,7 @@ impl Change {
             | Change::Restrictions(id, _)
             | Change::TimedRestrictions(id, ..)
             | Change::RuledRestrictions(id, ..)
+            | Change::CountedRestrictions(id, ..)
             | Change::DelayedRestrictions(id, ..) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
             Change::Terms(key, ..) | Change::SameTerms(key, ..) | Change::Openers(key, _) => key,
@@ -130,10 +135,8 @@ impl Store {
             Change::DelayedRestrictions(id, ref restrictions, ref times) => {
                 self.copy_restrictions(id, restrictions, &times.0, &times.1)?
             }
-            Change::RuledRestrictions(id, ref rest, ref more) => {
-                let rest = Restrictions { closed: more.closed, caps: more.caps.clone(), ..Restrictions::clone(rest) };
-                self.copy_restrictions(id, &rest, &more.timers, &more.delays)?
-            }
+            Change::RuledRestrictions(id, ref rest, ref more) => self.copy_additions(id, rest, more, &[])?,
+            Change::CountedRestrictions(id, ref rest, ref more) => self.copy_additions(id, rest, &more.0, &more.1)?,
             Change::Stream(_, last) => self.edit(key).set_last(last),
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
             Change::Acknowledged(_, number) => self.edit(key).acknowledge([number]),
@@ -141,6 +144,24 @@ impl Store {
             Change::Openers(_, ref openers) => self.edit(key).set_openers(openers.clone()),
         }
         Ok(())
+    }
+
+    #[inline(never)]
+    fn copy_additions(
+        &mut self,
+        id: AccountId,
+        rest: &Restrictions,
+        more: &Additions,
+        ends: &[(TransferId, Moment)],
+    ) -> Result<(), Invalid> {
+        if !(rest.is_possible() && rest.may_have(&more.timers) && more.caps.is_possible()) {
+            return Err(Invalid("an account has restrictions that no ledger makes"));
+        }
+        let mut rest = Restrictions { closed: more.closed, caps: more.caps.clone(), ..rest.clone() };
+        for &(hold, end) in ends {
+            rest.holds.iter_mut().find(|it| it.id == hold).ok_or(Invalid("an end belongs to no hold"))?.end = Some(end);
+        }
+        self.copy_restrictions(id, &rest, &more.timers, &more.delays)
     }
 
     #[inline(never)]
@@ -185,11 +206,6 @@ impl Store {
             }
             Change::DelayedRestrictions(_, ref restrictions, ref times) if !restrictions.may_have(&times.0) => {
                 "a timer belongs to no hold"
-            }
-            Change::RuledRestrictions(_, ref rest, ref more)
-                if !(rest.is_possible() && rest.may_have(&more.timers) && more.caps.is_possible()) =>
-            {
-                "an account has restrictions that no ledger makes"
             }
             Change::Openers(_, ref openers) if !openers.is_possible() => "a number is larger than any ledger makes",
             Change::Record(position, _) if position != held().end => "a history has no gaps",

@@ -21,7 +21,7 @@ pub(crate) struct Editor<'a> {
     counts: &'a mut Counts,
     streams: &'a mut BTreeSet<Stream>,
     currencies: &'a mut BTreeSet<Currency>,
-    expiries: &'a mut BTreeSet<(Timestamp, usize)>,
+    expiries: &'a mut BTreeSet<(super::Due, usize)>,
     timed: &'a mut BTreeSet<(Key, AccountId)>,
     changed: Option<&'a mut Vec<(Place, Change)>>,
 }
@@ -187,22 +187,22 @@ impl Editor<'_> {
             self.timed.insert((account.key, id));
         }
         let (restricted, number) = (&mut self.bucket.restricted, self.number);
-        if let Some(expiry) = restricted.first_expiry() {
-            self.expiries.remove(&(expiry, number));
-        }
+        restricted.firsts_due().for_each(|due| _ = self.expiries.remove(&(due, number)));
         let new = (restrictions != Restrictions::default()).then_some(restrictions);
         replace(self.digest, None, new.as_ref().map(|new| (id, new)));
         new.iter().flat_map(|new| &new.timers).for_each(|timer| replace(self.digest, None, Some((id, timer))));
         new.iter().flat_map(Restrictions::delays).for_each(|delay| replace(self.digest, None, Some((id, delay))));
+        new.iter().flat_map(Restrictions::ends).for_each(|end| replace(self.digest, None, Some((id, end))));
         replace(self.digest, None, new.as_ref().and_then(Restrictions::of_rules).map(|it| (id, it)));
         self.counts.restrictions -= restricted.weight;
         let old = restricted.replace(account, new);
         old.iter().flat_map(|old| &old.timers).for_each(|timer| replace(self.digest, Some((id, timer)), None));
         old.iter().flat_map(Restrictions::delays).for_each(|delay| replace(self.digest, Some((id, delay)), None));
+        old.iter().flat_map(Restrictions::ends).for_each(|end| replace(self.digest, Some((id, end)), None));
         replace(self.digest, old.as_ref().and_then(Restrictions::of_rules).map(|it| (id, it)), None);
         replace(self.digest, old.map(|old| (id, old)), None);
         self.counts.restrictions += restricted.weight;
-        self.expiries.extend(restricted.first_expiry().map(|expiry| (expiry, number)));
+        self.expiries.extend(restricted.firsts_due().map(|due| (due, number)));
     }
 
     /// Sets the last number of this key's stream, which it starts if need be.

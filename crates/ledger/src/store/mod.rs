@@ -39,13 +39,12 @@ pub(crate) use self::{
     copier::{Batch, Copier},
     prefetch::{PREFETCHED, PREFETCHED_BUCKETS},
     record::StoredRecord,
-    restrictions::{Restrictions, Timer},
+    restrictions::{Due, Restrictions, Timer},
 };
 use self::{bucket::Part, change::Change, openers::Openers};
 pub use self::{garbage::Garbage, openers::MAX_OPENERS, restrictions::OpenHold, terms::max_records_of};
 use crate::{
-    Absence, AccountId, Currency, FeedTime, HashSecret, Key, KeyRange, Link, Outbox, Prefix, Record, Stream, Timestamp,
-    TransferId,
+    Absence, AccountId, Currency, FeedTime, HashSecret, Key, KeyRange, Link, Outbox, Prefix, Record, Stream, TransferId,
 };
 
 /// A place in the store, in the order that a copy walks it.
@@ -64,7 +63,7 @@ pub(crate) struct Store {
     /// Of every account that has been in the store, so that no search is made for any other.
     currencies: BTreeSet<Currency>,
     /// The number of each bucket that has open holds, by its first expiry.
-    expiries: BTreeSet<(Timestamp, usize)>,
+    expiries: BTreeSet<(Due, usize)>,
     /// The accounts that have holds with timers.
     timed: BTreeSet<(Key, AccountId)>,
     counts: Counts,
@@ -269,9 +268,7 @@ impl Store {
         self.timed.retain(|&(key, _)| !prefix.contains(key));
         for number in numbers.clone() {
             let Some(bucket) = std::mem::take(&mut self.shelves[number]).bucket else { continue };
-            if let Some(expiry) = bucket.restricted.first_expiry() {
-                self.expiries.remove(&(expiry, number));
-            }
+            bucket.restricted.firsts_due().for_each(|due| _ = self.expiries.remove(&(due, number)));
             self.counts.accounts -= bucket.accounts.len() as u64;
             self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();
             self.counts.restrictions -= bucket.restricted.weight;

@@ -4,18 +4,19 @@
 //! A bitmap says which accounts are in that map, so the others do not pay for a search of it either.
 //!
 //! Two indexes, which are derived and never copied, find the holds that have expired: each bucket orders its accounts by
-//! their first expiry, and the store orders its buckets likewise. So dropping a prefix takes a step for each bucket, and
-//! none for each hold. Holds with timers are left out of those, and a third index finds them.
+//! when their holds are due, and the store orders its buckets likewise. So dropping a prefix takes a step for each bucket, and
+//! none for each hold. The holds of earlier formats that have timers are left out of those, and a third index finds them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Bound,
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 
 use super::{Caps, Change, Found, Store, StoredAccount, accounts::MAX_NUMBER, cache::fetch};
-use crate::{Account, AccountId, Amount, Hold, Lifetime, Prefix, TimedHold, Timestamp, TransferId};
+use crate::{Account, AccountId, Amount, Hold, Lifetime, Millis, Moment, Prefix, TimedHold, Timestamp, TransferId};
 
 /// The default restricts nothing, and is not stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,12 +70,36 @@ pub struct OpenHold {
     /// By how many milliseconds its lifetime may outlast that date. Format 3 has none, so it is copied and digested beside the rest.
     #[serde(skip)]
     pub(crate) delay_ms: u64,
+    /// When it is over. A hold of format 5 or earlier has none until a leader gives it one. It too is copied beside the rest.
+    #[serde(skip)]
+    pub end: Option<Moment>,
+}
+
+/// When a hold may be closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Due {
+    Deadline(Timestamp),
+    End(Moment),
+}
+
+impl Due {
+    /// The first and the last that can be compared with it.
+    fn scale(self) -> [Due; 2] {
+        match self {
+            Due::Deadline(_) => [0, u64::MAX].map(|date| Due::Deadline(Timestamp(date))),
+            Due::End(end) => [Millis::MIN, Millis::MAX].map(|count| Due::End(Moment { count, ..end })),
+        }
+    }
 }
 
 impl OpenHold {
     /// The date by which it may be closed.
     pub fn deadline(&self) -> Timestamp {
         Timestamp(self.expires.0.saturating_add(self.delay_ms))
+    }
+
+    fn due(&self) -> Due {
+        self.end.map_or(Due::Deadline(self.deadline()), Due::End)
     }
 }
 
@@ -98,13 +123,17 @@ impl Restrictions {
     }
 
     /// The holds that have no timer.
-    pub fn dated_holds(&self) -> impl Iterator<Item = &OpenHold> {
+    fn untimed_holds(&self) -> impl Iterator<Item = &OpenHold> {
         self.holds.iter().filter(|hold| self.timers.iter().all(|timer| timer.id != hold.id))
     }
 
     /// The holds whose deadlines are later than their dates, and by how many milliseconds.
     pub(super) fn delays(&self) -> impl Iterator<Item = Delay> {
         self.holds.iter().filter(|hold| hold.delay_ms > 0).map(|hold| Delay { id: hold.id, ms: hold.delay_ms })
+    }
+
+    pub(super) fn ends(&self) -> impl Iterator<Item = (TransferId, Moment)> {
+        self.holds.iter().filter_map(|hold| Some((hold.id, hold.end?)))
     }
 
     /// What payments with rules have left, if anything.
@@ -121,13 +150,14 @@ impl Restrictions {
             caps: Caps::NONE,
             ..*self
         });
-        if self.of_rules().is_some() {
+        let additions = || {
             let (timers, delays) = (self.timers.clone(), self.delays().collect());
-            Change::RuledRestrictions(
-                account,
-                rest,
-                Box::new(Additions { timers, delays, closed: self.closed, caps: self.caps.clone() }),
-            )
+            Additions { timers, delays, closed: self.closed, caps: self.caps.clone() }
+        };
+        if self.ends().next().is_some() {
+            Change::CountedRestrictions(account, rest, Box::new((additions(), self.ends().collect())))
+        } else if self.of_rules().is_some() {
+            Change::RuledRestrictions(account, rest, Box::new(additions()))
         } else if self.delays().next().is_some() {
             Change::DelayedRestrictions(account, rest, Box::new((self.timers.clone(), self.delays().collect())))
         } else if self.timers.is_empty() {
@@ -156,8 +186,10 @@ impl Restrictions {
             as u64
     }
 
-    fn first_expiry(&self) -> Option<Timestamp> {
-        self.dated_holds().map(OpenHold::deadline).min()
+    /// When the first hold of each scale is due.
+    fn firsts_due(&self) -> impl Iterator<Item = Due> {
+        let dues = || self.untimed_holds().map(OpenHold::due);
+        dues().filter(move |&due| !dues().any(|other| (due.scale()[0]..due).contains(&other)))
     }
 }
 
@@ -168,7 +200,7 @@ pub(super) struct Restricted {
     pub bitmap: Vec<u64>,
     /// Boxed, since the nodes of a tree are only part full.
     accounts: BTreeMap<AccountId, Box<Restrictions>>,
-    expiries: BTreeSet<(Timestamp, AccountId)>,
+    expiries: BTreeSet<(Due, AccountId)>,
     /// The sum of the weights of `accounts`.
     pub weight: u64,
 }
@@ -190,8 +222,12 @@ impl Restricted {
         self.accounts.range(first..).map(|(&id, restrictions)| (id, &**restrictions))
     }
 
-    pub fn first_expiry(&self) -> Option<Timestamp> {
-        self.expiries.first().map(|&(expiry, _)| expiry)
+    /// When the first hold of each scale is due.
+    pub fn firsts_due(&self) -> impl Iterator<Item = Due> {
+        let after = |(due, _): &&(Due, AccountId)| {
+            self.expiries.range((Bound::Excluded((due.scale()[1], u128::MAX.into())), Bound::Unbounded)).next()
+        };
+        std::iter::successors(self.expiries.first(), after).map(|&(due, _)| due)
     }
 
     /// Sets or drops the account's restrictions, and gives those that it had.
@@ -203,10 +239,8 @@ impl Restricted {
         let old = self.accounts.remove(&id).map(|old| *old);
         self.weight += new.as_ref().map_or(0, Restrictions::weight);
         self.weight -= old.as_ref().map_or(0, Restrictions::weight);
-        if let Some(expiry) = old.as_ref().and_then(Restrictions::first_expiry) {
-            self.expiries.remove(&(expiry, id));
-        }
-        self.expiries.extend(new.as_ref().and_then(Restrictions::first_expiry).map(|expiry| (expiry, id)));
+        old.iter().flat_map(Restrictions::firsts_due).for_each(|due| _ = self.expiries.remove(&(due, id)));
+        self.expiries.extend(new.iter().flat_map(Restrictions::firsts_due).map(|due| (due, id)));
         self.accounts.extend(new.map(|new| (id, Box::new(new))));
         old
     }
@@ -255,12 +289,20 @@ impl Store {
         })
     }
 
-    /// The accounts under the prefix that have a hold which expires by `now`.
-    pub fn with_expired_holds(&self, prefix: Prefix, now: Timestamp) -> impl Iterator<Item = AccountId> {
-        let numbers = self.numbers(prefix);
-        let due = self.expiries.range(..=(now, usize::MAX)).filter(move |(_, number)| numbers.contains(number));
+    /// The accounts under the prefix that have a hold which is due by `now`, on its scale.
+    pub fn with_due_holds(&self, prefix: Prefix, now: Due) -> impl Iterator<Item = AccountId> {
+        let (numbers, [first, _]) = (self.numbers(prefix), now.scale());
+        let due = self.expiries.range((first, 0)..=(now, usize::MAX)).filter(move |(_, it)| numbers.contains(it));
         let buckets = due.filter_map(|&(_, number)| self.shelves[number].bucket());
-        let accounts = buckets.flat_map(move |it| it.restricted.expiries.iter().take_while(move |(at, _)| *at <= now));
-        accounts.map(|&(_, id)| id)
+        let range = (first, AccountId::from(0))..=(now, u128::MAX.into());
+        buckets.flat_map(move |it| it.restricted.expiries.range(range.clone())).map(|&(_, id)| id)
+    }
+
+    /// Those holds themselves.
+    pub fn due_holds(&self, prefix: Prefix, now: Due) -> impl Iterator<Item = (AccountId, OpenHold)> {
+        self.with_due_holds(prefix, now).flat_map(move |account| {
+            let holds = self.restrictions_of(account).untimed_holds();
+            holds.filter(move |hold| (now.scale()[0]..=now).contains(&hold.due())).map(move |hold| (account, *hold))
+        })
     }
 }

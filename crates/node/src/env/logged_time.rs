@@ -28,3 +28,16 @@ pub struct Gaps {
     /// The part of that which it may still be carried over.
     pub stops: Duration,
 }
+
+ledger::extensible! {
+    /// The node's stopwatch, and what its machine's clocks showed at that reading.
+    #[derive(Clone, Copy, Debug, Default, PartialEq)]
+    pub struct LoggedReading {
+        pub reading: ledger::Reading,
+        pub wall: Timestamp,
+        pub uptime: Duration,
+        pub boot: Option<u64>,
+        /// What it had seen at the first of the jumps in `jumped_lately`.
+        pub lately_began: ledger::Millis,
+    }
+}

@@ -77,6 +77,8 @@ pub(crate) enum Record {
     Clocks(super::logged_time::LoggedTime),
     /// Where its snapshot ends, with the digest of the log up to there. Since [`Format::V5`].
     SnapshotTip(ReplicaId, wire::Tip),
+    /// Since [`Format::V6`].
+    Stopwatch(super::logged_time::LoggedReading),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

@@ -1,21 +1,28 @@
-//! Keeps a request until a check of the clocks has confirmed the time. So wait the opening of a hold, and a key that is dated
-//! ahead of the node's time, since its caller's clock may be the only one that has not been frozen.
+//! Keeps a request until the clocks have been checked. So wait the opening of a hold, and a key that is dated ahead of the
+//! node's time, since its caller's clock may be the only one that has not been frozen.
 //!
-//! **Invariant:** a hold goes without a timer only if such a check began after its request came. A machine that has been frozen
-//! with all of its clocks cannot otherwise tell that its date is early.
+//! **Invariant:** a hold starts from readings of the stopwatches that were asked for after its request came. A machine that has been
+//! frozen with all of its clocks cannot otherwise tell that its count is behind.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use ledger::TransferId;
+use wire::{Addr, Format};
 
-use super::{timeouts::CONFIRMATION_TIMEOUT, timers::jumps_since};
+use super::{
+    older::jumps_since,
+    timeouts::{CONFIRMATION_TIMEOUT, READINGS_TIMEOUT},
+};
 use crate::{
     context::PendingRequest,
     env::Env,
     time::{Clock, MAX_SKEW, lead},
 };
 
-/// In a cluster of up to so many nodes, which may all share one host, each opening waits for the store's clock too.
+/// In a cluster of up to so many nodes, which may all have been frozen on one host, a look at the store's clock follows each opening.
 /// The looks of a larger one could get the fence throttled, and so end its leases.
 const MAX_NODES_THAT_LOOK: usize = 7;
 
@@ -24,14 +31,21 @@ pub(crate) struct Confirmations(VecDeque<Waiting>);
 
 struct Waiting {
     request: PendingRequest,
-    id: TransferId,
     /// The number of the first check that can confirm it.
     check: u64,
     since: Duration,
-    /// Whether its key does not bear out the node's time, so that the store's clock must.
+    /// Whether its key contradicts the node's time, so that it waits for the store's clock.
     needs_store: bool,
-    /// Whether it waits for that clock, if only because its caller may have been frozen too.
+    /// In format 5 it waits for that clock too if its caller may have been frozen.
     awaits_store: bool,
+}
+
+/// A request that waits no longer.
+pub(crate) struct Checked {
+    pub request: PendingRequest,
+    pub since: Duration,
+    /// In format 5, whether its hold can do without a timer.
+    pub is_date_confirmed: bool,
 }
 
 #[inline]
@@ -40,24 +54,37 @@ pub(crate) fn is_ahead(id: TransferId, clock: &Clock) -> bool {
 }
 
 impl Confirmations {
-    pub fn push(&mut self, id: TransferId, request: PendingRequest, nodes: usize, clock: &Clock, env: &mut Env) {
+    pub fn push(&mut self, id: TransferId, request: PendingRequest, nodes: usize, clock: &mut Clock, env: &mut Env) {
         env.wake_by(env.now);
-        let needs_store = is_ahead(id, clock) || lead(clock.time(env.now), id.date()) > MAX_SKEW;
-        let awaits_store = needs_store || nodes <= MAX_NODES_THAT_LOOK;
-        self.0.push_back(Waiting { request, id, check: clock.next_check(), since: env.now, needs_store, awaits_store });
+        let (is_ahead, is_old) = (is_ahead(id, clock), lead(clock.time(env.now), id.date()) > MAX_SKEW);
+        let looks = is_old || nodes <= MAX_NODES_THAT_LOOK;
+        let (needs_store, awaits_store) = match env.format >= Format::V6 {
+            true => (is_ahead, is_ahead),
+            false => (is_ahead || is_old, is_ahead || looks),
+        };
+        if looks && !awaits_store {
+            clock.follow_up_with_store(env.now);
+        }
+        self.0.push_back(Waiting { request, check: clock.next_check(), since: env.now, needs_store, awaits_store });
     }
 
-    /// Gives the next request that waits no longer, and whether its hold can do without a timer.
-    pub fn pop(&mut self, clock: &mut Clock, env: &mut Env) -> Option<(PendingRequest, bool)> {
+    /// Gives the next request that waits no longer. `nodes` are those to ask for their stopwatches, if no check does.
+    pub fn pop(&mut self, nodes: impl FnOnce() -> BTreeSet<Addr>, clock: &mut Clock, env: &mut Env) -> Option<Checked> {
         let first = self.0.front()?;
+        let (transfer, terms) = first.request.op.payment().expect("an opening is not a payment");
         let has_witness = !first.awaits_store
             || clock.hear_store_after(first.since)
             || !first.needs_store && env.now >= first.since + CONFIRMATION_TIMEOUT;
         let verdict = clock.confirm(first.check, env).filter(|_| has_witness);
         let is_confirmed = verdict.or_else(|| env.is_due(first.since + CONFIRMATION_TIMEOUT).then_some(false))?;
-        let Waiting { request, id, .. } = self.0.pop_front()?;
+        if terms.opens_hold().is_some() && env.format >= Format::V6 && !clock.is_tied() {
+            let has_readings =
+                clock.has_readings_since(first.since, nodes, env) || env.is_due(first.since + READINGS_TIMEOUT);
+            clock.date(env.now).filter(|_| has_readings)?;
+        }
         // Only a timer shows that a hold is younger than a jump of the clocks, if its key is older.
-        Some((request, is_confirmed && jumps_since(id, clock).is_none()))
+        let is_date_confirmed = is_confirmed && jumps_since(transfer.id, clock).is_none();
+        self.0.pop_front().map(|Waiting { request, since, .. }| Checked { request, since, is_date_confirmed })
     }
 
     pub fn len(&self) -> usize {

@@ -2,21 +2,19 @@
 
 use std::time::Duration;
 
-/// A request waits no longer for a check of the clocks. A hold then gets a timer.
-pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
-/// The pause between two passes over the timers, and so about how late such a hold expires.
-pub(super) const PASS_INTERVAL: Duration = Duration::from_millis(100);
-/// A lap may lose the millisecond by which the cluster's time wavers, so it is long beside that.
-pub(super) const LAP: Duration = Duration::from_secs(5);
-/// A hold's age is logged this often, so that the next leader loses no more.
-pub(super) const LOG_INTERVAL: Duration = Duration::from_secs(1);
-/// Among many holds it is logged this much less often for each, so that a shard logs a thousand ages a second at most.
-pub(super) const LOG_INTERVAL_PER_HOLD: Duration = Duration::from_millis(1);
-/// A deadline may follow a hold's date by what is left of its lifetime, and this much more. A hold that is later still keeps
-/// its timer, since the clocks may all be ahead, and it would then stay open for years after they were set right.
-pub(super) const MAX_EXTRA_DELAY: Duration = Duration::from_secs(10);
+use ledger::Millis;
 
-const _: () = {
-    // Only a pass logs an age, or ends a lap.
-    assert!(PASS_INTERVAL.as_millis() < LOG_INTERVAL.as_millis() && PASS_INTERVAL.as_millis() < LAP.as_millis());
-};
+/// A request waits no longer for a check of the clocks, or for the store's clock.
+pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
+/// A new hold waits no longer for a quorum's stopwatches. A shard cannot work with a longer round trip.
+pub(super) const READINGS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A clock that is further than this from a timeline's count gets a new anchor. It is about how late drift can make a hold.
+pub(super) const MAX_DEPARTURE_MS: Millis = 25;
+/// A timeline's count is logged this often. No more is lost with all of its timekeepers, while the store is away.
+pub(super) const MAX_ANCHOR_AGE_MS: Millis = 60_000;
+/// A leader carries a count no further than this beyond its poll. It polls every second while holds are ending.
+pub(super) const MAX_POLL_AGE_MS: Millis = 2000;
+/// A hold that is over waits this long at most for its date. Two leaders' dates may differ by as much.
+pub(super) const MAX_DATE_WAIT: Duration = Duration::from_secs(3);
+/// After a start, the holds of earlier formats wait this long for most clocks to show how long the outage was.
+pub(super) const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(10);

@@ -121,6 +121,7 @@ impl Node {
                 self.joining.welcomed(from, cluster_config, &mut cx.hints, &mut cx.env);
             }
             PeerMessage::WhatTime(question) => cx.clock.answer(from, question, &mut cx.env),
+            PeerMessage::ThisReading(question, reading) => cx.clock.hear_reading(question, *reading),
             PeerMessage::Jumps(jumps) => cx.clock.hear_jumps(jumps),
             PeerMessage::Halted(format) => self.halt(format),
             PeerMessage::Fenced => self.fence = Some(Fence::seen(&self.cx.hints, &mut self.cx.env)),

@@ -17,7 +17,10 @@ use wire::{Answer, Unavailable};
 
 use self::unapplied::{Sums, Unapplied};
 pub(crate) use self::waiter::Waiter;
-use super::bundle::{Bundle, Read, Write};
+use super::{
+    bundle::{Bundle, Read, Write},
+    timeouts::UNDATED_READ_TIMEOUT,
+};
 use crate::{
     context::PendingRequest,
     env::{Env, wal::encode},
@@ -46,6 +49,8 @@ pub(crate) struct Reads {
     /// Each with its account. A query of the change feed has none.
     pub singles: Vec<(Option<AccountId>, PendingRequest)>,
     len: usize,
+    /// Since when they have waited for the node to have a date.
+    undated_since: Option<Duration>,
 }
 
 impl Reads {
@@ -249,7 +254,9 @@ impl Proposals {
         }
         // In a tie, `withdraw_dated` has left only commands whose records can do with the date of the shard's last entry.
         let at = if clock.is_tied() { Some(Timestamp(0)) } else { clock.date(env.now) };
-        let (Some(due), Some(at)) = (self.due, at.filter(|&at| !clock.may_be_fast(at, env))) else { return };
+        let (Some(due), Some(at)) = (self.due, at.filter(|&at| !clock.may_be_fast(at, env))) else {
+            return self.propose_undated_reads(group, clock, env);
+        };
         let datable = self.count_datable(clock.wait(), env);
         let limit = if datable == 0 { 0 } else { limit };
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.len == 0;
@@ -287,6 +294,17 @@ impl Proposals {
             self.due = None;
         } else {
             env.wake_by(env.now);
+        }
+    }
+
+    /// Reads need no date, so they get an entry of their own if the node is long without one.
+    fn propose_undated_reads(&mut self, group: &mut Group, clock: &Clock, env: &mut Env) {
+        let since = (self.reads.len > 0).then(|| *self.reads.undated_since.get_or_insert(env.now));
+        let has_room = self.in_flight.len() < MAX_IN_FLIGHT && group.consensus.can_propose();
+        if has_room && since.is_some_and(|since| env.is_due(since + UNDATED_READ_TIMEOUT)) {
+            let reads = std::mem::take(&mut self.reads);
+            self.append(Batch { at: Timestamp(0), commands: Vec::new() }, Vec::new(), reads, group, clock, env);
+            self.due.take_if(|_| self.commands.is_empty() && self.steps.is_empty());
         }
     }
 
@@ -434,6 +452,7 @@ fn work_of(command: &Command) -> usize {
             spans.iter().map(|span| (span.end - span.start) as usize).sum()
         }
         Command::TimeHolds(timings) => timings.len(),
+        Command::Time(step) => step.holds(),
         Command::Cut(_) | Command::Handoff(_) => 0,
         _ => 1,
     }

@@ -4,3 +4,5 @@ use std::time::Duration;
 
 /// A new id that is dated further ahead is refused. Once it was forgotten, fresh ids of its date would need the archive.
 pub(crate) const FUTURE_TOLERANCE: Duration = ledger::Exposure::MAX_KEY_LEAD;
+/// A read waits this long for its entry to get a date, which is longer than a check of the clocks takes unless the store hangs.
+pub(super) const UNDATED_READ_TIMEOUT: Duration = Duration::from_millis(600);

@@ -83,7 +83,7 @@ impl Checkpoint {
         }
         cx.env.wal.flush(false, &mut cx.env.output.effects);
         cx.env.wal.append(&Record::Format(cx.env.format));
-        let time = cx.clock.restate();
+        let time = cx.clock.restate(cx.env.format);
         let joined = cx.env.cluster_config.map(Record::Joined).into_iter();
         let joined = joined.chain(cx.quotas.restate());
         let tokens = tokens.all().cloned().map(Record::Token);

@@ -30,6 +30,7 @@ pub struct Recovery {
     pub(crate) resizing: Option<(u64, Policy)>,
     pub(crate) time: Option<LoggedTime>,
     pub(crate) jumps: wire::Jumps,
+    pub(crate) stopwatch: Option<crate::env::logged_time::LoggedReading>,
     pub(crate) tokens: Tokens,
     pub(crate) quotas: BTreeMap<Addr, MemoryQuota>,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
@@ -92,6 +93,7 @@ impl Recovery {
             Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Time(time) => self.time = Some(LoggedTime { time, ..LoggedTime::default() }),
             Record::Clocks(time) => self.time = Some(time),
+            Record::Stopwatch(reading) => self.stopwatch = Some(reading),
             Record::Jumps(jumps) => self.jumps = jumps,
             Record::Archive(_) => {}
             Record::MemoryQuota(node, quota) if node.as_str() == NOWHERE => self.lost_disks.merge_quota(quota),

@@ -38,14 +38,14 @@ impl Members<'_> {
         ring.enumerate().skip(1).filter(move |(place, _)| place * size % count < size).map(|(_, node)| node)
     }
 
-    fn machine_of(&self, node: &Addr) -> Option<Arc<str>> {
+    pub(super) fn machine_of(&self, node: &Addr) -> Option<Arc<str>> {
         Some(self.records.get(node)?.domain.machine().into())
     }
 }
 
 /// The others of a narrow panel.
 pub(super) struct Witnesses {
-    nodes: BTreeSet<Addr>,
+    pub nodes: BTreeSet<Addr>,
     /// The size of the cluster from which they were chosen.
     among: usize,
 }
@@ -115,13 +115,16 @@ impl Check {
 
     fn ask(&mut self, node: &Addr, env: &mut Env) {
         self.asked.insert(node.clone(), env.now);
-        env.output.send(node, PeerMessage::WhatTime(salt(env).wrapping_add(env.now.as_micros() as u64)));
+        ask(node, env);
     }
 
     /// How long ago this question was asked, if it is one of this check's.
     pub fn round_trip(&self, question: u64, env: &Env) -> Option<Duration> {
-        let asked = question.wrapping_sub(salt(env));
-        env.now.checked_sub(Duration::from_micros(asked)).filter(|_| u128::from(asked) >= self.began.as_micros())
+        asked_at(question, env).filter(|asked| asked.as_micros() >= self.began.as_micros()).map(|asked| env.now - asked)
+    }
+
+    pub fn asked(&self) -> BTreeSet<Addr> {
+        self.asked.keys().cloned().collect()
     }
 
     pub fn is_sample(&self, members: &Members) -> bool {
@@ -218,6 +221,15 @@ pub(super) fn quorum(env: &Env) -> usize {
 /// The nodes of one shard are no majority of so many.
 pub(super) fn narrow_size(env: &Env) -> usize {
     2 * usize::from(env.replicas()) + 1
+}
+
+pub(super) fn ask(node: &Addr, env: &mut Env) {
+    env.output.send(node, PeerMessage::WhatTime(salt(env).wrapping_add(env.now.as_micros() as u64)));
+}
+
+/// The microsecond in which this run asked the question, if it may have.
+pub(super) fn asked_at(question: u64, env: &Env) -> Option<Duration> {
+    Some(Duration::from_micros(question.wrapping_sub(salt(env)))).filter(|&asked| asked <= env.now)
 }
 
 /// A question is this number plus the microsecond at which it was asked. The number differs from run to run.

@@ -134,20 +134,20 @@ impl Estimate {
 
     /// Carries the kept time over as much of its stops as has passed both by the store's clock, and by the nodes' `walls`.
     /// After a reboot it takes their word, if they are those of `most` nodes, up to `max_outage`.
-    pub fn count_stops(&mut self, store: StoreTime, walls: Timestamp, most: bool, is_over: bool, own: Timestamp) {
+    pub fn count_stops(&mut self, store: StoreTime, walls: Timestamp, most: bool, all: bool, own: Timestamp) {
         let Some(kept) = self.kept(own) else { return };
         let agree = Bounds::exactly(walls).is_near(store.time, MAX_SKEW);
-        let all = lead(walls, kept);
+        let shown = lead(walls, kept);
         let walls = self.max_outage.filter(|_| self.gaps.is_none()).map_or(walls, |it| walls.min(kept.plus(it)));
         if most && agree {
-            self.gaps.get_or_insert(Gaps { all, stops: lead(walls, kept) });
+            self.gaps.get_or_insert(Gaps { all: shown, stops: lead(walls, kept) });
         }
         let Some(gaps) = self.gaps.filter(|it| !it.stops.is_zero()) else { return };
         let shown = lead(store.time.low.minus(store.lead).min(walls), kept);
         let origin = kept.plus(if shown > gaps.stops { gaps.measured() } else { shown });
         self.keep(origin, own);
-        // Of two clocks that differ, either may yet be set right. And until the check is over, a majority may yet show a later time.
-        if let Some(left) = self.gaps.as_mut().filter(|_| agree && (most || is_over)) {
+        // Of two clocks that differ, either may yet be set right. And until `all` have answered, a majority may yet show a later time.
+        if let Some(left) = self.gaps.as_mut().filter(|_| agree && (most || all)) {
             let latest = if store.lead > MAX_JITTER { store.time.high.minus(store.lead) } else { walls };
             left.stops = if shown > gaps.stops { Duration::ZERO } else { left.stops.min(lead(latest, origin)) };
         }

@@ -33,6 +33,8 @@ pub(super) const MIN_PATIENCE: Duration = Duration::from_millis(5);
 pub(crate) const MIN_INTERVAL: Duration = Duration::from_millis(10);
 /// The least time between two checks for which no request waits, and between two questions of one check to one node.
 pub(super) const URGENT_INTERVAL: Duration = Duration::from_millis(100);
+/// The least time between the looks at the fence that follow new holds. Each costs about 2 ms of a core.
+pub(super) const FOLLOW_UP_INTERVAL: Duration = Duration::from_millis(250);
 /// The time between the checks of a node whose leaders are opening or closing holds, or that finds no majority.
 pub(super) const BUSY_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between the checks of any other node.
@@ -42,7 +44,7 @@ pub(super) const OUTLIER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A reading of the store's clock has a vote for this long. An older one says more about the clocks that have carried it on.
 pub(super) const VOTE_TTL: Duration = Duration::from_secs(2);
 /// Most clocks date nothing once they are further than this from the store's. It may tell only whole seconds.
-pub(super) const MAX_UNWITNESSED: Duration = Duration::from_secs(3);
+pub(crate) const MAX_UNWITNESSED: Duration = Duration::from_secs(3);
 
 /// The kept time follows a step of most clocks once that has lasted so long. A bad time server is often mended sooner.
 pub(super) const STEP_TIMEOUT: Duration = Duration::from_secs(600);

@@ -12,6 +12,8 @@ mod estimate;
 mod gaps;
 mod limits;
 mod origin;
+mod poll;
+mod stopwatch;
 mod store;
 mod ties;
 
@@ -21,28 +23,35 @@ use std::{
     time::Duration,
 };
 
-use ledger::Timestamp;
-use wire::{Addr, Jumps, Note, PeerMessage};
+use ledger::{Reading, Timestamp};
+use wire::{Addr, Format, Jumps, Note, PeerMessage};
 
 pub(crate) use self::{
     check::Members,
     estimate::Standing,
-    limits::{MAX_JITTER, MAX_SKEW, MIN_INTERVAL},
-    origin::lead,
+    limits::{MAX_JITTER, MAX_SKEW, MAX_UNWITNESSED, MIN_INTERVAL},
+    origin::{lead, millis},
+    poll::{Answer, Interval, Poll},
 };
 use self::{
-    check::{Answer, Check, Witnesses, narrow_size, quorum},
+    check::{Check, Witnesses, narrow_size, quorum},
     estimate::{Estimate, is_contested, is_vouched},
     limits::{
-        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_ROUND_TRIP, MAX_UNWITNESSED, MIN_PATIENCE,
-        OUTLIER_TIMEOUT, PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
+        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_ROUND_TRIP, MIN_PATIENCE, OUTLIER_TIMEOUT,
+        PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
     },
     origin::{Bounds, Running},
+    poll::Polls,
+    stopwatch::Stopwatch,
     store::StoreClock,
 };
 use crate::{
     Now,
-    env::{Env, logged_time::LoggedTime, wal::Record},
+    env::{
+        Env,
+        logged_time::{LoggedReading, LoggedTime},
+        wal::Record,
+    },
 };
 
 pub(crate) struct Clock {
@@ -54,8 +63,8 @@ pub(crate) struct Clock {
     resumed_at: Duration,
     /// Whether no check has ended yet. Any gap until then is part of the outage.
     is_starting: bool,
-    /// The count of time. Nothing ever corrects it, so only its differences mean anything.
-    count: Running,
+    stopwatch: Stopwatch,
+    polls: Polls,
     estimate: Estimate,
     store: StoreClock,
     /// These wait for the next turn. By an earlier reading of the node's clocks, a pause would make their senders look ahead.
@@ -84,6 +93,8 @@ pub(crate) struct Clock {
     /// How long after that the next is due.
     interval: Duration,
     next_record: Duration,
+    /// When the stopwatch was last logged.
+    reading_logged_at: Duration,
     logged_jumps: Jumps,
 }
 
@@ -93,11 +104,15 @@ struct Arrival {
     wall: Timestamp,
     kept: Option<Timestamp>,
     question: Option<u64>,
+    /// Each with its question.
+    readings: Vec<(u64, Reading)>,
 }
 
 #[derive(Default)]
 struct Peer {
     heard: Duration,
+    /// The wall clock in its last packet.
+    wall: Timestamp,
     /// The later of the two times in its last packet.
     shown: Timestamp,
     /// The highest origin of those that a check has taken into account.
@@ -105,7 +120,13 @@ struct Peer {
 }
 
 impl Clock {
-    pub fn new(now: Now, logged: Option<LoggedTime>, jumps: Jumps) -> Clock {
+    pub fn new(
+        now: Now,
+        logged: Option<LoggedTime>,
+        jumps: Jumps,
+        reading: Option<LoggedReading>,
+        entropy: u64,
+    ) -> Clock {
         let own = now.wall.minus(now.elapsed);
         Clock {
             own,
@@ -113,8 +134,8 @@ impl Clock {
             last: now,
             is_starting: true,
             resumed_at: now.elapsed,
-            // Gaps lower an origin, so this one leaves room below it.
-            count: Running { origin: Timestamp(1 << 48), own },
+            stopwatch: Stopwatch::start(now, reading, ledger::digest(&(entropy, "stopwatch"))),
+            polls: Polls::default(),
             estimate: Estimate::new(own, now, logged, jumps),
             store: StoreClock::with_lead(logged.unwrap_or_default().store_lead),
             arrived: Vec::new(),
@@ -134,6 +155,7 @@ impl Clock {
             silent: BTreeSet::new(),
             interval: Duration::ZERO,
             next_record: now.elapsed + RECORD_INTERVAL,
+            reading_logged_at: now.elapsed,
             logged_jumps: jumps,
         }
     }
@@ -150,10 +172,14 @@ impl Clock {
             self.store.forget(now.elapsed);
             self.begin_afresh();
         }
+        if self.stopwatch.run(now, self.is_starting) {
+            self.want_urgent_check();
+        }
         if own != self.own || span > MAX_GAP {
             self.follow_own_clocks(own, span);
         }
         if span.max(uptime) > MAX_GAP {
+            self.polls.forget(now.elapsed);
             if self.is_starting && !self.estimate.keeps_time {
                 self.estimate.gaps.iter_mut().for_each(|it| it.stops += gaps::at_most(uptime));
                 self.estimate.max_outage.iter_mut().for_each(|it| *it += gaps::at_most(uptime));
@@ -169,11 +195,11 @@ impl Clock {
         let has_moved = |from| !Bounds::exactly(from).is_near(Bounds::exactly(own), MAX_JITTER);
         let Estimate { kept, earliest, date, .. } = &mut self.estimate;
         if has_moved(self.own) {
-            let times = [&mut self.count, earliest, date].into_iter().chain(kept.as_mut()).chain(self.store.times());
+            let times = [earliest, date].into_iter().chain(kept.as_mut()).chain(self.store.times());
             times.for_each(|time| time.skip_step(self.own, own));
         }
         if span > MAX_GAP {
-            [&mut self.count].into_iter().chain(kept).for_each(|time| time.origin = time.origin.minus(span));
+            kept.iter_mut().for_each(|time| time.origin = time.origin.minus(span));
             // No pause ends just at the time that a peer's clock showed before it.
             let had_shown_it = |peer: &Peer| lead(peer.shown.minus(peer.heard), own).abs_diff(span) <= MAX_JITTER;
             if !self.peers.values().any(had_shown_it) {
@@ -182,10 +208,6 @@ impl Clock {
             self.store.forget(self.read_at);
             self.resumed_at = self.read_at;
             self.check.iter_mut().for_each(|check| check.answers.clear());
-        }
-        if span > MAX_GAP || has_moved(self.count.own) {
-            self.count = Running { origin: self.count.at(own).low, own };
-            self.want_urgent_check();
         }
         if span > MAX_SKEW || has_moved(self.own) {
             self.begin_afresh();
@@ -226,6 +248,19 @@ impl Clock {
         self.store.want_after(moment)
     }
 
+    /// The same, but nothing waits for it.
+    pub fn follow_up_with_store(&mut self, moment: Duration) {
+        self.store.follow_up = Some(moment);
+    }
+
+    /// By how much the date is ahead of any time that a count or the store's clock bears out.
+    pub fn unproven_lead(&self) -> Duration {
+        let is_unproven = self.standing() == Standing::Unconfirmed && self.store.time(self.own, self.read_at).is_none();
+        self.date(self.read_at)
+            .filter(|_| is_unproven)
+            .map_or(Duration::ZERO, |it| lead(it, self.kept().unwrap_or_default()))
+    }
+
     fn compare_store(&mut self) {
         let Some(count) = self.estimate.kept_with_gaps(self.own).filter(|_| self.estimate.keeps_time) else { return };
         let (date, contradicted) = (self.estimate.expected(self.own), self.store.contradicts());
@@ -248,7 +283,7 @@ impl Clock {
 
     /// Takes the times in a packet from a node of this cluster.
     pub fn hear(&mut self, from: &Addr, wall: Timestamp, kept: Option<Timestamp>) {
-        self.arrived.push(Arrival { from: from.clone(), wall, kept, question: None });
+        self.arrived.push(Arrival { from: from.clone(), wall, kept, question: None, readings: Vec::new() });
     }
 
     /// Notes that the packet which was heard last answers this question.
@@ -256,7 +291,15 @@ impl Clock {
         self.arrived.last_mut().into_iter().for_each(|arrival| arrival.question = Some(question));
     }
 
-    pub fn answer(&self, node: &Addr, question: u64, env: &mut Env) {
+    /// Notes that the same packet has this reading of its sender's stopwatch.
+    pub fn hear_reading(&mut self, question: u64, reading: Reading) {
+        self.arrived.last_mut().into_iter().for_each(|arrival| arrival.readings.push((question, reading)));
+    }
+
+    pub fn answer(&mut self, node: &Addr, question: u64, env: &mut Env) {
+        if env.format >= Format::V6 {
+            self.polls.askers.push((node.clone(), question));
+        }
         if self.estimate.jumps != Jumps::default() {
             env.output.send(node, PeerMessage::Jumps(self.estimate.jumps));
         }
@@ -289,6 +332,7 @@ impl Clock {
             // The node may be the only one.
             self.conclude(members, env);
         }
+        self.advance_polls(members, env);
         self.compare_store();
         if self.is_tied() {
             self.want_urgent_check();
@@ -303,9 +347,12 @@ impl Clock {
         let (own, now, date) = (self.own, env.now, self.estimate.date.at(self.own).high);
         let (mut has_answers, mut surprise) = (false, Duration::ZERO);
         let has_packets = !self.arrived.is_empty();
-        for Arrival { from, wall, kept, question } in self.arrived.drain(..) {
+        for Arrival { from, wall, kept, question, readings } in self.arrived.drain(..) {
+            for (question, reading) in readings {
+                self.polls.hear(from.clone(), question, reading, wall, self.stopwatch.reading(), env);
+            }
             let peer = self.peers.entry(from.clone()).or_default();
-            (peer.heard, peer.shown) = (now, wall.max(kept.unwrap_or_default()));
+            (peer.heard, peer.wall, peer.shown) = (now, wall, wall.max(kept.unwrap_or_default()));
             self.shown = self.shown.max(peer.shown).min(date.plus(now));
             let round_trip = question.and_then(|question| self.check.as_ref()?.round_trip(question, env));
             // A slow answer proves little. That it came suggests that a stall is over.
@@ -316,7 +363,9 @@ impl Clock {
                 if let Some(round_trip) = round_trip {
                     let round_trip = round_trip + lead(own, self.own_at_check);
                     let running = |time: Timestamp| Running { origin: time.minus(now), own };
-                    check.answers.insert(from, Answer { wall: running(wall), kept: kept.map(running), round_trip });
+                    check
+                        .answers
+                        .insert(from, check::Answer { wall: running(wall), kept: kept.map(running), round_trip });
                     // An answer may be the first sign of a freeze, so entries wait for the rest of the check.
                     let shown = peer.shown.minus(now);
                     if peer.known <= date.plus(MAX_SKEW) && shown > date.plus(MAX_GAP).max(peer.known.plus(ROUNDING)) {
@@ -350,7 +399,10 @@ impl Clock {
         (self.own_at_check, self.checks) = (self.own, self.checks + 1);
         let witnesses = self.witnesses.as_ref().filter(|_| self.estimate.standing == Standing::Confirmed);
         let narrow = witnesses.and_then(|witnesses| Check::narrow(witnesses, members, env));
-        self.check = Some(narrow.unwrap_or_else(|| Check::wide(members, env)));
+        let check = self.check.insert(narrow.unwrap_or_else(|| Check::wide(members, env)));
+        if env.format >= Format::V6 {
+            self.polls.join(check, env);
+        }
     }
 
     /// Ends the open check, if it has learnt all that it will.
@@ -373,7 +425,7 @@ impl Clock {
         let store = self.store.time(own, env.now);
         if let Some(store) = store {
             let walls = majority.map_or_else(|| check.earliest(own), |it| it.time.low);
-            self.estimate.count_stops(store, walls, majority.is_some(), is_over, own);
+            self.estimate.count_stops(store, walls, majority.is_some(), check.unanswered().next().is_none(), own);
         }
         let readings = check.readings(self.estimate.own_reading(own), members, env);
         let majority = majority.filter(|it| !check.is_sample(members) || !is_contested(it.time, &readings));
@@ -459,8 +511,7 @@ impl Clock {
             (Standing::Confirmed, _) if self.confirmed >= number => Some(self.may_date_holds()),
             (Standing::Unconfirmed | Standing::SteppedForward | Standing::SteppedBack, _) => Some(false),
             (_, Some(check)) => {
-                let patience = MIN_PATIENCE.max(self.round_trip * PATIENT_ROUND_TRIPS);
-                (1 + check.answers.len() >= quorum(env) && env.is_due(check.began + patience)).then_some(false)
+                (1 + check.answers.len() >= quorum(env) && env.is_due(check.began + self.patience())).then_some(false)
             }
             (_, None) => {
                 self.interval = self.interval.min(MIN_INTERVAL);
@@ -468,6 +519,11 @@ impl Clock {
                 None
             }
         }
+    }
+
+    /// For how long a request waits for the rest of the answers, once a quorum has given theirs.
+    fn patience(&self) -> Duration {
+        MIN_PATIENCE.max(self.round_trip * PATIENT_ROUND_TRIPS)
     }
 
     /// Runs last in a turn. The record goes early if it can share a write, so that only an idle node syncs for it.
@@ -487,13 +543,20 @@ impl Clock {
         {
             self.next_record = env.now + RECORD_INTERVAL;
             env.wal.append(&record);
+            self.stopwatch.is_unlogged = true;
+        }
+        let is_due = self.stopwatch.is_unlogged || env.now > self.reading_logged_at + RECORD_INTERVAL + MAX_SKEW;
+        if is_due && env.format >= Format::V6 {
+            (self.stopwatch.is_unlogged, self.reading_logged_at) = (false, env.now);
+            env.wal.append(&Record::Stopwatch(self.stopwatch.to_log()));
         }
     }
 
     /// What the node's next run must know.
-    pub fn restate(&self) -> impl Iterator<Item = Record> + use<> {
+    pub fn restate(&self, format: Format) -> impl Iterator<Item = Record> + use<> {
         let jumps = Some(self.logged_jumps).filter(|&jumps| jumps != Jumps::default());
-        jumps.map(Record::Jumps).into_iter().chain(self.record())
+        let reading = (format >= Format::V6).then(|| Record::Stopwatch(self.stopwatch.to_log()));
+        jumps.map(Record::Jumps).into_iter().chain(self.record()).chain(reading)
     }
 
     fn record(&self) -> Option<Record> {
@@ -542,7 +605,12 @@ impl Clock {
 
     /// The time that this run has seen pass, plus a constant.
     pub fn counted(&self) -> Duration {
-        Duration::from_millis(self.count.at(self.own).low.0) + self.read_at
+        self.stopwatch.counted()
+    }
+
+    /// For how long this run has lasted.
+    pub fn ran_for(&self) -> Duration {
+        self.read_at
     }
 
     /// The time that the node has seen pass since this moment of its monotonic clock, or since its last gap.
@@ -583,7 +651,9 @@ impl Clock {
     /// For how long a command must have waited before it is dated, so that its date is not before its call.
     /// A steady clock is allowed more, so that distant or busy peers delay no payment.
     pub fn wait(&self) -> Duration {
-        self.estimate.slack.saturating_sub(if self.is_steady { MAX_ROUND_TRIP } else { MAX_JITTER })
+        // A date that slow answers have held behind the node's own wall clock gets no allowance, since that clock may be right.
+        let held_back = lead(self.own, self.estimate.date.at(self.own).high).min(self.estimate.slack);
+        self.estimate.slack.saturating_sub(if self.is_steady { MAX_ROUND_TRIP } else { MAX_JITTER }).max(held_back)
     }
 
     /// The latest that the wall clocks may show. None whenever there is no date.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledger::Timestamp;
+use ledger::{Millis, Timestamp};
 
 /// An origin, and what `own` was when it was noted.
 #[derive(Clone, Copy)]
@@ -46,4 +46,8 @@ impl Bounds {
 /// By how much one time is ahead of another. Zero if it is not.
 pub(crate) fn lead(one: Timestamp, other: Timestamp) -> Duration {
     Duration::from_millis(one.0.saturating_sub(other.0))
+}
+
+pub(crate) fn millis(span: Duration) -> Millis {
+    span.as_millis() as Millis
 }

@@ -8,8 +8,8 @@ use std::{ops::RangeInclusive, time::Duration};
 use ledger::Timestamp;
 
 use super::{
-    limits::{BUSY_INTERVAL, CHECK_TIMEOUT, MAX_SKEW, MAX_UNWITNESSED, VOTE_TTL},
-    origin::{Bounds, Running},
+    limits::{BUSY_INTERVAL, CHECK_TIMEOUT, FOLLOW_UP_INTERVAL, MAX_SKEW, MAX_UNWITNESSED, VOTE_TTL},
+    origin::{Bounds, Running, millis},
 };
 use crate::Now;
 
@@ -20,8 +20,10 @@ pub(super) struct StoreClock {
     doubted_at: Duration,
     /// Since when a check has wanted a newer reading.
     wanted_at: Option<Duration>,
+    /// A look should begin after this, though nothing waits for it.
+    pub follow_up: Option<Duration>,
     /// Whether the last look gave no time.
-    is_silent: bool,
+    pub is_silent: bool,
     /// How far the store's clock is ahead of the node's time, in milliseconds. Each reading moves it as little as it must.
     offset_ms: i64,
     /// The part of a negative offset that came at once. No fault of the nodes' clocks explains that, so it is the store's.
@@ -76,6 +78,7 @@ impl StoreClock {
     /// The store's clock showed this at some moment between `since` and `now`.
     pub fn hear(&mut self, since: Now, shown: Option<RangeInclusive<Timestamp>>, own: Timestamp, now: Duration) {
         (self.is_silent, self.looked_at) = (shown.is_none(), Some(since.elapsed));
+        self.follow_up.take_if(|moment| *moment <= since.elapsed);
         if let Some(shown) = shown.filter(|_| since.elapsed >= self.doubted_at) {
             let earliest = Running { origin: shown.start().minus(now), own };
             let latest = Running { origin: shown.end().minus(since.elapsed), own: since.wall.minus(since.elapsed) };
@@ -150,10 +153,7 @@ impl StoreClock {
 
     /// The least pause between two looks, while one is wanted.
     pub fn wanted_pause(&self) -> Option<Duration> {
-        self.wanted_at.map(|_| if self.is_silent { BUSY_INTERVAL } else { Duration::ZERO })
+        let pause = self.wanted_at.map(|_| Duration::ZERO).or(self.follow_up.map(|_| FOLLOW_UP_INTERVAL))?;
+        Some(if self.is_silent { BUSY_INTERVAL } else { pause })
     }
-}
-
-fn millis(span: Duration) -> i64 {
-    span.as_millis() as i64
 }

@@ -23,7 +23,7 @@ pub fn schema() -> BTreeSet<String> {
     // The tracer finds structs by itself, but must be given each enum, and before any that holds it.
     trace!(
         ledger::{HoldTerm, LastTerm, HoldEnd, Rejection, Outcome, Fact, Receiver, Place, Query, QueryResult, Want, FeedAnswer},
-        ledger::{Payee, Original, Mark, Step, Timing, Command},
+        ledger::{Payee, Original, Mark, Step, Timing, TimeStep, Command},
         wire::{Intent, Condition, Origin, Role, Stage, Scope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
         wire::{SalvageStep, SalvageAnswer},
         wire::{Incomplete, RebuildProgress},
@@ -46,6 +46,7 @@ pub fn schema() -> BTreeSet<String> {
         )*};
     }
     trace_fields!(ledger::Manner, ledger::Told);
+    trace_fields!(ledger::Reading, ledger::Timekeeper, ledger::Anchor, ledger::Timeline);
     let text = |name: String, shape: serde_json::Value| format!("{name} {shape}").replace('"', "");
     let lines = |(name, shape)| match shape {
         ContainerFormat::Enum(variants) => Vec::from_iter(

@@ -10,6 +10,9 @@ const FIRST_NEW_COMMAND: u32 = 28;
 
 /// The oldest format in service that has a message, and all that it carries.
 fn since(message: &PeerMessage) -> Format {
+    if matches!(message, PeerMessage::ThisReading(..)) {
+        return Format::V6;
+    }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
     let commands = entries.filter(|entry| !entry.changes_roster && !entry.data.is_empty()).flat_map(|entry| {
         postcard::from_bytes::<(Timestamp, Vec<Command>)>(&entry.data).expect("a log entry could not be decoded").1

@@ -13,8 +13,7 @@ fn assert_all_pass(seeds: &[(Faults, u64)]) {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "is dated before")]
-fn known_bug_830_no_entry_is_dated_before_its_call() {
+fn no_entry_is_dated_before_its_call() {
     assert_all_pass(&[
         (Faults::Clocks, 9_001_692),
         (Faults::Clocks, 9_003_023),
@@ -26,15 +25,13 @@ fn known_bug_830_no_entry_is_dated_before_its_call() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "captured a hold that was overdue")]
-fn known_bug_830_no_overdue_hold_is_captured() {
+fn no_overdue_hold_is_captured() {
     assert_all_pass(&[(Faults::WitnessedLeaps, 9_000_917)]);
 }
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "spent money that was held")]
-fn known_bug_830_no_held_money_is_spent() {
+fn no_held_money_is_spent() {
     assert_all_pass(&[(Faults::Replicas, 9_004_330)]);
 }
 

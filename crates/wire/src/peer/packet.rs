@@ -125,6 +125,8 @@ pub enum PeerMessage {
     },
     /// A slice that holds entries after a head start, and makes the copy's slices of the shard void. Since [`Format::V4`].
     SnapshotEntries(Box<SnapshotSlice>),
+    /// The sender's stopwatch. It goes with each `ThisTime`, and has the same question. Since [`Format::V6`].
+    ThisReading(u64, Box<types::Reading>),
 }
 
 /// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.

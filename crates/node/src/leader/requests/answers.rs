@@ -48,8 +48,9 @@ impl Leader {
             let result = results.next().expect("a command has no result");
             match waiter {
                 Waiter::Mark => self.archiving.write_marked_file(&group.shard, &mut cx.env),
-                Waiter::Expiry => self.expiry.applied(),
-                Waiter::Timers => self.timers.applied(),
+                Waiter::Time => self.counting.applied(),
+                Waiter::Expiry => self.dated_holds.expiry.applied(),
+                Waiter::Timers => self.dated_holds.timers.applied(),
                 Waiter::Compare => self.rollback.compared(),
                 _ => self.archiving.applied(&waiter),
             }
@@ -64,7 +65,7 @@ impl Leader {
                 if let Ok(Applied::Paid { outcome: Outcome::Held { .. }, replayed: false }) = result
                     && group.shard.timed_holds(None).next().is_some()
                 {
-                    self.timers.opened(&request, cx.hints.nodes().len(), &mut cx.clock, &cx.env);
+                    self.dated_holds.timers.opened(&request, cx.hints.nodes().len(), &mut cx.clock, &cx.env);
                 }
                 match request.op {
                     _ if is_suspect => cx.returned.push(request),
@@ -187,6 +188,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             return cx.search(hold, request, &group.shard);
         }
         (Err(Refusal::OpenerForgotten), _) => Answer::OpenerForgotten,
+        (Err(Refusal::Untimely), _) => Answer::Retry(Unavailable::Crowded),
         (Err(Refusal::Paused), _) => Answer::Retry(Unavailable::Paused),
         (
             Err(

@@ -13,10 +13,12 @@ use crate::{
     group::Group,
     holds::{
         confirmations::is_ahead,
-        expiry::{awaits_expiry, has_holds},
+        counting::{Parts, Starts},
+        overdue::{awaits_expiry, has_holds},
     },
     leader::Leader,
     payments::timeouts::FUTURE_TOLERANCE,
+    time::Members,
 };
 
 /// What a payment must wait for before it can be admitted.
@@ -26,22 +28,44 @@ enum Wait {
     ClockCheck,
 }
 
+/// How a hold is to end, if the payment opens one.
+enum Opening<'a, 'b> {
+    Counted(&'a mut Starts<'b>),
+    /// Format 5 has these two.
+    Dated,
+    Timed,
+}
+
 impl Leader {
     pub(super) fn take_payment(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");
         match self.wait_of(transfer, terms, cx.env.is_in_turn, group, cx) {
             Some(Wait::Turn) => cx.returned.push(request),
             Some(Wait::ClockCheck) => {
-                self.confirmations.push(transfer.id, request, cx.hints.nodes().len(), &cx.clock, &mut cx.env)
+                self.confirmations.push(transfer.id, request, cx.hints.nodes().len(), &mut cx.clock, &mut cx.env)
             }
-            None => self.propose_payment(request, false, group, cx),
+            None => self.propose_payment(request, Opening::Timed, group, cx),
         }
     }
 
     /// Queues the transfers and new holds that have waited for a check of the clocks.
     pub(in crate::leader) fn queue_confirmed(&mut self, group: &Group, cx: &mut Context) {
-        while let Some((request, is_confirmed)) = self.confirmations.pop(&mut cx.clock, &mut cx.env) {
-            self.propose_payment(request, is_confirmed, group, cx);
+        let nodes = || {
+            let members = group.consensus.roster().members().map(|member| member.addr.clone());
+            members.chain(self.counting.timekeepers(&group.shard, cx.hints.nodes())).collect()
+        };
+        let checked = Vec::from_iter(std::iter::from_fn(|| self.confirmations.pop(nodes, &mut cx.clock, &mut cx.env)));
+        let Some(last) = checked.last() else { return };
+        let members = Members { nodes: cx.hints.nodes(), records: cx.hints.node_records() };
+        let poll = cx.clock.poll_since(last.since, &members, &cx.env);
+        let mut starts = Starts::new(&poll);
+        for it in checked {
+            let opening = match it.is_date_confirmed {
+                _ if cx.env.format >= Format::V6 => Opening::Counted(&mut starts),
+                true => Opening::Dated,
+                false => Opening::Timed,
+            };
+            self.propose_payment(it.request, opening, group, cx);
         }
     }
 
@@ -73,18 +97,28 @@ impl Leader {
         (terms.opens_hold().is_some() || is_ahead(transfer.id, &cx.clock)).then_some(Wait::ClockCheck)
     }
 
-    fn propose_payment(&mut self, request: PendingRequest, is_date_confirmed: bool, group: &Group, cx: &mut Context) {
+    fn propose_payment(&mut self, request: PendingRequest, opening: Opening, group: &Group, cx: &mut Context) {
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");
         let command = self.admit(transfer, terms, request.absence, group, cx).and_then(|manner| {
-            let is_timed_hold = terms.opens_hold().is_some() && !is_date_confirmed;
             let refunded_amount = match request.findings().original {
                 Some(Original::Paid(amount)) if cx.env.format >= Format::V6 => Some(amount),
                 _ => None,
             };
             let keeps_breakdown = manner.keeps_breakdown || refunded_amount.is_some();
             let has_found_hold = request.has_found_hold && manner.told.is_some();
-            let manner = Manner { is_timed_hold, refunded_amount, keeps_breakdown, has_found_hold, ..manner };
-            command_for(transfer, terms, manner, &request, &group.shard)
+            let mut manner = Manner { refunded_amount, keeps_breakdown, has_found_hold, ..manner };
+            let (shard, proposals, members) = (&group.shard, &mut self.proposals, cx.hints.nodes());
+            match opening {
+                _ if terms.opens_hold().is_none() => {}
+                Opening::Counted(starts) if shard.is_new(transfer.from, transfer.id, request.absence) => {
+                    let parts = &mut Parts { shard, proposals, members, env: &mut cx.env };
+                    let start = self.counting.start_hold(transfer, starts, &cx.clock, parts);
+                    manner.hold_start = Some(start.ok_or(Answer::Retry(Unavailable::Crowded))?);
+                }
+                Opening::Counted(_) | Opening::Dated => {}
+                Opening::Timed => manner.is_timed_hold = true,
+            }
+            command_for(transfer, terms, manner, &request, shard)
         });
         self.propose_or_answer(command, request, &mut cx.env);
     }

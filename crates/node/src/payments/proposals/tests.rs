@@ -9,7 +9,7 @@ use crate::{
     env::{output::Caller, wal::Record},
     found,
     group::Change,
-    holds::expiry::awaits_expiry,
+    holds::overdue::awaits_expiry,
     testing,
 };
 

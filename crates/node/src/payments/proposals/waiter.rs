@@ -22,6 +22,8 @@ pub(crate) enum Waiter {
     Mark,
     /// The verdict on a shard that seemed older than its archive.
     Compare,
+    /// `Counting` counts its commands.
+    Time,
     /// `Expiry` has one command outstanding at most.
     Expiry,
     /// So has `Timers`.

@@ -119,8 +119,7 @@ fn known_bug_55_a_hold_keeps_no_payment_waiting_after_a_power_cut_that_most_node
 }
 
 #[test]
-#[should_panic(expected = "the payment waited for an overdue hold")]
-fn known_bug_445_a_hold_that_was_opened_without_most_nodes_keeps_no_payment_waiting_after_an_outage() {
+fn a_hold_that_was_opened_without_most_nodes_keeps_no_payment_waiting_after_an_outage() {
     let mut world = cluster(0, 7);
     destroy_most_nodes(&mut world);
     let hold = hold_all(&mut world, 30);
@@ -154,7 +153,6 @@ fn a_hold_from_just_after_a_pause_of_all_nodes_is_on_time() {
 }
 
 #[test]
-#[should_panic(expected = "the hold is long")]
-fn known_bug_799_so_is_it_if_its_account_keeps_moving() {
+fn so_is_it_if_its_account_keeps_moving() {
     open_after_a_pause(true);
 }

@@ -91,7 +91,6 @@ fn a_hold_is_whole_though_a_node_was_cut_off_at_its_opening() {
 }
 
 #[test]
-#[should_panic(expected = "the hold is short")]
-fn known_bug_652_so_is_it_if_that_node_has_missed_a_small_step_back_of_most_clocks() {
+fn so_is_it_if_that_node_has_missed_a_small_step_back_of_most_clocks() {
     open_while_a_node_is_cut_off(-800);
 }

@@ -253,8 +253,7 @@ fn right_clocks_do_not_wait_for_a_store_that_hangs_when_all_nodes_restart() {
 
 /// The machines boot with right clocks while the store is away. Every clock steps while all nodes run.
 #[test]
-#[should_panic(expected = "the hold is short")]
-fn known_bug_823_a_hold_is_whole_though_one_node_restarts_after_a_power_cut_and_a_shared_step() {
+fn a_hold_is_whole_though_one_node_restarts_after_a_power_cut_and_a_shared_step() {
     for (seed, node) in (0..8).flat_map(|seed| [0, 1, 2].map(|node| (seed, node))) {
         let mut world = cluster(seed, 3);
         tap_in(&mut world);
@@ -273,8 +272,7 @@ fn known_bug_823_a_hold_is_whole_though_one_node_restarts_after_a_power_cut_and_
 
 /// Node 2 has a right clock, and starts after the others' first checks have ended.
 #[test]
-#[should_panic(expected = "the hold's date is wrong")]
-fn known_bug_826_one_clock_that_the_store_shares_twice_dates_nothing_though_a_right_node_starts_late() {
+fn one_clock_that_the_store_shares_twice_dates_nothing_though_a_right_node_starts_late() {
     for (seed, wrong) in (0..20).flat_map(|seed| [(seed, 0), (seed, 1)]) {
         println!("seed {seed}, with node {wrong} wrong");
         let mut world = cluster(seed, 3);

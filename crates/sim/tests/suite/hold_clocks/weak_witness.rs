@@ -124,8 +124,7 @@ fn pause_beside_a_store_that_hangs() -> World {
 }
 
 #[test]
-#[should_panic(expected = "the read waits for the store")]
-fn known_bug_822_reads_go_on_after_a_pause_of_every_node_beside_a_store_that_hangs() {
+fn reads_go_on_after_a_pause_of_every_node_beside_a_store_that_hangs() {
     let mut world = pause_beside_a_store_that_hangs();
     let call = world.ask(0, Ask::Read(RIDER.into())).unwrap();
     world.run_for(SECOND).unwrap();

@@ -4,7 +4,7 @@
 //! Its age is what leaders have counted since they saw it open, by their own clocks or their peers', whichever ran slower.
 //! Time that none has counted, as in an outage, is lost, which only makes the hold last longer.
 //!
-//! A hold is opened with a timer unless a check has [confirmed its date](super::confirmations).
+//! A hold is opened with a timer unless a check has [confirmed its date](crate::holds::confirmations).
 //! Once a check has confirmed the time, any leader replaces the timer by a *deadline*: the date at which it would run out.
 //! A hold gets a timer again if most clocks step forward, or if it seems due to a node that can confirm no time.
 //! Such a node has one other witness: the caller's clock dated the hold's key, and has since run on by the hold's age at least.
@@ -13,15 +13,32 @@ use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{AccountId, Command, Lifetime, OpenHold, Shard, TimedHold, Timestamp, Timing, TransferId};
 
-use super::timeouts::{LAP, LOG_INTERVAL, LOG_INTERVAL_PER_HOLD, MAX_EXTRA_DELAY, PASS_INTERVAL};
 use crate::{
     context::PendingRequest,
     env::Env,
+    holds::older::{jumps_since, left_at},
     payments::{
         proposals::{Proposals, Waiter},
         timeouts::FUTURE_TOLERANCE,
     },
     time::{Clock, MAX_SKEW, Standing, lead},
+};
+
+/// The pause between two passes over the timers, and so about how late such a hold expires.
+const PASS_INTERVAL: Duration = Duration::from_millis(100);
+/// A lap may lose the millisecond by which the cluster's time wavers, so it is long beside that.
+const LAP: Duration = Duration::from_secs(5);
+/// A hold's age is logged this often, so that the next leader loses no more.
+const LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// Among many holds it is logged this much less often for each, so that a shard logs a thousand ages a second at most.
+const LOG_INTERVAL_PER_HOLD: Duration = Duration::from_millis(1);
+/// A deadline may follow a hold's date by what is left of its lifetime, and this much more. A hold that is later still keeps
+/// its timer, since the clocks may all be ahead, and it would then stay open for years after they were set right.
+const MAX_EXTRA_DELAY: Duration = Duration::from_secs(10);
+
+const _: () = {
+    // Only a pass logs an age, or ends a lap.
+    assert!(PASS_INTERVAL.as_millis() < LOG_INTERVAL.as_millis() && PASS_INTERVAL.as_millis() < LAP.as_millis());
 };
 
 /// Holds that are looked at in one tick: about a millisecond's work.
@@ -170,17 +187,8 @@ fn new_timers(shard: &Shard, clock: &Clock, env: &Env) -> impl Iterator<Item = (
     })
 }
 
-/// The jumps that the kept time may have followed since a hold with this key was opened.
-pub(super) fn jumps_since(id: TransferId, clock: &Clock) -> Option<Duration> {
-    clock.jumps().filter(|jumps| id.date().minus(FUTURE_TOLERANCE) <= jumps.last).map(|jumps| jumps.sum)
-}
-
-/// The kept time may also have followed a step back since the hold was opened, but no hold is much older than its key.
-/// Nor has any more left than its lifetime, which only the record of its opening tells.
 pub(super) fn time_left(account: AccountId, hold: &OpenHold, kept: Timestamp, shard: &Shard, clock: &Clock) -> Timing {
-    let counted = kept.minus(jumps_since(hold.id, clock).unwrap_or_default());
-    let opened = shard.remembered_outcome(account, hold.id).map_or(hold.id.date().minus(FUTURE_TOLERANCE), |it| it.at);
-    Timing::Left(lead(hold.deadline(), counted).min(lead(hold.expires, opened)))
+    Timing::Left(left_at(kept, account, hold, shard, clock))
 }
 
 /// Whether the hold is over, or can do without its timer. `earliest` has passed by the wall clocks.

@@ -1,0 +1,213 @@
+//! A leader's part in logged time: it starts each new hold on a timeline, keeps the anchors true, and closes the holds that are over.
+//!
+//! **Invariant:** a hold starts at a count that its timeline had not passed when its request came, and is closed only at a count
+//! that has been [reached](super::measure). So it lasts its lifetime whatever the dates do. No hold starts on a timeline that
+//! an earlier outage may yet move ahead.
+
+use std::{collections::BTreeSet, num::NonZeroU32};
+
+use ledger::{
+    AccountId, Command, HoldStart, Millis, Moment, Prefix, Shard, TimeStep, Timeline, TimelineId, Timelines, Timestamp,
+    Transfer,
+};
+use rand::Rng;
+use wire::Addr;
+
+use super::{
+    measure::{Evidence, anchors},
+    older::time_left,
+    timeouts::{MAX_DATE_WAIT, MAX_POLL_AGE_MS},
+};
+use crate::{
+    env::Env,
+    payments::proposals::{Proposals, Waiter},
+    time::{Clock, MAX_SKEW, Poll, lead, millis},
+};
+
+/// Holds in one command: about a millisecond's work, so that many which expire together delay no payment.
+const MAX_HOLDS: usize = 1024;
+
+/// What [`Counting`] works with.
+pub(crate) struct Parts<'a> {
+    pub shard: &'a Shard,
+    pub proposals: &'a mut Proposals,
+    pub members: &'a BTreeSet<Addr>,
+    pub env: &'a mut Env,
+}
+
+/// The starts of holds that are opened in one turn.
+pub(crate) struct Starts<'a> {
+    poll: &'a Poll,
+    moments: Vec<(Prefix, Moment)>,
+}
+
+impl Starts<'_> {
+    /// The poll must have begun after each of their requests came.
+    pub fn new(poll: &Poll) -> Starts<'_> {
+        Starts { poll, moments: Vec::new() }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counting {
+    /// How many of its commands are not applied yet, and what the timelines will be after them.
+    outstanding: Option<(usize, Timelines)>,
+    /// The keys that the shard served, and a moment of the node's stopwatch. None of their anchors is later than that.
+    anchored: Option<(Prefix, Millis)>,
+}
+
+impl Counting {
+    /// The timekeepers of all the shard's timelines.
+    pub fn timekeepers(&self, shard: &Shard, members: &BTreeSet<Addr>) -> BTreeSet<Addr> {
+        let timelines = shard.served().into_iter().flat_map(|served| self.timelines(shard).under(served));
+        timelines.flat_map(|(_, timeline)| timekeepers(timeline, members)).collect()
+    }
+
+    /// From when to count the hold that this transfer opens now. None while the node has no date.
+    pub fn start_hold(
+        &mut self,
+        opening: Transfer,
+        batch: &mut Starts,
+        clock: &Clock,
+        parts: &mut Parts,
+    ) -> Option<HoldStart> {
+        let mut start = self.start(opening.from, batch, clock, parts)?;
+        // A hold lasts until the date in its answer, even if nothing shows that the clocks which give that are right.
+        start.moment.count += millis(clock.unproven_lead().min(lead(start.date, opening.id.date())));
+        Some(start)
+    }
+
+    fn start(&mut self, account: AccountId, batch: &mut Starts, clock: &Clock, parts: &mut Parts) -> Option<HoldStart> {
+        let (served, date) = parts.shard.served().zip(clock.date(parts.env.now))?;
+        let known = batch.moments.iter().find(|(keys, _)| keys.contains(account.key())).copied();
+        let (_, moment) = known.unwrap_or_else(|| {
+            let chosen = self.choose_timeline(account, served, batch.poll, clock, parts);
+            batch.moments.push(chosen);
+            chosen
+        });
+        Some(HoldStart { moment, date })
+    }
+
+    /// Gives the keys of a timeline on which holds may start, and a count that it has not passed.
+    fn choose_timeline(
+        &mut self,
+        account: AccountId,
+        served: Prefix,
+        poll: &Poll,
+        clock: &Clock,
+        parts: &mut Parts,
+    ) -> (Prefix, Moment) {
+        let evidence = Evidence { poll, members: parts.members };
+        let known = self.timelines(parts.shard).under(served).filter(|(keys, _)| keys.contains(account.key()));
+        let (keys, known): (Vec<_>, Vec<_>) = known.unzip();
+        let (keys, is_changed, timeline) = match evidence.choose(&known) {
+            Some((place, timeline)) => (keys[place], timeline != *known[place], timeline),
+            None => (served, true, evidence.begin(TimelineId(parts.env.rng.random::<NonZeroU32>()))),
+        };
+        let count = evidence.not_passed(&timeline.anchor) + (clock.seen() - poll.at).max(0);
+        let moment = Moment { timeline: timeline.id, count };
+        if is_changed {
+            self.anchor(keys, timeline, poll, parts);
+        }
+        (keys, moment)
+    }
+
+    pub fn tick(&mut self, clock: &mut Clock, parts: &mut Parts) {
+        let (shard, members) = (parts.shard, parts.members);
+        let Some(served) = shard.served() else { return };
+        let anchored = self.anchored.filter(|(keys, _)| keys.covers(served)).map_or(clock.seen(), |(_, at)| at);
+        self.anchored = Some((served, anchored));
+        let has_uncounted = shard.uncounted_holds().next().is_some();
+        if self.outstanding.is_some() || shard.timelines().under(served).next().is_none() && !has_uncounted {
+            return;
+        }
+        let Some(poll) = clock.last_poll().filter(|poll| poll.at >= anchored) else {
+            return clock.want_poll(self.timekeepers(shard, members));
+        };
+        let evidence = Evidence { poll: &poll, members };
+        for (keys, timeline) in shard.timelines().under(served) {
+            if !shard.has_holds_on(keys, timeline.id) {
+                self.propose(TimeStep::Retire(keys, timeline.id), parts).remove(keys, timeline.id);
+            } else if !evidence.has_asked_all(timeline) {
+                clock.want_poll(timekeepers(timeline, members));
+            } else {
+                clock.include_in_polls(timekeepers(timeline, members));
+                if evidence.is_too_narrow(timeline) {
+                    clock.want_wide_poll();
+                }
+                let revised = evidence.revise(timeline, true);
+                if revised != *timeline {
+                    self.anchor(keys, revised, &poll, parts);
+                }
+                let reached = Moment { timeline: timeline.id, count: evidence.reached(timeline) };
+                self.expire(keys, reached, &poll, clock, parts);
+            }
+        }
+        if has_uncounted {
+            self.count_older_holds(&poll, clock, parts);
+        }
+    }
+
+    pub fn applied(&mut self) {
+        self.outstanding.take_if(|(count, _)| {
+            *count -= 1;
+            *count == 0
+        });
+    }
+
+    /// `reached` is as of the poll.
+    fn expire(&mut self, keys: Prefix, reached: Moment, poll: &Poll, clock: &mut Clock, parts: &mut Parts) {
+        let after = |span: Millis| Moment { count: reached.count + span, ..reached };
+        if parts.shard.ended_holds(keys, after(clock.seen() - poll.at + millis(MAX_SKEW))).next().is_none() {
+            return;
+        }
+        clock.want_check();
+        let Some(passed) = clock.earliest() else { return };
+        // A hold outlasts the date that it was answered with, unless that came from other clocks than there are now.
+        let has_had_its_date = |expires: Timestamp| expires <= passed || lead(expires, passed) > MAX_DATE_WAIT;
+        let ended = parts.shard.ended_holds(keys, after(clock.passed_since(poll).min(MAX_POLL_AGE_MS)));
+        let ended = ended.filter(|(_, hold)| has_had_its_date(hold.expires)).take(MAX_HOLDS);
+        let holds = Vec::from_iter(ended.map(|(account, hold)| (account, hold.id)));
+        if !holds.is_empty() {
+            self.propose(TimeStep::Expire(holds), parts);
+        }
+    }
+
+    /// Puts the holds of earlier formats on timelines, for what each has left.
+    fn count_older_holds(&mut self, poll: &Poll, clock: &mut Clock, parts: &mut Parts) {
+        clock.want_check();
+        let shard = parts.shard;
+        let mut starts = Starts::new(poll);
+        let ends = Vec::from_iter(shard.uncounted_holds().take(MAX_HOLDS).map_while(|(account, hold)| {
+            let left = time_left(account, &hold, shard, clock)?;
+            let start = self.start(account, &mut starts, clock, parts)?.moment;
+            Some((account, hold.id, Moment { count: start.count + millis(left), ..start }))
+        }));
+        if !ends.is_empty() {
+            self.propose(TimeStep::Count(ends), parts);
+        }
+    }
+
+    fn anchor(&mut self, keys: Prefix, timeline: Timeline, poll: &Poll, parts: &mut Parts) {
+        self.anchored.iter_mut().for_each(|(_, at)| *at = poll.at.max(*at));
+        self.propose(TimeStep::Anchor(keys, timeline.clone()), parts).set(keys, timeline);
+    }
+
+    /// Gives the timelines as they will be before that step.
+    fn propose(&mut self, step: TimeStep, parts: &mut Parts) -> &mut Timelines {
+        parts.proposals.push(Command::Time(Box::new(step)), Waiter::Time);
+        let (count, timelines) = self.outstanding.get_or_insert_with(|| (0, parts.shard.timelines().clone()));
+        *count += 1;
+        timelines
+    }
+
+    fn timelines<'a>(&'a self, shard: &'a Shard) -> &'a Timelines {
+        self.outstanding.as_ref().map_or(shard.timelines(), |(_, timelines)| timelines)
+    }
+}
+
+/// Those that are meant to be on. After a restore, the others belong to another cluster.
+fn timekeepers(timeline: &Timeline, members: &BTreeSet<Addr>) -> impl Iterator<Item = Addr> {
+    let named = anchors(timeline).flat_map(|anchor| &anchor.timekeepers).map(|it| Addr::from(&*it.node));
+    named.filter(|node| members.contains(node))
+}

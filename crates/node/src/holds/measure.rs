@@ -1,0 +1,295 @@
+//! What a [poll](Poll) of the stopwatches proves about a timeline, and which anchor should follow from it.
+//!
+//! **Invariant:** a timeline gains no more than the time that has passed, as long as most of its timekeepers are right, and the
+//! store's clock does not jump ahead together with most of theirs while their nodes are down. Each stopwatch is compared only with
+//! its own logged reading, so no date, and nothing that one node has taken from another, can end a hold.
+//!
+//! | since the anchor | the timeline has gained |
+//! | --- | --- |
+//! | Some timekeepers have run on. | The median of what those have seen, but no more than most of the others allow. |
+//! | All have been stopped or paused. | What they have seen, and as much of their outage as the store's clock bears out. |
+//! | None is left, as after a restore. | What the store's clock and the date have both gained. |
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::{Anchor, Millis, Timekeeper, Timeline, TimelineId};
+use wire::Addr;
+
+use super::timeouts::{MAX_ANCHOR_AGE_MS, MAX_DEPARTURE_MS};
+use crate::time::{Answer, Interval, MAX_UNWITNESSED, Poll, millis};
+
+/// As many as a check of the clocks usually compares, so that holds need no questions of their own.
+pub(super) const MAX_TIMEKEEPERS: usize = 7;
+/// A key with so many timelines gets another only if none of them can do without the clocks that are away.
+const USUAL_TIMELINES: usize = 4;
+
+/// A poll, and the nodes that are meant to be on.
+#[derive(Clone, Copy)]
+pub(super) struct Evidence<'a> {
+    pub poll: &'a Poll,
+    pub members: &'a BTreeSet<Addr>,
+}
+
+#[derive(Clone, Copy)]
+struct Measure {
+    /// At the poll's moment. The low end has been reached.
+    count: Interval,
+    /// Whether no node that is away, and no reading of the store's clock, can prove more.
+    is_settled: bool,
+}
+
+/// A timekeeper that has answered, by the stopwatch that its anchor names.
+#[derive(Clone, Copy)]
+struct Pair<'a> {
+    then: &'a Timekeeper,
+    now: &'a Answer,
+}
+
+impl Pair<'_> {
+    fn has_run_on(self) -> bool {
+        self.then.reading.stretch == self.now.reading.stretch
+    }
+
+    /// The count, by the time that it has seen alone.
+    fn seen(self) -> Interval {
+        let count = self.then.count + self.now.reading.seen - self.then.reading.seen;
+        Interval { low: count + self.now.age.low, high: count + self.now.age.high }
+    }
+
+    fn stopped(self) -> Millis {
+        self.now.reading.stopped - self.then.reading.stopped
+    }
+
+    fn outage(self) -> Millis {
+        self.stopped() + self.now.reading.off - self.then.reading.off
+    }
+
+    fn jumped(self) -> Millis {
+        self.now.reading.jumped - self.then.reading.jumped
+    }
+
+    /// The most that it can have missed.
+    fn unseen(self) -> Millis {
+        if self.has_run_on() { 0 } else { self.outage() + self.jumped() }
+    }
+}
+
+impl<'a> Evidence<'a> {
+    fn pair(self, then: &'a Timekeeper) -> Option<Pair<'a>> {
+        let now = self.poll.answers.get(&Addr::from(&*then.node))?;
+        (now.reading.watch == then.reading.watch).then_some(Pair { then, now })
+    }
+
+    fn pairs(self, anchor: &'a Anchor) -> Vec<Pair<'a>> {
+        anchor.timekeepers.iter().filter_map(|it| self.pair(it)).collect()
+    }
+
+    /// The timekeepers that have not answered, and yet may.
+    fn absent(self, anchor: &'a Anchor) -> impl Iterator<Item = (Addr, &'a Timekeeper)> {
+        let named = anchor.timekeepers.iter().map(|it| (Addr::from(&*it.node), it));
+        named.filter(move |(node, _)| self.members.contains(node) && !self.poll.answers.contains_key(node))
+    }
+
+    /// Whether the poll has waited for each timekeeper.
+    pub fn has_asked_all(self, timeline: &'a Timeline) -> bool {
+        anchors(timeline).flat_map(|it| self.absent(it)).all(|(node, _)| self.poll.silent.contains(&node))
+    }
+
+    /// Whether most timekeepers have answered.
+    fn has_majority(self, anchor: &'a Anchor) -> bool {
+        self.pairs(anchor).len() > self.absent(anchor).count()
+    }
+
+    /// A count that the timeline had reached at the poll's moment.
+    pub fn reached(self, timeline: &'a Timeline) -> Millis {
+        anchors(timeline).map(|it| self.measure(it).count.low).fold(Millis::MIN, Millis::max)
+    }
+
+    /// A count that no later poll will show to have been passed at this one's moment, if it was [chosen](Self::choose).
+    pub fn not_passed(self, anchor: &'a Anchor) -> Millis {
+        self.pairs(anchor).iter().map(|it| it.seen().high).fold(anchor.count, Millis::max)
+    }
+
+    fn measure(self, anchor: &'a Anchor) -> Measure {
+        let pairs = self.pairs(anchor);
+        let remaining = pairs.len() + self.absent(anchor).count();
+        let majority = remaining / 2 + 1;
+        // No stopwatch counts by itself while there are others.
+        let has_second = pairs.len() >= remaining.min(2);
+        let running = Vec::from_iter(pairs.iter().copied().filter(|it| it.has_run_on()));
+        let Measure { count, is_settled } = if remaining == 0 {
+            self.measure_by_dates(anchor)
+        } else if has_second && !running.is_empty() {
+            let count = |end: fn(Interval) -> Millis| {
+                let allowed = reached_by(majority.min(pairs.len()), &pairs, |it| end(it.seen()) + it.unseen());
+                median(&running, |it| end(it.seen())).min(allowed).unwrap_or(anchor.count)
+            };
+            Measure { count: Interval { low: count(|it| it.low), high: count(|it| it.high) }, is_settled: true }
+        } else {
+            let seen = median(&pairs, |it| it.seen().low).filter(|_| has_second).unwrap_or(anchor.count);
+            let claimed = self.claimed(anchor, &pairs, majority).filter(|&it| it > seen + MAX_DEPARTURE_MS);
+            let proven = claimed.zip(self.poll.store).map(|(claimed, store)| {
+                if claimed <= store.high - anchor.store_origin { claimed } else { store.low - anchor.store_origin }
+            });
+            let count = proven.map_or(seen, |it| it.max(seen));
+            let awaits_store = pairs.iter().any(|it| it.outage() > 0) && self.poll.store.is_none();
+            let awaits_voters = self.has_rebooted(anchor)
+                && remaining >= self.voters()
+                && (pairs.len() < self.voters() || !self.hears_most());
+            let needs_more = awaits_store || awaits_voters;
+            Measure { count: Interval { low: count, high: count }, is_settled: pairs.len() >= majority && !needs_more }
+        };
+        Measure { count: Interval { low: count.low.max(anchor.count), high: count.high.max(anchor.count) }, is_settled }
+    }
+
+    /// The count, if the timekeepers' outage is what they say. Only most of the cluster can speak for a reboot, since nothing
+    /// but their wall clocks has measured it. And any node whose clocks have jumped may have seen what misled the others.
+    fn claimed(self, anchor: &Anchor, pairs: &[Pair], majority: usize) -> Option<Millis> {
+        let by_uptimes = reached_by(majority.min(pairs.len()), pairs, |it| it.seen().low + it.stopped());
+        let claim = |it: Pair| it.seen().low + it.outage();
+        let by_walls = reached_by(self.voters().max(majority), pairs, claim).min(median(pairs, claim));
+        let by_walls = by_walls.filter(|_| anchor.has_read_store && self.hears_most()).map(|claimed| {
+            let vetoes = pairs.iter().filter(|it| it.jumped() > 0).map(|&it| claim(it));
+            vetoes.fold(claimed - self.jumps_of_others(anchor, pairs), Millis::min)
+        });
+        by_uptimes.max(by_walls)
+    }
+
+    /// The most that any node which is no timekeeper has seen its clocks jump, as far as that was since the anchor.
+    fn jumps_of_others(self, anchor: &Anchor, pairs: &[Pair]) -> Millis {
+        let others = self.poll.answers.values().filter(|it| !pairs.iter().any(|pair| std::ptr::eq(pair.now, *it)));
+        let since = anchor.store_origin + anchor.count - millis(MAX_UNWITNESSED);
+        others.filter(|it| it.reading.jumped_to >= since).map(|it| it.reading.jumped_lately).max().unwrap_or(0)
+    }
+
+    fn hears_most(self) -> bool {
+        self.poll.is_wide || 2 * self.poll.answers.len() > self.members.len()
+    }
+
+    fn has_rebooted(self, anchor: &'a Anchor) -> bool {
+        self.pairs(anchor).iter().any(|it| it.outage() > it.stopped())
+    }
+
+    /// Whether a reboot is unproven, and a poll of more nodes might prove it.
+    pub fn is_too_narrow(self, timeline: &'a Timeline) -> bool {
+        timeline.earlier.as_ref().is_some_and(|it| self.has_rebooted(it) && self.has_majority(it)) && !self.hears_most()
+    }
+
+    /// How many stopwatches stand for most of the cluster.
+    fn voters(self) -> usize {
+        self.members.len().min(MAX_TIMEKEEPERS) / 2 + 1
+    }
+
+    fn measure_by_dates(self, anchor: &Anchor) -> Measure {
+        let agree = |&(store, date): &(Interval, Millis)| {
+            (store.low - millis(MAX_UNWITNESSED)..=store.high + millis(MAX_UNWITNESSED)).contains(&date)
+        };
+        let shown = self.poll.store.zip(self.poll.date).filter(agree).map(|(store, date)| store.low.min(date));
+        let count = shown.filter(|_| anchor.has_read_store).map_or(anchor.count, |it| it - anchor.store_origin);
+        Measure { count: Interval { low: count, high: count }, is_settled: shown.is_some() || !anchor.has_read_store }
+    }
+
+    pub fn begin(self, id: TimelineId) -> Timeline {
+        Timeline { id, anchor: self.follow(&Anchor::default(), Interval::default(), true), earlier: None }
+    }
+
+    /// Which of a key's timelines a new hold may start on, and what that must first become.
+    /// Timekeepers that have not answered, or the store's clock, may have left the count behind. So they must be unable to raise it.
+    pub fn choose(self, timelines: &[&'a Timeline]) -> Option<(usize, Timeline)> {
+        let revised = timelines.iter().map(|it| self.revise(it, false)).enumerate().rev();
+        let mut settled = revised.filter(|(place, new)| timelines[*place].earlier.is_none() && new.earlier.is_none());
+        let fits = |(place, new): &(usize, Timeline)| {
+            self.has_majority(&timelines[*place].anchor) && new.anchor.has_read_store == self.poll.store.is_some()
+        };
+        settled.clone().find(fits).or_else(|| {
+            let (place, mut new) = settled.next().filter(|_| timelines.len() >= USUAL_TIMELINES)?;
+            new.anchor.timekeepers.retain(|it| self.poll.answers.contains_key(&Addr::from(&*it.node)));
+            new.anchor.has_read_store = self.poll.store.is_some();
+            Some((place, new))
+        })
+    }
+
+    /// The timeline as it should be logged now. Unless the poll `is_whole`, a timekeeper that has not answered keeps its place.
+    pub fn revise(self, timeline: &'a Timeline, is_whole: bool) -> Timeline {
+        let measures = Vec::from_iter(anchors(timeline).map(|anchor| (anchor, self.measure(anchor))));
+        let count = measures.iter().map(|(_, it)| it.count).max_by_key(|it| it.low).unwrap_or_default();
+        let earlier = measures.iter().find(|(_, it)| !it.is_settled).map(|&(anchor, _)| anchor.clone());
+        let mut revised = Timeline { id: timeline.id, anchor: self.follow(&timeline.anchor, count, is_whole), earlier };
+        if revised != *timeline || count.low >= timeline.anchor.count + MAX_ANCHOR_AGE_MS {
+            revised.anchor.count = count.low;
+        }
+        assert!(revised.anchor.count >= timeline.anchor.count, "a timeline has gone back");
+        assert!(revised.anchor.timekeepers.len() <= MAX_TIMEKEEPERS, "an anchor has too many timekeepers");
+        revised
+    }
+
+    /// Keeps each reading that still fits the count, so that no round trip is lost twice.
+    fn follow(self, anchor: &'a Anchor, count: Interval, is_whole: bool) -> Anchor {
+        let fits = |it: &Pair| it.has_run_on() && is_near(it.seen(), count);
+        let answered = self.poll.answers.iter().map(|(node, now)| {
+            let then = anchor.timekeepers.iter().find(|it| it.node == node.as_str());
+            let kept = then.and_then(|it| self.pair(it)).filter(fits).map(|it| it.then.clone());
+            let new = || Timekeeper { node: node.to_string(), reading: now.reading, count: count.low - now.age.high };
+            let rank = match (is_whole, then.is_some()) {
+                (true, is_old) => 2 * u8::from(!now.is_regular) + u8::from(!is_old),
+                (false, true) => 0,
+                (false, false) => u8::MAX,
+            };
+            (rank, kept.unwrap_or_else(new))
+        });
+        // Holds may start after time that the count has left out, so a timekeeper that is away must not bring that back.
+        let allowed = self.pairs(anchor).iter().map(|it| it.seen().low + it.unseen()).max();
+        let left_out = allowed.map(|it| it - count.high).filter(|&it| it > MAX_DEPARTURE_MS).unwrap_or(0);
+        let absent = self.absent(anchor).map(|(_, it)| Timekeeper { count: it.count - left_out, ..it.clone() });
+        let mut ranked = Vec::from_iter(answered.chain(absent.map(|it| (u8::MAX - 1, it))));
+        ranked.sort_by_key(|&(rank, _)| rank);
+        let mut timekeepers = Vec::from_iter(ranked.into_iter().take(MAX_TIMEKEEPERS).map(|(_, it)| it));
+        timekeepers.sort_by(|one, other| one.node.cmp(&other.node));
+        let has_read_store = anchor.has_read_store || self.poll.store.is_some();
+        Anchor { count: anchor.count, timekeepers, store_origin: self.store_origin(anchor, count), has_read_store }
+    }
+
+    /// A store may tell only whole seconds, so the date stands for its clock wherever it can.
+    fn store_origin(self, anchor: &Anchor, count: Interval) -> Millis {
+        let less_count = |time: Interval| Interval { low: time.low - count.high, high: time.high - count.low };
+        let fits = |time| is_near(less_count(time), Interval::exactly(anchor.store_origin));
+        let date = self.poll.date.map(Interval::exactly);
+        let time = match self.poll.store {
+            Some(store) => Some(date.filter(|&date| is_near(date, store)).unwrap_or(store)),
+            None => date.filter(|_| !anchor.has_read_store),
+        };
+        time.filter(|&time| !fits(time)).map_or(anchor.store_origin, |time| time.high - count.low)
+    }
+}
+
+/// The earlier one first.
+pub(super) fn anchors(timeline: &Timeline) -> impl Iterator<Item = &Anchor> {
+    timeline.earlier.iter().chain([&timeline.anchor])
+}
+
+fn is_near(one: Interval, other: Interval) -> bool {
+    one.low <= other.high + MAX_DEPARTURE_MS && other.low <= one.high + MAX_DEPARTURE_MS
+}
+
+/// The highest value that so many reach.
+fn reached_by(count: usize, pairs: &[Pair], value: impl Fn(Pair) -> Millis) -> Option<Millis> {
+    nth_highest(count, pairs.iter().map(|&it| value(it)).collect())
+}
+
+/// The lower median. The nodes of one machine share its clocks, so they count as one.
+fn median(pairs: &[Pair], value: impl Fn(Pair) -> Millis) -> Option<Millis> {
+    let mut machines = BTreeMap::<_, Vec<Millis>>::new();
+    for &pair in pairs {
+        machines.entry(pair.now.machine.as_deref().ok_or(&pair.then.node)).or_default().push(value(pair));
+    }
+    let middle = |values: Vec<Millis>| nth_highest(values.len() / 2 + 1, values);
+    middle(machines.into_values().filter_map(middle).collect())
+}
+
+fn nth_highest(place: usize, mut values: Vec<Millis>) -> Option<Millis> {
+    values.sort_unstable();
+    values.get(values.len().checked_sub(place)?).copied()
+}
+
+#[cfg(test)]
+mod tests;

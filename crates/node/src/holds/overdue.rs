@@ -1,0 +1,58 @@
+//! Keeps a payment out of the log while a hold that may be overdue would decide it.
+//!
+//! The ledger refuses such a payment too, by its entry's date. This spares the entry, and goes by the latest time that the clocks
+//! may show, which can be a little after that date.
+
+use ledger::{AccountId, Hold, Shard, Terms, Transfer};
+
+use crate::{payments::proposals::Proposals, time::Clock};
+
+/// Whether the payer has a hold that is open, or that has been given its date and is not applied yet.
+#[inline]
+pub(crate) fn has_holds(payer: AccountId, proposals: &Proposals, shard: &Shard) -> bool {
+    !shard.open_holds(payer).is_empty() || proposals.first_unapplied_expiry(payer).is_some()
+}
+
+/// Whether the transfer might be rejected, paid, or paid in part, only because a hold is still open that may be overdue.
+pub(crate) fn awaits_expiry(
+    transfer: Transfer,
+    terms: &Terms,
+    proposals: &mut Proposals,
+    shard: &Shard,
+    clock: &Clock,
+) -> bool {
+    // A slow commit can outlast a short hold.
+    if let Some(expires) = proposals.first_unapplied_expiry(transfer.from)
+        && clock.latest().is_none_or(|time| time >= expires)
+    {
+        return true;
+    }
+    let holds = shard.open_holds(transfer.from);
+    let Some(first) = holds.iter().map(|hold| hold.expires).min() else { return false };
+    let latest = clock.latest_possible();
+    if latest.is_some_and(|time| time < first) {
+        return false;
+    }
+    if terms.rules().closes {
+        return true;
+    }
+    let Ok(Some(payer)) = shard.account(transfer.from) else { return false };
+    let mut needed = terms.total(transfer.amount);
+    if let Some(id) = terms.captures_hold() {
+        let Some(hold) = holds.iter().find(|hold| hold.id == id) else { return false };
+        if clock.latest().is_none_or(|time| time >= hold.expires) {
+            return true;
+        } else if needed <= hold.amount.get() {
+            return false;
+        }
+        needed -= hold.amount.get();
+    }
+    // What the whole balance cannot cover is rejected with or without the holds.
+    let ahead = proposals.unapplied(transfer.from);
+    if i128::from(terms.least_total(transfer.amount)) > i128::from(payer.balance) + ahead.credits {
+        return false;
+    }
+    // The payer's other requests that are ahead of this one may all succeed.
+    i128::from(needed) + ahead.debits > i128::from(payer.balance - payer.held)
+        || terms.opens_hold().is_some() && holds.len() as i128 + ahead.new_holds >= Hold::MAX_OPEN as i128
+}

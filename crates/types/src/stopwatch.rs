@@ -1,0 +1,27 @@
+//! The reading of a node's stopwatch, which nodes send to each other and shards log.
+
+/// A count of milliseconds. Only the difference between two of one stopwatch, or of one timeline, means anything.
+pub type Millis = i64;
+
+crate::extensible! {
+    /// What one node's stopwatch shows. Its four sums go on from one run of the node to the next, and no peer corrects them.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Reading {
+        /// Names the stopwatch. A node with a new disk has a new one.
+        pub watch: u32,
+        /// Changes whenever the node starts or is paused. Between two readings of one stretch it has seen all time pass.
+        pub stretch: u32,
+        /// The time that the node has seen pass.
+        pub seen: Millis,
+        /// The time between its runs that its machine's uptime has borne out.
+        pub stopped: Millis,
+        /// The time between its runs that only its wall clock has shown, since its machine has rebooted.
+        pub off: Millis,
+        /// What its clocks have gained at once during its runs: in a pause, a leap or a step.
+        pub jumped: Millis,
+        /// The part of that which came in the ten minutes that began with some jump and had the last.
+        pub jumped_lately: Millis,
+        /// The date that its wall clock showed after the last.
+        pub jumped_to: Millis,
+    }
+}
