@@ -128,6 +128,7 @@ export interface components {
          *     | `id_in_future` | 409 | The key is dated ahead of the cluster's clocks. |
          *     | `version_mismatch` | 409 | There has been a change since that version was read, which an earlier attempt may have made. |
          *     | `cursor_lost` | 410 | The change feed's cursor is from beyond a restore's cut, or from another ledger. |
+         *     | `events_lost` | 410 | A salvage has lost some of the change feed's next events. The problem's `cursor` gives all the others. |
          *     | `body_too_large` | 413 | The body is over the limit. |
          *     | `insufficient_funds` | 422 | The payer has too little money that is not held. |
          *     | `unknown_account` | 422 | The payer or a payee does not exist. |
@@ -154,7 +155,7 @@ export interface components {
          *     | `out_of_memory` | 507 | A node has no memory for another account. |
          * @enum {string}
          */
-        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "cursor_lost" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open" | "idempotency_conflict" | "unknown_currency" | "version_required" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
+        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "cursor_lost" | "events_lost" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open" | "idempotency_conflict" | "unknown_currency" | "version_required" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
         Currency: {
             code: string;
             /** @description The account in which the supply starts. A top-up is a transfer from it. */
@@ -269,6 +270,8 @@ export interface components {
             /** @description With `insufficient_funds`, if the token has `read`: the payer's balance at the rejection, with what was held. */
             balance?: number;
             code: components["schemas"]["Code"];
+            /** @description With `events_lost`: it goes on from the same place, without the lost events. */
+            cursor?: string;
             /** @description For people: what is wrong, and what to do. */
             detail: string;
             /** @description With `unknown_account`: which of the transfer's accounts does not exist. */
@@ -532,6 +535,7 @@ export const STATUSES: Record<Code, number> = {
     "id_in_future": 409,
     "version_mismatch": 409,
     "cursor_lost": 410,
+    "events_lost": 410,
     "body_too_large": 413,
     "insufficient_funds": 422,
     "unknown_account": 422,

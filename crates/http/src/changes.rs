@@ -250,7 +250,7 @@ pub fn withdrawn_by(rewind: &client::RewindByRange) -> String {
     responses(
         (status = 200, description = "One page", body = Changes),
         (status = 409, description = "`rehearsal` does not fit this cluster", body = Problem, content_type = MEDIA_TYPE),
-        (status = 410, description = "The cursor is from beyond a restore's cut", body = Problem, content_type = MEDIA_TYPE),
+        (status = 410, description = "The cursor is from beyond a restore's cut, or events are lost", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]

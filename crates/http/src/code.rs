@@ -44,6 +44,8 @@ pub enum Code {
     VersionMismatch,
     /// The change feed's cursor is from beyond a restore's cut, or from another ledger.
     CursorLost,
+    /// A salvage has lost some of the change feed's next events. The problem's `cursor` gives all the others.
+    EventsLost,
     /// The body is over the limit.
     BodyTooLarge,
     /// The payer has too little money that is not held.
@@ -106,7 +108,7 @@ impl Code {
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             BodyIncomplete => StatusCode::REQUEST_TIMEOUT,
             Conflict | IdInFuture | VersionMismatch => StatusCode::CONFLICT,
-            CursorLost => StatusCode::GONE,
+            CursorLost | EventsLost => StatusCode::GONE,
             BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             InsufficientFunds | UnknownAccount | CurrencyMismatch => StatusCode::UNPROCESSABLE_ENTITY,
             UnknownPayment | RefundExceedsPayment | AlreadyRefunded => StatusCode::UNPROCESSABLE_ENTITY,

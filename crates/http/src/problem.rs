@@ -22,7 +22,9 @@ pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 /// An RFC 9457 problem.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Problem {
-    r#type: &'static str,
+    // A thin reference, since every handler's result has room for a problem.
+    #[schema(value_type = String)]
+    r#type: &'static &'static str,
     title: &'static str,
     pub status: u16,
     pub code: Code,
@@ -48,6 +50,10 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     rewind: Option<Box<Rewind>>,
+    /// With `events_lost`: it goes on from the same place, without the lost events.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false, value_type = Option<String>)]
+    cursor: Option<Box<String>>,
 }
 
 /// What a consumer of the change feed must undo after a restore, and where it goes on.
@@ -89,7 +95,7 @@ impl Problem {
         let title = code.status().canonical_reason().unwrap_or_default();
         let (status, detail) = (code.status().as_u16(), detail.to_string());
         Problem {
-            r#type: "about:blank",
+            r#type: &"about:blank",
             title,
             status,
             code,
@@ -99,6 +105,7 @@ impl Problem {
             field: None,
             places: None,
             rewind: None,
+            cursor: None,
         }
     }
 
@@ -288,6 +295,9 @@ impl From<FeedError> for Problem {
     fn from(error: FeedError) -> Problem {
         match error {
             FeedError::CursorLost => Problem::new(Code::CursorLost, error),
+            FeedError::Gap(ref cursor) => {
+                Problem { cursor: Some(cursor.to_string().into()), ..Problem::new(Code::EventsLost, &error) }
+            }
             FeedError::Failed(error) => error.into(),
         }
     }

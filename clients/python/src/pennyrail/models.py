@@ -100,6 +100,7 @@ Code: TypeAlias = Literal[
     "id_in_future",
     "version_mismatch",
     "cursor_lost",
+    "events_lost",
     "body_too_large",
     "insufficient_funds",
     "unknown_account",
@@ -146,6 +147,7 @@ Stable: programs should go by this.
 | `id_in_future` | 409 | The key is dated ahead of the cluster's clocks. |
 | `version_mismatch` | 409 | There has been a change since that version was read, which an earlier attempt may have made. |
 | `cursor_lost` | 410 | The change feed's cursor is from beyond a restore's cut, or from another ledger. |
+| `events_lost` | 410 | A salvage has lost some of the change feed's next events. The problem's `cursor` gives all the others. |
 | `body_too_large` | 413 | The body is over the limit. |
 | `insufficient_funds` | 422 | The payer has too little money that is not held. |
 | `unknown_account` | 422 | The payer or a payee does not exist. |
@@ -690,6 +692,10 @@ class Problem(TypedDict):
     With `insufficient_funds`, if the token has `read`: the payer's balance at the rejection, with what was held.
     """
     code: Code
+    cursor: NotRequired[str]
+    """
+    With `events_lost`: it goes on from the same place, without the lost events.
+    """
     detail: str
     """
     For people: what is wrong, and what to do.
@@ -751,6 +757,7 @@ STATUSES: dict[Code, int] = {
     "id_in_future": 409,
     "version_mismatch": 409,
     "cursor_lost": 410,
+    "events_lost": 410,
     "body_too_large": 413,
     "insufficient_funds": 422,
     "unknown_account": 422,

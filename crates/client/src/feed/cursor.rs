@@ -19,6 +19,8 @@ pub struct FeedCursor {
     pub(super) era: u16,
     /// Where a chain from `now` began. The chain has no event from before it.
     pub(super) start: FeedTime,
+    /// The cluster of whose given-up files the consumer has been told, and whose gaps it passes.
+    pub(super) passes_gaps_of: Option<u64>,
     /// They cover the prefix in key order. Each is what is left to read of the last window.
     /// A stored cursor may have one for each shard, so any number is taken. A server charges for each.
     pub(super) stretches: Vec<Stretch>,
@@ -36,7 +38,14 @@ pub(super) enum Source {
 /// passes over it.
 #[derive(Serialize, Deserialize)]
 enum Packed {
-    First { prefix: Prefix, source: Source, era: u16, stretches: Vec<PackedStretch> },
+    First {
+        prefix: Prefix,
+        source: Source,
+        era: u16,
+        stretches: Vec<PackedStretch>,
+    },
+    /// A cursor's `passes_gaps_of`. The rest of the cursor follows it.
+    PassingGaps(u64),
 }
 
 /// Its numbers are made small: the key's bits are reversed, and each time is XORed with one that is close to it.
@@ -52,7 +61,14 @@ impl FeedCursor {
     /// Before the first event of the accounts under this prefix.
     pub fn beginning(prefix: Prefix) -> FeedCursor {
         let all = Stretch { keys: prefix.into(), since: FeedTime::START, until: FeedTime::START, head: None };
-        FeedCursor { prefix, source: Source::Beginning, era: 0, start: FeedTime::START, stretches: vec![all] }
+        FeedCursor {
+            prefix,
+            source: Source::Beginning,
+            era: 0,
+            start: FeedTime::START,
+            passes_gaps_of: None,
+            stretches: vec![all],
+        }
     }
 
     /// After the events that have been committed when it is used.
@@ -91,7 +107,11 @@ impl FeedCursor {
 
     fn unpack(bytes: &[u8]) -> Option<FeedCursor> {
         let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(bytes))?;
-        let (Packed::First { prefix, source, era, stretches: packed }, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let (passes_gaps_of, first) = match postcard::take_from_bytes(bytes).ok()? {
+            (Packed::PassingGaps(cluster), rest) => (Some(cluster), postcard::take_from_bytes(rest).ok()?),
+            first => (None, first),
+        };
+        let (Packed::First { prefix, source, era, stretches: packed }, rest) = first else { return None };
         let start = if rest.is_empty() { FeedTime::START } else { postcard::from_bytes(rest).ok()? };
         let (mut stretches, mut since) = (Vec::<Stretch>::new(), 0);
         for it in packed {
@@ -106,7 +126,7 @@ impl FeedCursor {
             stretches.push(Stretch { keys, since: FeedTime(since), until: FeedTime(it.until ^ since), head });
         }
         let is_possible = !stretches.is_empty() && stretches.iter().all(|stretch| stretch.is_possible());
-        is_possible.then_some(FeedCursor { prefix, source, era, start, stretches })
+        is_possible.then_some(FeedCursor { prefix, source, era, start, passes_gaps_of, stretches })
     }
 }
 
@@ -126,9 +146,13 @@ impl fmt::Display for FeedCursor {
             })
         };
         let packed = Packed::First { prefix, source, era, stretches: self.stretches.iter().scan(0, pack).collect() };
-        let bytes =
-            if start == FeedTime::START { postcard::to_stdvec(&packed) } else { postcard::to_stdvec(&(packed, start)) };
-        let mut bytes = bytes.expect("a cursor could not be encoded");
+        let parts = [
+            self.passes_gaps_of.map(|cluster| postcard::to_stdvec(&Packed::PassingGaps(cluster))),
+            Some(postcard::to_stdvec(&packed)),
+            (start != FeedTime::START).then(|| postcard::to_stdvec(&start)),
+        ];
+        let mut bytes =
+            Vec::from_iter(parts.into_iter().flatten().flat_map(|it| it.expect("a cursor could not be encoded")));
         bytes.extend(checksum(&bytes));
         f.write_str(&BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }

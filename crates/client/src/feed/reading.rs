@@ -44,6 +44,12 @@ pub enum FeedError {
          drop the events that came after an older cursor and go on from that, or drop all and start from the beginning"
     )]
     CursorLost,
+    /// Some events that are due can never be given. This cursor goes on from the same place, and gives all the others.
+    #[error(
+        "a salvage has given up files of history, so some events from here until that salvage are missing for good, and their \
+         accounts' sequence numbers will skip. To be given all the others, go on from the cursor {0}"
+    )]
+    Gap(Box<FeedCursor>),
     /// The same cursor may be used again.
     #[error(transparent)]
     Failed(#[from] Error),
@@ -213,6 +219,10 @@ impl Reading {
                     self.parts.iter_mut().for_each(|part| part.end_window_at(until.min(part.stretch.until)))
                 }
                 (Stage::Reading, Ok(FeedAnswer::Events { events, rest })) => self.take_events(place, events, rest),
+                (Stage::Reading, Ok(FeedAnswer::EventsPastGap { events, rest })) => {
+                    self.check_passes_gaps()?;
+                    self.take_events(place, events, rest)
+                }
                 (Stage::Reading, Ok(FeedAnswer::OtherCluster)) => has_news = true,
                 (_, Err(error @ Error::Unknown(_))) => self.leave_out(place, error),
                 (_, Err(error)) => return Err(error.into()),
@@ -233,6 +243,15 @@ impl Reading {
             || has_waited
             || is_due && self.has_moved()
             || elapsed >= self.wait.saturating_add(self.timeout))
+    }
+
+    /// Fails unless the consumer has been told of this cluster's gaps. No event of the page has been given then.
+    fn check_passes_gaps(&self) -> Result<(), FeedError> {
+        let Source::Cluster(cluster) = self.cursor.source else {
+            return Err(Error::from(Unknown::Misunderstood).into());
+        };
+        let told = || FeedCursor { source: self.given_by, passes_gaps_of: Some(cluster), ..self.cursor.clone() };
+        if self.cursor.passes_gaps_of == Some(cluster) { Ok(()) } else { Err(FeedError::Gap(told().into())) }
     }
 
     fn has_moved(&self) -> bool {

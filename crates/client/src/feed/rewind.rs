@@ -132,7 +132,7 @@ impl Rewind {
             while let Some(stretch) = unread {
                 unread = match ask(FeedQuery { cluster, stretch, want: Want::Events { limit: 1 } }).await? {
                     FeedAnswer::Events { events, rest } if events.is_empty() => rest,
-                    FeedAnswer::Events { .. } => return to_the_beginning,
+                    FeedAnswer::Events { .. } | FeedAnswer::EventsPastGap { .. } => return to_the_beginning,
                     // That leader is behind.
                     _ => return Err(Unknown::Silence.into()),
                 };
@@ -188,7 +188,7 @@ fn raised(cursor: &FeedCursor, floors: &[Cut], cluster: u64) -> FeedCursor {
     let stretches = Vec::from_iter(stretches.chunks(stretches.len().div_ceil(MAX_RANGES)).filter_map(earliest));
     let start = stretches.iter().map(|it| it.since).min().expect("a cursor has no stretch");
     let era = stretches.iter().map(|it| it.since.era()).fold(cursor.era, u16::max);
-    FeedCursor { prefix: cursor.prefix, source: Source::Cluster(cluster), era, start, stretches }
+    FeedCursor { prefix: cursor.prefix, source: Source::Cluster(cluster), era, start, passes_gaps_of: None, stretches }
 }
 
 fn whole(prefix: Prefix, since: FeedTime, until: FeedTime) -> Stretch {

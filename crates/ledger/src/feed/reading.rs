@@ -63,7 +63,7 @@ impl Shard {
             Want::Window => None,
             Want::Events { limit } => Some(limit.clamp(1, MAX_EVENTS) as usize),
         };
-        let mut replay = Replay { stretch, last: keys.last, limit, shares: Vec::new() };
+        let mut replay = Replay { stretch, last: keys.last, limit, shares: Vec::new(), has_gap: false };
         let mut room = limit.unwrap_or(0);
         for (key, bucket) in self.store.buckets_since(keys, if since.era() == 0 { FeedTime::START } else { since }) {
             let is_full = if limit.is_some() { room == 0 } else { replay.shares.len() == SAMPLED_BUCKETS };

@@ -27,6 +27,8 @@ pub struct Replay {
     pub(super) limit: Option<usize>,
     /// In key order.
     pub(super) shares: Vec<Share>,
+    /// Whether it has passed over a file that a salvage has given up.
+    pub(super) has_gap: bool,
 }
 
 impl Replay {
@@ -49,10 +51,12 @@ impl Replay {
     /// Takes an excerpt for each part that it has just wanted, in order. None if it wants more.
     /// An error names a file that lacks what its link promises.
     pub fn absorb(&mut self, excerpts: Vec<Excerpt>) -> Result<Option<FeedAnswer>, FileId> {
+        self.has_gap |= excerpts.contains(&Excerpt::GivenUp);
         let forks = self.forks();
         for (&(share, place), excerpt) in forks.iter().zip(&excerpts) {
             match excerpt {
                 Excerpt::Fork(fork) if !fork.is_empty() => self.shares[share].descend(place, fork),
+                Excerpt::GivenUp => self.shares[share].descend(place, &[]),
                 _ => return Err(self.shares[share].leads[place].link.file),
             }
         }
@@ -62,8 +66,10 @@ impl Replay {
         let parts = BTreeMap::from_iter(self.parts().into_keys().zip(excerpts));
         for share in self.shares.iter_mut().filter(|share| self.limit.is_some() && !share.leads.is_empty()) {
             let own = |lead: &Lead| {
-                let Some(Excerpt::Rows(rows)) = parts.get(&(lead.link.file, share.period_in(lead))) else {
-                    return Err(lead.link.file);
+                let rows = match parts.get(&(lead.link.file, share.period_in(lead))) {
+                    Some(Excerpt::Rows(rows)) => &rows[..],
+                    Some(Excerpt::GivenUp) => &[],
+                    _ => return Err(lead.link.file),
                 };
                 let rows = rows[rows.partition_point(|row| row.record.account().key() < share.keys.first)..].iter();
                 let records = rows.map(|row| &row.record).take_while(|it| share.keys.contains(it.account().key()));
@@ -72,7 +78,10 @@ impl Replay {
             let files = share.leads.iter().map(own).collect::<Result<_, FileId>>()?;
             share.add_archived(files);
         }
-        Ok(Some(self.finish()))
+        Ok(Some(match self.finish() {
+            FeedAnswer::Events { events, rest } if self.has_gap => FeedAnswer::EventsPastGap { events, rest },
+            answer => answer,
+        }))
     }
 
     /// How many of the shares it takes to fill the answer, as far as it can tell.

@@ -252,3 +252,22 @@ fn a_rewind_gives_a_chain_from_now_nothing_from_before_its_start() {
         assert!(events.len() >= 2 && events == made_anew, "{events:?}");
     }
 }
+
+#[test]
+#[ignore = "long"]
+fn the_feed_reports_the_events_that_a_salvage_has_given_up_and_goes_on_beyond_them() {
+    let (_old, new) = crate::salvage::salvaged_without_history(|old| old.pay(3));
+    eventually(|| new.run(["freeze", &crate::harness::wallet().to_string()]).status.success().then_some(()));
+    let mut cursor = String::new();
+    let problem = eventually(|| {
+        let (status, page) = get(&new, 0, &format!("rehearsal=true&cursor={cursor}"));
+        cursor = page["cursor"].as_str().unwrap_or(&cursor).into();
+        (status == 410).then_some(page)
+    });
+    assert_eq!(problem["code"], "events_lost");
+    let (events, _) = catch_up(&new, "rehearsal=true", &cursor);
+    assert!(events.iter().any(|event| event["type"] == "frozen"), "{events:?}");
+
+    assert_fails(&new.run(["changes", "--rehearsal"]), "--pass-gaps");
+    assert!(said(new.run(["changes", "--rehearsal", "--pass-gaps"])).contains("frozen"));
+}

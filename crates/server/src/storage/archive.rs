@@ -335,7 +335,7 @@ impl Store {
 
     async fn replay(&self, cluster: ClusterId, mut replay: Box<Replay>) -> Result<FeedAnswer, archive::Error> {
         loop {
-            let excerpts = self.archive(cluster)?.read_all(replay.wants()).await?;
+            let excerpts = self.archive(cluster)?.read_unless_given_up(replay.wants()).await?;
             let damaged = |file| archive::Error::Damaged(file, "it lacks what its link promises".into());
             if let Some(answer) = replay.absorb(excerpts).map_err(damaged)? {
                 return Ok(answer);

@@ -69,6 +69,11 @@ pub enum FeedAnswer {
     },
     /// In place of `Events`: the query's cluster is another, or its stretch ends after the present, so the reader must first have its cursor judged.
     OtherCluster,
+    /// `Events`, less any of a file that a salvage has given up. Since format 6, which every cluster that has such files is in.
+    EventsPastGap {
+        events: Vec<Record>,
+        rest: Option<Stretch>,
+    },
     /// Every record of the keys before this was made by the query's cluster. Some of that one's may be missing.
     Inherited(FeedTime),
 }

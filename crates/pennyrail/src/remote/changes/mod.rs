@@ -38,6 +38,10 @@ pub struct Changes {
     /// After a restore, move the withdrawn events out of the output's file, and go on
     #[arg(long)]
     rewind: bool,
+    // It is off so that no event goes missing unnoticed, and has no gain to measure. See journal/decisions/given-up-files.md.
+    /// Go on without the events that a salvage has lost for good
+    #[arg(long)]
+    pass_gaps: bool,
     /// Read a rehearsal of a restore, and not a live ledger. Give it only copies of a consumer's files
     #[arg(long)]
     rehearsal: bool,
@@ -99,7 +103,19 @@ impl Action for Changes {
                 follower = client.follow(cursor.clone(), Reading::MAX_LIMIT);
                 continue;
             }
-            let page = page?;
+            let page = match page {
+                Err(FeedError::Gap(beyond)) if self.pass_gaps => {
+                    cursor = *beyond;
+                    follower = client.follow(cursor.clone(), Reading::MAX_LIMIT);
+                    continue;
+                }
+                Err(gap @ FeedError::Gap(_)) => {
+                    let mut problem = Problem::from(gap);
+                    problem.detail += ". Or run this with --pass-gaps";
+                    return Err(problem);
+                }
+                page => page?,
+            };
             output.print(&changes::Changes::from(&page).events).map_err(cannot_print)?;
             cursor = page.cursor;
             if let Some(file) = &file {

@@ -24,6 +24,8 @@ struct Ledger {
     routes: Routes,
     down: BTreeSet<Key>,
     files: Vec<Contents>,
+    /// The places of the files that a salvage has given up.
+    given_up: BTreeSet<usize>,
     now: Timestamp,
     rng: SmallRng,
     rows_read: usize,
@@ -35,9 +37,20 @@ impl Ledger {
     fn new(depth: u8, has_feed: bool) -> Ledger {
         let (shards, currency) = ([(Key(0), Shard::root(GroupId(0), depth, SECRET))].into(), "PNY".parse().unwrap());
         let (now, rng) = (Timestamp(1_800_000_000_000), SmallRng::seed_from_u64(1));
-        let (routes, down, files) = Default::default();
-        let mut ledger =
-            Ledger { depth, cluster: 1 << 60, shards, routes, down, files, now, rng, rows_read: 0, silences: 0 };
+        let (routes, down, files, given_up) = Default::default();
+        let mut ledger = Ledger {
+            depth,
+            cluster: 1 << 60,
+            shards,
+            routes,
+            down,
+            files,
+            given_up,
+            now,
+            rng,
+            rows_read: 0,
+            silences: 0,
+        };
         ledger.run(Key(0), Command::BeginEra(has_feed.into()));
         ledger.run(Key(0), Command::Issue { currency, supply: Amount::MAX });
         for account in (0..ACCOUNTS).map(AccountId::from) {
@@ -120,7 +133,10 @@ impl Ledger {
         let answer = match shard.read_feed(*query, self.cluster, &mut 0) {
             FeedProgress::Done(answer) => answer,
             FeedProgress::Unfinished(mut replay) => loop {
-                let read = |(file, wanted): (FileId, _)| self.files[file.0.get() as usize - 1].excerpt(wanted);
+                let read = |(file, wanted): (FileId, _)| match file.0.get() as usize - 1 {
+                    place if self.given_up.contains(&place) => Excerpt::GivenUp,
+                    place => self.files[place].excerpt(wanted),
+                };
                 let excerpts = Vec::from_iter(replay.wants().into_iter().map(read));
                 self.rows_read +=
                     excerpts.iter().map(|it| if let Excerpt::Rows(rows) = it { rows.len() } else { 0 }).sum::<usize>();
@@ -320,14 +336,34 @@ fn rewound(ledger: &mut Ledger, mut events: Vec<Record>, mut rewind: RewindByRan
 }
 
 #[test]
-fn a_rewind_by_range_reads_no_file_of_a_healthy_shard_again() {
-    rewind_without_the_healthy_shards_files(|rewind| rewind.by_range);
-}
+fn a_consumer_is_told_of_a_given_up_file_once_in_each_cluster_and_then_gets_every_other_event() {
+    for limit in [7, 1000] {
+        let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::beginning(Prefix::ROOT));
+        ledger.split_all();
+        for _ in 0..3 {
+            ledger.pay_some(300);
+            ledger.archive(true);
+        }
+        let truth = ledger.truth();
+        ledger.given_up.insert(2);
+        let mut events = Vec::new();
+        let beyond = loop {
+            match ledger.page(&cursor, limit) {
+                Ok(page) if !page.caught_up => (cursor, _) = (page.cursor, events.extend(page.events)),
+                Err(FeedError::Gap(beyond)) => break *beyond,
+                other => panic!("{other:?}"),
+            }
+        };
+        events.extend(ledger.catch_up(&mut beyond.clone(), limit));
+        let lost = BTreeSet::from_iter(ledger.files[2].rows().map(|row| row.record.event_id()));
+        let others = |all: &[Record]| Vec::from_iter(all.iter().filter(|it| !lost.contains(&it.event_id())).cloned());
+        assert!(others(&by_account(events.clone())) == others(&truth) && events.len() < truth.len());
+        assert!(once_each(events.clone()) == events);
 
-#[test]
-#[should_panic(expected = "withdrawn events have not come again")]
-fn known_bug_557_a_rewind_to_one_time_needs_no_file_of_a_healthy_shard() {
-    rewind_without_the_healthy_shards_files(|rewind| rewind.as_one_range());
+        ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
+        ledger.cluster += 2;
+        assert!(matches!(ledger.page(&beyond, limit), Err(FeedError::Gap(_))));
+    }
 }
 
 #[test]
@@ -390,7 +426,8 @@ fn a_consumer_from_now_misses_no_payment_of_a_restored_ledger_that_is_dated_befo
     assert_eq!(rewound(&mut new, Vec::new(), rewind).iter().filter(|it| it.at >= restored).count(), 200);
 }
 
-fn rewind_without_the_healthy_shards_files(choose: fn(Rewind) -> RewindByRange) {
+#[test]
+fn a_rewind_by_range_reads_no_file_of_a_healthy_shard_again() {
     // Each bit is a shard whose surviving copy is old.
     for lost in 1..15 {
         let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::beginning(Prefix::ROOT));
@@ -409,7 +446,7 @@ fn rewind_without_the_healthy_shards_files(choose: fn(Rewind) -> RewindByRange) 
         let files =
             Vec::from_iter((0..4).filter(|&it| !is_lost(it)).map(|it| (it, std::mem::take(&mut ledger.files[it]))));
         let rewind = ledger.rewind(&in_a_window.cursor);
-        let events = rewound(&mut ledger, events, choose(rewind));
+        let events = rewound(&mut ledger, events, rewind.by_range);
         files.into_iter().for_each(|(place, file)| ledger.files[place] = file);
         assert!(events == ledger.truth(), "withdrawn events have not come again, with these shards lost: {lost:b}");
     }
