@@ -14,3 +14,7 @@ For a like reason, the retry of a rebuilt closing, or of a payment that has lost
 **The tests** are `a_payment_with_fees_is_rebuilt_whole_from_any_one_credit`, on 1,500 random ledgers, `the_payee_of_a_rebuilt_payment_can_refund_it_*`, and the two `the_retry_of_a_rebuilt_c*`. `known_bug_419_*` is the second with credits of format 4.
 
 **Second fix.** At first a payment within one shard could still lose a fee in format 5, and the first test excused that. Its credits now keep every leg too. Without that, seed 2 fails the test.
+
+## In format 6
+
+**Fixed.** The schedule takes a backup as soon as the newest is of an earlier format, and a salvage rebuilds only payments from after its backup. A cluster with no schedule must take one by hand. The test is `the_schedule_takes_a_backup_as_soon_as_the_format_has_risen`.

@@ -17,3 +17,7 @@ Noting the cut elsewhere would bring back the archived part, but that note would
 **The test** is `a_restored_cluster_whose_backup_is_gone_is_salvaged_only_on_the_operators_word_and_pays_no_key_again`.
 The script is `pruned_origin.py --without-backup` in `scripts/salvage`.
 `known_bug_420_*` is the rest.
+
+## In format 6
+
+**Fixed.** The argument above covers only the seconds that were not archived. A restore now notes its backup's links, and `--without-backup` replays the ancestors' history from those: [the decision](../decisions/given-up-files.md). The test is `a_restored_cluster_keeps_a_shard_whose_replicas_and_backups_are_all_gone`.

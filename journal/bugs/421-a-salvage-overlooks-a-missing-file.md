@@ -17,3 +17,7 @@ One more copy would only change which files must be lost, and the fault model tr
 
 **The tests** are `a_salvage_names_a_missing_file_and_must_be_run_again_once_that_is_back` and `a_key_does_not_pay_again_though_its_debit_and_the_file_with_its_credit_are_lost`. The first script is `salvage_without_a_credits_file_pays_twice.py` in `scripts/salvage`.
 `known_bug_421_*` is the rest.
+
+## In format 6
+
+What cannot be fixed is in the fault model. `money_whose_debit_and_credit_are_both_destroyed_*` runs both histories, and asserts the most that is right in both.

@@ -1,6 +1,6 @@
 # 556. A lost payment that is sent again in its order can be rejected for good
 
-**Found by** independent testing of the fix of bug 426. **It is partly open.**
+**Found by** independent testing of the fix of bug 426.
 
 **How it showed.** A card paid, was topped up, and paid again. Only the last was rebuilt, so the first got `insufficient_funds`. So did a payment after an expired hold that had opened anew, and one with `if_sequence` got `sequence_mismatch`.
 
@@ -33,3 +33,7 @@ For an amount, `resume --only` would have to carry it to the leader and into the
 The guide did not list closings in step 4, so one that came before a lost release was rejected for good. It now does.
 
 **The tests** are the two `an_admitted_payment_*`, and those three. The script is `resent_in_order.py` in `scripts/salvage`, which now follows the guide's new step 5.
+
+## In format 6
+
+**Fixed.** Each line of the list carries its answer, and the shard applies that: [the decision](../decisions/reinstating.md). The tests are in `reinstating.rs`.

@@ -1,6 +1,6 @@
 # 557. After a salvage with a missing file, the feed's rewind stops at that file
 
-**Found by** independent testing of the fix of bug 590. **It is partly open.**
+**Found by** independent testing of the fix of bug 590.
 
 **How it showed.** A consumer had read the file's events. `changes` withdrew them, could not read them again, and got none of that healthy shard's later events.
 
@@ -16,3 +16,7 @@ Independent testing of that found that a merge undid it, since a shard told only
 The rewind to one time stays, since events do not show their keys, and it is right whenever the archive is whole. A cursor has room for 33 ranges, and with more, or with none to spare, both rewinds are the same.
 
 **The tests** are `a_rewind_by_range_reads_no_file_of_a_healthy_shard_again`, and `known_bug_557_*`, which is the same with the old rewind. The script is `undecided.py` in `scripts/salvage`.
+
+## In format 6
+
+**Fixed,** but for the destroyed events themselves. The feed gives 410 `events_lost` once, with a cursor that gives every other event: [the decision](../decisions/given-up-files.md). The tests are `a_consumer_is_told_of_a_given_up_file_*` and `the_feed_reports_the_events_that_a_salvage_has_given_up_*`.

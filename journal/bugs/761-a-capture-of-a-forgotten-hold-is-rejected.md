@@ -1,6 +1,6 @@
 # 761. A listed capture is rejected if its hold has ended and been forgotten
 
-**Found by** reading the fix of bug 556, and by independent testing of it. **It is open for a capture that is also a refund.**
+**Found by** reading the fix of bug 556, and by independent testing of it.
 
 **How it showed.** A hold was over a minute old, its capture was lost, and it expired during the salvage. The listed capture got 409 on every pass, and `hold_not_open` for good after the pause.
 
@@ -13,3 +13,7 @@
 **What is left.** The amount travels where a refund's payment does, since a place of its own would need a new format. So a refund still needs its hold to be open or remembered.
 
 **The tests** are `an_admitted_capture_is_paid_though_its_hold_has_ended_and_been_forgotten` and `known_bug_761_*`. The script is `761-forgotten-hold.py` in `scripts/salvage`.
+
+## In format 6
+
+**Fixed.** The look-up's finding has a field of its own, and a [reinstated](../decisions/reinstating.md) capture needs no amount of its hold. The test is `so_is_one_that_is_a_refund`.

@@ -1,0 +1,38 @@
+# Changes to the salvage's tests and judges
+
+No second reader has checked these.
+
+## The judge
+
+It used to find a violation, match its text, and then edit the history until that was gone. The checker is now told of each rebuilt debit (`check::Rebuilt`), from what callers sent, and no answer is dropped. No workload or seed changed.
+
+| was | is | why |
+| --- | --- | --- |
+| Any leftover of a rebuilt sweep was excused, and its answers were dropped. | It may leave at most what may have been credited since the account's first closing was sent, less what it swept. | Stricter, as the last reading asked. |
+| The report said which debit is a sweep. | A rebuilt debit has no rule but a closing's, and that only if a caller sent a closing under its key. | Stricter, likewise. |
+| A fare before a rebuilt one's retry lost its cap, and so did not count. | A cap counts from the retry, and every fare keeps its own. | Stricter. |
+| A retry's `closes` and cap were dropped, so right answers failed. | They may hold once the retry has begun, and must once it is answered. | The judge was wrong in seven seeds, which now pass. "Must" is new. |
+| A rebuilt debit of a frozen account lost its answers. | Only the judge of freezes passes over it. | Stricter. |
+
+`a_rebuilt_debits_rules_hold_*` and `a_rebuilt_sweep_leaves_*` give the checker wrong histories.
+
+## A consumer's time to catch up
+
+It was 120 s for any run. It is now 50 ms for each page that the run's records fill, if that is more. **This is looser for a consumer that needs over 2,400 pages, in every kind of seed,** and the same for all others.
+
+The old limit was wrong. In all 13 seeds that failed it, the consumer had read 3,014 to 3,834 pages in that time, each with the one event that it asked for, on a network of 5 ms. Those runs had 3,476 to 5,361 records.
+
+## Expected failures
+
+| test | now |
+| --- | --- |
+| `known_bug_556_*`, three | `reinstating.rs` asserts the first answers, given the callers' records. `an_amount_that_no_caller_has_kept_*` keeps the two histories. |
+| `known_bug_761_*` | The same test, which passes. |
+| `known_bug_802_*` | `loads_and_refills_need_no_file_*`, which also counts the money. |
+| `known_bug_831_*` | Its seed is in `the_seeds_that_once_failed_pass`, and `a_rebuilt_refund_leaves_the_rest_*` has the case. |
+| `known_bug_420_*` | A test of the same name on real processes, since the fix is in the archive. |
+| `known_bug_419_*` | `the_schedule_takes_a_backup_as_soon_as_*`. Credits of format 4 still cannot say, and `the_largest_credit_of_format_4_*` pins the guess. |
+| `known_bug_421_*` | `money_whose_debit_and_credit_are_both_destroyed_*` shows that two histories leave one ledger, and asserts where the money is. |
+| `known_bug_557_*` | It asked for events whose file is gone. `a_consumer_is_told_of_a_given_up_file_*` asks for the report and every other event. |
+
+`an_undecided_key_its_look_up_*` now deletes `origin-links` first, as after an earlier version's restore, and its old cluster pays once more after the backup. Its claims are unchanged. The drill of `backups lost` expects the new columns.
