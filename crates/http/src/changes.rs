@@ -148,9 +148,9 @@ enum HoldEnding {
     Expired,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
-struct Text<T: std::fmt::Display>(#[serde(serialize_with = "as_text")] T);
+pub(crate) struct Text<T: std::fmt::Display>(#[serde(serialize_with = "as_text")] pub T);
 
 impl ChangeEvent {
     fn of(record: &Record) -> Option<ChangeEvent> {
