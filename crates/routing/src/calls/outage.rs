@@ -1,7 +1,7 @@
 //! What a caller does about a shard that keeps failing its calls, so that the shard's trouble stays its own.
 //!
 //! **Invariant:** a shard that is down is sent one call at a time, and the calls that wait for a shard are counted apart
-//! from all others. Any sign of life ends an outage, and so does the lack of fresh failures.
+//! from all others. An answer from the shard ends an outage, and so does the lack of fresh failures.
 //!
 //! This is a circuit breaker. An *outage* begins with a call's first failure, and after [`DOWN_AFTER`] the shard is *down*.
 //! One call, the *trial*, then goes on as usual, with all of its inquiries. The others are held unsent until the outage
@@ -180,6 +180,7 @@ impl<T> Calls<T> {
             outage.trial = Some(call.id);
             return false;
         }
+        call.attempt = None;
         call.reason.get_or_insert(Unavailable::NoOwner);
         outage.held.push_back(call.id);
         true
@@ -203,9 +204,14 @@ impl<T> Calls<T> {
         }
     }
 
-    /// Some node has just heard from the leader of this key.
+    /// Some node has just heard from the leader of this key. That may be only its process, which has lost its majority. So calls
+    /// that are held stay so until a new trial has been answered.
     pub(super) fn note_leader(&mut self, now: Duration, routes: &Routes, key: Key) {
-        self.end_outages(now, routes, |(span, _), outage| span.contains(key) && !outage.is_denied);
+        let is_concerned = |(span, _): OutageId, outage: &Outage| span.contains(key) && !outage.is_denied;
+        self.end_outages(now, routes, |which, outage| is_concerned(which, outage) && outage.held.is_empty());
+        for (_, outage) in self.outages.iter_mut().filter(|(which, outage)| is_concerned(**which, outage)) {
+            (outage.trial, self.outages_reviewed) = (None, Duration::ZERO);
+        }
     }
 
     /// A held call's own timer is its deadline, so this one keeps it from being forgotten.

@@ -19,7 +19,6 @@ impl<T> Calls<T> {
     pub(super) fn send(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         call.follow(routes);
         if self.hold(now, routes, &mut call) {
-            call.attempt = None;
             return self.park(call.deadline, call);
         }
         if let Some(gateway) = self.gateway(now, routes, &call) {
