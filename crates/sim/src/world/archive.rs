@@ -15,7 +15,7 @@ use node::{ArchiveResult, ArchiveTask, Event};
 use rand::{Rng, rngs::SmallRng};
 use wire::{BackupName, LogMark, Manifest, PartId};
 
-use super::{Fault, Party, World, network::up_to};
+use super::{Fault, Party, World, network::up_to, slow_store};
 use crate::Path;
 
 /// The simulator makes no Parquet, so it takes each row to be about as large as in a real file.
@@ -117,6 +117,9 @@ impl World {
         });
         if carried > deadline && matches!(request.task, ArchiveTask::Write { .. } | ArchiveTask::WritePart(..)) {
             (self.archive_pipe, carried, request.times_out) = (queued.busy_until(deadline), deadline, true);
+        }
+        if self.has_slow_store {
+            carried += slow_store::latency(&request.task, self.rng_for(&request.task));
         }
         let due = carried + self.shape.network_latency + up_to(self.rng_for(&request.task), slowest);
         self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, request);
@@ -257,6 +260,11 @@ impl World {
         self.hosts[node].tell(self.now, Event::Archive(result));
     }
 
+    /// From now on each task takes as long as at a real object store, besides any fault's delay.
+    pub fn use_slow_store(&mut self) {
+        self.has_slow_store = true;
+    }
+
     fn log_mark(&self, group: GroupId) -> Option<LogMark> {
         self.log_marks.as_ref()?.get(&group).copied()
     }
@@ -338,7 +346,7 @@ impl World {
     }
 }
 
-/// What a fenced archive answers, unless the task only reads history.
+/// What a fenced archive answers, unless the task only reads history. A log mark does not ask whether it is fenced.
 fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
     let fenced = || "the archive is fenced".to_string();
     Some(match *task {
@@ -346,7 +354,6 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::LookAtFence { .. } => ArchiveResult::FenceClosed,
         ArchiveTask::Write { ref files, .. } => ArchiveResult::Written(files[0].0, Err(fenced())),
         ArchiveTask::WriteMark { mark, .. } => ArchiveResult::MarkWritten(mark, Err(fenced())),
-        ArchiveTask::WriteLogMark(office, _) => ArchiveResult::LogMarkWritten(office, Err(fenced())),
         ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
@@ -355,6 +362,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::FindOwner
         | ArchiveTask::ReadMarks(..)
         | ArchiveTask::ReadLogMark(_)
+        | ArchiveTask::WriteLogMark(..)
         | ArchiveTask::ReadPart(_)
         | ArchiveTask::Read { .. }
         | ArchiveTask::Replay { .. } => {

@@ -22,6 +22,7 @@ mod rebuild;
 mod resizing;
 mod restore;
 mod salvage;
+mod slow_store;
 mod sockets;
 mod traffic;
 mod trust;
@@ -145,6 +146,7 @@ pub struct World {
     fence: Option<fence::Fence>,
     leases: fence::Leases,
     archive_pipe: Pipe,
+    has_slow_store: bool,
     /// Of each node, once it is being counted.
     traffic: Option<Vec<Traffic>>,
     look_ups: archive::LookUps,
@@ -223,6 +225,7 @@ impl World {
             fence: None,
             leases: fence::Leases::new(seed),
             archive_pipe: Pipe::default(),
+            has_slow_store: false,
             traffic: None,
             look_ups: archive::LookUps::default(),
             shape,

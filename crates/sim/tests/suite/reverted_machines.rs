@@ -17,6 +17,8 @@ use crate::{
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
+/// From this seed on, the search has a store with real delays.
+const FIRST_SLOW_STORE_SEED: u64 = 1 << 32;
 
 /// Gives the leader first. Half of the seeds have not been upgraded.
 pub fn cluster(seed: u64) -> (World, [usize; 3]) {
@@ -569,6 +571,9 @@ fn revert_at_random(seed: u64, with_reboots: bool) -> Result<bool, Failure> {
     let target = with_reboots.then_some(seed as usize % 3);
     let begin = || {
         let (mut world, mut faults, mut rng) = (cluster(seed).0, Vec::new(), SmallRng::seed_from_u64(seed));
+        if seed >= FIRST_SLOW_STORE_SEED {
+            world.use_slow_store();
+        }
         if seed % 4 >= 2 {
             keep_short_logs(&mut world);
         }
@@ -627,18 +632,24 @@ fn revert_at_random(seed: u64, with_reboots: bool) -> Result<bool, Failure> {
 #[test]
 #[ignore = "long"]
 fn any_machine_may_be_reverted_to_any_moment_among_other_faults() {
-    search(false);
+    search(0..2500, false);
+}
+
+#[test]
+#[ignore = "long"]
+fn any_machine_may_be_reverted_to_any_moment_beside_a_slow_store() {
+    search(FIRST_SLOW_STORE_SEED..FIRST_SLOW_STORE_SEED + 600, false);
 }
 
 /// About one seed in 3,000 leaves its shard outdated. Only that is excused, and it need not show.
 #[test]
 #[ignore = "long"]
 fn known_bug_742_any_machine_may_be_reverted_among_reboots_without_the_archive() {
-    search(true);
+    search(0..2500, true);
 }
 
-fn search(with_reboots: bool) {
-    let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..2500);
+fn search(seeds: std::ops::Range<u64>, with_reboots: bool) {
+    let seeds = crate::fixtures::chosen_seeds().unwrap_or(seeds);
     let play = |seed| revert_at_random(seed, with_reboots).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
     let ends: Vec<_> = seeds.into_par_iter().map(|seed| (seed, std::panic::catch_unwind(|| play(seed)).ok())).collect();
     let [failed, excused] =

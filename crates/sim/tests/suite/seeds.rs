@@ -38,6 +38,33 @@ fn nothing_waits_for_a_fault_that_lasts() {
 
 #[test]
 #[ignore = "long"]
+fn faults_may_pass_beside_a_store_with_real_delays() {
+    (0..150).into_par_iter().for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults slow-store";
+        seeded::run(Faults::SlowStore, seed, 0)
+            .unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
+}
+
+/// Any failure but a long wait fails it.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "calls waited too long")]
+fn known_bug_505_one_fault_at_a_time_keeps_the_time_promises_beside_a_store_with_real_delays() {
+    let is_late = |&seed: &u64| {
+        let Err(failure) = seeded::run(Faults::SingleSlowStore, seed, 0).map_err(|it| it.to_string()) else {
+            return false;
+        };
+        let waits = ["too slow: ", "broken: no write to a range with a majority waits"];
+        assert!(waits.iter().any(|wait| failure.starts_with(wait)), "seed {seed}: {failure}");
+        true
+    };
+    let late: Vec<u64> = (0..40).into_par_iter().filter(is_late).collect();
+    assert!(late.is_empty(), "calls waited too long under the seeds {late:?}");
+}
+
+#[test]
+#[ignore = "long"]
 fn volumes_may_be_mounted_late_and_moved() {
     // The last once failed.
     (0..150).into_par_iter().chain([1115]).for_each(|seed| {
