@@ -10,14 +10,14 @@ import shutil
 import signal
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import judge
 import record
 import scenes
 import whole
-from faults import clocks, disasters, episodes, floods, hostility, links, mistakes, network, readiness, slowness, strain, tides, upgrade, upkeep
+from faults import clocks, disasters, episodes, floods, hostility, links, mistakes, network, readiness, s3, slowness, strain, tides, upgrade, upkeep
 from faults.cluster import SMALL, WIDE, local_cluster
 from judge.verdicts import DISASTERS, WALLET
 from recorder.meetings import MEETINGS, meet
@@ -40,6 +40,7 @@ WHOLE = ["round", "upkeep", "strain"]
 ELSEWHERE = {"scales", "late", "clocks", "slow", "fair", "ready", "cashiers", "settles", "upgrade", *WALLET, *DISASTERS}  # what those do not try
 FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage", "kill_when_ready", "upgrade", "cut_between_leaders"})
 SHIMS = {"sync.c": upkeep.SYNC_FAULTS + strain.SYNC_FAULTS, "slow.c": ["flood_with_slow_archive"], "clock.c": clocks.CLOCKS}
+NEED_A_FOLDER = {*disasters.BACKUPS, *clocks.CLOCKS, "flood_with_slow_archive", "intrude"}  # they open it, or shim it
 ROOT = Path(__file__).resolve().parents[1]
 ON = {"action": argparse.BooleanOptionalAction, "default": True}
 STILL = 40  # seconds without handoffs, in which it is known which shards a fault leaves a majority
@@ -72,7 +73,15 @@ async def run_locally(args):
         faults = [name for word in args.faults for name in SETS.get(word, [word])]
         shims = [shim for shim, users in SHIMS.items() if not set(faults).isdisjoint(users)]
         shape = WIDE if args.wide else SMALL
-        async with local_cluster(binary, args.folder / "cluster", writer, args.tls, shims, shape) as (cluster, nodes):
+        is_slow = args.store == "slow" if args.store else NEED_A_FOLDER.isdisjoint(faults)
+        if is_slow and (unfit := NEED_A_FOLDER.intersection(faults)):
+            sys.exit(f"these faults need --store folder: {' '.join(sorted(unfit))}")
+        if is_slow and not shutil.which("moto_server"):
+            sys.exit("the slow store needs `pip install 'moto[server]'`; or give --store folder")
+        async with (
+            s3.slow_store() if is_slow else nullcontext() as store,
+            local_cluster(binary, args.folder / "cluster", writer, args.tls, shims, shape, store) as (cluster, nodes),
+        ):
 
             def break_things(steward):
                 rng = random.Random(f"{args.seed} faults")
@@ -144,6 +153,7 @@ def arguments():
     everything.add_argument("--crowding", type=int, default=1, help="how many of them share each core")
     local.add_argument("--newer", help="the program that the fault `upgrade` installs in place of --binary")
     local.add_argument("--faults", nargs="*", choices=FAULTS, default=WHOLE)
+    local.add_argument("--store", choices=["slow", "folder"], help="where the archive is: by default on S3 with real delays, unless a fault needs a folder")
     local.add_argument("--tls", **ON, help="between the nodes, and for HTTP")
     which = remote.add_mutually_exclusive_group(required=True)
     which.add_argument("--cluster", type=Path, help="a file in the form of cluster.json, with a `ca` for TLS")

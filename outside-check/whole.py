@@ -15,16 +15,17 @@ import scenes
 
 LIMIT = 20 * 60  # seconds, after which a run or a scene is stopped and has no verdict
 RUNS = {  # cores, and arguments. The longest come first
-    "round": (4, "--seed 2701 --wallet --specialists --rate 800 --faults round"),
-    "wide": (6, "--seed 2702 --wide --wallet --rate 400 --faults kill pause pause isolate cut_partly wipe roll_back power_cut one_clock_ahead cut_between_leaders"),
-    "upkeep": (4, "--seed 2703 --specialists --rate 800 --faults upkeep kill_when_ready"),
-    "floods": (8, "--seed 2704 --rate 800 --faults floods"),
-    "tides": (6, "--seed 2705 --rate 800 --faults tides mistakes"),
-    "backups": (4, "--seed 2706 --wallet --specialists --rate 400 --faults clocks backups"),
-    "strain": (8, "--seed 2707 --rate 800 --faults strain"),
-    "hostility": (6, "--seed 2708 --specialists --rate 400 --faults slowness hostility"),
+    "round": (4, "--seed 2701 --store folder --wallet --specialists --rate 800 --faults round"),
+    "slow_store": (4, "--seed 2710 --store slow --wallet --specialists --rate 800 --faults round"),
+    "wide": (6, "--seed 2702 --store folder --wide --wallet --rate 400 --faults kill pause pause isolate cut_partly wipe roll_back power_cut one_clock_ahead cut_between_leaders"),
+    "upkeep": (4, "--seed 2703 --store folder --specialists --rate 800 --faults upkeep kill_when_ready"),
+    "floods": (8, "--seed 2704 --store folder --rate 800 --faults floods"),
+    "tides": (6, "--seed 2705 --store folder --rate 800 --faults tides mistakes"),
+    "backups": (4, "--seed 2706 --store folder --wallet --specialists --rate 400 --faults clocks backups"),
+    "strain": (8, "--seed 2707 --store folder --rate 800 --faults strain"),
+    "hostility": (6, "--seed 2708 --store folder --specialists --rate 400 --faults slowness hostility"),
 }
-UPGRADE = (4, "--seed 2709 --wallet --rate 400 --faults upgrade")
+UPGRADE = (4, "--seed 2709 --store folder --wallet --rate 400 --faults upgrade")
 NEED_OLDER = (scenes.volumes.upgrade_through_power_cuts.__name__, scenes.feeds.feed_from_before_the_upgrade.__name__)
 LONGEST = scenes.salvages.salvage_after_the_dates_stepped_back.__name__
 SCENE_CORES = defaultdict(lambda: 1, one_machines_clock=2, pauses_under_holds=2, rolled_back_unevenly=2)

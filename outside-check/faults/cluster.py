@@ -11,6 +11,7 @@ import time
 from contextlib import asynccontextmanager
 from pathlib import Path
 
+from faults import s3
 from faults.node import Node
 from record import DEPTH
 
@@ -21,11 +22,11 @@ IDLE_SUPPLY, IDLE_BALANCE = 10**12, 7
 
 
 @asynccontextmanager
-async def local_cluster(binary, folder, writer, tls, shims, shape):
-    """Yields cluster.json and the nodes. It leaves their logs and data, and nothing running."""
+async def local_cluster(binary, folder, writer, tls, shims, shape, store: s3.Proxy | None):
+    """Yields cluster.json and the nodes. With no store, the archive is a folder. It leaves their logs and data, and nothing running."""
     with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="outside-check-") as witnesses:
         Path(witnesses).chmod(0o777)
-        cluster, nodes = found(binary, folder, Path(witnesses), writer, shape)
+        cluster, nodes = found(binary, folder, Path(witnesses), writer, shape, store)
         cluster["depths"] = shape["depths"]
         if shims:
             sources = [Path(__file__).with_name(shim) for shim in shims]
@@ -41,8 +42,11 @@ async def local_cluster(binary, folder, writer, tls, shims, shape):
         search_for_tokens(nodes, writer)
 
 
-def found(binary, folder, witnesses, writer, shape):
+def found(binary, folder, witnesses, writer, shape, store: s3.Proxy | None):
     flags = ["--nodes", str(shape["nodes"]), "--shards", str(shape["shards"]), "--base-port", "10000", "--no-autoscale"]
+    if store:
+        os.environ.update(s3.CREDENTIALS)
+        flags += ["--archive", s3.URL]
     up = subprocess.Popen([binary, "up", "--data", folder, *flags], stdout=subprocess.DEVNULL)
     try:
         while not (folder / "cluster.json").exists():
@@ -59,10 +63,11 @@ def found(binary, folder, witnesses, writer, shape):
     finally:
         up.terminate()
         up.wait()
-    for path in (folder / "archive", *(folder / "archive").rglob("*")):
+    for path in () if store else (folder / "archive", *(folder / "archive").rglob("*")):
         path.chmod(0o777)  # the nodes' users share it
     nodes = [Node(entry, 61000 + n, witnesses, writer) for n, entry in enumerate(cluster["nodes"])]
     for node, witness in zip(nodes, held):
+        node.store = store
         shutil.move(witness, node.witnesses)
     return cluster, nodes
 

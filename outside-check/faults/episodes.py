@@ -121,12 +121,11 @@ class Episodes:
         await sleep(REST)
 
     async def lose_archive(self):
-        archive = self.nodes[0].archive
         with self.fault("lose_archive", "one", []):
-            archive.chmod(0)
+            self.nodes[0].set_archive_away(True)
             await sleep(3)
             await self.kill()
-            archive.chmod(0o777)
+            self.nodes[0].set_archive_away(False)
         await sleep(REST)
 
     async def lose_majority(self):

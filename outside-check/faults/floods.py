@@ -45,11 +45,10 @@ class Floods(Strain):
         """The archive comes back as the load falls, to a shard that has been handing its backlog to and fro."""
 
         async def harm(_):
-            archive = self.nodes[0].archive
             with self.fault("lose_archive", "one", []):
-                archive.chmod(0)
+                self.nodes[0].set_archive_away(True)
                 await sleep(SECONDS)
-                archive.chmod(0o777)
+                self.nodes[0].set_archive_away(False)
 
         await self.flood("flood_to_and_fro", harm)
 

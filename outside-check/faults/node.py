@@ -29,6 +29,7 @@ class Node:
         self.port = int(self.addr.rsplit(":", 1)[1])
         self.data, self.log = Path(entry["data"]), entry["log"]
         self.archive = self.data.parent / "archive"
+        self.store = None  # the S3 server that has the archive, in place of that folder
         self.copy = self.data.with_suffix(".old")
         self.witnesses = witnesses / self.name
         self.witnesses.mkdir()
@@ -104,6 +105,13 @@ class Node:
         with open(self.flag("clock"), "r+b") as file:
             file.seek(struct.calcsize("qq"))
             file.write(struct.pack("q", error * 10**9))
+
+    def set_archive_away(self, is_away: bool) -> None:
+        """For every node, since they share it."""
+        if self.store:
+            self.store.is_away = is_away
+        else:
+            self.archive.chmod(0 if is_away else 0o777)
 
     def flag(self, fault):
         return self.witnesses.with_suffix(f".{fault}")

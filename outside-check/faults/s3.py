@@ -1,9 +1,16 @@
-"""An S3 server, `moto_server`, behind a proxy that is slow, throttles, loses answers and delivers writes late, as a real one may."""
+"""An S3 server, `moto_server`, behind a proxy that is slow, throttles, loses answers and delivers writes late, as a real one may.
+
+Even on a good day each request takes a log-normal time, a few are throttled, and a few meet a connection that is dead.
+"""
 
 import asyncio
+import math
+import random
 import re
 import subprocess
+import threading
 from collections import Counter, defaultdict
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
 SERVER, PROXY = 9000, 9001
@@ -11,6 +18,12 @@ URL = f"http://127.0.0.1:{PROXY}/bucket/ledger"
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret", "AWS_REGION": "us-east-1"}
 SLOW_DOWN = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 LATEST = 20  # seconds by which a write may be late
+MEDIAN, P99 = 0.025, 0.150  # seconds that a request takes
+THROTTLED, STALLED, DEAD = 0.002, 0.001, 0.001  # shares of the requests. One that stalls takes a second longer
+
+
+def latency() -> float:
+    return random.lognormvariate(math.log(MEDIAN), math.log(P99 / MEDIAN) / 2.326) + (random.random() < STALLED)
 
 
 async def forward(request):
@@ -33,6 +46,7 @@ class Proxy:
         self.rng, self.share = rng, 0  # of the requests that meet a mishap
         self.kinds, self.delay = ("refused", "unanswered", "cut", "late"), 0  # the mishaps, and the seconds that every request takes
         self.mishaps, self.contents = Counter(), defaultdict(set)
+        self.is_away = False
 
     async def serve(self, reader, writer):
         with suppress(OSError, EOFError, asyncio.CancelledError):
@@ -41,8 +55,10 @@ class Proxy:
             body = await reader.readexactly(int(length[1]) if length else 0)
             mishap = self.rng.choice(self.kinds) if self.rng.random() < self.share else None
             self.mishaps[mishap] += 1
-            await asyncio.sleep(self.delay)
-            if mishap == "refused":
+            await asyncio.sleep(self.delay + latency())
+            if random.random() < DEAD:
+                await reader.read()  # until the client gives up
+            elif mishap == "refused" or self.is_away or random.random() < THROTTLED:
                 writer.write(SLOW_DOWN)
             else:
                 if mishap == "late":
@@ -71,3 +87,15 @@ async def unreliable_store(rng):
     finally:
         server.kill()
         server.wait()
+
+
+@asynccontextmanager
+async def slow_store() -> AsyncIterator[Proxy]:
+    """The store on a good day. It has a thread of its own, since whoever causes faults may block."""
+    loop, store = asyncio.new_event_loop(), unreliable_store(random.Random())
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    proxy = await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(store.__aenter__(), loop))
+    try:
+        yield proxy
+    finally:
+        await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(store.__aexit__(None, None, None), loop))

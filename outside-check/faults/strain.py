@@ -18,14 +18,14 @@ class Strain(Upkeep):
 
     async def spend_archive_budget(self):
         """A transfer is two records, so a shard should stop at about half as many transfers as its budget."""
-        archive, flood = self.nodes[0].archive, Flood(self.steward.api)
+        flood = Flood(self.steward.api)
         await flood.open()
         async with self.steward.hands_off:
             await sleep(REST)
             with self.fault("spend_archive_budget", "load", []):
-                archive.chmod(0)
+                self.nodes[0].set_archive_away(True)
                 paid = await flood.fill(ARCHIVE_BUDGET)
-                archive.chmod(0o777)
+                self.nodes[0].set_archive_away(False)
         self.claim("archive", "a shard stops near its budget", 0.4 < paid / ARCHIVE_BUDGET < 0.6, paid)
         await sleep(MEND)
         await flood.count()
