@@ -15,6 +15,7 @@ use wire::{BackupName, Format, Formats, Manifest, PartId};
 use crate::{
     Archive, Error, compute,
     folder::Pace,
+    listings::await_listing,
     object::Object,
     sealed::{self, seal},
 };
@@ -36,7 +37,8 @@ impl Archive {
 
     /// Completes a backup.
     pub async fn write_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
-        let (is_own, size) = tokio::join!(self.verify(), self.size_of_parts(manifest));
+        let size = await_listing(|| self.size_of_parts(manifest), |size| matches!(size, Err(Error::BadBackup(..))));
+        let (is_own, size) = tokio::join!(self.verify(), size);
         is_own.and(size)?;
         self.back_up_link(manifest.name).await?;
         let path = manifest_path(manifest.name);

@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** "no such object" and an empty object never come from a [gateway] in front of the bucket.
 
-use std::{future::ready, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::ready, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{TryStreamExt, stream::BoxStream};
@@ -15,7 +15,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 
-use crate::{Error, clock::Dates, gateway, object::Object, timeouts::BACKGROUND_TIMEOUT};
+use crate::{Error, clock::Dates, gateway, listings::await_listing, object::Object, timeouts::BACKGROUND_TIMEOUT};
 
 /// How long a patient caller's request is retried. That outlasts a burst of S3's `SlowDown`, or one attempt that hangs.
 const PATIENT_RETRY_TIMEOUT: Duration = Duration::from_secs(45);
@@ -67,8 +67,8 @@ impl Bucket {
     }
 
     async fn is_listed_as_empty(&self, path: &Path) -> Result<bool, Error> {
-        let listed = self.listed_from(path).try_filter(|it| ready(it.location == *path)).try_next().await?;
-        Ok(listed.is_some_and(|it| it.size == 0))
+        let list = async || self.listed_from(path).try_filter(|it| ready(it.location == *path)).try_next().await;
+        Ok(await_listing(list, |listed| matches!(listed, Ok(None))).await?.is_some_and(|it| it.size == 0))
     }
 
     pub async fn get_range(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>, Error> {
@@ -124,17 +124,19 @@ impl Bucket {
     }
 
     /// It takes one request, at a store that lists in order.
-    pub async fn first<T>(&self, prefix: &Path, parse: fn(&str) -> Option<T>) -> Result<Option<T>, Error> {
+    pub async fn leading<T>(&self, prefix: &Path, count: usize, parse: fn(&str) -> Option<T>) -> Result<Vec<T>, Error> {
         let prefix = format!("{}/", Path::from_iter(self.root.parts().chain(prefix.parts())));
         let mut options = PaginatedListOptions { max_keys: Some(FIRST_PAGE_NAMES), ..Default::default() };
         let mut paths = Vec::new();
         loop {
             let page = self.pages.list_paginated(Some(&prefix), options).await?;
             paths.extend(page.result.objects.into_iter().map(|object| object.location));
-            let parsed = paths.iter().filter_map(|path| Some((path, parse(path.as_ref().strip_prefix(&prefix)?)?)));
-            let first = parsed.min_by_key(|&(path, _)| path).map(|(_, first)| first);
-            if page.page_token.is_none() || first.is_some() && paths.len() >= FIRST_PAGE_NAMES && paths.is_sorted() {
-                return Ok(first);
+            let sorted = BTreeSet::from_iter(&paths).into_iter();
+            let found =
+                Vec::from_iter(sorted.filter_map(|path| parse(path.as_ref().strip_prefix(&prefix)?)).take(count));
+            if page.page_token.is_none() || found.len() == count && paths.len() >= FIRST_PAGE_NAMES && paths.is_sorted()
+            {
+                return Ok(found);
             }
             options = PaginatedListOptions { page_token: page.page_token, ..Default::default() };
         }

@@ -387,15 +387,26 @@ impl OpenFolder {
         Ok(objects)
     }
 
-    /// The first path under `prefix` that begins with `start`, and that `parse` understands.
-    pub fn first<T>(&self, prefix: &str, start: &str, parse: fn(&str) -> Option<T>) -> io::Result<Option<T>> {
-        let mut names = self.names(&format!("{prefix}/{start}"))?;
+    /// The first `count` paths under `prefix` that begin with `start`, and that `parse` understands.
+    pub fn leading<T>(
+        &self,
+        prefix: &str,
+        start: &str,
+        count: usize,
+        parse: fn(&str) -> Option<T>,
+    ) -> io::Result<Vec<T>> {
+        let (mut names, mut found) = (self.names(&format!("{prefix}/{start}"))?, Vec::new());
         names.sort_unstable();
-        let search = |name| match parse(&format!("{start}{name}")) {
-            None => self.first(prefix, &format!("{start}{name}/"), parse).transpose(),
-            found => found.map(Ok),
-        };
-        names.into_iter().find_map(search).transpose()
+        for name in names {
+            match parse(&format!("{start}{name}")) {
+                Some(parsed) => found.push(parsed),
+                None => found.extend(self.leading(prefix, &format!("{start}{name}/"), count - found.len(), parse)?),
+            }
+            if found.len() == count {
+                break;
+            }
+        }
+        Ok(found)
     }
 
     /// Makes the folder that is to hold `path`, and gives it and the name in it.

@@ -11,14 +11,12 @@ use std::sync::{
 use async_trait::async_trait;
 use object_store::{
     ClientOptions,
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-    },
+    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 use tower_http::follow_redirect::RequestUri;
 use url::Url;
 
-use crate::clock::Dates;
+use crate::{clock::Dates, hedging::Hedged};
 
 /// Makes clients for which a gateway's answer is a failure.
 #[derive(Debug, Default)]
@@ -30,11 +28,7 @@ pub(crate) struct Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Checked(
-            ReqwestConnector::default().connect(options)?,
-            self.is_answered.clone(),
-            self.dates.clone(),
-        )))
+        Ok(HttpClient::new(Checked(Hedged::connect(options)?, self.is_answered.clone(), self.dates.clone())))
     }
 }
 

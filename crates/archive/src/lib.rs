@@ -18,8 +18,10 @@ mod filter;
 mod fitness;
 mod folder;
 mod gateway;
+mod hedging;
 mod index;
 mod lineage;
+mod listings;
 mod location;
 mod lost_fence;
 mod marks;
@@ -173,7 +175,11 @@ impl Archive {
 
     /// Checks that this is the archive which the cluster's founder claimed, and that it has not been fenced.
     pub async fn verify(&self) -> Result<(), Error> {
-        match self.store.owner().await? {
+        self.verify_through(&self.store).await
+    }
+
+    async fn verify_through(&self, store: &Store) -> Result<(), Error> {
+        match store.owner().await? {
             Some(owner) if owner == self.owner => Ok(()),
             Some(owner) if owner.starts_with(&[&self.owner, REPLACED_BY.as_bytes()].concat()) => {
                 Err(Error::Fenced(self.location.clone()))
@@ -226,9 +232,10 @@ impl Archive {
         self.reader.read(id, wanted).await
     }
 
-    /// Fails unless the file is here or in an ancestor. It asks the store, whatever is cached.
+    /// Fails unless the file is here or in an ancestor, and can be read. It asks the store, whatever is cached.
     pub async fn find(&self, id: FileId) -> Result<(), Error> {
-        self.reader.size(id).await.map(drop)
+        // A store gives the size of an object in a cold storage class, and none of its bytes.
+        self.reader.read_range(id, 0..1).await.map(drop)
     }
 
     /// Reads several parts at once, and gives them in the same order. It fails if any of them does.

@@ -225,7 +225,7 @@ impl Reader {
         Ok(cached.part.downcast().expect("two parts of a file start at the same offset"))
     }
 
-    async fn read_range(&self, file: FileId, range: Range<u64>) -> Result<Bytes, Error> {
+    pub async fn read_range(&self, file: FileId, range: Range<u64>) -> Result<Bytes, Error> {
         let (start, end) = (range.start, range.end);
         self.request(file, |store| async move { store.get_range(&path(file), start..end).await }).await
     }

@@ -19,7 +19,7 @@ use crate::{
     clock::Shown,
     folder::{Folder, OpenFolder, Pace},
     object::Object,
-    timeouts::Timeouts,
+    timeouts::{REQUEST_TIMEOUT, Timeouts, URGENT_TIMEOUT},
 };
 
 /// However well a prompt store's write progresses. A node sizes its files and parts to take half of this at most.
@@ -32,6 +32,8 @@ pub(crate) struct Store {
     place: Place,
     /// None if it is patient.
     timeouts: Option<Arc<Timeouts>>,
+    /// The least time that those give a request.
+    min_timeout: Duration,
 }
 
 #[derive(Clone)]
@@ -52,7 +54,7 @@ enum Limit {
 
 impl Store {
     pub fn folder(folder: Folder) -> Store {
-        Store { place: Place::Folder(folder), timeouts: None }
+        Store { place: Place::Folder(folder), timeouts: None, min_timeout: REQUEST_TIMEOUT }
     }
 
     pub fn bucket(s3: AmazonS3Builder, root: &str) -> Result<Store, Error> {
@@ -60,15 +62,22 @@ impl Store {
     }
 
     pub fn with_clients(clients: [Bucket; 2]) -> Store {
-        Store { place: Place::Bucket(clients.into()), timeouts: None }
+        Store { place: Place::Bucket(clients.into()), timeouts: None, min_timeout: REQUEST_TIMEOUT }
     }
 
     pub fn prompt(&self) -> Store {
-        Store { place: self.place.clone(), timeouts: Some(Arc::default()) }
+        Store { timeouts: Some(Arc::default()), ..self.clone() }
     }
 
     pub fn patient(&self) -> Store {
-        Store { place: self.place.clone(), timeouts: None }
+        Store { timeouts: None, ..self.clone() }
+    }
+
+    /// For requests that payments wait for. A bucket that is silent then fails soon, so that a leader can give way to another.
+    /// A folder keeps its time, since a busy disk is as slow for the other.
+    pub fn urgent(&self) -> Store {
+        let is_bucket = matches!(self.place, Place::Bucket(_));
+        Store { min_timeout: if is_bucket { URGENT_TIMEOUT } else { self.min_timeout }, ..self.clone() }
     }
 
     /// This store, which is at `location`, made as prompt or as patient as the one that led to it.
@@ -262,8 +271,19 @@ impl Store {
         prefix: &Path,
         parse: fn(&str) -> Option<T>,
     ) -> Result<Option<T>, Error> {
-        let of_bucket = move |bucket: Bucket, path| async move { bucket.first(&path, parse).await };
-        self.send(Limit::Learnt("first"), prefix, move |root, path| root.first(path, "", parse), of_bucket).await
+        Ok(self.leading(prefix, 1, parse).await?.pop())
+    }
+
+    /// The first `count` such objects.
+    pub async fn leading<T: Send + 'static>(
+        &self,
+        prefix: &Path,
+        count: usize,
+        parse: fn(&str) -> Option<T>,
+    ) -> Result<Vec<T>, Error> {
+        let of_bucket = move |bucket: Bucket, path| async move { bucket.leading(&path, count, parse).await };
+        self.send(Limit::Learnt("first"), prefix, move |root, path| root.leading(path, "", count, parse), of_bucket)
+            .await
     }
 
     async fn send<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
@@ -296,7 +316,7 @@ impl Store {
             }
             (Some(timeouts), Limit::Learnt(method)) => {
                 let area = path.as_ref().split('/').next().unwrap_or_default();
-                timeouts.limit((method, area.into()), request).await
+                timeouts.limit((method, area.into()), self.min_timeout, request).await
             }
         }
     }

@@ -19,6 +19,8 @@ use crate::{Error, OWNER, lock};
 
 /// For a store that has been quick.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same, for a request that payments wait for. By then it has been sent on four connections.
+pub(crate) const URGENT_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// For a request that has been given up. A listing may have to pass over millions of deleted versions.
 pub(crate) const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(600);
 /// How many requests of one kind go on in the background, so that a store which hangs holds few connections.
@@ -54,6 +56,7 @@ impl Timeouts {
     pub async fn limit<T: 'static>(
         self: &Arc<Self>,
         kind: Kind,
+        least: Duration,
         request: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Result<T, Error> {
         let (began, timeouts, measured) = (Instant::now(), self.clone(), kind.clone());
@@ -61,8 +64,8 @@ impl Timeouts {
         let mut request = async move { request.await.inspect(|_| note()) }.boxed();
         let mut allowed = Duration::ZERO;
         // An earlier request may show the store to be slow while this one waits.
-        while allowed < self.allowed(&kind) {
-            allowed = self.allowed(&kind);
+        while allowed < self.allowed(&kind, least) {
+            allowed = self.allowed(&kind, least);
             if let Ok(result) = timeout_at(began + allowed, &mut request).await {
                 return result;
             }
@@ -74,9 +77,9 @@ impl Timeouts {
     }
 
     /// A node reads the archive's owner every few seconds, and no request is quicker than that one.
-    fn allowed(&self, kind: &Kind) -> Duration {
+    fn allowed(&self, kind: &Kind, least: Duration) -> Duration {
         let latency = |kind: &Kind| self.kinds().get(kind).map_or(Duration::ZERO, |experience| experience.latency);
-        (2 * latency(kind).max(latency(&("get", OWNER.into())))).clamp(REQUEST_TIMEOUT, BACKGROUND_TIMEOUT)
+        (2 * latency(kind).max(latency(&("get", OWNER.into())))).clamp(least, BACKGROUND_TIMEOUT)
     }
 
     fn kinds(&self) -> MutexGuard<'_, HashMap<Kind, Experience>> {
@@ -91,7 +94,7 @@ mod tests {
     /// Whether a request that takes this many seconds succeeds, and for how many its caller waits.
     async fn ask(timeouts: &Arc<Timeouts>, method: &'static str, seconds: u64) -> (bool, u64) {
         let (began, request) = (Instant::now(), tokio::time::sleep(Duration::from_secs(seconds)).map(Ok));
-        (timeouts.limit((method, "marks".into()), request).await.is_ok(), began.elapsed().as_secs())
+        (timeouts.limit((method, "marks".into()), REQUEST_TIMEOUT, request).await.is_ok(), began.elapsed().as_secs())
     }
 
     #[tokio::test(start_paused = true)]

@@ -13,6 +13,8 @@ use prometheus_client::{
 use strum::VariantArray;
 use wire::{Condition, Histogram, HttpStatus, Intent, NodeRecord, NodeStatus, ReplicaStatus, Role, Stage, Unavailable};
 
+use crate::log_marks::{LogMarkOutcome, LogMarks, log_marks};
+
 pub const METRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Whether this is the one node whose metrics list the others: that which leads the lowest keys.
@@ -37,6 +39,7 @@ impl Collector for Metrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut page = Page(encoder);
         self.work(&mut page)?;
+        Metrics::log_marks(&mut page)?;
         self.node(&mut page)?;
         self.addresses(&mut page)?;
         self.http(&mut page)?;
@@ -67,6 +70,13 @@ impl Metrics {
             ConstCounter::new(counters.elections_won),
         )?;
         page.one("roster_changes", "Steps of repairs and moves.", ConstCounter::new(counters.roster_changes))
+    }
+
+    fn log_marks(page: &mut Page) -> fmt::Result {
+        let LogMarks { counts, latency } = log_marks().clone();
+        let outcomes = LogMarkOutcome::VARIANTS.iter().map(<&str>::from).zip(counts);
+        page.counters("log_marks", "Times that the archive was asked to stand in for a replica.", "outcome", outcomes)?;
+        page.histogram("log_mark_seconds", "How long the archive took for each.", &latency)
     }
 
     fn node(&self, page: &mut Page) -> fmt::Result {
@@ -100,7 +110,11 @@ impl Metrics {
             ("lease_seconds", "The whole length of that lease on the fence.", lease.length.as_secs_f64()),
             ("disk_free_bytes", "The room on the disk of its data folder.", space.free_bytes as f64),
             ("disk_wanted_bytes", "The room that its own work could soon take.", space.wanted_bytes as f64),
-            ("archive_lost_files", "Files that it has found missing or damaged.", node.lost_files.len() as f64),
+            (
+                "archive_lost_files",
+                "Files that it has found missing, damaged or unreadable.",
+                node.lost_files.len() as f64,
+            ),
             ("archive_budget_records", "The unarchived records at which a shard stops.", node.archive_budget as f64),
         ]
         .into_iter()

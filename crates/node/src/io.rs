@@ -140,7 +140,7 @@ pub struct Office {
 
 #[derive(Debug)]
 pub enum ArchiveTask {
-    /// Checks that the archive can be reached, and that it is the one that the cluster was founded with.
+    /// Checks that the archive is the one that the cluster was founded with, and that it would take a log mark.
     Check,
     /// Asks which cluster the archive belongs to, for a node that has joined none. The effect names the cluster that has
     /// welcomed the node.
@@ -238,7 +238,7 @@ pub enum ArchiveResult {
     Read(Query, Option<Vec<Excerpt>>),
     /// None if any file could not be read.
     Replayed(Box<(FeedQuery, Option<FeedAnswer>)>),
-    /// The files that the driver now knows to be missing or damaged. This is the result of no task.
+    /// The files that the driver now knows to be missing, damaged or unreadable. This is the result of no task.
     Lost(Vec<FileId>),
     /// Tokens that have been revoked in any cluster of this ledger, before a restore or after it. This is the result of no task.
     Revoked(BTreeSet<Fingerprint>),

@@ -47,6 +47,7 @@ struct Frame {
     /// How much longer it slept than it had asked to.
     overslept: Duration,
     slowest_sync: Duration,
+    slowest_mark: Duration,
     usage: Usage,
 }
 
@@ -107,6 +108,11 @@ impl Trace {
         self.open.slowest_sync = self.open.slowest_sync.max(took);
     }
 
+    /// The archive has just stored or read a log mark, on another thread.
+    pub fn marked(&mut self, took: Duration) {
+        self.open.slowest_mark = self.open.slowest_mark.max(took);
+    }
+
     /// Ends the pass, at the end of its last phase.
     pub fn end_pass(&mut self) {
         let now = self.phase_began;
@@ -157,6 +163,7 @@ impl Trace {
             blocked_ms = ms(last.blocked()),
             faults = last.usage.faults,
             sync_ms = ms(last.slowest_sync),
+            log_mark_ms = ms(last.slowest_mark),
             phases = Vec::from_iter(phases.map(|(phase, spent)| format!("{phase} {}", ms(*spent)))).join(", "),
             "{what} took {} ms",
             took.as_millis()
@@ -178,6 +185,7 @@ impl Frame {
         other.phases.iter().for_each(|&(phase, spent)| self.charge(phase, spent));
         self.overslept += other.overslept;
         self.slowest_sync = self.slowest_sync.max(other.slowest_sync);
+        self.slowest_mark = self.slowest_mark.max(other.slowest_mark);
         self.usage.running += other.usage.running;
         self.usage.runnable += other.usage.runnable;
         self.usage.faults += other.usage.faults;
@@ -194,12 +202,18 @@ impl Frame {
     fn cause(&self, delay: Duration) -> String {
         let (phase, longest) = self.phases.iter().copied().max_by_key(|&(_, spent)| spent).unwrap_or_default();
         let blocked = if self.overslept > longest { "stopped".into() } else { format!("blocked in {phase}") };
+        // A commit may wait for a late voter, then for the log mark that is under way, and then for its own.
+        let elsewhere = if self.slowest_mark > delay / 3 {
+            "waiting for the archive's store"
+        } else {
+            "other replicas or the network"
+        };
         let causes = [
             (self.usage.running, format!("working on {phase}")),
             (self.usage.runnable, "waiting for a core".into()),
             (self.blocked(), blocked),
             (self.slowest_sync, "syncing the log".into()),
-            (delay / 2, "other replicas or the network".into()),
+            (delay / 2, elsewhere.into()),
         ];
         causes.into_iter().max().map(|(_, cause)| cause).unwrap_or_default()
     }
@@ -278,11 +292,12 @@ mod tests {
     }
 
     #[test]
-    fn a_delay_that_the_thread_does_not_explain_is_put_down_to_the_disk_or_to_others() {
+    fn a_delay_that_the_thread_does_not_explain_is_put_down_to_the_disk_the_store_or_others() {
         let usage = Usage { running: DELAY / 10, ..Usage::default() };
         let frame = Frame { phases: vec![("apply", DELAY / 10)], usage, ..Frame::default() };
         assert_eq!(frame.cause(DELAY / 10), "working on apply");
         assert_eq!(frame.cause(DELAY), "other replicas or the network");
+        assert_eq!(Frame { slowest_mark: DELAY / 2, ..frame.clone() }.cause(DELAY), "waiting for the archive's store");
         assert_eq!(Frame { slowest_sync: DELAY * 3 / 4, ..frame }.cause(DELAY), "syncing the log");
     }
 }

@@ -39,6 +39,7 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(3600);
 pub(crate) struct Marks {
     shards: Mutex<BTreeMap<Prefix, Known>>,
     sheet: Mutex<Arc<Sheet>>,
+    trials: logs::Trials,
 }
 
 /// What has been learnt of a shard since its marks were last read.

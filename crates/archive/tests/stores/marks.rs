@@ -1,12 +1,17 @@
 //! A leader reads only some of the marks. They must tell it as much as all would, in few requests.
 
-use std::{collections::BTreeMap, iter::successors, path::Path, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+    path::Path,
+    time::Instant,
+};
 
 use archive::Archive;
 use futures_util::future::try_join_all;
 use ledger::{ArchiveMark, GroupId, Key, MarkQuery, Prefix};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
-use wire::{LogMark, ReplicaId, Tip};
+use wire::{Format, LogMark, ReplicaId, Tip};
 
 use crate::{CLUSTER, in_folder, memory::Memory};
 
@@ -243,7 +248,7 @@ async fn a_log_marks_number_is_taken_once_even_after_it_has_been_deleted() {
     let mark = |number, term| LogMark { number, term, leader: ReplicaId(1), tip: Tip::default() };
     assert_eq!(archive.newest_log_mark(group).await.unwrap(), None);
     for number in 0..50 {
-        assert!(archive.put_log_mark(group, mark(number, 2)).await.unwrap());
+        assert!(archive.put_log_mark(group, mark(number, 2), Format::V5).await.unwrap());
     }
     let kept = || std::fs::read_dir(folder.path().join("marks/logs/0000000000000001")).unwrap().count();
     let began = Instant::now();
@@ -252,7 +257,7 @@ async fn a_log_marks_number_is_taken_once_even_after_it_has_been_deleted() {
         tokio::task::yield_now().await;
     }
     for number in [0, 30, 49] {
-        assert!(!archive.put_log_mark(group, mark(number, 3)).await.unwrap(), "{number} was taken again");
+        assert!(!archive.put_log_mark(group, mark(number, 3), Format::V5).await.unwrap(), "{number} was taken again");
     }
     assert_eq!(archive.newest_log_mark(group).await.unwrap(), Some(mark(49, 2)));
 }
@@ -263,7 +268,7 @@ async fn a_log_mark_outlasts_any_flipped_bit_and_one_that_is_ruined_is_named() {
     let (folder, group) = (tempfile::tempdir().unwrap(), GroupId(1));
     let archive = in_folder(folder.path(), CLUSTER);
     let mark = LogMark { number: 1, term: 2, leader: ReplicaId(3), tip: Tip::default() };
-    assert!(archive.claim().await.is_ok() && archive.put_log_mark(group, mark).await.unwrap());
+    assert!(archive.claim().await.is_ok() && archive.put_log_mark(group, mark, Format::V5).await.unwrap());
     let file = folder.path().join("marks/logs/0000000000000001/fffffffffffffffe");
     let sound = std::fs::read(&file).unwrap();
     for place in 0..sound.len() {
@@ -282,7 +287,86 @@ async fn no_log_mark_waits_for_a_request_that_hangs() {
     let (memory, group, limit) = (Memory::start().await, GroupId(1), std::time::Duration::from_secs(1));
     let (archive, mark) = (memory.archive(), LogMark { number: 0, term: 2, leader: ReplicaId(3), tip: Tip::default() });
     memory.state().hangs = 1;
-    assert!(tokio::time::timeout(limit, archive.put_log_mark(group, mark)).await.unwrap().unwrap());
+    assert!(tokio::time::timeout(limit, archive.put_log_mark(group, mark, Format::V5)).await.unwrap().unwrap());
     memory.state().hangs = 1;
     assert_eq!(tokio::time::timeout(limit, archive.newest_log_mark(group)).await.unwrap().unwrap(), Some(mark));
+}
+
+/// Stores the successor of the newest mark, as a leader does.
+async fn put_next(archive: &Archive, term: u64, format: Format) -> LogMark {
+    loop {
+        let number = archive.newest_log_mark(GroupId(1)).await.unwrap().map_or(0, |newest| newest.number + 1);
+        let mark = LogMark { number, term, leader: ReplicaId(1), tip: Tip::default() };
+        if archive.put_log_mark(GroupId(1), mark, format).await.unwrap() {
+            return mark;
+        }
+    }
+}
+
+/// Stores marks in format 6 until their flat folder is closed, and gives the last that counted there.
+async fn fill_the_flat_folder(archive: &Archive) -> LogMark {
+    let mut last = put_next(archive, 1, Format::V6).await;
+    while last.number < 31 {
+        last = put_next(archive, 1, Format::V6).await;
+    }
+    let began = Instant::now();
+    while archive.newest_log_mark(GroupId(1)).await.unwrap() == Some(last) {
+        assert!(began.elapsed().as_secs() < 60, "the folder is not closed");
+    }
+    last
+}
+
+#[tokio::test]
+async fn no_folder_of_a_versioned_bucket_gains_a_name_with_each_log_mark() {
+    let memory = Memory::start().await;
+    let archive = memory.archive();
+    fill_the_flat_folder(&archive).await;
+    for term in 2..600 {
+        let mark = put_next(&archive, term, Format::V6).await;
+        assert_eq!(archive.newest_log_mark(GroupId(1)).await.unwrap(), Some(mark));
+    }
+    let (state, mut folders) = (memory.state(), BTreeMap::<&str, usize>::new());
+    let written = state.attempts.keys().filter_map(|line| line.strip_prefix("PUT ")?.split(' ').next());
+    written.for_each(|path| *folders.entry(path.rsplit_once('/').unwrap().0).or_default() += 1);
+    assert!(folders.values().all(|&names| names <= 256), "{folders:?}");
+    assert!(state.objects.len() < 100, "{} objects are left", state.objects.len());
+}
+
+#[tokio::test]
+async fn only_one_successor_counts_when_log_marks_move_to_the_tree() {
+    let (folder, memory, group) = (tempfile::tempdir().unwrap(), Memory::start().await, GroupId(1));
+    for archive in [in_folder(folder.path(), CLUSTER), memory.archive()] {
+        archive.claim().await.unwrap();
+        let last = fill_the_flat_folder(&archive).await;
+        let successor = async |term| {
+            let newest = archive.newest_log_mark(group).await.unwrap().unwrap();
+            LogMark { number: newest.number + 1, term, ..newest }
+        };
+        let first = successor(2).await;
+        // A leader that has not heard of the upgrade writes where it always has. A later reader may take that for the last mark.
+        let unaware = LogMark { number: last.number + 1, term: 3, ..last };
+        assert!(!archive.put_log_mark(group, unaware, Format::V5).await.unwrap(), "a closed folder took a mark");
+        let rival = successor(4).await;
+        assert!(archive.put_log_mark(group, first, Format::V6).await.unwrap());
+        assert!(!archive.put_log_mark(group, rival, Format::V6).await.unwrap(), "two successors have counted");
+        assert_eq!(archive.newest_log_mark(group).await.unwrap(), Some(first));
+
+        for _ in 0..40 {
+            put_next(&archive, 5, Format::V5).await;
+        }
+        assert!(!archive.put_log_mark(group, rival, Format::V6).await.unwrap(), "a freed number was taken again");
+    }
+}
+
+#[tokio::test]
+async fn a_log_mark_reads_no_object_that_shards_share_and_yet_counts_in_no_other_bucket() {
+    let (memory, group) = (Memory::start().await, GroupId(1));
+    let archive = memory.archive();
+    let first = put_next(&archive, 1, Format::V6).await;
+    let put = async |number| archive.put_log_mark(group, LogMark { number, ..first }, Format::V6).await;
+    let requests = memory.requests_of(async { assert!(put(1).await.unwrap()) }).await;
+    assert_eq!(BTreeSet::from_iter(requests), ["LIST", "PUT"].map(String::from).into());
+
+    memory.state().objects.clear();
+    assert!(matches!(put(2).await, Err(archive::Error::NotShared(_))));
 }

@@ -133,6 +133,11 @@ impl Node {
         })
     }
 
+    /// The one that it writes.
+    pub fn format(&self) -> wire::Format {
+        self.cx.env.format
+    }
+
     /// None until it has joined.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.cx.env.cluster_config.map(|cluster_config| cluster_config.cluster)

@@ -96,7 +96,7 @@ impl Layout {
             flag("cluster", format!("{:016x}", self.cluster));
             (1..=self.nodes).filter(|&seed| seed != i).take(4).for_each(|seed| flag("join", addr(seed)));
             command.extend(plan.drill.then(|| "--drill".into()));
-            Process::new(
+            let mut process = Process::new(
                 name,
                 self.zone(i),
                 Addr::from(&addr(i)[..]),
@@ -104,7 +104,9 @@ impl Layout {
                 data,
                 command,
                 own.clone(),
-            )
+            );
+            process.variables.clone_from(&plan.variables);
+            process
         };
         (1..=self.nodes).map(process).collect()
     }
@@ -147,6 +149,7 @@ impl Layout {
             .args(["--cluster", &format!("{:016x}", self.cluster), "--data"])
             .arg(&first.data)
             .args(plan.lease.map(|lease| format!("--lease={}ms", lease.as_millis())))
+            .envs(plan.variables.iter().cloned())
             // An earlier version of the program would refuse the flag.
             .env("PENNYRAIL_NO_BACKUPS", "true")
             // A rehearsal may be started in the live ledger's environment.

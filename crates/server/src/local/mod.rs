@@ -52,6 +52,8 @@ pub struct Plan {
     pub base_port: Option<u16>,
     /// With none, the folder `archive` in `dir`.
     pub archive: Option<archive::Location>,
+    /// The nodes get these environment variables, besides this process's.
+    pub variables: Vec<(String, String)>,
     /// With none, the nodes' default.
     pub retry_window: Option<Duration>,
     /// For a new cluster. With none, the default.
@@ -78,6 +80,7 @@ impl Plan {
             replicas: 3,
             base_port,
             archive,
+            variables: Vec::new(),
             retry_window,
             lease: None,
             drill,

@@ -34,6 +34,8 @@ pub struct Process {
     pub log: PathBuf,
     /// Starts it, program first.
     pub command: Vec<String>,
+    /// Added to its environment.
+    pub variables: Vec<(String, String)>,
     /// The node's own, which nobody can revoke.
     credentials: Credentials,
     child: Option<Child>,
@@ -49,7 +51,8 @@ impl Process {
         command: Vec<String>,
         credentials: Credentials,
     ) -> Process {
-        Process { name, zone, addr, http, log: data.with_extension("log"), data, command, credentials, child: None }
+        let (log, variables) = (data.with_extension("log"), Vec::new());
+        Process { name, zone, addr, http, log, data, command, variables, credentials, child: None }
     }
 
     /// An empty node like this one and in its zone, which listens on `port` and the next, and has not been started.
@@ -67,7 +70,10 @@ impl Process {
         }
         command.extend(seeds.iter().flat_map(|seed| ["--join".into(), seed.to_string()]));
         let url = format!("{}://{http}", if self.credentials.tls().is_some() { "https" } else { "http" });
-        Process::new(name, self.zone.clone(), Addr::from(&*addr), url, data, command, self.credentials.clone())
+        let mut successor =
+            Process::new(name, self.zone.clone(), Addr::from(&*addr), url, data, command, self.credentials.clone());
+        successor.variables.clone_from(&self.variables);
+        successor
     }
 
     /// `pennyrail leave` for this node.
@@ -95,6 +101,7 @@ impl Process {
             // The pipe closes when this process ends, and the node then stops. In a process group of its own, a node
             // that is paused at that moment gets SIGHUP instead.
             command.args(&self.command[1..]).arg("--stop-with-stdin").stdin(Stdio::piped()).process_group(0);
+            command.envs(self.variables.iter().cloned());
             let child = command.stdout(log.try_clone()?).stderr(log).spawn();
             self.child = Some(child.with_context(|| format!("cannot start {}", self.command[0]))?);
         }

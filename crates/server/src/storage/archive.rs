@@ -10,19 +10,23 @@ use std::{
     io,
     ops::RangeInclusive,
     path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard, Once, OnceLock},
+    sync::{
+        Arc, Mutex, MutexGuard, Once, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
 use archive::{Archive, Location, WRITE_TIMEOUT};
-use ledger::{Excerpt, FeedAnswer, FileId, Query, Replay, Wanted};
+use ledger::{Bookmark, Excerpt, FeedAnswer, FileId, Place, Query, Replay, Wanted};
+use monitor::LogMarkOutcome;
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
     runtime::{Builder, Runtime},
     sync::{Notify, OnceCell, watch},
     time::{sleep, timeout},
 };
-use wire::{BackupName, ClusterId};
+use wire::{BackupName, ClusterId, Format};
 
 use super::lost_files::LostFiles;
 use crate::{
@@ -30,7 +34,7 @@ use crate::{
     net::fd_budget::max_links,
 };
 
-/// A write that has taken this long is overdue, and checks then write too.
+/// A write that has taken this long is overdue, and checks then try a file too.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
 /// Between checks that nobody asked for. Without them, a node with nothing to write would never notice an outage.
 pub(crate) const WATCH_INTERVAL: Duration = Duration::from_secs(3);
@@ -122,7 +126,7 @@ struct Store {
     to_loop: InboxSender,
     /// When it last logged a failure, unless it has written a file since.
     last_warning: Mutex<Option<Instant>>,
-    /// From this time a check must also write, since the last write or listing has failed or is overdue. None once a write
+    /// From this time a check must also try a file, since the last write or listing has failed or is overdue. None once a write
     /// succeeds.
     probe_from: Mutex<Option<Instant>>,
     /// Signalled when the archive has revocations that the fence's place may lack.
@@ -130,6 +134,8 @@ struct Store {
     whereabouts: watch::Sender<Whereabouts>,
     /// Set once the store has refused a second write of one name. The node's address for it may have changed since the last run.
     is_fit: OnceCell<()>,
+    /// In microseconds.
+    slowest_mark: AtomicU64,
     /// All the pools share it.
     lost: Arc<LostFiles>,
 }
@@ -160,7 +166,7 @@ impl Archiver {
         Ok(Archiver { writing, marking, searching, replaying, watching: Once::new() })
     }
 
-    pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
+    pub fn start(&self, cluster: ClusterId, format: Format, task: ArchiveTask) {
         // A node's first task of any other kind comes as soon as it has joined its cluster.
         if !matches!(task, ArchiveTask::FindOwner) {
             self.watching.call_once(|| {
@@ -179,7 +185,12 @@ impl Archiver {
             ArchiveTask::ReadLogMark(_) | ArchiveTask::WriteLogMark(..) => &self.marking,
             _ => &self.writing,
         };
-        pool.start(cluster, task);
+        pool.start(cluster, format, task);
+    }
+
+    /// The longest that the store has taken for a log mark, of those that have ended since the last call.
+    pub fn take_slowest_mark(&self) -> Duration {
+        Duration::from_micros(self.marking.store.slowest_mark.swap(0, Ordering::Relaxed))
     }
 }
 
@@ -202,15 +213,18 @@ impl WorkerPool {
             has_revocations: Notify::new(),
             whereabouts: watch::Sender::new(Whereabouts::Unasked),
             is_fit: OnceCell::new(),
+            slowest_mark: AtomicU64::new(0),
             lost,
         });
         WorkerPool { runtime, store }
     }
 
-    fn start(&self, cluster: ClusterId, task: ArchiveTask) {
+    fn start(&self, cluster: ClusterId, format: Format, task: ArchiveTask) {
         let store = self.store.clone();
         self.runtime.spawn(async move {
-            let result = store.run(cluster, task).await;
+            let began = Instant::now();
+            let result = store.run(cluster, format, task).await;
+            store.note_log_mark(&result, began.elapsed());
             store.to_loop.post(Message::Event(Event::Archive(result)));
         });
     }
@@ -222,7 +236,7 @@ impl Store {
         loop {
             sleep(WATCH_INTERVAL).await;
             if let failed @ (ArchiveResult::Checked(Err(_)) | ArchiveResult::Fenced | ArchiveResult::Foreign(_)) =
-                self.run(cluster, ArchiveTask::Check).await
+                self.check(cluster).await
             {
                 self.to_loop.post(Message::Event(Event::Archive(failed)));
             }
@@ -320,22 +334,16 @@ impl Store {
     async fn read(
         &self,
         cluster: ClusterId,
-        query: Query,
         parts: Vec<(FileId, Wanted)>,
+        of_cursor: Option<FileId>,
     ) -> Result<Vec<Excerpt>, archive::Error> {
         let result = self.archive(cluster)?.read_unless_given_up(parts.clone()).await;
-        // A statement starts from a cursor, and a caller can make up one that names a file that never existed.
-        if let Err(archive::Error::Missing(file) | archive::Error::Damaged(file, _)) = &result
-            && matches!(query, Query::Outcome { .. } | Query::RefundMark { .. })
-        {
-            self.lost.note_lost(*file, parts.iter().find(|(part, _)| part == file).map(|&(_, wanted)| wanted));
-        }
-        result
+        result.inspect_err(|error| self.lost.note_failure(&parts, error, of_cursor))
     }
 
     async fn replay(&self, cluster: ClusterId, mut replay: Box<Replay>) -> Result<FeedAnswer, archive::Error> {
         loop {
-            let excerpts = self.archive(cluster)?.read_unless_given_up(replay.wants()).await?;
+            let excerpts = self.read(cluster, replay.wants(), None).await?;
             let damaged = |file| archive::Error::Damaged(file, "it lacks what its link promises".into());
             if let Some(answer) = replay.absorb(excerpts).map_err(damaged)? {
                 return Ok(answer);
@@ -343,7 +351,7 @@ impl Store {
         }
     }
 
-    async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
+    async fn run(&self, cluster: ClusterId, format: Format, task: ArchiveTask) -> ArchiveResult {
         match task {
             ArchiveTask::Check => self.check(cluster).await,
             ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) => {
@@ -386,7 +394,7 @@ impl Store {
             ArchiveTask::WriteLogMark(office, mark) => {
                 let write = async {
                     self.check_fitness(cluster).await?;
-                    self.archive(cluster)?.put_log_mark(office.group, mark).await
+                    self.archive(cluster)?.put_log_mark(office.group, mark, format).await
                 };
                 ArchiveResult::LogMarkWritten(office, self.probe_if_failed(self.report(write.await)))
             }
@@ -428,22 +436,30 @@ impl Store {
                 ArchiveResult::Replayed(Box::new((query, answer.ok())))
             }
             ArchiveTask::Read { query, parts } => {
+                let of_cursor = match query {
+                    Query::Statement { from: Some(Bookmark { place: Place::Archive(file), .. }), .. } => Some(file),
+                    _ => None,
+                };
                 // The reader limits and times its own requests, so that what it has cached waits for none of them.
-                ArchiveResult::Read(query, self.report(self.read(cluster, query, parts).await).ok())
+                ArchiveResult::Read(query, self.report(self.read(cluster, parts, of_cursor).await).ok())
             }
         }
     }
 
+    /// `/readyz` lets a machine go on the word of this check, so it makes the requests by which the archive would stand in.
     async fn check(&self, cluster: ClusterId) -> ArchiveResult {
         let must_write = self.probe_from().is_some_and(|from| from <= Instant::now());
         let check = async {
             let archive = self.archive(cluster)?;
             if must_write {
                 archive.probe(rand::random()).await?;
-                self.check_whereabouts(cluster).await
+                self.check_whereabouts(cluster).await?;
             } else {
-                archive.verify().await
+                archive.verify().await?;
             }
+            // A store that takes no writes is still this cluster's, so the node may be given replicas.
+            let own = || self.to_loop.post(Message::Event(Event::Archive(ArchiveResult::Owner(Some(cluster)))));
+            tokio::try_join!(self.check_fitness(cluster), archive.try_log_mark()).map(drop).inspect_err(|_| own())
         };
         match check.await {
             Err(archive::Error::Fenced(_)) => ArchiveResult::Fenced,
@@ -503,6 +519,19 @@ impl Store {
         self.report(timeout(limit, work).await.unwrap_or(Err(archive::Error::TimedOut(limit))))
     }
 
+    fn note_log_mark(&self, result: &ArchiveResult, took: Duration) {
+        use ArchiveResult::{LogMarkRead, LogMarkRuined, LogMarkWritten};
+        let outcome = match result {
+            LogMarkRead(_, Ok(_)) => LogMarkOutcome::Read,
+            LogMarkWritten(_, Ok(true)) => LogMarkOutcome::Stored,
+            LogMarkWritten(_, Ok(false)) => LogMarkOutcome::Taken,
+            LogMarkRead(..) | LogMarkWritten(..) | LogMarkRuined(..) => LogMarkOutcome::Failed,
+            _ => return,
+        };
+        monitor::count_log_mark(outcome, took);
+        self.slowest_mark.fetch_max(took.as_micros() as u64, Ordering::Relaxed);
+    }
+
     /// Logs a failure in full, and gives only its summary: whoever can reach the node may be shown that.
     fn report<T>(&self, result: Result<T, archive::Error>) -> Result<T, String> {
         // An outage fails every retry alike, and must not flood the log.
@@ -527,7 +556,7 @@ impl Store {
         result
     }
 
-    /// After a failure the next check must write, so that a node that may only read finds out even if its shards are idle.
+    /// After a failure the next check must try a file, so that a node finds out even if its shards are idle.
     fn probe_if_failed<T>(&self, result: Result<T, String>) -> Result<T, String> {
         result.inspect_err(|_| *self.probe_from() = Some(Instant::now()))
     }
@@ -561,11 +590,11 @@ mod tests {
             let marks = folder.path().join(format!("marks/logs/{group:016x}"));
             std::fs::create_dir_all(&marks).unwrap();
             mkfifoat(CWD, marks.join("ffffffffffffffff"), Mode::RWXU).unwrap();
-            archiver.start(cluster, ArchiveTask::ReadLogMark(office(group)));
+            archiver.start(cluster, Format::V6, ArchiveTask::ReadLogMark(office(group)));
         }
         for number in 0..10 {
             let mark = LogMark { number, term: 1, leader: ReplicaId(1), tip: Default::default() };
-            archiver.start(cluster, ArchiveTask::WriteLogMark(office(0), mark));
+            archiver.start(cluster, Format::V6, ArchiveTask::WriteLogMark(office(0), mark));
             let result = inbox.iter().find_map(|message| match message {
                 Message::Event(Event::Archive(ArchiveResult::LogMarkWritten(_, result))) => Some(result),
                 _ => None,

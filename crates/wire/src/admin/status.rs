@@ -36,7 +36,7 @@ pub struct NodeStatus {
     /// The unarchived records at which a shard that it leads refuses new transfers. If some voter's memory will stop one
     /// sooner, this is what the fullest will hold by then.
     pub archive_budget: u64,
-    /// Some of the archive's files that it has needed and found missing or damaged, and that still are.
+    /// Some of the archive's files that it has needed and found missing, damaged or unreadable, and that still are.
     pub lost_files: Vec<FileId>,
     pub backups: BackupStatus,
     /// How many nodes it has a record of, itself included. They are not listed, or surveying n nodes would cost n².
