@@ -6,6 +6,7 @@
 //! | `fleet` | the client processes |
 //! | `feed` | the consumers of the change feed |
 //! | `site`, `operator` | a cluster of the drill's own; setting up and reading back |
+//! | `store` | an object store of the drill's own, with a real one's delays |
 //! | `watch`, `conduct`, `audits` | what the nodes say, the events, and the audits |
 //! | `scheduler` | stops the nodes that the ledger releases, and starts those that it wants |
 //! | `play`, `clock`, `view` | a run, its time line, and what a person sees meanwhile |
@@ -32,6 +33,7 @@ mod rules_json;
 mod scenario;
 mod scheduler;
 mod site;
+mod store;
 mod view;
 mod watch;
 
@@ -52,8 +54,9 @@ pub use fleet::{WORKER_COMMAND, work};
 pub use load::Part;
 pub use outside::Outside;
 pub use report::Report;
-pub use scenario::Source;
-pub use site::{Cores, SiteOptions};
+pub use scenario::{Source, StoreConditions};
+pub use site::{Cores, SiteOptions, StoreKind};
+pub use store::SlowStore;
 
 use crate::{
     balances::Balances,
@@ -81,9 +84,10 @@ pub fn demo(program: &Path) -> Result<Report> {
     let cores = thread::available_parallelism().map_or(1, |cores| cores.get());
     let scale = ((cores as f64 / DEMO_CORES).min(1.0) * 100.0).round() / 100.0;
     let source = Source { text: include_str!("demo.toml").into(), scale, seed: None, http: false };
+    let options = SiteOptions { store: Some(StoreKind::Folder), ..SiteOptions::default() };
     match Screen::new() {
-        Some(mut screen) => run_with(program, &source, &SiteOptions::default(), &mut screen),
-        None => run(program, &source, &SiteOptions::default()),
+        Some(mut screen) => run_with(program, &source, &options, &mut screen),
+        None => run(program, &source, &options),
     }
 }
 
@@ -160,12 +164,14 @@ fn run_with(program: &Path, source: &Source, options: &SiteOptions, view: &mut d
             server::avoid_disk_interrupts(&site.dir);
             play.run(view)
         };
+        let requests_before = site.store_requests();
         let (recording, slow_causes) = site.slow_causes_during(|| site::on_cores(options.client_cores, run));
+        let store_requests = site.store_requests().zip(requests_before).map(|(after, before)| after - before);
         let report = judge::judge(vec![recording?], &Outside::default(), Duration::ZERO, |source, _| {
             // The judge gets the nodes' cores and memory.
             Balances::fetch(source, operator).inspect(|_| drop(site.stop()))
         })?;
-        Ok(Report { opened_per_s, slow_causes, ..report })
+        Ok(Report { opened_per_s, store_requests, slow_causes, ..report })
     });
     drop(site.close(!report.as_ref().is_ok_and(|report| report.passed))?);
     report
@@ -176,7 +182,7 @@ fn start_site(program: &Path, scenario: &Scenario, options: &SiteOptions) -> Res
     site::check_open_files(scenario)?;
     let interrupted = catch_interrupts()?;
     eprintln!("Starting {} nodes", scenario.cluster.nodes);
-    let site = Arc::new(Site::start(program, &scenario.cluster, options)?);
+    let site = Arc::new(Site::start(program, scenario, options)?);
     let doomed = Arc::downgrade(&site);
     thread::spawn(move || {
         interrupted();

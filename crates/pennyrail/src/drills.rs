@@ -9,9 +9,9 @@ use std::{
 
 use access::read_text;
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Subcommand};
+use clap::{Args, Subcommand, ValueEnum};
 use client::Credentials;
-use drill::{Finals, Outside, Part, Report, Source};
+use drill::{Finals, Outside, Part, Report, Source, StoreKind};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -42,9 +42,12 @@ pub struct Drill {
     /// Use TLS for every connection: clients, nodes and controls
     #[arg(long)]
     tls: bool,
-    /// Keep history in this empty place, such as http://HOST/BUCKET/PREFIX, and leave it there [default: a temporary folder]
+    /// Keep history in this empty place, such as http://HOST/BUCKET/PREFIX, and leave it there [default: see --store]
     #[arg(long, value_name = "PLACE", value_parser = crate::typed::archive)]
     archive: Option<archive::Location>,
+    /// Which archive of its own the drill uses [default: slow if the scenario has a fault or a `store` table]
+    #[arg(long, value_name = "KIND", conflicts_with = "archive")]
+    store: Option<Store>,
     // This keeps the load's own lag out of the ledger's latency, and the load off the nodes' cores. It is off because
     // the right share depends on the machine. Give it whenever a p99 is to be judged. See journal/verification/drill.md.
     /// Run the load on these cores, such as 26-31, and the nodes on the others
@@ -52,6 +55,14 @@ pub struct Drill {
     client_cores: Option<drill::Cores>,
     #[command(subcommand)]
     step: Option<Step>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Store {
+    /// A folder beside the nodes' own
+    Folder,
+    /// An S3 server with the delays and failures of a real one
+    Slow,
 }
 
 #[derive(Subcommand)]
@@ -154,7 +165,11 @@ impl Drill {
             None => {
                 let source = self.scenario.context("name a scenario file")?.source()?;
                 let Drill { keep, tls, archive, client_cores, .. } = self;
-                let options = drill::SiteOptions { keep, tls, archive, client_cores };
+                let store = self.store.map(|store| match store {
+                    Store::Folder => StoreKind::Folder,
+                    Store::Slow => StoreKind::Slow,
+                });
+                let options = drill::SiteOptions { keep, tls, archive, store, client_cores };
                 conclude(self.report, || drill::run(program, &source, &options))
             }
             Some(Step::Prepare { scenario, cluster }) => {

@@ -119,6 +119,9 @@ impl Report {
         if let Some(rate) = self.opened_per_s {
             writeln!(f, "Opening    {} accounts a second", HumanCount(rate as u64))?;
         }
+        if let Some(requests) = self.store_requests {
+            writeln!(f, "Store      a slow one, which got {} requests", HumanCount(requests))?;
+        }
         let mut causes = Vec::from_iter(&self.slow_causes);
         causes.sort_by_key(|&(_, count)| Reverse(count));
         heading(f, "Slow moments that the nodes logged", &causes)?;

@@ -4,6 +4,7 @@
 
 mod event;
 mod flow;
+mod store;
 mod values;
 
 use std::{num::NonZeroU16, time::Duration};
@@ -14,6 +15,7 @@ use wire::Policy;
 
 pub use event::{Action, Comeback, Event, Fault, Nodes, Other};
 pub use flow::{Flow, FlowCap, Payments, Pick, Pool, Sequel, Work};
+pub use store::StoreConditions;
 pub use values::{Seconds, Share, Span};
 
 /// A scenario file as it was given, with what the command line changes. Every process of a drill reads the same.
@@ -45,6 +47,7 @@ pub struct Scenario {
     // peak's, by how they are counted. It is off because most scenarios are about faults on a fixed set of nodes. Give
     // it in a scenario of whole days. See journal/decisions/night.md.
     pub scheduler: Option<Scheduler>,
+    pub store: Option<StoreConditions>,
     pub accounts: Accounts,
     pub clients: Clients,
     #[serde(default)]
@@ -182,6 +185,11 @@ impl Scenario {
         Duration::from_secs_f64(self.cluster.zone_round_trip_ms / 2e3)
     }
 
+    /// Faults put the store on the path of payments, so a folder's speed would flatter them.
+    pub fn has_slow_store(&self) -> bool {
+        self.store.is_some() || self.events.iter().any(|event| matches!(event.action, Action::Fault { .. }))
+    }
+
     /// When the load stops.
     pub fn end(&self) -> Duration {
         self.duration.0
@@ -205,6 +213,7 @@ impl Scenario {
         require(zones > 0 || round_trip == 0.0, "`zone_round_trip_ms` needs `zones`")?;
         let mut named_zones = self.events.iter().flat_map(Event::zones);
         require(named_zones.all(|zone| zone.get() <= zones), "an event names a zone beyond the cluster's `zones`")?;
+        self.store.iter().try_for_each(StoreConditions::check)?;
         let consumers = self.feed.consumers;
         require(
             consumers.count_ones() <= 1 && consumers <= 1024,
@@ -277,6 +286,15 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn a_scenario_has_the_slow_store_if_it_has_a_fault_or_asks_for_one() {
+        let rush = include_str!("../../../../scenarios/production-rush.toml");
+        assert!(!read(rush.into(), 0.01).unwrap().has_slow_store());
+        assert!(!scenario(r#"event = [{ at = 1, do = "split", on = "shard:0" }]"#).has_slow_store());
+        assert!(scenario(r#"event = [{ at = 1, do = "kill", on = "any" }]"#).has_slow_store());
+        assert!(scenario("[store]").has_slow_store());
+    }
+
+    #[test]
     fn scale_multiplies_rates_thresholds_accounts_clients_and_entries() {
         let more = r#"
             flow = [{ name = "f", op = "read", rate = [[0, 500]], from = { pool = "riders", count = 64 } }]
@@ -294,6 +312,7 @@ pub(crate) mod tests {
         let event = |fields: &str| format!("{BASE}event = [{{ at = 1, {fields} }}]");
         let flow = |fields: &str| format!(r#"{BASE}flow = [{{ name = "f", from = {{ pool = "riders" }}, {fields} }}]"#);
         for (text, complaint) in [
+            (format!("{BASE}store = {{ median_ms = 200 }}"), "`p99_ms` must not be below"),
             (format!("{BASE}colour = 1"), "unknown field `colour`"),
             (BASE.replace("shards = 2", "shards = 3"), "power of two"),
             (BASE.replace("nodes = 3", "nodes = 2"), "`nodes` must be at least"),

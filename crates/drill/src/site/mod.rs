@@ -29,7 +29,7 @@ pub use old_copies::OldCopies;
 pub use slow_causes::SlowCauses;
 pub use usage::Usage;
 
-use crate::scenario::{self, Scenario};
+use crate::{SlowStore, scenario::Scenario};
 
 const START_WITHIN: Duration = Duration::from_secs(30);
 
@@ -60,10 +60,20 @@ pub struct SiteOptions {
     /// The nodes' folders and logs go here, and stay.
     pub keep: Option<PathBuf>,
     pub tls: bool,
-    /// With none, a folder beside the nodes' own.
+    /// With none, a store of the drill's own, which keeps its objects beside the nodes' folders.
     pub archive: Option<archive::Location>,
+    /// With none, the scenario decides.
+    pub store: Option<StoreKind>,
     /// The load runs on these, and the nodes on the others. With none, they share all.
     pub client_cores: Option<Cores>,
+}
+
+/// How the nodes reach an archive of the drill's own.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum StoreKind {
+    Folder,
+    /// Through a [`SlowStore`].
+    Slow,
 }
 
 struct Newcomer {
@@ -83,12 +93,13 @@ pub struct Site {
     node_cores: Option<Cores>,
     /// Holds the lock on the folder.
     cluster: Cluster,
+    store: Option<SlowStore>,
 }
 
 impl Site {
     /// Returns once it serves, with one shard.
-    pub fn start(program: &Path, shape: &scenario::Cluster, options: &SiteOptions) -> Result<Site> {
-        let SiteOptions { keep, tls, archive, client_cores } = options.clone();
+    pub fn start(program: &Path, scenario: &Scenario, options: &SiteOptions) -> Result<Site> {
+        let (SiteOptions { keep, tls, archive, store, client_cores }, shape) = (options.clone(), &scenario.cluster);
         let node_cores = client_cores.map(Cores::others).transpose()?;
         let dir = match &keep {
             Some(dir) => dir.to_owned(),
@@ -96,6 +107,9 @@ impl Site {
         };
         let is_empty = fs::read_dir(&dir).map_or(true, |mut files| files.next().is_none());
         ensure!(is_empty, "{} is not empty; a drill needs a folder of its own", dir.display());
+        let is_slow = archive.is_none() && store.map_or(scenario.has_slow_store(), |kind| kind == StoreKind::Slow);
+        let start_store = || SlowStore::start(dir.join("archive"), scenario.store.unwrap_or_default());
+        let store = is_slow.then(|| on_cores(node_cores, start_store)).transpose()?;
         let (nodes, replicas) = (shape.nodes.into(), shape.replicas);
         let plan = Plan {
             lease: None,
@@ -107,7 +121,8 @@ impl Site {
             nodes,
             replicas,
             base_port: None,
-            archive,
+            archive: archive.or(store.as_ref().map(SlowStore::location)),
+            variables: store.iter().flat_map(|_| SlowStore::variables()).collect(),
             retry_window: shape.retry_window.map(|window| window.0),
             drill: true,
             tls,
@@ -116,12 +131,17 @@ impl Site {
         let serving = cluster.wait_until_serving(START_WITHIN);
         let nodes = cluster.nodes.drain(..).map(|node| (node.addr.clone(), Mutex::new(node))).collect();
         let (newcomers, joined) = ((0..MAX_NEWCOMERS).map(|_| OnceLock::new()).collect(), AtomicUsize::new(0));
-        let site = Site { dir, nodes, newcomers, joined, keep: keep.is_some(), node_cores, cluster };
+        let site = Site { dir, nodes, newcomers, joined, keep: keep.is_some(), node_cores, cluster, store };
         if let Err(error) = serving {
             drop(site.close(true)?);
             return Err(error);
         }
         Ok(site)
+    }
+
+    /// How many the slow store has been sent, if there is one.
+    pub fn store_requests(&self) -> Option<u64> {
+        self.store.as_ref().map(SlowStore::requests)
     }
 
     pub fn credentials(&self) -> &Credentials {

@@ -1,12 +1,15 @@
 //! Short drills on real processes, through the command line.
 
 mod analyst;
+#[path = "../common/known_bugs.rs"]
+mod known_bugs;
 #[path = "../clients/python.rs"]
 mod python;
 mod restored;
 #[path = "../../../ledger/tests/rules/support.rs"]
 #[expect(dead_code, reason = "the ledger's own tests use the rest")]
 mod shards;
+mod slow_store;
 
 use std::{
     fs,
@@ -28,9 +31,10 @@ fn drill(dir: &Path, arguments: &str) -> Command {
     command
 }
 
-/// Runs a command that writes `report.json`, and gives that if it exits as `passes` says.
+/// Runs a command that writes `report.json`, and gives that if it exits as `passes` says. A drill's own archive is a folder here.
 fn report(dir: &Path, arguments: &str, passes: bool) -> Value {
-    report_of(dir, drill(dir, arguments), passes)
+    let store = if arguments.starts_with("judge") { "" } else { " --store folder" };
+    report_of(dir, drill(dir, &format!("{arguments}{store}")), passes)
 }
 
 fn report_of(dir: &Path, mut command: Command, passes: bool) -> Value {

@@ -55,6 +55,7 @@ mod sockets;
 mod stale_copies;
 mod starved;
 mod status;
+mod store_faults;
 mod tokens;
 mod trust;
 mod unfit_stores;

@@ -1,0 +1,70 @@
+//! Fault drills beside a store with real delays, which is what `pennyrail drill` gives them by default.
+//!
+//! While a replica is away, each commit and each election still waits for that store. So these runs may miss a time limit that the
+//! same drill keeps beside a folder. Nothing else is excused.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::{SHORT, drill, known_bugs::may_fail_with};
+
+const LATE: &str = "a time limit was missed";
+
+/// Fails unless every answer was right and every event landed. Gives the report.
+fn assert_safe(scenario: &str, flags: &str) -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
+    let output = drill(dir.path(), &format!("scenario.toml --report report.json{flags}")).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    let report: Value = serde_json::from_slice(&fs::read(dir.path().join("report.json")).unwrap()).expect(&said);
+
+    assert!(report["store_requests"].as_u64() > Some(100), "the drill had no slow store: {said}");
+    let is_of_time = |promise: &Value| promise["promise"] == "progress" || promise["promise"] == "isolated";
+    let promises = report["promises"].as_array().unwrap();
+    assert!(promises.iter().all(|promise| promise["held"] == true || is_of_time(promise)), "{said}");
+    assert_eq!((&report["events_missed"], &report["expectations_unmet"]), (&json!([]), &json!([])), "{said}");
+    report
+}
+
+fn assert_safe_and_perhaps_timely(scenario: &str, flags: &str) {
+    let report = assert_safe(scenario, flags);
+    may_fail_with(LATE, || assert!(report["passed"] == true, "{LATE}: {}", report["violations"]));
+}
+
+#[test]
+#[ignore = "long"]
+fn known_bug_505_every_kind_of_machine_failure_keeps_its_time_limit() {
+    assert_safe_and_perhaps_timely(include_str!("../../../../scenarios/broken-machines.toml"), "");
+}
+
+#[test]
+#[ignore = "long"]
+fn known_bug_505_dead_shards_delay_no_other() {
+    assert_safe_and_perhaps_timely(include_str!("../../../../scenarios/dead-shards.toml"), "");
+}
+
+#[test]
+#[ignore = "long"]
+fn known_bug_505_handoffs_keep_their_time_limit_while_retries_are_answered_from_the_archive() {
+    assert_safe_and_perhaps_timely(include_str!("../../../../scenarios/forgetful.toml"), "");
+}
+
+#[test]
+#[ignore = "long"]
+fn known_bug_505_handoffs_keep_their_time_limit_while_first_attempts_are_looked_up_in_the_archive() {
+    assert_safe_and_perhaps_timely(include_str!("../../../../scenarios/late-keys.toml"), "");
+}
+
+#[test]
+#[ignore = "long"]
+fn known_bug_505_the_wallets_operations_keep_their_time_limits() {
+    assert_safe_and_perhaps_timely(include_str!("../../../../scenarios/wallet.toml"), " --http");
+}
+
+#[test]
+#[ignore = "long"]
+fn known_bug_505_a_power_cut_in_a_handoff_keeps_its_time_limit() {
+    let power_cut = "[[event]]\nat = 4\ndo = 'reboot'\non = 'all'\nwhen = 'sealed'\nfor = 1";
+    assert_safe_and_perhaps_timely(&format!("{SHORT}{power_cut}"), "");
+}
