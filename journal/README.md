@@ -129,6 +129,11 @@ Older entries also use these words:
 - [cold-callers.md](decisions/cold-callers.md): ten thousand cold callers in the rush.
 - [festival.md](decisions/festival.md): why the festival collapsed.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
+- [format-6.md](decisions/format-6.md): records that can gain a field, and one command that pays.
+- [reinstating.md](decisions/reinstating.md): a salvage applies what callers were told.
+- [given-up-files.md](decisions/given-up-files.md): what follows when a file of history is lost.
+- [log-mark-tree.md](decisions/log-mark-tree.md): how log marks are filed.
+- [slow-store.md](decisions/slow-store.md): testing beside a store with real delays.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
 [changes-up-to-7e23de0a.md](changes-up-to-7e23de0a.md) and [changes-before-0.1.0.md](changes-before-0.1.0.md) list the changes of earlier versions.
