@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import TypeVar, assert_never
 
-from pennyrail import Client, Committed, Conflict, NoAnswer, Outcome, Rejected, Unknown, key_for, models
+from pennyrail import Client, Committed, Conflict, NoAnswer, Outcome, Refused, Rejected, Unknown, key_for, models
 
 CURRENCY = "PNY"
 RIDER, TRAINS, KIOSK, WALLET_FEES = "2001", "2002", "2003", "2004"
@@ -206,7 +206,12 @@ def play(day: datetime, office: BackOffice, gate: Gate) -> None:
 
     # A visitor buys a card, and hands it in unused. A closed account never opens again, so each day's has its own id.
     visitor = event("visitor's card")
-    office.open(visitor.key)
+    try:
+        office.open(visitor.key)
+    except Refused as refusal:
+        # An earlier run of this day has closed it.
+        if refusal.code != "conflict":
+            raise
     office.top_up(visitor, visitor.key, 500)
     office.take_back(event("visitor's card handed in"), visitor.key)
 

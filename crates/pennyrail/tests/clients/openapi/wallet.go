@@ -40,5 +40,5 @@ func main() {
 	if err := json.Unmarshal([]byte(`{"to": "1", "amount": 1, "a_later_field": 1}`), &api.Fee{}); err != nil {
 		panic(err)
 	}
-	fmt.Println(paid.Balance, page.Entries[0].Amount)
+	fmt.Println(*paid.Balance, page.Entries[0].Amount)
 }
