@@ -26,3 +26,4 @@ These lost by argument:
 - The cursor was made or passed on by an earlier version, and so has no start.
 
 **The tests** are `a_consumer_from_now_rewinds_no_further_than_its_start`, `a_rewind_gives_a_chain_from_now_nothing_from_before_its_start`, and `a_consumer_from_now_misses_no_payment_*`, which is unchanged.
+`known_bug_636_*` shows the first case that is left.

@@ -409,6 +409,19 @@ fn a_consumer_from_now_rewinds_no_further_than_its_start() {
     }
 }
 
+/// A salvage cannot vouch for what follows such a tail, and so does not end the inheritance.
+#[test]
+#[should_panic(expected = "events from before its start")]
+fn known_bug_636_a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tail() {
+    let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::now(Prefix::ROOT));
+    ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
+    ledger.pay_some(100);
+    assert_eq!(ledger.catch_up(&mut cursor, 1000), []);
+    ledger.cluster += 2;
+    let rewind = ledger.rewind(&cursor).by_range;
+    assert!(rewound(&mut ledger, Vec::new(), rewind).is_empty(), "it has events from before its start");
+}
+
 #[test]
 fn a_consumer_from_now_misses_no_payment_of_a_restored_ledger_that_is_dated_before_its_start() {
     let ([mut old, mut new], mut cursor) = ([0; 2].map(|_| Ledger::new(4, true)), FeedCursor::now(Prefix::ROOT));
