@@ -9,3 +9,5 @@
 **Test.** `a_closed_account_is_not_reported_as_open`.
 
 **Cost.** A load over a range with a closed account now fails, and names it.
+
+**What went wrong.** The simulator took every conflict for another currency, so about one seed in 200 failed until it learned this one. The transit wallet, which replays its day, opened a card that it had closed.

@@ -11,3 +11,4 @@
 | `an_http_order_or_refill_without_a_version_*` | `?other=1` is now `?` | That parameter gets 400, which `input` tests |
 | `outside-check`: `rights.allows` | A token with payers may not read other accounts, or metrics | Stricter |
 | `outside-check`: gates and guests | Paying tokens have the scope `balance`. Others get no limits on payments | The judges compare each answer's balance, and such limits are now refused |
+| The simulator's record of an opening | A refusal that says "closed" counts as "exists with this currency", and fails the run unless a closing of that account was asked for | Every conflict was taken for another currency. The same history was answered "already open" before, and recorded just so |

@@ -176,6 +176,13 @@ impl World {
         self.calls.iter().filter(overlaps).count() > MAX_OPENERS
     }
 
+    /// Whether a closing has been asked for, of the account that this call opens.
+    fn may_have_closed(&self, number: usize) -> bool {
+        let account = self.calls[number].opens();
+        let mut payments = self.calls.iter().filter_map(|call| call.ask.payment());
+        self.inheritance.is_some() || payments.any(|(it, terms, _)| terms.rules().closes && Some(it.from) == account)
+    }
+
     fn count_reply(&mut self, call: usize, reply: &Reply) -> Result<(), Failure> {
         if let (Some((transfer, ..)), Reply::Paid(Ok(commit))) = (self.calls[call].ask.payment(), reply) {
             self.count_late_key(transfer, commit.replayed);
@@ -244,6 +251,9 @@ impl World {
             &Reply::Opened(Ok(Opened { created })) => return self.judge_opening(call, created),
             Reply::Opened(Err(Error::Unknown(client::Unknown::Opener))) if self.may_forget_opener(call) => {
                 return Ok(());
+            }
+            _ if says_closed(reply) && !self.may_have_closed(call) => {
+                return Err(Failure::Senseless(format!("{reply:?} to {:?}", self.calls[call].ask)));
             }
             Reply::Read(Ok(_)) | Reply::Opened(Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
                 return Ok(());
@@ -330,8 +340,10 @@ impl World {
                     history.freezes.push(Freeze { change, start, answer, is_overtaken });
                 }
                 Ask::Open(account, currency) | Ask::EnsureOpen(account, currency) => {
-                    let answer =
-                        reply.map(|(at, reply)| (at, !matches!(reply, Reply::Opened(Err(Error::Conflict(_))))));
+                    // Only an account of this currency is said to be closed.
+                    let is_taken =
+                        |it: &Reply| matches!(it, Reply::Opened(Err(Error::Conflict(_)))) && !says_closed(it);
+                    let answer = reply.map(|(at, reply)| (at, !is_taken(reply)));
                     history.opens.push(Open { account, currency, start, answer });
                 }
                 Ask::Audit if let Some((at, Reply::Audited(Ok(totals)))) = reply => {
@@ -362,4 +374,8 @@ impl World {
 fn has_gap(entries: &[Record]) -> bool {
     let sequences = entries.iter().filter_map(|record| Some(record.entry()?.sequence));
     sequences.clone().zip(sequences.skip(1)).any(|(newer, older)| newer != older + 1)
+}
+
+fn says_closed(reply: &Reply) -> bool {
+    matches!(reply, Reply::Opened(Err(Error::Conflict(why))) if why.contains("has been closed"))
 }
