@@ -13,6 +13,7 @@
 
 mod catalogue;
 mod file;
+mod last_entry;
 mod look_up;
 mod marks;
 mod search;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     catalogue::{Fold, Link},
     file::{Contents, Excerpt, Row, Rows, Wanted},
+    last_entry::PlacedEntry,
     look_up::Absence,
     marks::{ArchiveMark, MARKS, MarkQuery},
     search::{Progress, Search},

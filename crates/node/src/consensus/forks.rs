@@ -7,7 +7,7 @@
 //! The rejection is a heartbeat response with `reject` set. Raft itself never sends one, so it needs no new format.
 
 use raft::eraftpb::{Message, MessageType};
-use wire::{Addr, PeerMessage, Tip};
+use wire::{Addr, PeerMessage, ReplicaId, Tip};
 
 use super::{Consensus, Fork, Position, assurance::Assurance, codec, digests::tip_in};
 use crate::env::{Env, wal::Record};
@@ -28,6 +28,21 @@ impl Consensus {
     pub fn contradict(&mut self) {
         (self.fork, self.followed) = (Fork::Contradicted, None);
         self.step_down_to(self.term());
+    }
+
+    pub fn find_contradicted(&mut self, env: &mut Env) {
+        self.contradict();
+        // The commit index is the evidence, and it is otherwise logged only with the next entry.
+        self.write(Vec::new(), env);
+        self.last_write = env.wal.append(&Record::Contradicted(self.id()));
+    }
+
+    /// Has this leader stop its shard for good. It need not be of this group, whose keys may have moved since.
+    pub fn reject_leader(&self, node: &Addr, leader: ReplicaId, term: u64, env: &mut Env) {
+        assert!(self.is_contradicted(), "a replica that is not contradicted tried to stop a shard");
+        let (msg_type, from, to) = (MessageType::MsgHeartbeatResponse, self.id().0, leader.0);
+        let rejection = Message { msg_type, from, to, term, reject: true, ..Message::default() };
+        env.output.send(node, PeerMessage::Raft(codec::encode(&rejection)));
     }
 
     /// The record that a checkpoint writes for it.
@@ -85,17 +100,12 @@ impl Consensus {
         let has_forked = difference.is_some_and(|index| index <= message.commit) || is_rewritten;
         let is_news = has_forked && assurance == Assurance::PLAIN && !self.is_contradicted();
         if is_news {
-            self.contradict();
-            // The commit index is the evidence, and it is otherwise logged only with the next entry.
-            self.write(Vec::new(), env);
-            self.last_write = env.wal.append(&Record::Contradicted(self.id()));
+            self.find_contradicted(env);
         }
         if self.is_contradicted() {
             // Raft follows each heartbeat response with an append, so to reject every append would never end.
             if is_news || message.msg_type == MsgHeartbeat {
-                let (msg_type, to, term) = (MsgHeartbeatResponse, message.from, message.term);
-                let rejection = Message { msg_type, from: self.id().0, to, term, reject: true, ..Message::default() };
-                env.output.send(from, PeerMessage::Raft(codec::encode(&rejection)));
+                self.reject_leader(from, ReplicaId(message.from), message.term, env);
             }
             return false;
         }

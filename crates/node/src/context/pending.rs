@@ -145,6 +145,8 @@ pub(crate) enum RpcTag {
     TokenCheck(Addr),
     /// A question to another node, whose rosters may show which of two replicas of one group on this node still votes.
     Twins,
+    /// A look-up of this replica's last entry, before it is erased.
+    Erasure(ReplicaId),
     /// A confirmed read of one account, from its owner.
     Check(Box<Check>, Wait),
     /// A lookup of several accounts, which any replica may answer.

@@ -50,6 +50,10 @@ impl Node {
             }
             RpcTag::TokenCheck(voter) => self.token_checks.answered(voter, answer, &self.tokens, &self.cx.env),
             RpcTag::Twins => self.replicas.heard_about_twins(answer, &self.cx.env),
+            RpcTag::Erasure(replica) => {
+                let Some(Replica { erasure, group, .. }) = self.replicas.get_mut(&replica) else { return };
+                self.cx.hints.owners_changed |= erasure.answered(answer, group, network!(self.cx));
+            }
             RpcTag::Census(round, rpc) => self.census.answered(round, rpc, answer, network!(self.cx)),
             RpcTag::Audit(slot) => self.auditor.answered(slot, answer, &mut self.cx.cut, network!(self.cx)),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx.cut, network!(self.cx)),

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use client::Ask;
+use ledger::Prefix;
+use node::Limits;
 use sim::{Damage, Fault, FaultId, Parties, Shape, World};
 use wire::{Formats, ReplicaStatus};
 
@@ -27,7 +30,16 @@ pub fn pays_within(limit: Duration, world: &mut World) -> bool {
 
 /// Gives the node that has the first payment, and its replica as it was. It comes back `away` after the second payment.
 fn fork(nodes: usize, formats: Formats, seed: u64, away: Duration) -> (World, usize, ReplicaStatus) {
-    let mut world = open_account(World::of_build(formats, Shape::plain(nodes), seed, 0).unwrap());
+    fork_among(Shape::plain(nodes), formats, seed, |world| world.run_for(away).unwrap())
+}
+
+fn fork_among(
+    shape: Shape,
+    formats: Formats,
+    seed: u64,
+    meanwhile: impl FnOnce(&mut World),
+) -> (World, usize, ReplicaStatus) {
+    let mut world = open_account(World::of_build(formats, shape, seed, 0).unwrap());
     let holder = leader(&world);
     let followers = Vec::from_iter(world.nodes().filter(|&it| it != holder && !world.replicas(it).is_empty()));
     world.allow_forks();
@@ -40,7 +52,8 @@ fn fork(nodes: usize, formats: Formats, seed: u64, away: Duration) -> (World, us
     restart(&mut world, followers[0], Some(Damage::Rollback));
     world.heal(lag).unwrap();
     assert!(pays_within(10 * SECOND, &mut world), "the log has not forked");
-    world.run_for(away).and_then(|()| world.heal(absence)).and_then(|()| world.run_for(2 * SECOND)).unwrap();
+    meanwhile(&mut world);
+    world.heal(absence).and_then(|()| world.run_for(2 * SECOND)).unwrap();
     (world, holder, replica)
 }
 
@@ -72,8 +85,34 @@ fn a_contradicted_replica_outlasts_a_restart_of_every_node_beside_a_spare() {
 }
 
 #[test]
-#[should_panic(expected = "the fork has gone unnoticed")]
-fn known_bug_17_a_contradicted_replica_is_kept_though_it_was_replaced_while_it_was_away() {
-    let (mut world, holder, replica) = fork(4, Formats::OF_THIS_BUILD, 0, 60 * SECOND);
+fn a_contradicted_replica_is_kept_though_it_was_replaced_while_it_was_away() {
+    for seed in 0..8 {
+        let (mut world, holder, replica) = fork(4, Formats::OF_THIS_BUILD, seed, 60 * SECOND);
+        assert_kept_and_stopped(&mut world, holder, &replica);
+    }
+}
+
+#[test]
+fn so_is_one_whose_shard_has_been_split_and_has_moved() {
+    let (mut world, holder, replica) = fork_among(Shape::plain(6), Formats::OF_THIS_BUILD, 0, |world| {
+        world.run_for(20 * SECOND).unwrap();
+        world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.run_for(20 * SECOND)).unwrap();
+        let mut replicas = world.nodes().flat_map(|node| world.replicas(node));
+        assert!(replicas.any(|it| it.marker.is_some_and(|marker| marker.prefix != Prefix::ROOT)));
+    });
     assert_kept_and_stopped(&mut world, holder, &replica);
+}
+
+/// After the longer absence only the archive has the rival entry.
+#[test]
+fn so_is_one_that_is_sent_a_snapshot_before_any_append() {
+    for (seed, away) in (0..4).flat_map(|seed| [(seed, 2 * SECOND), (seed, 120 * SECOND)]) {
+        let shape = Shape::plain(3);
+        let shape = Shape { limits: Limits { tail_bytes: 256, retry_window: 10 * SECOND, ..shape.limits }, ..shape };
+        let (mut world, holder, replica) = fork_among(shape, Formats::OF_THIS_BUILD, seed, |world| {
+            (0..20).for_each(|_| assert!(pays_within(SECOND, world)));
+            world.run_for(away).unwrap();
+        });
+        assert_kept_and_stopped(&mut world, holder, &replica);
+    }
 }

@@ -82,15 +82,20 @@ impl Snapshots {
         self.incoming.appended(file, env);
     }
 
-    /// Takes the news that a file is synced. Returns whether the group has been restarted from it.
-    pub fn finished(&mut self, file: SnapshotId, group: &mut Group, env: &mut Env) -> bool {
+    /// Takes the news that a file is synced.
+    pub fn finished(&mut self, file: SnapshotId, group: &mut Group, env: &mut Env) {
         if let Some(saved) = self.saving.take_if(|saving| saving.file() == file).and_then(Saving::finish) {
             self.saved_bytes = group.shard.copy_bytes();
             self.adopt(saved, false, group, env);
             group.consensus.note_snapshot_saved(env);
         }
+        self.incoming.note_synced(file);
+    }
+
+    /// Returns whether the group has been restarted from the snapshot that it has received.
+    pub fn install_synced(&mut self, group: &mut Group, env: &mut Env) -> bool {
         let mut incoming = std::mem::take(&mut self.incoming);
-        let is_used = incoming.finish(file, env, |received, env| self.install(received, group, env));
+        let is_used = incoming.finish(env, |received, env| self.install(received, group, env));
         self.incoming = incoming;
         is_used
     }

@@ -10,7 +10,12 @@ use super::{
     head_start::{Donor, HeadStart, Step},
     kind::SliceKind,
 };
-use crate::{SnapshotId, consensus::Consensus, env::Env, group::Group};
+use crate::{
+    SnapshotId,
+    consensus::{Consensus, Position},
+    env::Env,
+    group::Group,
+};
 
 struct Receiving {
     sender: (ReplicaId, Addr),
@@ -25,6 +30,7 @@ struct Receiving {
     /// The start of a slice that comes in several messages.
     fragments: Vec<u8>,
     file: File,
+    is_synced: bool,
     state: State,
 }
 
@@ -126,7 +132,7 @@ impl Incoming {
         self.receiving.as_ref().is_some_and(|it| match &it.state {
             State::Copying(_) => !it.unwritten.is_empty(),
             State::HeadStart(head_start) => head_start.awaits_write(&it.file),
-            State::Syncing(..) => true,
+            State::Syncing(..) => !it.is_synced,
         })
     }
 
@@ -156,6 +162,7 @@ impl Incoming {
                 unwritten: VecDeque::new(),
                 fragments: Vec::new(),
                 file: File::new(env),
+                is_synced: false,
                 state,
             };
             if let Some(old) = self.receiving.replace(fresh) {
@@ -243,14 +250,23 @@ impl Incoming {
         }
     }
 
-    /// If the file that has been synced is this snapshot's, gives that to `install`, and returns whether it was used.
-    pub(super) fn finish(
-        &mut self,
-        file: SnapshotId,
-        env: &mut Env,
-        install: impl FnOnce(Received, &mut Env) -> bool,
-    ) -> bool {
-        let Some(receiving) = self.receiving.take_if(|it| it.file.id == file) else { return false };
+    pub(super) fn note_synced(&mut self, file: SnapshotId) {
+        self.receiving.iter_mut().for_each(|it| it.is_synced |= it.file.id == file);
+    }
+
+    /// The snapshot and where it ends, once it is whole and on the disk.
+    pub fn synced(&self) -> Option<(&Shard, Position)> {
+        match &self.receiving {
+            Some(Receiving { state: State::Syncing(shard, end), is_synced: true, .. }) => {
+                Some((shard, Position { index: end.index, term: end.term }))
+            }
+            _ => None,
+        }
+    }
+
+    /// Gives a snapshot that is synced to `install`, and returns whether it was used.
+    pub(super) fn finish(&mut self, env: &mut Env, install: impl FnOnce(Received, &mut Env) -> bool) -> bool {
+        let Some(receiving) = self.receiving.take_if(|it| it.is_synced) else { return false };
         let Receiving { sender, term, file, state, nonce, taken, .. } = receiving;
         let State::Syncing(shard, end) = state else {
             unreachable!("a snapshot file was finished before its last slice")

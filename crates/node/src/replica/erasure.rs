@@ -1,0 +1,131 @@
+//! Checks that the ledger has a replica's payments, before the replica is deleted or overwritten by a snapshot.
+//!
+//! If most of a shard's machines have gone back to copies, a replica that was away may hold the only record of what they forgot.
+//! An append would [contradict](crate::consensus::Consensus::is_contradicted) it, but it gets none if it has been replaced, or needs a snapshot.
+//!
+//! **Invariant:** a replica that was away is erased only once the ledger has shown its last entry, which implies all earlier ones.
+//! If the ledger has another in its place, the replica is contradicted. Entries that it knows to be archived need no check, since
+//! a shard that lacks one is outdated.
+//!
+//! There is one exception. A shard that can answer no look-up may need this very voter, so a snapshot then goes ahead, unless it
+//! shows a difference itself.
+
+use ledger::{Bookmark, Period, PlacedEntry, Query, QueryResult, Shard, Timestamp};
+use routing::Target;
+use wire::{Answer, DataOp, Op, Unavailable};
+
+use crate::{
+    context::{Network, RPC_TIMEOUT, RpcTag},
+    env::Env,
+    group::Group,
+};
+
+#[derive(Default)]
+pub(crate) enum Erasure {
+    #[default]
+    Unchecked,
+    /// It is looking for the last entry that it had with this index applied.
+    Asking {
+        applied: u64,
+        entry: Box<PlacedEntry>,
+    },
+    Unanswered,
+    Safe {
+        applied: u64,
+    },
+}
+
+enum Check {
+    Needless,
+    UnderWay,
+    Due(PlacedEntry),
+}
+
+impl Erasure {
+    /// For a replica whose group has ended, or has removed it. Until it may, this keeps asking.
+    pub fn may_delete(&mut self, group: &Group, net: &mut Network) -> bool {
+        if has_followed_to_its_end(group, net.env) {
+            return true;
+        }
+        match self.check(group, net.env) {
+            Check::Needless => return true,
+            Check::UnderWay => {}
+            Check::Due(entry) => self.ask(entry, group, net),
+        }
+        false
+    }
+
+    /// Whether the fate of a snapshot that has arrived whole is decided. A replica that is contradicted by then will not take it.
+    pub fn has_judged_snapshot(&mut self, snapshot: &Shard, group: &mut Group, net: &mut Network) -> bool {
+        let entry = match self.check(group, net.env) {
+            Check::Needless => return true,
+            Check::UnderWay => return false,
+            Check::Due(entry) => entry,
+        };
+        let is_unanswered = matches!(std::mem::take(self), Erasure::Unanswered);
+        match snapshot.has_entry_of_earlier_state(&entry) {
+            Some(true) => return true,
+            // A leader in doubt has confirmed nothing, and what an overruled one confirms may be lost. Either may be an old copy.
+            Some(false) if group.consensus.is_in_doubt() || group.consensus.is_overruled() => {}
+            Some(false) => group.consensus.find_contradicted(net.env),
+            None if is_unanswered => return true,
+            None => self.ask(entry, group, net),
+        }
+        false
+    }
+
+    fn check(&self, group: &Group, env: &Env) -> Check {
+        // An operator who takes a disk back has copied it.
+        let is_given_up = group.shard.is_outdated() || env.config.takes_back == Some(env.identity.disk);
+        match *self {
+            _ if is_given_up || group.consensus.is_contradicted() => Check::Needless,
+            Erasure::Safe { applied } if applied == group.applied.index => Check::Needless,
+            Erasure::Asking { .. } => Check::UnderWay,
+            _ => group.shard.last_unarchived_entry().map_or(Check::Needless, Check::Due),
+        }
+    }
+
+    fn ask(&mut self, entry: PlacedEntry, group: &Group, net: &mut Network) {
+        call(&entry, None, group, net);
+        *self = Erasure::Asking { applied: group.applied.index, entry: entry.into() };
+    }
+
+    /// Returns whether the replica may now be erased.
+    pub fn answered(&mut self, answer: Answer, group: &mut Group, net: &mut Network) -> bool {
+        let Erasure::Asking { applied, ref entry } = *self else { return false };
+        let may_lead_to_it = |next: &Bookmark| Some(next.sequence) >= entry.record.sequence();
+        *self = match answer {
+            Answer::Found(QueryResult::Statement(Some(page))) if page.entries.iter().any(|it| entry.is(it)) => {
+                Erasure::Safe { applied }
+            }
+            Answer::Found(QueryResult::Statement(Some(page))) if page.next.as_ref().is_some_and(may_lead_to_it) => {
+                call(entry, page.next, group, net);
+                return false;
+            }
+            Answer::Found(QueryResult::Statement(_)) => {
+                group.consensus.find_contradicted(net.env);
+                Erasure::Unchecked
+            }
+            // The shard serves, and only its archive is slow.
+            Answer::Retry(Unavailable::Searching) => Erasure::Unchecked,
+            _ => Erasure::Unanswered,
+        };
+        matches!(self, Erasure::Safe { .. })
+    }
+}
+
+/// Whether its own log shows that it is no longer needed, and its leader's appends have been compared with that until now.
+fn has_followed_to_its_end(group: &Group, env: &Env) -> bool {
+    let consensus = &group.consensus;
+    let is_needed =
+        group.shard.served().is_some() && consensus.roster().voters.iter().any(|it| it.replica == consensus.id());
+    !is_needed && consensus.is_vouched() && consensus.has_working_leader(env)
+}
+
+fn call(entry: &PlacedEntry, from: Option<Bookmark>, group: &Group, net: &mut Network) {
+    let (account, at, now) = (entry.record.account(), entry.record.at, net.env.now);
+    let period = Period { since: at, until: Timestamp(at.0.saturating_add(1)) };
+    let op = Op::Data(DataOp::Search(Query::Statement { account, period, limit: Query::MAX_LIMIT, from }));
+    let tag = RpcTag::Erasure(group.consensus.id());
+    net.calls.start(now, net.hints.routes(), op, Target::Owner, now + RPC_TIMEOUT, tag);
+}
