@@ -1,41 +1,31 @@
 //! The digest of a log up to one entry. `digests` says what it is for.
 
+use std::num::NonZeroU32;
+
 use raft::eraftpb::Entry;
 use twox_hash::XxHash3_64;
 
-/// Each half is 0 if it is unknown, as it may be after a snapshot.
+/// The hash of the last entry that is not empty, which ends with the digest before it. It may be unknown after a snapshot.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Digest {
-    /// Of the last entry that is not empty. In format 5 that entry ends with the digest before it.
-    pub last: u32,
-    /// Of all the entries of the last term. Format 4 needs it, since two logs may end in the same entry.
-    pub run: u32,
-}
+pub(super) struct Digest(Option<NonZeroU32>);
 
 impl Digest {
-    /// With one more entry, which follows one of this term.
-    pub fn then(self, term: u64, entry: &Entry) -> Digest {
-        let run = if entry.term == term { self.run } else { 1 };
+    /// With one more entry.
+    pub fn then(self, entry: &Entry) -> Digest {
         let contents = if entry.data.is_empty() { &entry.context } else { &entry.data };
-        if contents.is_empty() {
-            return Digest { run, ..self };
-        }
-        let hash = |bytes: &[u8]| (XxHash3_64::oneshot(bytes) as u32).max(1);
-        let last = hash(contents);
-        Digest { last, run: if run == 0 { 0 } else { hash([run, last].map(u32::to_le_bytes).as_flattened()) } }
+        if contents.is_empty() { self } else { Digest(NonZeroU32::new((XxHash3_64::oneshot(contents) as u32).max(1))) }
     }
 
     pub fn contradicts(self, other: Digest) -> bool {
-        [(self.last, other.last), (self.run, other.run)]
-            .iter()
-            .any(|&(own, theirs)| own != theirs && own.min(theirs) > 0)
+        self.0.zip(other.0).is_some_and(|(own, theirs)| own != theirs)
     }
 
     pub fn encode(self) -> Option<u64> {
-        (self.last > 0).then_some(u64::from(self.run) << 32 | u64::from(self.last))
+        self.0.map(|hash| hash.get().into())
     }
 
+    /// Earlier versions have a second hash in the upper half, and take 0 there for unknown.
     pub fn decode(bits: Option<u64>) -> Digest {
-        bits.map_or_else(Digest::default, |bits| Digest { last: bits as u32, run: (bits >> 32) as u32 })
+        Digest(bits.and_then(|bits| NonZeroU32::new(bits as u32)))
     }
 }

@@ -2,9 +2,9 @@
 //! so do old copies that run on their own. So a message that names a place also carries the *digest* of the log up to there.
 //!
 //! **Invariant:** two logs with one digest have the same commands. Each entry that is not empty ends with the digest
-//! before it, which makes a hash chain. Of entries that were written in format 4, a digest covers only the last such entry, and those of the last term.
+//! before it, which makes a hash chain.
 //!
-//! It travels in `reject_hint`, which Raft uses only to reject an append. There 0 means unknown, as from an earlier version.
+//! It travels in `reject_hint`, which Raft uses only to reject an append. There 0 means unknown.
 
 use raft::eraftpb::{Entry, Message, MessageType};
 use wire::Tip;
@@ -31,8 +31,7 @@ impl Consensus {
         let unstable = &self.raw.raft.raft_log.unstable;
         let written = index.min(unstable.offset - 1);
         let unwritten = unstable.entries.get(..(index - written) as usize)?;
-        let add = |(term, digest): (u64, Digest), entry: &Entry| (entry.term, digest.then(term, entry));
-        unwritten.iter().fold(self.raw.store().digest_at(written)?, add).1.encode()
+        unwritten.iter().fold(self.raw.store().digest_at(written)?, Digest::then).encode()
     }
 
     /// Raft gives term 0 for an entry that is no longer in memory.
@@ -93,9 +92,7 @@ impl Consensus {
             && log.match_term(tip.index, tip.term)
             && self.digest(tip.index).is_none()
         {
-            let (end, digest) = (self.tip_at(base), Digest::decode(tip.digest));
-            let digest = if tip.term == end.term { digest } else { Digest { run: 0, ..digest } };
-            self.keep_snapshot_tip(Tip { digest: digest.encode(), ..end }, env);
+            self.keep_snapshot_tip(Tip { digest: tip.digest, ..self.tip_at(base) }, env);
         }
     }
 

@@ -52,8 +52,7 @@ impl Tail {
         self.truncate(entry.index);
         assert_eq!(entry.index, self.last() + 1, "an appended entry would leave a gap in the log");
         self.bytes += size(&entry);
-        let (term, digest) = self.digest_at(self.last()).expect("a log has no end");
-        let digest = digest.then(term, &entry);
+        let digest = self.digest_at(self.last()).expect("a log has no end").then(&entry);
         self.entries.push_back(Box::new((entry, digest)));
     }
 
@@ -85,21 +84,21 @@ impl Tail {
         self.claim = (self.trimmed.index < applied).then(|| env.kept_log.claim(self.bytes));
     }
 
-    /// The term of this entry, and the digest up to it, if it is held or is the one before the first.
-    pub fn digest_at(&self, index: u64) -> Option<(u64, Digest)> {
+    /// The digest up to this entry, if it is held or is the one before the first.
+    pub fn digest_at(&self, index: u64) -> Option<Digest> {
         match index.checked_sub(self.trimmed.index)? {
-            0 => Some((self.trimmed.term, self.trimmed_digest)),
-            place => self.entries.get(place as usize - 1).map(|it| (it.0.term, it.1)),
+            0 => Some(self.trimmed_digest),
+            place => self.entries.get(place as usize - 1).map(|it| it.1),
         }
     }
 
     pub fn learn_trimmed_digest(&mut self, tip: Tip) {
         if self.trimmed_digest.encode().is_none() && tip.digest.is_some() && tip.index == self.trimmed.index {
             self.trimmed_digest = Digest::decode(tip.digest);
-            let mut before = (self.trimmed.term, self.trimmed_digest);
+            let mut before = self.trimmed_digest;
             for (entry, digest) in self.entries.iter_mut().map(Box::as_mut) {
-                *digest = before.1.then(before.0, entry);
-                before = (entry.term, *digest);
+                *digest = before.then(entry);
+                before = *digest;
             }
         }
     }
