@@ -25,7 +25,7 @@ impl Consensus {
 
     fn backing_mut(&mut self) -> &mut Backing {
         if self.backing.term != self.term() {
-            self.backing = Backing { term: self.term(), ..Backing::default() };
+            self.backing = Backing { term: self.term(), granted: self.hard_state().commit, ..Backing::default() };
         }
         &mut self.backing
     }
@@ -48,6 +48,7 @@ impl Consensus {
     /// Makes a call in which Raft may commit or send entries, and takes back what lacks backing. Raft has no hook for that.
     pub(super) fn within_backing<T>(&mut self, call: impl FnOnce(&mut raft::RawNode<super::Tail>) -> T) -> T {
         let (before, sent) = (self.raw.raft.raft_log.committed, self.raw.raft.msgs.len());
+        self.assert_commit_was_granted();
         let result = call(&mut self.raw);
         if self.is_victory_withheld() {
             let successors = &self.backing.successors;
@@ -67,6 +68,7 @@ impl Consensus {
             raft.msgs[sent..].iter_mut().for_each(|message| message.commit = message.commit.min(commit));
             self.backing.on_quorum = after.max(self.backing.on_quorum);
         }
+        self.backing.granted = self.raw.raft.raft_log.committed;
         result
     }
 
@@ -162,7 +164,9 @@ impl Consensus {
     pub(super) fn note_victory(&mut self) {
         let Tip { index, term, .. } = self.tip_at(self.last_index() - 1);
         self.backing_mut().won_with = Position { index, term };
-        self.won_at = Some(self.hard_state().commit);
+        self.backing.granted = self.hard_state().commit;
+        self.won_at = Some(self.backing.granted);
+        self.assert_victory_is_sound();
         self.count_endorsements();
     }
 

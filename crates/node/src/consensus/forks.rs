@@ -26,7 +26,7 @@ impl Consensus {
     }
 
     pub fn contradict(&mut self) {
-        (self.fork, self.followed) = (Fork::Contradicted, None);
+        (self.fork, self.followed, self.early_timeout) = (Fork::Contradicted, None, None);
         self.step_down_to(self.term());
     }
 

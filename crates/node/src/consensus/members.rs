@@ -111,7 +111,8 @@ impl Consensus {
 
     /// Proposes the next roster. Unless either is joint, it may differ from the present one in one voter at most. This leader stays one.
     pub fn propose_roster(&mut self, roster: &Roster) {
-        assert!(roster.voters.iter().any(|voter| voter.replica == self.id()));
+        assert!(roster.voters.iter().any(|voter| voter.replica == self.id()), "a leader proposed its own demotion");
+        assert!(!self.is_in_doubt() || self.is_doubt_deferred(), "a leader in doubt proposed a roster");
         // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
         let contents = self.chain(&crate::env::wal::encode(roster), 0);
         let proposed = match self.roster.joint {
@@ -132,6 +133,7 @@ impl Consensus {
             return Err(Invalid("a roster does not follow from the one before"));
         }
         let old = std::mem::replace(&mut self.roster, roster);
+        self.assert_raft_has_roster();
         self.forget_boots_of_leavers();
         let new = &self.roster;
         let added = new.learners.iter().filter(|learner| old.member(learner.replica).is_none());

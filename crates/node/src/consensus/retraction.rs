@@ -111,6 +111,7 @@ impl Consensus {
         if first > log.last_index() {
             return;
         }
+        assert!(first > log.committed, "committed entry {first} was to be dropped");
         let unstable = &mut log.unstable;
         unstable.entries.truncate(first.saturating_sub(unstable.offset) as usize);
         unstable.entries_size = unstable.entries.iter().map(raft::util::entry_approximate_size).sum();

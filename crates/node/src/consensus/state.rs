@@ -126,6 +126,8 @@ pub(super) struct Backing {
     pub archived: Option<u64>,
     /// Whether the archive's vote is only a reading, which lets the first entry be committed and does not back it.
     pub has_read: bool,
+    /// The commit index as of its victory, or of the last check of its backing.
+    pub granted: u64,
     /// The last entry that it has committed without backing.
     pub unbacked: u64,
 }

@@ -115,7 +115,8 @@ impl StandIn {
 
     /// Whether a majority goes on alone. That takes an operator's word, which a majority has logged, and an archive that is away.
     fn is_waived(&self, group: &Group) -> bool {
-        self.is_away && group.consensus.is_overruled() && !group.consensus.is_in_doubt()
+        let consensus = &group.consensus;
+        self.is_away && consensus.is_overruled() && !consensus.is_in_doubt() && !consensus.leads_alone()
     }
 
     pub fn hear_that_archive_is_away(&mut self) {

@@ -17,7 +17,7 @@
 //! When the policy asks for another number of voters, a group gains or loses them all through one joint roster, since one zone may
 //! hold half of any number in between. It keeps no learner for that unless it has places for all. It loses voters only while all that
 //! it is to keep are sound, and have answered since the leader learnt of the policy. A founder's group, which serves nothing yet,
-//! grows by one at a time, and in format 4 every group changes so.
+//! grows by one at a time.
 //!
 //! A learner whose copy has failed, or keeps coming too late for the log, would start from nothing again. So it is given up,
 //! and another node is tried first.
