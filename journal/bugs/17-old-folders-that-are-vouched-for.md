@@ -103,6 +103,26 @@ The tests are in `crates/sim/tests/suite/reverted_machines.rs`, and the script i
 A record of where each term began would not end it: a replica is deleted on hearing a route, whose group may have been merged away since, so that nobody is left to ask. It would have to be kept for ever.
 `known_bug_17_*` now needs an archive that discards its log marks.
 
+### The evidence is kept
+
+The record that "would have to be kept for ever" already is: the ledger's history. Before a replica that was away is deleted, or overwritten by a snapshot, `replica/erasure.rs` looks for its last unarchived entry.
+It looks in the snapshot, at the same position of the same bucket, and otherwise asks the account's present owner for that millisecond of its statement. Another entry there, or none, contradicts the replica.
+No leader writes to a replica that was replaced, so it then rejects the leaders that its routes name for its keys.
+
+- **A statement, and not a look-up of the key.** A lost credit has no key at its payee, and a key that was sent again after the fork has an outcome in both histories.
+- **Not a bookmark.** It would be one read, but a wrong position and a damaged file give the same error, and a false alarm stops a shard for good.
+- **A wrong first version** judged every snapshot. One that the log has overtaken rightly lacks the last entry, and 1 seed in 30 of `misdated-salvage` stopped a sound shard.
+
+**What is left.**
+
+- A shard that answers no look-up may need this very voter, and the manual says that a node's return revives a shard while the archive is away. So the snapshot then goes ahead, if it has forgotten that position. A deletion waits.
+- "Last" goes by the entries' times, so a fork within one millisecond of the replica's last entry, or just before the clocks stepped back, may be missed. So may an entry behind 64 other records of its bucket.
+- Holds, freezes and openings that no payment followed are not looked for.
+
+**Cost.** One statement for each replica that is deleted unawares with unarchived entries. Its node holds it until then, so a drain may wait for that shard.
+
+**Tests.** Three in `crates/sim/tests/suite/forks.rs`, with two planted bugs. The rollback itself is in the fault model.
+
 ## A torn sector
 
 **How it showed.** The log wrote its last block again with each sync until it was full, and a segment's first records shared a block with its label. A disk that destroys the sector that it is writing when the power goes

@@ -1,6 +1,6 @@
 # 553 (K1). A shard that loses two disks stops until the whole ledger is salvaged
 
-**Found by** comparing the fault model with the brief. **It is open.** It has three parts.
+**Found by** comparing the fault model with the brief. **It is fixed where one replica survives and was not late**, by [the rebuild](../decisions/rebuild.md). What follows was written before log marks, which tell the two histories apart. It still holds for a late survivor, or none.
 
 **The shard cannot serve again by itself.** Let A, B and C be its replicas, and C be cut off. In one history A and B confirm a payment, as they must, since one node may fail. In the other, nobody pays. Then A and B are destroyed.
 C and every other node are the same in both. To serve the old balance is right in the second, and spends it twice in the first. So the brief has such a shard refuse its writes.
@@ -15,4 +15,4 @@ Generations of groups, with a lease, held in 200,000 seeds of plain transfers. S
 
 **Left to try:** the second design in the nodes, the archive and the fence. It is unfinished, and has not failed.
 
-**The test** is `known_bug_k1_*`, which is expected to fail.
+**The tests** of the rebuild are in `crates/sim/scripts/rebuild`. `known_bug_k1_*`, in which all three replicas are lost and the salvage stops a healthy shard, is still expected to fail.

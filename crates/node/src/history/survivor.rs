@@ -1,7 +1,7 @@
 //! Decides whether a *survivor*, a replica that has outlasted its group's majority, is *complete*: whether its log holds every
 //! entry that the group has committed. Nothing else decides that.
 //!
-//! **Invariant:** a replica that passes is complete, unless it is an old copy, or its group was overruled without its knowing.
+//! **Invariant:** a replica that passes is complete, unless it is an old copy, or its group was overruled and no news of that has reached it.
 //!
 //! Each commit is on every voter, or under a log mark, and the newest mark covers all earlier ones. So a voter that holds the newest
 //! mark's tip has everything. The commit of a roster is no exception, so its log also shows whether it is still a voter.
@@ -38,6 +38,12 @@ pub(crate) fn check_alone(group: &Group, gossiped: Option<&Roster>) -> Result<()
 /// `newest` must have been read after the others' last commit. If it was not, the survivor fails to store its successor.
 pub(crate) fn check_log_mark(group: &Group, newest: Option<LogMark>) -> Result<(), Incomplete> {
     if newest.is_none_or(|mark| group.consensus.holds(mark.tip)) { Ok(()) } else { Err(Incomplete::Late) }
+}
+
+/// A leader that neither this replica nor the archive knows of can have served only on an operator's word. `marked` is the newest log
+/// mark's term, and `gossiped` the latest that its node has heard of.
+pub(crate) fn check_terms(group: &Group, marked: u64, gossiped: u64) -> Result<(), Incomplete> {
+    if gossiped <= marked.max(group.consensus.term()) { Ok(()) } else { Err(Incomplete::Overruled) }
 }
 
 /// Exposes an old copy before it shuts out the latest folders. Entries that it has not applied may raise its keys' numbers, or move

@@ -33,7 +33,7 @@ pub(crate) enum Rebuild {
     ReadingArchiveMarks {
         term: u64,
     },
-    /// It has passed, and leads as soon as its log is at rest.
+    /// The archive has nothing against it, and it leads as soon as its log is at rest.
     Complete {
         term: u64,
     },
@@ -100,6 +100,11 @@ impl Rebuild {
         if let Err(reason) = survivor::check_alone(group, route.map(|route| &route.roster)) {
             return self.end(Err(reason), net.env);
         }
+        if let (&mut Rebuild::Complete { term }, Some(route)) = (&mut *self, route)
+            && let Err(reason) = survivor::check_terms(group, term, route.term)
+        {
+            return self.end(Err(reason), net.env);
+        }
         let consensus = &mut group.consensus;
         match *self {
             Rebuild::Due { .. } => {
@@ -110,7 +115,7 @@ impl Rebuild {
             Rebuild::Complete { term } if consensus.can_lead_alone() => {
                 let rosters = [consensus.roster(), &consensus.last_roster()];
                 let lost = rosters.iter().flat_map(|roster| roster.members()).map(|it| it.replica).collect();
-                consensus.lead_alone(term.max(route.map_or(0, |route| route.term)), net.env);
+                consensus.lead_alone(term, net.env);
                 net.decided(group.id, "lead alone: an operator rebuilds the shard from this replica".into());
                 *self = Rebuild::Leading { lost };
             }

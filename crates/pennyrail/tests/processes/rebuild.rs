@@ -80,6 +80,15 @@ fn a_survivor_that_was_late_is_refused_and_its_shard_is_left_as_it_was() {
     assert_eq!(bench.balance(), 5);
 }
 
+#[test]
+#[ignore = "long"]
+fn nothing_is_rebuilt_before_the_upgrade() {
+    let mut bench = Bench::start_before_the_upgrade(3);
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    let said = String::from_utf8(rebuild(&bench, "n1").stdout).unwrap();
+    assert!(said.contains("`pennyrail upgrade`"), "{said}");
+}
+
 /// The first key's shard loses two disks, one after the other, so that no survivor is late. Their nodes then wake up.
 #[test]
 #[ignore = "long"]

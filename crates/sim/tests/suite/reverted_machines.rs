@@ -667,18 +667,42 @@ fn a_machine_may_be_reverted_to_a_snapshot_that_has_the_latest_mark() {
     });
 }
 
+/// Every folder goes back to a copy from before a payment. Gives whether the shard then pays again.
+fn pays_after_every_folder_has_gone_back(seed: u64, after: Duration) -> Result<bool, Failure> {
+    let (mut world, nodes) = cluster(seed);
+    world.allow_forks();
+    nodes.into_iter().for_each(|node| world.back_up(node));
+    assert!(pays(&mut world)?);
+    world.run_for(after)?;
+    let cuts = nodes.map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: Some(Damage::Rollback) }));
+    cuts.into_iter().try_for_each(|cut| world.heal(cut?))?;
+    pays(&mut world)
+}
+
+/// At once, the copies and the archive are just what a power cut before the payment would have left, and that must be served.
+/// So the most that is possible is to refuse them as soon as the payment has left any trace in the archive.
 #[test]
-#[should_panic(expected = "a balance was spent twice")]
-fn known_bug_5_every_folder_may_go_back_to_a_copy_that_has_the_latest_mark() {
+fn folders_that_have_all_gone_back_serve_only_until_the_archive_has_their_next_file() {
+    for seed in 0..20 {
+        assert!(pays_after_every_folder_has_gone_back(seed, Duration::ZERO).unwrap(), "seed {seed}");
+        assert!(!pays_after_every_folder_has_gone_back(seed, 10 * SECOND).unwrap(), "seed {seed}");
+    }
+}
+
+/// A payment that lacks one voter is in the archive's log marks before it is confirmed.
+#[test]
+fn they_never_serve_if_the_payment_was_confirmed_without_a_voter() {
     assert_spends_once(|seed| {
         let (mut world, nodes) = cluster(seed);
         world.allow_forks();
         nodes.into_iter().for_each(|node| world.back_up(node));
+        let lag = isolate(&mut world, nodes[2]);
         assert!(pays(&mut world)?);
         let cuts =
             nodes.map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: Some(Damage::Rollback) }));
-        cuts.into_iter().try_for_each(|cut| world.heal(cut?))?;
-        pays(&mut world).map(|_| world)
+        cuts.into_iter().chain([Ok(lag)]).try_for_each(|cut| world.heal(cut?))?;
+        assert!(!pays(&mut world)?, "old copies serve");
+        Ok(world)
     });
 }
 

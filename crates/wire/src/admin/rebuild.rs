@@ -31,7 +31,7 @@ impl RebuildProgress {
 pub enum Incomplete {
     #[error("it was late: the archive shows that the shard went on without it, so it may lack confirmed payments")]
     Late,
-    #[error("the shard has served on `trust --without-archive`, so the archive cannot show what was confirmed")]
+    #[error("the shard may have served on `trust --without-archive`, so the archive cannot show what was confirmed")]
     Overruled,
     #[error("it is an old copy: the archive or another node knows of later entries that it must once have had")]
     OldCopy,

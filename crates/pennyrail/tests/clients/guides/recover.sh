@@ -1,4 +1,4 @@
-# A lost disk, power cuts, and then a lost majority and its salvage.
+# A lost disk, power cuts, a lost majority and its rebuild, and then another and its salvage.
 deploy '10.0.0.1 10.0.0.2 10.0.0.3' "$short_lease"
 ln -s pennyrail-keys keys
 set -a; . ~/pennyrail-kit/env; set +a
@@ -35,6 +35,16 @@ status_says --without-archive
 guide recover --without-archive 's/^pennyrail status/& || true/'
 has 1001 5000
 mv -T away s3/my-bucket
+healthy
+
+on 10.0.0.2 lose_disk
+pennyrail pay 1001 reserve:PNY 1
+pennyrail pay reserve:PNY 1001 1
+on 10.0.0.3 lose_disk
+on '10.0.0.2 10.0.0.3' start
+status_says 'pennyrail rebuild --from n1'
+guide recover 'pennyrail rebuild'
+has 1001 5000
 healthy
 
 key=$(pennyrail key)
