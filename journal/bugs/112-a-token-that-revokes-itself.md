@@ -49,3 +49,8 @@ After a success no node that it did not name served the token. All 12 without a 
 
 Among nodes of `c61c1d0` the answer was always "unconfirmed"; those are unsupported. It can still be so if two nodes are down, and another is over half a second late or changes a roster in that moment.
 That promises nothing false, and a repeat with another token confirms it.
+
+## The third fix, in format 6
+
+The nodes confirm a revocation among themselves ([orders-in-the-log.md](../decisions/orders-in-the-log.md)). So the library counts no majorities, and a late node or a change of roster costs nothing.
+It needs the answer of one node that it has seen in format 6. If that very node fails in that moment, the answer is "unconfirmed", which is then the truth as far as any caller can know.

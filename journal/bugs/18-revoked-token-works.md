@@ -97,3 +97,7 @@ A page of events now rides in an entry, as a statement does. That costs each pag
 The node sees the same whether the token is valid or was revoked during the cut. A valid one must be told, or a caller whose seed is cut off cannot pay, though one node has failed (promise 8).
 To check the token before the routes was tried in `e39760f4`, and taken out. It mends `known_bug_18_*`, but an audit or a backup then fails if its seed is cut off, and each redirect still names a shard's nodes.
 And if most of a shard's folders are put back and the archive never had the revocation, nothing in reach has it. A payment is lost in the same way.
+
+**The eighth fix, for the routes.** That argument showed too little: a dead seed gives no routes either, so promise 8 already needs two seeds. Routes, redirects and "who leads?" now need a check that began within 2 s,
+and a revoker waits that out if any node was silent. [orders-in-the-log.md](../decisions/orders-in-the-log.md#routes) has the options. A caller whose only seed is cut off can no longer pay.
+The tests are `a_node_that_is_cut_off_tells_a_revoked_token_no_routes`, which was the expected failure, and the simulator's `a_node_that_is_cut_off_soon_tells_no_token_the_routes_or_redirects_it`.

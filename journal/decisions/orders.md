@@ -23,3 +23,5 @@ They are ordinary gossip, so a node of release 0.1.0 takes them, and it holds in
 **A wrong guess.** The first version compared a message's number on the wire with the `raft` crate's, and so sent nothing with votes. `an_order_outlasts_a_repair_by_a_leader_that_was_not_its_keeper` caught it.
 
 **Later.** A leader that was elected by such votes has every order. So once no voter can run 0.1.0, the first round of each order can be deleted.
+
+**Format 6** has the first option after all: see [orders-in-the-log.md](orders-in-the-log.md).

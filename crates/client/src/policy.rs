@@ -1,11 +1,17 @@
 //! Reads the policy from the node that has every confirmed order: the leader of the first key. Any other may trail it.
+//! From format 6 on, that leader answers through its log, which shows that it has not been deposed or reverted.
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
 use types::Key;
-use wire::{NodeStatus, Policy, ReplicaStatus, Role, Unavailable};
+use wire::{Format, NodeStatus, Policy, ReplicaStatus, Role, Unavailable};
 
-use crate::{Client, Error, Unknown, admin::ASK_AGAIN, nodes::STATUS_TIMEOUT};
+use crate::{
+    Ask, Client, Error, Reply, Unknown,
+    admin::ASK_AGAIN,
+    client::{ask, ask_all},
+    nodes::STATUS_TIMEOUT,
+};
 
 /// What the orders that have been confirmed so far ask of the cluster.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,8 +27,14 @@ impl Client {
     pub async fn policy(&self) -> Result<Ordered, Error> {
         let deadline = Instant::now() + self.timeout;
         loop {
-            if let Some(NodeStatus { policy, cluster_config: Some(cluster), .. }) = self.first_leader().await? {
-                return Ok(Ordered { policy, replicas: cluster.replicas });
+            match self.first_leader().await? {
+                Some(NodeStatus { format, .. }) if format >= Format::V6 => {
+                    return ask!(self, Ask::Policy, Reply::Policy).map(|ordered| *ordered);
+                }
+                Some(NodeStatus { policy, cluster_config: Some(cluster), .. }) => {
+                    return Ok(Ordered { policy, replicas: cluster.replicas });
+                }
+                _ => {}
             }
             if Instant::now() >= deadline {
                 return Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner)));

@@ -45,6 +45,8 @@ pub enum Reply {
     Reached(Result<bool, Error>),
     /// Whether every group has shown that it has all of its voters.
     Whole(Result<bool, Error>),
+    /// The policy, and the number of replicas.
+    Policy(Result<Box<crate::Ordered>, Error>),
     /// A change with no result has been made.
     Done(Result<(), Error>),
     /// How many replicas may now vote.
@@ -285,11 +287,11 @@ pub enum Error {
     /// The audit could not count these shards.
     #[error("the shards {0:?} could not be reached in time; audit again once they serve")]
     Unaudited(Vec<Prefix>),
-    /// A revocation is in force on every node that answered, but these did not, and some shard may have no majority without them.
+    /// A revocation is in force on every node but these. It is not confirmed, since some shard or the fence could not store it.
     #[error(
-        "the token is revoked on every node that answered, but some shard may have no majority without {}. Those nodes, \
-         and any that start among them, may still take it; revoke it again, with a valid token, when they are back",
-        .0.iter().map(Addr::as_str).collect::<Vec<_>>().join(", ")
+        "the token is revoked on every node that answered, but that is not confirmed, since some shard or the fence could not store it{}; \
+         revoke it again, with a valid token, once `pennyrail status` shows them well",
+        may_still_take(.0)
     )]
     Unconfirmed(Vec<Addr>),
     /// It may have taken effect. It is safe to ask again.
@@ -351,6 +353,7 @@ pub(crate) enum Kind {
     ReceiverRoster,
     Reached,
     Whole,
+    Policy,
     Done,
     Trusted,
     Audited,
@@ -408,6 +411,9 @@ impl Kind {
             (Kind::ReceiverRoster, Answer::ReceiverRoster(roster)) => Reply::ReceiverRoster(Ok(roster)),
             (Kind::Whole, Answer::Whole(is_whole)) => Reply::Whole(Ok(is_whole)),
             (Kind::Reached, Answer::Reached(is_reached)) => Reply::Reached(Ok(is_reached)),
+            (Kind::Policy, Answer::Policy(policy, replicas)) => {
+                Reply::Policy(Ok(crate::Ordered { policy: policy.as_read(), replicas }.into()))
+            }
             (Kind::Done, Answer::Done) => Reply::Done(Ok(())),
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
@@ -442,6 +448,7 @@ impl Kind {
             Kind::ReceiverRoster => Reply::ReceiverRoster(Err(error)),
             Kind::Whole => Reply::Whole(Err(error)),
             Kind::Reached => Reply::Reached(Err(error)),
+            Kind::Policy => Reply::Policy(Err(error)),
             Kind::Done => Reply::Done(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),
             Kind::Audited => Reply::Audited(Err(error)),
@@ -452,4 +459,9 @@ impl Kind {
             Kind::TokenPut => Reply::TokenPut(Err(error)),
         }
     }
+}
+
+fn may_still_take(nodes: &[Addr]) -> String {
+    let nodes = Vec::from_iter(nodes.iter().map(Addr::as_str)).join(", ");
+    if nodes.is_empty() { nodes } else { format!(". It may still be taken at {nodes}") }
 }

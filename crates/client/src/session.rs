@@ -72,6 +72,8 @@ pub enum Ask {
     Routes(Option<Addr>),
     /// Ends in [`Reply::Status`], of that node or of any.
     Status(Option<Addr>),
+    /// Ends in [`Reply::Policy`]. Since format 6.
+    Policy,
     /// Ends in [`Reply::Done`]. It learns the policy's version, and names that.
     EditPolicy(Box<PolicyEdit>),
     /// `EditPolicy` of this version alone. [`Error::OtherVersion`] may follow an attempt of this very call that was carried out.
@@ -174,6 +176,7 @@ impl Ask {
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) | Ask::StatusThrough(..) => Kind::Status,
             Ask::Census(_) => Kind::Whole,
+            Ask::Policy => Kind::Policy,
             Ask::PolicyVersion | Ask::NodeVersion(_) | Ask::ClearCap(_) => Kind::Done,
             Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
@@ -215,12 +218,11 @@ impl Ask {
             Ask::Merge(prefix) => (Op::Admin(AdminOp::Merge(prefix)), None),
             Ask::Routes(node) => (Op::Data(DataOp::Routes), node),
             Ask::Status(node) => (Op::Admin(AdminOp::StatusAndFacts), node),
+            Ask::Policy => (Op::Admin(AdminOp::Policy), None),
             Ask::Upgrade(format) => (Op::Admin(AdminOp::Upgrade(format)), None),
             Ask::EditPolicy(edit) => (Op::Admin(AdminOp::ProbeEdit(edit, Vec::new())), None),
             Ask::SetReplicasIf(edit, count, version) => (Op::Admin(AdminOp::SetReplicasIf(edit, count, version)), None),
-            Ask::EditPolicyIf(edit, version) => {
-                (Op::Admin(AdminOp::EditPolicyIf(edit, Vec::new(), Some(version))), None)
-            }
+            Ask::EditPolicyIf(edit, version) => (Op::Admin(AdminOp::EditPolicyIf(edit, Vec::new(), version)), None),
             Ask::ReplacePolicy(policy) => {
                 (Op::Admin(AdminOp::ProbeEdit(Box::new(policy.into()), policy.may_replace())), None)
             }
@@ -233,7 +235,7 @@ impl Ask {
             }
             Ask::Assign(node, intent) => (Op::Admin(AdminOp::ProbeAssign(node, intent)), None),
             Ask::AssignIf(node, intent, version) => (
-                Op::Admin(AdminOp::AssignIf(node.clone(), intent, Some(version))),
+                Op::Admin(AdminOp::AssignIf(node.clone(), intent, version)),
                 (intent == Intent::Released).then_some(node),
             ),
             Ask::ConfirmRelease(node) => (Op::Admin(AdminOp::ProbeAssign(node, Intent::Released)), None),

@@ -111,9 +111,9 @@ fn plain_script() -> Vec<Op> {
         Op::Admin(AdminOp::EditPolicyIf(
             Box::new(Policy { split_above: Some(1), ..Policy::default() }.into()),
             Vec::new(),
-            Some(1),
+            1,
         )),
-        Op::Admin(AdminOp::Trust(Prefix::ROOT)),
+        Op::Admin(AdminOp::Retired),
     ]);
     script
 }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,8 @@ pub enum Command {
     CompleteRebuilt { instruction: Box<Instruction>, debit: Box<Record> },
     /// Since format 6.
     Time(Box<crate::TimeStep>),
+    /// Gives each of these subjects of the [standing orders](crate::Orders) its text. Since format 6.
+    Order(BTreeMap<Bytes, Bytes>),
 }
 
 /// What a leader has found out about the time of one hold.

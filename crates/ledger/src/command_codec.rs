@@ -5,8 +5,9 @@
 //! Six rows pay, and only this file knows them apart. A payment takes the shortest that can hold it, so it needs format 6 only if its
 //! [`Manner`] does.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
@@ -53,6 +54,7 @@ types::table! {
         28 PayInManner { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Manner },
         29 LoadAndSeparate(portion: Box<Portion>) in Command,
         30 Time(step: Box<crate::TimeStep>) in Command,
+        31 Order(texts: BTreeMap<Bytes, Bytes>) in Command,
     }
     write {
         Command::Pay(it @ Payment { transfer, payee, .. }) if has_no_terms(it) =>

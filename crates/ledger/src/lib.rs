@@ -16,6 +16,7 @@ mod history;
 mod holds;
 mod loading;
 mod opening;
+mod orders;
 mod outbox;
 mod pause;
 mod payment;
@@ -44,6 +45,7 @@ pub use history::{
     PlacedEntry, Progress, Row, Rows, Search, Span, Wanted,
 };
 pub use loading::{LoadPlace, LoadPlan, Loading, Portion};
+pub use orders::Orders;
 pub use outbox::Outbox;
 pub use payment::{Details, Manner, Payment};
 pub use refund::{Mark, Original};

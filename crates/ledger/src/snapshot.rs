@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursors, GroupId, HashSecret, Invalid, Prefix, Shard, Timelines,
+    Cursors, GroupId, HashSecret, Invalid, Orders, Prefix, Shard, Timelines,
     backup::BackupCopy,
     cut::Cuts,
     state::ShardState,
@@ -40,9 +40,17 @@ pub(crate) struct Ending {
     cut: u64,
     is_outdated: bool,
     digest: u64,
-    /// They [follow](Timelines::append_to) the slice.
     #[serde(skip)]
-    timelines: Timelines,
+    appendix: Appendix,
+}
+
+types::extensible! {
+    /// What format 6 has added to an ending. It follows the slice, unless all of it has its default.
+    #[derive(Clone, Default, PartialEq)]
+    pub(crate) struct Appendix {
+        timelines: Timelines,
+        orders: Orders,
+    }
 }
 
 #[derive(Default)]
@@ -101,10 +109,18 @@ impl Shard {
             cut: self.cuts.number,
             is_outdated: self.is_outdated,
             digest: self.digest(),
-            timelines: Timelines::default(),
+            appendix: Appendix::default(),
         });
-        let slice = batch.encode_in(|batch| Contents { batch, ending });
-        if ends { self.timelines.append_to(slice) } else { slice }
+        match ends.then(|| self.appendix()).flatten() {
+            Some(appendix) => batch.encode_in(|batch| (Contents { batch, ending }, appendix)),
+            None => batch.encode_in(|batch| Contents { batch, ending }),
+        }
+    }
+
+    /// None while format 5 can hold the shard.
+    pub(crate) fn appendix(&self) -> Option<Appendix> {
+        Some(Appendix { timelines: self.timelines.clone(), orders: self.orders.clone() })
+            .filter(|appendix| *appendix != Appendix::default())
     }
 
     /// The changes that wait in memory for this copy's next slices.
@@ -156,19 +172,21 @@ impl Restore {
 
 /// Gives the slice's ending, if it has that of this cut or a later one.
 pub(crate) fn absorb_slice(store: &mut Store, slice: &[u8], cut: u64) -> Result<Option<Ending>, Invalid> {
-    let (contents, rest): (Contents, _) =
-        postcard::take_from_bytes(slice).map_err(|_| Invalid("a snapshot slice could not be decoded"))?;
+    let unreadable = |_| Invalid("a snapshot slice could not be decoded");
+    let (mut contents, rest): (Contents, _) = postcard::take_from_bytes(slice).map_err(unreadable)?;
+    if let Some(ending) = contents.ending.as_mut().filter(|_| !rest.is_empty()) {
+        ending.appendix = postcard::from_bytes(rest).map_err(unreadable)?;
+    }
     store.absorb(Prefix::ROOT, &contents.batch)?;
     store.sweep();
-    let ending = contents.ending.filter(|ending| ending.cut >= cut);
-    ending.map(|ending| Ok(Ending { timelines: Timelines::from_rest(rest)?, ..ending })).transpose()
+    Ok(contents.ending.filter(|ending| ending.cut >= cut))
 }
 
 impl Shard {
     /// Becomes the shard that a copy ends with. It must have that copy's store.
     pub(crate) fn adopt(&mut self, ending: Ending) -> Result<(), Invalid> {
-        let Ending { state, cursors, cut, is_outdated, digest, timelines } = ending;
-        self.timelines = timelines;
+        let Ending { state, cursors, cut, is_outdated, digest, appendix: Appendix { timelines, orders } } = ending;
+        (self.timelines, self.orders) = (timelines, orders);
         (self.state, self.cursors, self.cuts, self.is_outdated) = (state, cursors, Cuts::after(cut), is_outdated);
         if self.digest() != digest {
             return Err(Invalid("snapshot digest mismatch"));

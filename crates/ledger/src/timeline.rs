@@ -133,7 +133,7 @@ impl Timelines {
         other.0.into_iter().for_each(|(keys, timeline)| self.set(keys, timeline));
     }
 
-    /// They follow all that an earlier format has in a copy's last slice or parcel, and take no bytes if there are none.
+    /// They follow all that an earlier format has in a handoff's last parcel, and take no bytes if there are none.
     pub(crate) fn append_to(&self, bytes: bytes::Bytes) -> bytes::Bytes {
         if self.is_empty() {
             return bytes;

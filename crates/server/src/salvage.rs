@@ -121,6 +121,18 @@ impl Plan {
         let Salvaged { ledger, cut, report } =
             block_in_place(|| ledger::salvage(&mut evidence, ending, || GroupId(rand::random())))?;
 
+        // A survivor's log may end with an order that no node has applied.
+        let logged = ledger.shards()[0].orders().get(&wire::Subject::Settings(cluster_config.cluster).bytes());
+        let (policy, replicas) = match logged.map(|text| wire::StandingOrder::from_text(text)).transpose()? {
+            Some(wire::StandingOrder::Settings(_, it))
+                if informed.is_some_and(|node| node.policy_version < it.version) =>
+            {
+                (it.policy, it.choices.replicas.unwrap_or(cluster_config.replicas))
+            }
+            _ => (status.policy, cluster_config.replicas),
+        };
+        let cluster_config = wire::ClusterConfig { replicas, ..cluster_config };
+
         let (accounts, totals) = (ledger.shards().iter().map(Shard::accounts).sum(), ledger.totals().to_vec());
         let (count, mut shards) = (ledger.shards().len() as u64, Vec::new());
         let writes = stream::iter(ledger.into_shards()).map(|shard| write_shard(archive, name, shard));
@@ -132,7 +144,7 @@ impl Plan {
         // No earlier version may restore what it would misread. But a restore knows a cluster that has no leases by its format.
         let format =
             Some(format(&halted)).filter(|&served| served < Format::V4).unwrap_or(wire::Formats::OF_THIS_BUILD.newest);
-        let manifest = Manifest { format, name, cluster_config, cut, shards, policy: status.policy, tokens };
+        let manifest = Manifest { format, name, cluster_config, cut, shards, policy, tokens };
         let outcome = Outcome { manifest, report, ended, accounts, totals };
         archive.write_salvage_report(name, describe(&outcome)).await?;
         archive.write_manifest(&outcome.manifest).await?;

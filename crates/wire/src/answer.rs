@@ -150,6 +150,10 @@ pub enum Answer {
     PaidConcealed(Box<Ruled>),
     /// `Found` for the record of such a payment, likewise. Since format 6.
     FoundConcealed(Box<Record>),
+    /// The shard that serves these keys has it in its log. Since format 6.
+    Logged(Prefix),
+    /// With the number of replicas of each shard. Since format 6.
+    Policy(Box<crate::Policy>, u8),
 }
 
 impl Answer {

@@ -2,15 +2,16 @@
 //!
 //! **Invariant:** a row of a table never changes, and a new one goes at the end. The samples of each format pin the rows.
 //!
-//! Some operations have no row of their own, because format 4 sends each as a special case of another: with a version that
-//! nothing reaches, or with a *tag* in the request's id. A new operation takes a row.
+//! Format 5 sends some operations as special cases of others: with a version that nothing reaches, or with a *tag* in the request's id.
+//! Each has a row of its own now, which every node reads. Callers still write the old shapes, since the node that answers may be of the
+//! release before. The next release can write the rows, and the one after that can stop reading the old shapes.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use types::{
-    AccountId, Amount, ClearCap, Currency, Cursors, Delivery, FeedQuery, Handoff, Instruction, Key, Opener, Parcel,
-    Prefix, Query, ReceiptId, SetFrozen, Stream, Told, Transfer, TransferId, table,
+    AccountId, Amount, ClearCap, Currency, Cursors, Delivery, FeedQuery, FreezeProbe, Handoff, Instruction, Key,
+    Opener, Parcel, Prefix, Query, ReceiptId, SetFrozen, Stream, Told, Transfer, TransferId, table,
 };
 
 use crate::{
@@ -53,14 +54,14 @@ table! {
         8 Routes in DataOp,
         9 Cluster in DataOp,
         10 Status in AdminOp,
-        11 SetPolicy(policy: Box<Policy>) in AdminOp,
+        11 SetPolicy(policy: Box<Policy>),
         12 NodeRecords in AdminOp,
-        13 Assign(node: Addr, intent: Intent) in AdminOp,
-        14 Trust(prefix: Prefix) in AdminOp,
+        13 Assign(node: Addr, intent: Intent),
+        14 Trust(prefix: Prefix),
         15 Audit in AdminOp,
         16 Backup(number: u64) in AdminOp,
-        17 Tokens in AdminOp,
-        18 PutToken(token: Arc<Token>, nodes: NodesDigest) in AdminOp,
+        17 Tokens,
+        18 PutToken(token: Arc<Token>, nodes: NodesDigest),
         19 Peer(op: PeerOp),
         20 WhoLeads { key: Key, known: RouteVersion } in DataOp,
         21 PayWith(instruction: Box<Instruction>) in DataOp,
@@ -72,12 +73,12 @@ table! {
         27 TokenAt(node: Addr, number: u64) in AdminOp,
         28 PutTokenAt(node: Addr, token: Arc<Token>, nodes: NodesDigest) in AdminOp,
         29 TrustWithoutArchive(prefix: Prefix) in AdminOp,
-        30 EditPolicy(edit: Box<PolicyEdit>) in AdminOp,
-        31 EditPolicyIf(edit: Box<PolicyEdit>, known: Vec<PolicyDigest>, version: Option<u64>) in AdminOp,
+        30 EditPolicy(edit: Box<PolicyEdit>),
+        31 EditPolicyIf(edit: Box<PolicyEdit>, known: Vec<PolicyDigest>, version: Option<u64>),
         32 OpenAs { account: AccountId, currency: Currency, opener: Opener } in DataOp,
         33 IssueAs { currency: Currency, supply: Amount, opener: Opener } in DataOp,
-        34 AssignIf(node: Addr, intent: Intent, version: Option<u64>) in AdminOp,
-        35 TrustBrokenLogs(prefix: Prefix) in AdminOp,
+        34 AssignIf(node: Addr, intent: Intent, version: Option<u64>),
+        35 TrustBrokenLogs(prefix: Prefix),
         36 ReceiverRoster(handoff: Box<Handoff>) in AdminOp,
         37 Reach(node: Addr) in AdminOp,
         38 TrustWithout(trust: Box<Trust>) in AdminOp,
@@ -93,12 +94,25 @@ table! {
         48 RehearsalFeed(query: Box<FeedQuery>) in DataOp,
         49 Rebuild(survivor: crate::ReplicaId) in AdminOp,
         50 AdmitAsTold(line: Box<(AccountId, TransferId, Told)>),
+        51 Policy in AdminOp,
+        52 ProbeOpen { account: AccountId, currency: Currency },
+        53 ProbeIssue { currency: Currency, supply: Amount },
+        54 ProbeFrozen { account: AccountId, frozen: bool, version: u64 },
+        55 ProbeAssign(node: Addr, intent: Intent),
+        56 ProbeEdit(edit: Box<PolicyEdit>, known: Vec<PolicyDigest>),
+        57 NodeVersion(node: Addr),
+        58 MayTrust,
+        59 StatusAndFacts,
     }
     write {
         Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() => Flat::Admit(&(line.0, line.1).into()),
         Op::Admin(AdminOp::Admit(line)) => Flat::AdmitAsTold(line),
         Op::Peer(op) => Flat::Peer(op),
         Op::Data(DataOp::SetFrozen(change)) => Flat::SetFrozen(change),
+        Op::Admin(AdminOp::EditPolicyIf(edit, known, version)) => Flat::EditPolicyIf(edit, known, &Some(*version)),
+        Op::Admin(AdminOp::AssignIf(node, intent, version)) => Flat::AssignIf(node, intent, &Some(*version)),
+        Op::Admin(AdminOp::Retired) => Flat::Tokens,
+        // The shapes of format 5, in place of their own rows.
         Op::Data(DataOp::ProbeFrozen(probe)) => Flat::SetFrozen(&probe.as_change()),
         Op::Admin(AdminOp::ProbeEdit(edit, known)) => Flat::EditPolicyIf(edit, known, &NO_VERSION),
         Op::Admin(AdminOp::NodeVersion(node)) => Flat::AssignIf(node, &Intent::Drain, &NO_VERSION),
@@ -113,10 +127,27 @@ table! {
         Flat::Peer(op) => Op::Peer(op),
         Flat::Admit(request) => Op::Admin(AdminOp::Admit((request.0, request.1, Told::default()).into())),
         Flat::AdmitAsTold(line) => Op::Admin(AdminOp::Admit(line)),
+        Flat::ProbeOpen { account, currency } => Op::Data(DataOp::ProbeOpen { account, currency }),
+        Flat::ProbeIssue { currency, supply } => Op::Data(DataOp::ProbeIssue { currency, supply }),
+        Flat::ProbeFrozen { account, frozen, version } => {
+            Op::Data(DataOp::ProbeFrozen(FreezeProbe { account, frozen, version }))
+        },
+        Flat::ProbeAssign(node, intent) => Op::Admin(AdminOp::ProbeAssign(node, intent)),
+        Flat::ProbeEdit(edit, known) => Op::Admin(AdminOp::ProbeEdit(edit, known)),
+        Flat::NodeVersion(node) => Op::Admin(AdminOp::NodeVersion(node)),
+        Flat::MayTrust => Op::Admin(AdminOp::MayTrust),
+        Flat::StatusAndFacts => Op::Admin(AdminOp::StatusAndFacts),
+        // The shapes of format 5.
+        Flat::Assign(node, intent) => Op::Admin(AdminOp::ProbeAssign(node, intent)),
         Flat::SetFrozen(change) => Op::Data(change.as_probe().map_or(DataOp::SetFrozen(change), DataOp::ProbeFrozen)),
         Flat::EditPolicyIf(edit, known, NO_VERSION) => Op::Admin(AdminOp::ProbeEdit(edit, known)),
         Flat::AssignIf(node, Intent::Drain, NO_VERSION) => Op::Admin(AdminOp::NodeVersion(node)),
         Flat::Trust(prefix) if prefix == no_shard() => Op::Admin(AdminOp::MayTrust),
+        // What is left of their rows.
+        Flat::EditPolicyIf(edit, known, Some(version)) => Op::Admin(AdminOp::EditPolicyIf(edit, known, version)),
+        Flat::AssignIf(node, intent, Some(version)) => Op::Admin(AdminOp::AssignIf(node, intent, version)),
+        Flat::EditPolicyIf(.., None) | Flat::AssignIf(.., None) | Flat::SetPolicy(_) | Flat::EditPolicy(_) | Flat::Trust(_)
+        | Flat::TrustBrokenLogs(_) | Flat::Tokens | Flat::PutToken(..) => Op::Admin(AdminOp::Retired),
     }
 }
 
@@ -139,6 +170,8 @@ table! {
         14 Release { record: Box<NodeRecord>, is_withdrawn: bool } in PeerOp,
         15 Census(prefix: Prefix) in PeerOp,
         16 Lull(key: Key) in PeerOp,
+        17 LogToken { key: Key, token: Arc<Token> } in PeerOp,
+        18 ConfirmRevocation(token: Arc<Token>) in PeerOp,
     }
     write {
         PeerOp::KeepForLeader(order) => Flat::Keep(order),
@@ -174,7 +207,6 @@ impl Op {
         match self {
             Op::Data(DataOp::Open { account, currency }) => Op::Data(DataOp::ProbeOpen { account, currency }),
             Op::Data(DataOp::Issue { currency, supply }) => Op::Data(DataOp::ProbeIssue { currency, supply }),
-            Op::Admin(AdminOp::Assign(node, intent)) => Op::Admin(AdminOp::ProbeAssign(node, intent)),
             Op::Admin(AdminOp::Status) => Op::Admin(AdminOp::StatusAndFacts),
             Op::Peer(PeerOp::Keep(order)) => Op::Peer(PeerOp::KeepForLeader(order)),
             op => op,
@@ -216,8 +248,6 @@ impl<'de> Deserialize<'de> for Request {
 
 #[cfg(test)]
 mod tests {
-    use types::FreezeProbe;
-
     use super::*;
 
     /// `row` is the row's number and its fields, which postcard writes as it does a variant.
@@ -240,7 +270,7 @@ mod tests {
         assert_pair(Data(Open { account, currency }), Data(ProbeOpen { account, currency }), (4u8, account, currency));
         assert_pair(Data(Issue { currency, supply }), Data(ProbeIssue { currency, supply }), (5u8, currency, supply));
         assert_pair(Admin(Status), Admin(StatusAndFacts), 10u8);
-        assert_pair(Admin(Assign(node(), intent)), Admin(ProbeAssign(node(), intent)), (13u8, node(), intent));
+        assert_bytes(Admin(ProbeAssign(node(), intent)), 0xf0f0_0000_0000_0007, (13u8, node(), intent));
         assert_pair(Peer(Keep(order())), Peer(KeepForLeader(order())), (19u8, 9u8, order()));
     }
 
@@ -253,10 +283,40 @@ mod tests {
         let change = SetFrozen { account, frozen: true, version: 3, nonce: u64::MAX };
         assert_bytes(Data(DataOp::SetFrozen(change)), 7, (22u8, account, true, 3u64, u64::MAX));
         assert_bytes(Admin(ProbeEdit(edit(), Vec::new())), 7, (31u8, edit(), 0u8, Some(u64::MAX)));
-        assert_bytes(Admin(EditPolicyIf(edit(), Vec::new(), Some(3))), 7, (31u8, edit(), 0u8, Some(3u64)));
+        assert_bytes(Admin(EditPolicyIf(edit(), Vec::new(), 3)), 7, (31u8, edit(), 0u8, Some(3u64)));
         assert_bytes(Admin(NodeVersion(node())), 7, (34u8, node(), Intent::Drain, Some(u64::MAX)));
-        assert_bytes(Admin(AssignIf(node(), Intent::Drain, Some(3))), 7, (34u8, node(), Intent::Drain, Some(3u64)));
+        assert_bytes(Admin(AssignIf(node(), Intent::Drain, 3)), 7, (34u8, node(), Intent::Drain, Some(3u64)));
         assert_bytes(Admin(MayTrust), 7, (14u8, u64::MAX, 64u8));
-        assert_bytes(Admin(AdminOp::Trust(Prefix::ROOT)), 7, (14u8, 0u64, 0u8));
+    }
+
+    fn assert_read(row: impl Serialize, op: Op) {
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&row).unwrap()), Ok(op));
+    }
+
+    #[test]
+    fn each_of_those_is_also_read_from_a_row_of_its_own() {
+        use {AdminOp::*, DataOp::*, Op::*};
+        let (account, currency, supply) = (AccountId::from(9), "PNY".parse().unwrap(), Amount::MAX);
+        let (node, edit) = (|| Addr::from("n1"), Box::<PolicyEdit>::default);
+        assert_read((52u8, account, currency), Data(ProbeOpen { account, currency }));
+        assert_read((53u8, currency, supply), Data(ProbeIssue { currency, supply }));
+        assert_read((54u8, account, true, 3u64), Data(ProbeFrozen(FreezeProbe { account, frozen: true, version: 3 })));
+        assert_read((55u8, node(), Intent::Drain), Admin(ProbeAssign(node(), Intent::Drain)));
+        assert_read((56u8, edit(), 0u8), Admin(ProbeEdit(edit(), Vec::new())));
+        assert_read((57u8, node()), Admin(NodeVersion(node())));
+        assert_read(58u8, Admin(MayTrust));
+        assert_read(59u8, Admin(StatusAndFacts));
+    }
+
+    #[test]
+    fn an_order_without_a_version_is_read_as_one_that_changes_nothing() {
+        let (node, edit, retired) = (|| Addr::from("n1"), Box::<PolicyEdit>::default, || Op::Admin(AdminOp::Retired));
+        assert_read((11u8, Policy::default()), retired());
+        assert_read((30u8, edit()), retired());
+        assert_read((31u8, edit(), 0u8, None::<u64>), retired());
+        for intent in [Intent::Serve, Intent::Drain, Intent::Released, Intent::Removed] {
+            assert_read((13u8, node(), intent), Op::Admin(AdminOp::ProbeAssign(node(), intent)));
+            assert_read((34u8, node(), intent, None::<u64>), retired());
+        }
     }
 }

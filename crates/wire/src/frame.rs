@@ -231,7 +231,7 @@ mod tests {
         let payees = (0..Grant::MAX_ACCOUNTS as u128).map(|n| AccountId::from(u128::MAX - n)).collect();
         let grant = Grant { payees: Some(payees), ..Grant::unlimited(&"x".repeat(64)) };
         let token = Token { fingerprint: Fingerprint([0xff; 32]), grant, revoked: false };
-        let put = Op::Admin(AdminOp::PutToken(token.into(), NodesDigest::default()));
+        let put = Op::Admin(AdminOp::PutTokenAt("n1".into(), token.into(), NodesDigest::default()));
         assert_eq!(ops(&frame([put.clone()])), Ok(vec![put]));
 
         let transfer = Transfer { id: 1.into(), from: 1.into(), to: 2.into(), amount: Amount::MAX };

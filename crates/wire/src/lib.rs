@@ -54,6 +54,9 @@ pub use stored::log_mark::{LogMark, Tip};
 pub use stored::member::{Addr, Boot, ClusterId, DiskId, Joint, Member, ReplicaId, Roster, Route, RouteVersion};
 pub use stored::node_record::{Condition, Intent, NodeRecord};
 pub use stored::settings::{
-    Basis, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyDigest, PolicyEdit, PolicyVersion,
+    Basis, Choices, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyDigest, PolicyEdit, Settings,
 };
-pub use stored::token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};
+pub use stored::standing_order::{StandingOrder, Subject};
+pub use stored::token::{
+    Denial, Fingerprint, Grant, NodesDigest, ROUTES_CHECK_LIFETIME, Scope, Secret, Token, TokensVersion,
+};

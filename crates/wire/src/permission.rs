@@ -97,15 +97,12 @@ impl AdminOp {
         use AdminOp::*;
         match self {
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit
-            | Paused => Scope::Read,
+            | Paused | Policy => Scope::Read,
             Backup(_) | Split(_) | Merge(_) | AssignIf(..) | EditPolicyIf(..) | Upgrade(_) => Scope::Admin,
             ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) | SetReplicasIf(..) | Salvage(_) | Resume(_)
             | Admit(_) => Scope::Admin,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => Scope::Admin,
-            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust | Rebuild(_) => {
-                Scope::Admin
-            }
-            Assign(..) | SetPolicy(_) | EditPolicy(_) | Tokens | PutToken(..) => Scope::Admin,
+            TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Rebuild(_) | Retired => Scope::Admin,
         }
     }
 }
@@ -160,9 +157,7 @@ impl Op {
         match self {
             Op::Data(op) => matches!(op, DataOp::Cluster | DataOp::Routes),
             Op::Admin(NodeRecords | Status | StatusAndFacts | Reach(_) | StatusOf(_) | Census) => true,
-            Op::Admin(Assign(_, intent) | ProbeAssign(_, intent) | AssignIf(_, intent, _)) => {
-                *intent == Intent::Released
-            }
+            Op::Admin(ProbeAssign(_, intent) | AssignIf(_, intent, _)) => *intent == Intent::Released,
             Op::Admin(op) => op.is_trust(),
             Op::Peer(_) => false,
         }

@@ -102,8 +102,8 @@ impl Op {
     /// The order that follows this probe, for this version of the node's record or the policy. Any other operation stays as it is.
     pub fn with_version(self, version: u64) -> Op {
         match self {
-            Op::Admin(AdminOp::ProbeAssign(node, intent)) => Op::Admin(AdminOp::AssignIf(node, intent, Some(version))),
-            Op::Admin(AdminOp::ProbeEdit(edit, known)) => Op::Admin(AdminOp::EditPolicyIf(edit, known, Some(version))),
+            Op::Admin(AdminOp::ProbeAssign(node, intent)) => Op::Admin(AdminOp::AssignIf(node, intent, version)),
+            Op::Admin(AdminOp::ProbeEdit(edit, known)) => Op::Admin(AdminOp::EditPolicyIf(edit, known, version)),
             op => op,
         }
     }

@@ -368,5 +368,6 @@ fn copy(shard: &Shard, prefix: Prefix) -> Result<Shard, Invalid> {
     }
     copy.cursors = shard.cursors.clone();
     copy.timelines = shard.timelines.clone();
+    copy.orders = shard.orders.clone();
     Ok(copy)
 }

@@ -194,7 +194,7 @@ impl Round {
     }
 }
 
-pub(crate) fn unaudited(gaps: Vec<Prefix>, routes: &Routes) -> Answer {
+fn unaudited(gaps: Vec<Prefix>, routes: &Routes) -> Answer {
     Answer::Unaudited(gaps.into_iter().flat_map(|gap| shards_in(gap, routes)).collect())
 }
 

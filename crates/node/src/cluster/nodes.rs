@@ -8,9 +8,7 @@
 //! creates no replica, whatever any record says. Nor does it while an offer to be released may still be accepted. So stopping
 //! a released node never takes a vote from any group.
 
-use std::collections::BTreeSet;
-
-use wire::{Addr, Answer, FailureDomain, Intent, Member, NodeRecord, Spread};
+use wire::{Addr, FailureDomain, Intent, Member, NodeRecord, Spread};
 
 use super::gossip::{Hints, Notice};
 use crate::env::Env;
@@ -19,17 +17,13 @@ use crate::env::Env;
 /// has missed an order cannot outbid it by publishing a new label or release.
 const INTENT_STEP: u64 = 1 << 16;
 
-/// This bit is set in the version of a released node's record before that release is confirmed to a caller who cannot reach the
-/// node. The node may still be waiting to hear how its offer ended, and must not then return to service.
-const CONFIRMED_IN_ABSENCE: u64 = 1;
-
 /// The version of the record that follows `known` with this intent.
 fn next_version(known: &NodeRecord, intent: Intent) -> u64 {
     (known.version | if intent == known.intent { 0 } else { INTENT_STEP - 1 }).saturating_add(1)
 }
 
 /// The version of an operator's order that follows `known`. It leaves out a step, which the node may have taken to be released.
-fn ordered_version(known: &NodeRecord) -> u64 {
+pub(crate) fn ordered_version(known: &NodeRecord) -> u64 {
     (known.version | (INTENT_STEP - 1)).saturating_add(1 + INTENT_STEP)
 }
 
@@ -104,47 +98,33 @@ impl Hints {
         }
     }
 
-    /// Accepts or refuses a node's offer to be released. If that offer still stands, this intent is `wanted`, and the version
-    /// rises either way, which voids it. The version also outbids every order of an earlier leader.
-    pub fn settle(&mut self, node: &Addr, wanted: Option<Intent>, least_version: u64, env: &mut Env) {
-        let known = self.node_records()[node].clone();
-        // A deposed leader may have accepted it, unseen by a drain that has been confirmed since.
-        let is_taken_back = known.intent == Intent::Released
-            && known.version & CONFIRMED_IN_ABSENCE == 0
-            && self.why_still_needed(&known, env).is_some();
-        let (intent, version) = match wanted {
-            Some(wanted) if self.why_not_release(&known, 0, env).is_none() => (wanted, ordered_version(&known)),
-            None if !is_taken_back => (known.intent, known.version),
-            Some(_) | None => (Intent::Serve, ordered_version(&known)),
-        };
-        let version = version.max(least_version | (version & CONFIRMED_IN_ABSENCE));
-        self.adopt_node_record(NodeRecord { version, intent, ..known }, env);
+    /// The record that accepts or refuses a node's offer to be released. If that offer still stands, this intent is `wanted`, and the
+    /// version rises either way, which voids it.
+    pub fn settled(&self, known: &NodeRecord, wanted: Option<Intent>, least_version: u64, env: &Env) -> NodeRecord {
+        let Some(wanted) = wanted else { return known.clone() };
+        let intent = if self.why_not_release(known, 0, env).is_none() { wanted } else { Intent::Serve };
+        NodeRecord { version: ordered_version(known).max(least_version), intent, ..known.clone() }
     }
 
-    /// Carries out an operator's order to drain, remove or restore a node, in a record whose version is at least `least_version`.
-    /// Even an order that changes nothing takes a new version, so that it outbids any earlier one that has yet to be heard of.
+    /// The record that an operator's order to drain, remove or restore a node leaves, or why that is refused. Even an order that
+    /// changes nothing takes a new version, of `least_version` at least, so that any earlier one which is still on its way is refused.
     ///
     /// A removal that `is_automatic` must not undo an operator's drain.
-    pub fn assign(
-        &mut self,
+    pub fn assigned(
+        &self,
         node: &Addr,
         intent: Intent,
         is_automatic: bool,
         least_version: u64,
-        env: &mut Env,
-    ) -> Answer {
+        env: &Env,
+    ) -> Result<NodeRecord, String> {
         let node_record = self.node_records()[node].clone();
         let objection = match intent {
-            Intent::Released if node_record.intent == intent => {
-                let version = node_record.version.max(least_version) | CONFIRMED_IN_ABSENCE;
-                self.adopt_node_record(NodeRecord { version, ..node_record }, env);
-                return Answer::Done;
-            }
             // The node itself outbids these when it starts.
             Intent::Released | Intent::Removed
                 if node_record.intent == intent && (is_automatic || !node_record.keeps_drain()) =>
             {
-                return Answer::Done;
+                return Ok(node_record);
             }
             _ if node_record.intent == intent => None,
             _ if node_record.intent == Intent::Removed => {
@@ -162,38 +142,12 @@ impl Hints {
             Intent::Drain => self.why_still_needed(&node_record, env),
         };
         if let Some(why) = objection {
-            return Answer::Conflict(why);
+            return Err(why);
         }
         let version = ordered_version(&node_record).max(least_version);
         let keeps_drain = is_automatic && intent == Intent::Removed && node_record.has_notice_after_drain();
         let ordered = NodeRecord { version, intent, ..node_record };
-        self.adopt_node_record(if keeps_drain { ordered.keeping_drain() } else { ordered }, env);
-        if intent == Intent::Drain {
-            self.retain_spares(least_version, env);
-        }
-        Answer::Done
-    }
-
-    /// Gives this leader's version to the records of the spare nodes that a drain cannot do without. That outbids a release
-    /// which only a deposed leader has accepted.
-    fn retain_spares(&mut self, least_version: u64, env: &mut Env) {
-        let members =
-            BTreeSet::from_iter(self.routes().spans().flat_map(|(_, it)| it.roster.members()).map(|it| &it.addr));
-        let serving = self.node_records().values().filter(|record| record.intent == Intent::Serve).cloned();
-        let (busy, spares): (Vec<_>, Vec<_>) = serving.partition(|record| members.contains(&record.addr));
-        let spread = self.zones.spread(env.replicas());
-        let needed = spread.pick(busy.iter().chain(&spares), |record| &record.domain);
-        for spare in needed.into_iter().filter(|record| spares.contains(record)).cloned() {
-            self.adopt_node_record(NodeRecord { version: spare.version.max(least_version), ..spare }, env);
-        }
-    }
-
-    /// Why a drain that has been made must not be confirmed, if so. To take it back could undo the same order, which
-    /// another attempt or caller has had confirmed.
-    pub fn why_unconfirmed(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
-        let (name, why) = (&node_record.name, self.why_still_needed(node_record, env)?);
-        (node_record.intent == Intent::Drain)
-            .then(|| format!("{name} is draining, but cannot finish: {why}, or undo a drain"))
+        Ok(if keeps_drain { ordered.keeping_drain() } else { ordered })
     }
 
     /// Why too few machines would serve without this node, if so.

@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 use ledger::{
     Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Query, Record, Transfer, TransferId,
 };
-use wire::{Addr, Claim, Fingerprint, Op, Relay, ReplicaId, TokenId};
+use wire::{Addr, Claim, Fingerprint, Op, Relay, ReplicaId, Token, TokenId};
 
 use super::timeouts::PENDING_TIMEOUT;
-use crate::{env::output::Caller, flow::waits::Wait};
+use crate::{ClientId, env::output::Caller, flow::waits::Wait};
 
 /// A request that has been admitted and not yet answered.
 pub(crate) struct PendingRequest {
@@ -108,6 +108,22 @@ pub(crate) enum View {
     TokensAfter(Option<Fingerprint>),
 }
 
+/// A client's request to make or revoke a token at this node.
+pub(crate) struct TokenPut {
+    pub token: Arc<Token>,
+    pub client: ClientId,
+    pub callers_token: TokenId,
+    pub request: u64,
+    /// Whether the node knows of other nodes than the client does.
+    pub has_news: bool,
+}
+
+impl TokenPut {
+    pub fn caller(&self) -> Caller {
+        Caller::Client(self.client, self.callers_token, self.request)
+    }
+}
+
 /// A request, and the account that must be looked up before it can be proposed.
 pub(crate) type Check = (AccountId, PendingRequest);
 
@@ -135,7 +151,11 @@ pub(crate) enum RpcTag {
     RoundTrip(std::time::Duration),
     /// The answer does not matter.
     Nobody,
-    /// A copy of the operator's order with this id, for that node.
+    /// It has a caller's change of a token confirmed.
+    TokenPut(Box<TokenPut>),
+    /// It has a shard log the revocation of this token.
+    Revocation(Box<Fingerprint>),
+    /// In format 5, a copy of the operator's order with this id, for that node.
     Order(u64, Box<Addr>),
     /// This node's offer to be released, for this caller. With none, the offer's withdrawal.
     Release(Option<Caller>),

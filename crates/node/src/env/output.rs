@@ -46,6 +46,13 @@ pub(crate) struct Output {
     pub letters: Vec<(Addr, Letter)>,
 }
 
+impl Caller {
+    /// That of a client. A node has none.
+    pub fn token(&self) -> TokenId {
+        if let Caller::Client(_, token, _) = self { *token } else { TokenId::NONE }
+    }
+}
+
 impl Output {
     pub fn send(&mut self, to: &Addr, message: PeerMessage) {
         match self.messages.get_mut(to) {

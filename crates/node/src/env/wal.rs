@@ -20,6 +20,7 @@ pub(crate) enum Record {
     Joined(ClusterConfig),
     /// Addresses of other nodes, so that a restart needs no seed.
     Met(Vec<Addr>),
+    /// `Settings`, as format 5 writes them.
     Policy(u64, Policy),
     Created(Create),
     Vouched {
@@ -79,6 +80,8 @@ pub(crate) enum Record {
     SnapshotTip(ReplicaId, wire::Tip),
     /// Since [`Format::V6`].
     Stopwatch(super::logged_time::LoggedReading),
+    /// Since [`Format::V6`].
+    Settings(wire::Settings),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

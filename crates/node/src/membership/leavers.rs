@@ -40,7 +40,7 @@ impl Leavers {
             if now < heard + LEAVER_TIMEOUT || !hints.routes().names_every_member() {
                 net.call(PeerOp::Capacity, Target::Node(node.clone()), RpcTag::Nobody);
             } else {
-                let order = Op::Admin(AdminOp::AssignIf(node.clone(), Intent::Removed, Some(record.version)));
+                let order = Op::Admin(AdminOp::AssignIf(node.clone(), Intent::Removed, record.version));
                 let itself = Target::Node(net.env.config.addr.clone());
                 net.calls.start(now, hints.routes(), order, itself, now + RPC_TIMEOUT, RpcTag::Nobody);
             }

@@ -1,7 +1,6 @@
 //! Which nodes serve the cluster, which of them vote in each group, and which voter leads.
 
 pub(crate) mod census;
-mod keepers;
 pub(crate) mod leadership;
 mod learner;
 pub(crate) mod leavers;

@@ -13,34 +13,27 @@
 //! that. Nothing needs converting, since a format only adds to the one before. Such a node and a
 //! program that lacks the format exchange no message: the first drops the other's packets, and the second stops.
 
-use wire::{Addr, Answer, Format, Order, PeerMessage};
+use wire::{Addr, Format, PeerMessage};
 
-use super::orders::Orders;
-use crate::{
-    Effect,
-    context::NetworkMut,
-    env::{Env, output::Caller},
-    group::Groups,
-};
+use crate::{Effect, cluster::gossip::Hints, env::Env};
 
-/// Carries out an operator's order to write this format from now on. It is idempotent.
-pub(crate) fn upgrade(caller: Caller, format: Format, orders: &mut Orders, groups: &impl Groups, net: &mut NetworkMut) {
-    let (hints, env) = (&*net.hints, &mut *net.env);
-    if format > env.format {
-        if let Err(unsupported) = env.config.formats.check(format) {
-            let objection = format!("{} supports only {}", env.config.name, unsupported.supported);
-            return env.output.answer(caller, Answer::Conflict(objection));
-        }
-        // A node that is known only by its address has not said what it supports. A released one holds nothing.
-        let supports = |addr| hints.node_records().get(addr).is_some_and(|it| it.formats.check(format).is_ok());
-        if let Some(addr) = hints.nodes().iter().find(|addr| !supports(*addr)) {
-            let name = hints.node_records().get(addr).map_or(addr.as_str(), |it| &it.name);
-            let objection = format!("{name} does not support format {format}; upgrade or remove it first");
-            return env.output.answer(caller, Answer::Conflict(objection));
-        }
-        env.raise_format(format);
+/// Carries out an operator's order to write this format from now on, or says why not. It is idempotent. The caller must then commit
+/// an entry, whose packets name the format, before it confirms the order.
+pub(crate) fn upgrade(format: Format, hints: &Hints, env: &mut Env) -> Result<(), String> {
+    if format <= env.format {
+        return Ok(());
     }
-    orders.copy_order(caller, Order::Format, groups, net);
+    if let Err(unsupported) = env.config.formats.check(format) {
+        return Err(format!("{} supports only {}", env.config.name, unsupported.supported));
+    }
+    // A node that is known only by its address has not said what it supports. A released one holds nothing.
+    let supports = |addr| hints.node_records().get(addr).is_some_and(|it| it.formats.check(format).is_ok());
+    if let Some(addr) = hints.nodes().iter().find(|addr| !supports(*addr)) {
+        let name = hints.node_records().get(addr).map_or(addr.as_str(), |it| &it.name);
+        return Err(format!("{name} does not support format {format}; upgrade or remove it first"));
+    }
+    env.raise_format(format);
+    Ok(())
 }
 
 /// Takes up the format of a packet from this node's cluster, or from the one that it is joining. Returns whether the

@@ -22,6 +22,22 @@ impl Node {
         self.is_enrolled() && (caller == TokenId::NONE || !may_inherit)
     }
 
+    /// Whether this token may be told where a shard is, without a check of its own.
+    pub(super) fn may_tell_routes(&self, token: TokenId) -> bool {
+        token == TokenId::NONE || self.tells_tokens_routes()
+    }
+
+    fn tells_tokens_routes(&self) -> bool {
+        !self.enrolment.has_credentials() || self.is_enrolled() && self.token_checks.may_tell_routes(self.cx.env.now)
+    }
+
+    /// Takes note of a client's requests with this token.
+    pub(super) fn keep_check_fresh(&mut self, token: TokenId) {
+        if token != TokenId::NONE && self.enrolment.has_credentials() && self.cluster().is_some() {
+            self.token_checks.renew(&self.tokens, self.cx.env.now);
+        }
+    }
+
     /// Whether a quorum must be asked about this request's token. Any operation that has no key must, unless it is named here.
     pub(super) fn needs_token_check(&self, token: TokenId, op: &Op) -> bool {
         match op {
@@ -35,8 +51,8 @@ impl Node {
             // These are refused at once.
             _ if self.tokens.is_revoked(token) => false,
             Op::Admin(op) if op.is_trust() => false,
-            Op::Data(DataOp::Cluster | DataOp::WhoLeads { .. }) => false,
-            Op::Data(DataOp::Routes) => !self.is_enrolled(),
+            Op::Data(DataOp::Cluster) => false,
+            Op::Data(DataOp::Routes | DataOp::WhoLeads { .. }) => !self.may_tell_routes(token),
             // A token that revokes itself would be refused by each node that heard of that from its quorum.
             Op::Admin(op) if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => false,
             // A leader acts on these, or tells a version, before it hears from its quorum.
@@ -75,11 +91,14 @@ impl Node {
     }
 
     pub(super) fn check_tokens(&mut self) {
+        let told_routes = self.tells_tokens_routes();
         let mut review = self.token_checks.review();
-        while let Some((caller, request)) = self.token_checks.next_cleared(&mut review, &self.tokens, network!(self.cx))
+        while let Some((caller, request)) =
+            self.token_checks.next_cleared(&mut review, &mut self.tokens, network!(self.cx))
         {
             self.admit_checked(caller, request);
         }
+        self.cx.hints.owners_changed |= !told_routes && self.tells_tokens_routes();
         self.token_checks.ask_voters(&self.replicas, network!(self.cx));
     }
 }

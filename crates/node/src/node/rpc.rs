@@ -6,6 +6,7 @@ use crate::{
     Node,
     context::{RpcTag, network},
     replica::Replica,
+    tokens::confirmation,
 };
 
 impl Node {
@@ -39,8 +40,10 @@ impl Node {
                 Answer::Reached(matches!(answer, Answer::Capacity(_))),
                 &mut self.cx.env,
             ),
+            RpcTag::TokenPut(put) => confirmation::end(*put, answer, &mut self.tokens, network!(self.cx)),
+            RpcTag::Revocation(token) => self.revocations.heard_from_shard(*token, answer),
             RpcTag::Order(id, voter) => {
-                self.orders.heard_from_voter(id, &voter, answer, &self.replicas, network!(mut self.cx))
+                self.format5_orders.heard_from_voter(id, &voter, answer, &self.replicas, network!(mut self.cx))
             }
             RpcTag::Release(caller) => {
                 self.offer.heard_of_offer(caller, answer, self.replicas.len(), network!(mut self.cx))

@@ -69,7 +69,7 @@ impl Node {
             is_halted: halt.is_some(),
             time: self.cx.clock.time(self.cx.env.now),
             archive: self.salvage.archive.clone(),
-            policy_version: self.cx.hints.policy_version(),
+            policy_version: self.cx.hints.settings().version,
             tokens: self.tokens.version(),
         }
     }

@@ -89,7 +89,9 @@ impl Checkpoint {
         let tokens = tokens.all().cloned().map(Record::Token);
         let tombstones = replicas.tombstones().map(Record::Dropped).chain(lost_disks.restate());
         let states = replicas.values().flat_map(|replica| replica.restate(cx.env.identity.boot));
-        for record in joined.chain(time).chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(states) {
+        for record in
+            joined.chain(time).chain(cx.hints.restate(cx.env.format)).chain(tokens).chain(tombstones).chain(states)
+        {
             cx.env.wal.append(&record);
         }
         cx.env.wal.flush(true, &mut cx.env.output.effects);

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{HashSecret, MAX_DEPTH, Restore};
-use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, MemoryQuota, NodeRecord, Policy, ReplicaId};
+use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, MemoryQuota, NodeRecord, ReplicaId, Settings};
 
 use super::replay::{Damaged, Loading, Recovered};
 use crate::{
@@ -25,9 +25,9 @@ pub struct Recovery {
     pub(crate) nodes: Vec<Addr>,
     /// Oldest first.
     pub(crate) node_records: Vec<NodeRecord>,
-    pub(crate) policy: Option<(u64, Policy)>,
-    /// The first policy that named a number of replicas.
-    pub(crate) resizing: Option<(u64, Policy)>,
+    pub(crate) settings: Option<Settings>,
+    /// The first settings that named a number of replicas.
+    pub(crate) resizing: Option<Settings>,
     pub(crate) time: Option<LoggedTime>,
     pub(crate) jumps: wire::Jumps,
     pub(crate) stopwatch: Option<crate::env::logged_time::LoggedReading>,
@@ -85,9 +85,10 @@ impl Recovery {
             Record::Joined(cluster_config) => self.cluster_config = Some(cluster_config),
             Record::Met(nodes) => self.nodes.extend(nodes),
             Record::Node(node_record) => self.node_records.push(node_record),
-            Record::Policy(version, policy) => {
-                self.policy = Some((version, policy));
-                self.resizing = self.resizing.or(wire::PolicyVersion(version).replicas().and(self.policy));
+            Record::Policy(version, policy) => self.apply(Record::Settings((version, policy).into())),
+            Record::Settings(settings) => {
+                self.settings = Some(settings);
+                self.resizing = self.resizing.or(settings.choices.replicas.and(self.settings));
             }
             Record::Token(token) => _ = self.tokens.merge(&token),
             Record::Format(format) => self.format = self.format.max(Some(format)),
@@ -213,7 +214,7 @@ fn is_possible(Create { member, roster, birth, .. }: &Create) -> bool {
 mod tests {
     use ledger::{Command, Delivery, Key, Prefix, Receipt, Stream};
     use wire::RaftEntry;
-    use wire::{ClusterId, Roster};
+    use wire::{ClusterId, Policy, Roster};
 
     use super::*;
     use crate::env::wal::HardState;

@@ -15,12 +15,23 @@ pub(super) struct AtFence {
     kept: BTreeSet<Fingerprint>,
     /// Those that the next task stores.
     wanted: BTreeSet<Fingerprint>,
+    /// How many tasks have been begun, and whether the last is under way. Each lists all that the fence has.
+    listings: u64,
     is_keeping: bool,
     next_attempt: Duration,
     held: Vec<HeldAnswer>,
 }
 
-/// It would confirm a revocation.
+impl AtFence {
+    fn begin_task(&mut self, env: &mut Env) {
+        if !self.is_keeping && env.is_due(self.next_attempt) {
+            (self.is_keeping, self.listings) = (true, self.listings + 1);
+            env.use_archive(ArchiveTask::KeepAtFence(Vec::from_iter(std::mem::take(&mut self.wanted))));
+        }
+    }
+}
+
+/// In format 5, it would confirm a revocation.
 struct HeldAnswer {
     revoked: Fingerprint,
     client: ClientId,
@@ -36,13 +47,25 @@ impl Tokens {
         if lacking.is_empty() {
             return true;
         }
-        let at_fence = &mut self.at_fence;
-        at_fence.wanted.extend(lacking);
-        if !at_fence.is_keeping && env.is_due(at_fence.next_attempt) {
-            at_fence.is_keeping = true;
-            env.use_archive(ArchiveTask::KeepAtFence(Vec::from_iter(std::mem::take(&mut at_fence.wanted))));
-        }
+        self.at_fence.wanted.extend(lacking);
+        self.at_fence.begin_task(env);
         false
+    }
+
+    /// The number that the next listing of the fence's revocations will have.
+    pub(super) fn next_listing(&self) -> u64 {
+        self.at_fence.listings + 1
+    }
+
+    /// Whether that listing has ended, or the last has just failed. Until that is so, each call works towards it.
+    pub(super) fn has_listed(&mut self, listing: u64, env: &mut Env) -> bool {
+        let at_fence = &mut self.at_fence;
+        let has_ended =
+            at_fence.listings - u64::from(at_fence.is_keeping) >= listing || env.now < at_fence.next_attempt;
+        if !has_ended {
+            at_fence.begin_task(env);
+        }
+        has_ended
     }
 
     /// `kept` is none if the task has failed.

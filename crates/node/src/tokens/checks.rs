@@ -5,19 +5,26 @@
 //! is on a quorum of every shard. So a revoked token gets nothing from any node, even one that has been removed and
 //! does not know it. It is the read of a quorum register, and uses no clock.
 //!
-//! Payments and reads need no such check, since their leader must hear from its own quorum. Nor do the routes by which
-//! a caller finds that leader. While no quorum answers, only the nodes' secret sees status.
+//! A bare majority may have just one voter that had the revocation, and that one's machine may have been reverted. So unless every
+//! voter has answered, or a leader is seen to commit meanwhile, the node also lists the revocations at the fence. It goes on without them if that is away, or nobody could
+//! see that outage, or revoke a token during it. While no quorum answers, only the nodes' secret sees status.
+//!
+//! Payments, reads and orders need no such check, since they go through a log. The routes by which a caller finds that log cannot wait
+//! for one each time. For those, a check is good for [`ROUTES_CHECK_LIFETIME`], and a node that has callers keeps one fresh.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{Key, Prefix};
 use rand::Rng;
 use routing::Target;
-use wire::{Addr, AdminOp, Answer, Claim, Op, ReplicaStatus, Request, TokensVersion, Unavailable};
+use wire::{
+    Addr, AdminOp, Answer, Claim, DataOp, Op, ROUTES_CHECK_LIFETIME, ReplicaStatus, Request, Role, TokensVersion,
+    Unavailable,
+};
 
 use super::{
-    enrolment::{draw_rosters, has_quorum, vouched_replicas},
-    timeouts::{CHECK_INTERVAL, CHECK_TIMEOUT},
+    enrolment::{Support, draw_rosters, support, vouched_replicas},
+    timeouts::{CHECK_INTERVAL, CHECK_TIMEOUT, LAST_VOTER_TIMEOUT, LISTING_TIMEOUT, RENEWAL_INTERVAL},
 };
 use crate::{
     Tokens,
@@ -37,28 +44,41 @@ pub(crate) struct TokenChecks {
     /// The number of the latest round.
     round: u64,
     next_round: Duration,
+    /// When the latest check that has passed began, and when the next is begun if the node has callers.
+    passed: Option<Duration>,
+    next_renewal: Duration,
     /// A key of the shard that is asked beside one of the node's own. It changes only while a request waits long.
     other_shard: Option<Key>,
     /// The voters to which a call is open, each with that call's round and the version in its latest packet.
     asked: BTreeMap<Addr, (u64, TokensVersion)>,
-    /// Each voter's latest answer: its round, its tokens and its vouched replicas.
-    shown: BTreeMap<Addr, (u64, TokensVersion, Vec<ReplicaStatus>)>,
+    shown: BTreeMap<Addr, Shown>,
+}
+
+/// A voter's latest answer.
+struct Shown {
+    round: u64,
+    tokens: TokensVersion,
+    /// Only the vouched ones.
+    replicas: Vec<ReplicaStatus>,
+    /// The latest round after whose answer the voter has committed an entry as a leader, or 0.
+    has_committed_since: u64,
 }
 
 struct Waiting {
-    caller: Caller,
-    request: Request,
-    /// The first round that began after it arrived.
+    /// None if the check is only for the routes.
+    request: Option<(Caller, Request, Claim)>,
+    arrival: Duration,
+    /// The first round, and the first listing of the fence's revocations, that began after it arrived.
     round: u64,
+    listing: u64,
     deadline: Duration,
-    _place: Claim,
 }
 
 /// One pass over the waiting requests.
 pub(crate) struct Review {
     unseen: std::vec::IntoIter<Waiting>,
-    /// Whether a quorum has answered since each round.
-    verdicts: BTreeMap<u64, bool>,
+    /// Who has answered since each round.
+    verdicts: BTreeMap<u64, Support>,
 }
 
 impl TokenChecks {
@@ -69,14 +89,33 @@ impl TokenChecks {
         }
     }
 
-    pub fn push(&mut self, caller: Caller, request: Request, env: &mut Env) {
-        let Some(_place) = self.shares.claim(request.token, self.waiting.len(), MAX_WAITING) else {
-            return env.output.answer(caller, Answer::Retry(Unavailable::Overloaded));
+    pub fn push(&mut self, caller: Caller, request: Request, tokens: &Tokens, env: &mut Env) {
+        let Some(place) = self.shares.claim(request.token, self.waiting.len(), MAX_WAITING) else {
+            // After a failure a crowd asks who leads, and must not slow its other requests for that.
+            let is_inquiry = matches!(request.op, Op::Data(DataOp::WhoLeads { .. }));
+            let reason = if is_inquiry { Unavailable::Crowded } else { Unavailable::Overloaded };
+            return env.output.answer(caller, Answer::Retry(reason));
         };
         // An audit is not tried again, so it waits as long as it would for a shard.
         let timeout = if request.op == Op::Admin(AdminOp::Audit) { RPC_TIMEOUT } else { CHECK_TIMEOUT };
-        let (round, deadline) = (self.round + 1, env.now + timeout);
-        self.waiting.push(Waiting { caller, request, round, deadline, _place });
+        self.begin(Some((caller, request, place)), timeout, tokens, env.now);
+    }
+
+    /// Call it whenever a token has sent a request, so that a busy node can always redirect at once.
+    pub fn renew(&mut self, tokens: &Tokens, now: Duration) {
+        if now >= self.next_renewal {
+            self.begin(None, RPC_TIMEOUT, tokens, now);
+        }
+    }
+
+    fn begin(&mut self, request: Option<(Caller, Request, Claim)>, timeout: Duration, tokens: &Tokens, now: Duration) {
+        let (round, listing) = (self.round + 1, tokens.next_listing());
+        self.waiting.push(Waiting { request, arrival: now, round, listing, deadline: now + timeout });
+        self.next_renewal = now + RENEWAL_INTERVAL;
+    }
+
+    pub fn may_tell_routes(&self, now: Duration) -> bool {
+        self.passed.is_some_and(|began| now < began + ROUTES_CHECK_LIFETIME)
     }
 
     /// Begins a turn's review, which [`next_cleared`](TokenChecks::next_cleared) must take to its end.
@@ -88,25 +127,28 @@ impl TokenChecks {
     pub fn next_cleared(
         &mut self,
         review: &mut Review,
-        tokens: &Tokens,
+        tokens: &mut Tokens,
         net: &mut Network,
     ) -> Option<(Caller, Request)> {
         let Review { unseen, verdicts } = review;
         for waiting in unseen {
-            let Waiting { round, deadline, .. } = waiting;
-            if *verdicts.entry(round).or_insert_with(|| self.has_heard_quorum(round, tokens)) {
-                return Some((waiting.caller, waiting.request));
-            } else if net.env.is_due(deadline) {
-                // The failure of an audit names the shards, which tells no more than the routes do.
-                let answer = match waiting.request.op {
-                    Op::Admin(AdminOp::Audit) => {
-                        crate::audit::auditor::unaudited(vec![Prefix::ROOT], net.hints.routes())
-                    }
-                    _ => Answer::Retry(Unavailable::NoOwner),
-                };
-                net.env.output.answer(waiting.caller, answer);
-            } else {
+            let Waiting { arrival, round, listing, deadline, .. } = waiting;
+            let support = *verdicts.entry(round).or_insert_with(|| self.support_since(round, tokens));
+            let has_listed = support != Support::Backed
+                && net.env.is_due(arrival + LAST_VOTER_TIMEOUT)
+                && (tokens.has_listed(listing, net.env) || net.env.is_due(arrival + LISTING_TIMEOUT));
+            if support == Support::Backed || support == Support::Majority && has_listed {
+                self.passed = self.passed.max(Some(arrival));
+                if let Some((caller, request, _)) = waiting.request {
+                    return Some((caller, request));
+                }
+            } else if !net.env.is_due(deadline) {
                 self.waiting.push(waiting);
+            } else if let Some((caller, request, _)) = waiting.request {
+                let is_audit = request.op == Op::Admin(AdminOp::Audit);
+                let answer =
+                    if is_audit { Answer::Unaudited(vec![Prefix::ROOT]) } else { Answer::Retry(Unavailable::NoOwner) };
+                net.env.output.answer(caller, answer);
             }
         }
         None
@@ -120,7 +162,7 @@ impl TokenChecks {
             (self.round, self.next_round) = (self.round + 1, net.env.now + CHECK_INTERVAL);
             net.env.wake_by(self.next_round);
             // A request that comes every few seconds must not make the node dial ever more nodes.
-            if self.waiting[0].deadline < net.env.now + CHECK_TIMEOUT / 2 {
+            if self.waiting[0].arrival + CHECK_TIMEOUT / 2 < net.env.now {
                 self.other_shard = None;
             }
             let other_shard = *self.other_shard.get_or_insert_with(|| Key(net.env.rng.random()));
@@ -144,16 +186,34 @@ impl TokenChecks {
         }
     }
 
-    /// Whether this node has all the tokens that some quorum had in this round, or a later one.
-    fn has_heard_quorum(&self, since: u64, tokens: &Tokens) -> bool {
-        let counts = |(round, version, _): &&(u64, TokensVersion, _)| *round >= since && tokens.includes(*version);
-        has_quorum(self.shown.values().filter(counts).flat_map(|(.., replicas)| replicas))
+    /// Counts the voters whose tokens this node has, as they were in this round or a later one.
+    fn support_since(&self, since: u64, tokens: &Tokens) -> Support {
+        let shown = self.shown.values().filter(|it| it.round >= since && tokens.includes(it.tokens));
+        match support(shown.clone().flat_map(|it| &it.replicas)) {
+            Support::Majority if shown.clone().any(|it| it.has_committed_since >= since) => Support::Backed,
+            support => support,
+        }
     }
 
     pub fn answered(&mut self, voter: Addr, answer: Answer, tokens: &Tokens, env: &Env) {
         if let (Some((round, heard)), Answer::Status(status)) = (self.asked.remove(&voter), answer) {
             let version = if voter == env.config.addr { tokens.version() } else { heard };
-            self.shown.insert(voter, (round, version, vouched_replicas(*status)));
+            let replicas = vouched_replicas(*status);
+            let has_committed_since = self.shown.get(&voter).map_or(0, |earlier| {
+                if has_committed(&earlier.replicas, &replicas) { earlier.round } else { earlier.has_committed_since }
+            });
+            self.shown.insert(voter, Shown { round, tokens: version, replicas, has_committed_since });
         }
     }
+}
+
+/// Whether a leader has committed an entry between two answers. Its log then has every confirmed revocation.
+fn has_committed(earlier: &[ReplicaStatus], later: &[ReplicaStatus]) -> bool {
+    let leading = |it: &&ReplicaStatus| it.role == Role::Leader && !it.outdated;
+    later.iter().filter(leading).any(|now| {
+        earlier
+            .iter()
+            .filter(leading)
+            .any(|then| (then.replica, then.term) == (now.replica, now.term) && then.applied < now.applied)
+    })
 }

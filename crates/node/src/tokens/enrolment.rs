@@ -24,7 +24,7 @@ use crate::{
     Tokens,
     cluster::gossip::Hints,
     context::{NetworkMut, RPC_TIMEOUT, RpcTag},
-    env::Env,
+    env::{Env, output::Caller},
     group::Groups,
 };
 
@@ -94,7 +94,7 @@ impl Enrolment {
         }
         let shown = asking.voters.values().filter_map(|voter| voter.shown.as_ref());
         let replicas = shown.filter(|(version, _)| tokens.includes(*version)).flat_map(|(_, replicas)| replicas);
-        if has_quorum(replicas) {
+        if support(replicas) >= Support::Majority {
             *self = Enrolment::Done;
         } else if net.env.now >= asking.next_round {
             asking.rounds = asking.rounds.saturating_add(1);
@@ -155,6 +155,26 @@ impl Enrolment {
     }
 }
 
+/// Other nodes that enrol with this one, each with the log write that holds its record.
+#[derive(Default)]
+pub(crate) struct Enrollers(Vec<(u64, Caller)>);
+
+impl Enrollers {
+    pub fn keep(&mut self, caller: Caller, order: Order, net: &mut NetworkMut) {
+        let Order::Node(record) = order else {
+            return net.env.output.answer(caller, Answer::Invalid("only a node's record can be kept".into()));
+        };
+        net.hints.adopt_node_record(record, net.env);
+        self.0.push((net.env.wal.latest(), caller));
+    }
+
+    pub fn answer_synced(&mut self, env: &mut Env) {
+        for (_, caller) in self.0.extract_if(.., |(write, _)| env.wal.is_synced(*write)) {
+            env.output.answer(caller, Answer::Done);
+        }
+    }
+}
+
 fn keep(record: &NodeRecord) -> Op {
     Op::Peer(PeerOp::Keep(Box::new(Order::Node(record.clone()))))
 }
@@ -177,8 +197,25 @@ pub(crate) fn vouched_replicas(status: NodeStatus) -> Vec<ReplicaStatus> {
     status.replicas.into_iter().filter(|it| it.vouched && (it.marker.is_some() || it.leads_a_load())).collect()
 }
 
-/// Whether some of these replicas are a quorum of a roster that they all have.
-pub(crate) fn has_quorum<'a>(replicas: impl Iterator<Item = &'a ReplicaStatus>) -> bool {
+/// How many of a shard's voters have answered.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Support {
+    Minority,
+    Majority,
+    /// As much as a payment needs, such as every voter.
+    Backed,
+}
+
+/// The most that some of these replicas are of a roster that they all have.
+pub(crate) fn support<'a>(replicas: impl Iterator<Item = &'a ReplicaStatus>) -> Support {
     let replicas = BTreeMap::from_iter(replicas.map(|replica| (replica.replica, &replica.roster)));
-    replicas.values().any(|roster| roster.is_quorum(|voter| replicas.get(&voter) == Some(roster)))
+    let support_of = |roster: &&Roster| {
+        let has_answered = |voter| replicas.get(&voter) == Some(roster);
+        match roster.is_quorum(has_answered) {
+            true if roster.voters.iter().all(|voter| has_answered(voter.replica)) => Support::Backed,
+            true => Support::Majority,
+            false => Support::Minority,
+        }
+    };
+    replicas.values().map(support_of).max().unwrap_or(Support::Minority)
 }

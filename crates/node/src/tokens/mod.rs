@@ -2,6 +2,7 @@
 
 mod at_fence;
 pub(crate) mod checks;
+pub(crate) mod confirmation;
 pub(crate) mod enrolment;
 pub(crate) mod store;
 mod timeouts;

@@ -20,12 +20,13 @@ use std::{
 
 use ledger::Amount;
 use rand::Rng;
-use wire::{Addr, Answer, Fingerprint, Grant, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
+use wire::{Addr, Answer, Fingerprint, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
 
 use crate::{
     ArchiveTask, Effect,
     cluster::gossip::Hints,
-    env::{Env, output::Caller, wal::Record},
+    context::TokenPut,
+    env::{Env, wal::Record},
 };
 
 /// The most tokens that a cluster can ever make. Revoked tokens count, since they must be remembered for ever.
@@ -85,6 +86,11 @@ impl Tokens {
 
     pub fn version(&self) -> TokensVersion {
         self.versions[0]
+    }
+
+    /// Each change, in the order that this run learned it.
+    pub(crate) fn changes(&self) -> impl ExactSizeIterator<Item = &Arc<Token>> {
+        self.changes.iter().map(|(_, token)| token)
     }
 
     pub(crate) fn page(&self, after: Option<Fingerprint>) -> Vec<Arc<Token>> {
@@ -207,12 +213,7 @@ impl Tokens {
         if lists.map(BTreeSet::len).sum::<usize>() <= MAX_CARRIED_ACCOUNTS {
             return revoked.cloned().collect();
         }
-        let bare = |Token { fingerprint, grant, .. }: &Token| Token {
-            fingerprint: *fingerprint,
-            grant: Grant { scopes: grant.scopes.clone(), ..Grant::unlimited(&grant.name) },
-            revoked: true,
-        };
-        revoked.map(|token| bare(token).into()).collect()
+        revoked.map(|token| token.bare().into()).collect()
     }
 
     /// Queues a node's request for the tokens. A removed node is ignored until gossip shows that it has returned to
@@ -243,30 +244,24 @@ impl Tokens {
         }
     }
 
+    /// Why a caller's change of this token cannot be made, if so.
+    pub(crate) fn refusal(&self, token: &Token) -> Option<Answer> {
+        let is_full = self.known.len() >= MAX_TOKENS && !self.known.contains_key(&token.fingerprint);
+        let too_many =
+            || Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"));
+        token.grant.validate().err().map(|problem| Answer::Invalid(problem.into())).or(is_full.then(too_many))
+    }
+
     /// Creates or revokes a token, and answers once that is synced. The answer lists the nodes if they may be news.
-    pub(crate) fn put(&mut self, caller: Caller, token: Arc<Token>, is_news: bool, hints: &Hints, env: &mut Env) {
-        let refusal = match (token.grant.validate(), &caller) {
-            (Err(problem), _) => Answer::Invalid(problem.into()),
-            // An earlier version could not read it. This node may only be late to hear of the upgrade.
-            _ if token.grant.conceals_balances() && env.format < wire::Format::V6 => {
-                Answer::Retry(wire::Unavailable::NoOwner)
-            }
-            (_, Caller::Node(..) | Caller::Overlay(..) | Caller::Mail(_)) => {
-                Answer::Invalid("a token cannot be relayed".into())
-            }
-            _ if self.known.len() >= MAX_TOKENS && !self.known.contains_key(&token.fingerprint) => {
-                Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"))
-            }
-            (_, &Caller::Client(client, _, id)) => {
-                self.learn(token.clone(), env);
-                let answer = Answer::TokenPut(hints.nodes().iter().filter(|_| is_news).cloned().collect());
-                if token.revoked {
-                    return self.answer_once_kept(token.fingerprint, client, Response::new(id, answer), env);
-                }
-                return env.wal.after_sync(Effect::Respond(client, vec![Response::new(id, answer)]));
-            }
-        };
-        env.output.answer(caller, refusal);
+    /// Unless the change `is_confirmed`, which none is in format 5, a revocation's answer also waits for the fence.
+    pub(crate) fn put(&mut self, put: TokenPut, is_confirmed: bool, hints: &Hints, env: &mut Env) {
+        self.learn(put.token.clone(), env);
+        let nodes = hints.nodes().iter().filter(|_| put.has_news).cloned().collect();
+        let response = Response::new(put.request, Answer::TokenPut(nodes));
+        match put.token.revoked && !is_confirmed {
+            true => self.answer_once_kept(put.token.fingerprint, put.client, response, env),
+            false => env.wal.after_sync(Effect::Respond(put.client, vec![response])),
+        }
     }
 
     /// Lists the archive's revocations, and after that writes any new ones there. A restore from an earlier backup finds
@@ -302,7 +297,7 @@ impl Tokens {
 
 #[cfg(test)]
 mod tests {
-    use wire::{AdminOp, Format, NodesDigest, Op, Request};
+    use wire::{AdminOp, Format, Grant, NodesDigest, Op, Request};
 
     use super::*;
     use crate::{ClientId, Config, Event, Limits, LogWrite, Node, Now, Recovery, testing};
@@ -475,13 +470,24 @@ mod tests {
         assert!(tokens.is_revoked(decoy.fingerprint.into()));
     }
 
-    /// One turn, whose write is then synced to `disk`.
+    /// One turn, whose write is then synced to `disk`. The fence and the other nodes confirm any revocation.
     fn turn(node: &mut Node, disk: &mut Recovery) -> Vec<Effect> {
         let effects = Vec::from_iter(node.turn(Now::default()));
         for effect in &effects {
             if let Effect::Archive(_, ArchiveTask::KeepAtFence(revoked)) = effect {
                 let kept = crate::ArchiveResult::KeptAtFence(Some(revoked.iter().copied().collect()));
                 node.handle(Now::default(), Event::Archive(kept));
+            }
+            if let Effect::Send(to, packet) = effect {
+                let confirm = |message: &PeerMessage| match message {
+                    PeerMessage::Request(Request { id, op: Op::Peer(wire::PeerOp::ConfirmRevocation(_)), .. }) => {
+                        Some(PeerMessage::Response(Response::new(*id, Answer::Done)))
+                    }
+                    _ => None,
+                };
+                for answer in packet.messages.iter().filter_map(confirm) {
+                    node.handle(Now::default(), Event::Packet(to.clone(), testing::packet(vec![answer])));
+                }
             }
             if let Effect::Log(write) = effect {
                 disk.replay(&write.bytes).unwrap();

@@ -1,4 +1,4 @@
-//! The timeouts of enrolment and of token checks.
+//! The timeouts of enrolment, of token checks and of confirmations.
 
 use std::time::Duration;
 
@@ -15,6 +15,16 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The caller is then told to try again.
 pub(super) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// A check that has only a bare majority by this time asks the fence too. A busy shard has committed by then, so that the loss of a zone
+/// does not send every node there.
+pub(super) const LAST_VOTER_TIMEOUT: Duration = Duration::from_millis(100);
+/// By this time it takes the fence to be away. Each of its requests should take well under 0.1 s.
+pub(super) const LISTING_TIMEOUT: Duration = Duration::from_millis(400);
+/// A node that has callers begins a check this often, so that it can tell them the routes.
+pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The least time between two rounds in which the shards that have yet to log a revocation are asked to.
+pub(super) const CONFIRMATION_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The pause after an attempt to keep revocations at the fence has failed.
 pub(super) const FENCE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How long the answer to a revocation waits for the fence. The caller is then told to try again.
@@ -25,6 +35,10 @@ const _: () = {
     assert!(ENROLMENT_INTERVAL[0].as_millis() <= ENROLMENT_INTERVAL[1].as_millis());
     // Other shards are asked only in the second half of a request's wait, which must hold a round.
     assert!(CHECK_INTERVAL.as_millis() < CHECK_TIMEOUT.as_millis() / 2);
+    // A majority is enough before the request is given up.
+    assert!(LISTING_TIMEOUT.as_millis() < CHECK_TIMEOUT.as_millis());
+    // One slow renewal does not stop redirects.
+    assert!(RENEWAL_INTERVAL.as_millis() + RPC_TIMEOUT.as_millis() < wire::ROUTES_CHECK_LIFETIME.as_millis());
     // A call to a voter stays open for as long as its request waits.
     assert!(CHECK_TIMEOUT.as_millis() + CHECK_INTERVAL.as_millis() <= RPC_TIMEOUT.as_millis());
 };

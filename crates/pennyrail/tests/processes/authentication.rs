@@ -83,7 +83,7 @@ fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -
     let status = || bench.cluster.nodes[0].remote().status().unwrap();
     let policy = Policy { split_above: Some(mark), ..status().policy };
     let version = bench.runtime.block_on(bench.client.policy_version()).unwrap();
-    let op = Op::Admin(AdminOp::EditPolicyIf(Box::new(policy.into()), Vec::new(), Some(version)));
+    let op = Op::Admin(AdminOp::EditPolicyIf(Box::new(policy.into()), Vec::new(), version));
     let request = PeerMessage::Request(Request::new(1, false, op));
     let packet = crate::links::packet(status().cluster_config.map(|cluster_config| cluster_config.cluster), request);
     let mut bytes = Vec::new();

@@ -765,23 +765,32 @@ fn cut_off_the_idle_node() -> (Bench, usize) {
     (bench, idle)
 }
 
-/// A client that has yet to hear of any other node.
-fn client_of(bench: &Bench, node: usize) -> Client {
-    let _inside = bench.runtime.enter();
-    Client::new(vec![bench.cluster.nodes[node].addr.clone()], bench.cluster.admin.clone()).with_timeout(TEST_TIMEOUT)
+/// A node that is cut off tells only the nodes' secret where the others are, so a token needs a second seed.
+fn clients_of_the_cut_off(bench: &Bench, node: usize) -> [Client; 2] {
+    let (_inside, addr) = (bench.runtime.enter(), |node: usize| bench.cluster.nodes[node % 4].addr.clone());
+    let callers =
+        [(vec![addr(node)], bench.nodes_secret()), (vec![addr(node), addr(node + 1)], bench.cluster.admin.clone())];
+    callers.map(|(seeds, credentials)| {
+        let client = Client::new(seeds, credentials).with_timeout(TEST_TIMEOUT);
+        // A client turns first to the node that it heard last.
+        _ = bench.runtime.block_on(client.with_timeout(Duration::from_secs(1)).status(Some(addr(node))));
+        client
+    })
 }
 
 #[test]
 #[ignore = "long"]
 fn an_audit_passes_over_a_node_that_is_cut_off() {
     let (bench, idle) = cut_off_the_idle_node();
-    bench.runtime.block_on(client_of(&bench, idle).audit()).unwrap();
+    clients_of_the_cut_off(&bench, idle).iter().for_each(|it| _ = bench.runtime.block_on(it.audit()).unwrap());
 }
 
 #[test]
 fn a_backup_passes_over_a_node_that_is_cut_off() {
     let (bench, idle) = cut_off_the_idle_node();
-    bench.runtime.block_on(client_of(&bench, idle).backup(|_, _| {})).unwrap();
+    clients_of_the_cut_off(&bench, idle)
+        .iter()
+        .for_each(|it| _ = bench.runtime.block_on(it.backup(|_, _| {})).unwrap());
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{thread, time::Duration};
 
 use ledger::AccountId;
 use serde_json::Value;
-use wire::{AdminOp, Answer, Intent, Op, Policy};
+use wire::{AdminOp, Answer, Op};
 
 use crate::harness::{Bench, currency, eventually, wallet};
 
@@ -38,24 +38,10 @@ fn an_http_order_or_refill_without_a_version_changes_nothing_and_is_told_where_t
 fn a_binary_order_without_a_version_is_refused() {
     let bench = Bench::start(1);
     let (node, before) = (&bench.cluster.nodes[0].addr, min_nodes(&bench));
-    let policy = Policy { min_nodes: 7, ..Policy::default() };
-    let edit = Box::new(wire::PolicyEdit::from(policy));
-    let mut orders = vec![
-        Op::Admin(AdminOp::SetPolicy(policy.into())),
-        Op::Admin(AdminOp::EditPolicy(edit.clone())),
-        Op::Admin(AdminOp::EditPolicyIf(edit, Vec::new(), None)),
-    ];
-    for intent in [Intent::Serve, Intent::Drain, Intent::Released, Intent::Removed] {
-        orders.extend([
-            Op::Admin(AdminOp::Assign(node.clone(), intent)),
-            Op::Admin(AdminOp::AssignIf(node.clone(), intent, None)),
-        ]);
-    }
-    for order in orders {
-        let send = || server::local::ask(node, &bench.cluster.admin, order.clone()).ok();
-        let answer = eventually(|| send().filter(|answer| !matches!(answer, Answer::Retry(_))));
-        assert!(matches!(&answer, Answer::Invalid(why) if why.contains("name a version")), "{order:?} got {answer:?}");
-    }
+    // `wire` has a test that each order without a version is read as this.
+    let send = || server::local::ask(node, &bench.cluster.admin, Op::Admin(AdminOp::Retired)).ok();
+    let answer = eventually(|| send().filter(|answer| !matches!(answer, Answer::Retry(_))));
+    assert!(matches!(&answer, Answer::Invalid(why) if why.contains("too old")), "{answer:?}");
     assert_eq!(min_nodes(&bench), before);
 }
 

@@ -779,6 +779,7 @@ fn a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_not
         let seen = nodes.with_rosters(replicas.iter().map(|it| (it.marker, &it.roster)));
         let earlier = wire::Roster { version: replicas[0].roster.version - 1, ..replicas[0].roster.clone() };
         let outdated = nodes.with_rosters([(replicas[0].marker, &earlier)].into_iter());
+        let outdated = outdated.with_terms(replicas.iter().map(|it| it.term));
         let [same_term, earlier_term] = [0, 1].map(|age| seen.with_terms(replicas.iter().map(|it| it.term - age)));
         let mut decoy = revocation(true);
         decoy.fingerprint.0[31] ^= 1;
@@ -788,13 +789,13 @@ fn a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_not
         revoke_without(&bench, 0, id, &[]);
         let own = revocation(true);
         let puts = [
-            (&own, seen),
+            (&own, nodes),
             (&own, same_term),
             (&own, earlier_term),
             (&own, outdated),
-            (&own, nodes),
-            (&decoy, seen),
-            (&revocation(false), seen),
+            (&own, NodesDigest::default()),
+            (&decoy, nodes),
+            (&revocation(false), nodes),
         ]
         .map(|(token, digest)| Op::Admin(AdminOp::PutTokenAt(node.clone(), token.clone().into(), digest)));
         puts.into_iter().chain([Op::Admin(AdminOp::Status)]).map(call).collect::<Option<Vec<_>>>()
@@ -805,8 +806,7 @@ fn a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_not
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "was told the routes")]
-fn known_bug_18_a_node_that_is_cut_off_tells_a_revoked_token_no_routes() {
+fn a_node_that_is_cut_off_tells_a_revoked_token_no_routes() {
     let (bench, node, stolen) = revoke_behind_a_removed_node();
     let answer = eventually(|| ask(&bench.cluster.nodes[node].addr, &stolen, Op::Data(DataOp::Routes)).ok());
     assert!(!matches!(answer, Answer::Routes(_)), "a revoked token was told the routes");

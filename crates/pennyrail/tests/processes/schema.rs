@@ -27,6 +27,7 @@ pub fn schema() -> BTreeSet<String> {
         wire::{Intent, Condition, Origin, Role, Stage, Scope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
         wire::{SalvageStep, SalvageAnswer},
         wire::{Incomplete, RebuildProgress},
+        wire::{StandingOrder, Subject},
         wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest}
     );
     // An extensible record has a line for each field, so that a new field changes no line.
@@ -45,7 +46,7 @@ pub fn schema() -> BTreeSet<String> {
             }
         )*};
     }
-    trace_fields!(ledger::Manner, ledger::Told);
+    trace_fields!(wire::Choices, ledger::Manner, ledger::Told);
     trace_fields!(ledger::Reading, ledger::Timekeeper, ledger::Anchor, ledger::Timeline);
     let text = |name: String, shape: serde_json::Value| format!("{name} {shape}").replace('"', "");
     let lines = |(name, shape)| match shape {

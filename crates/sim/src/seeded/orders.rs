@@ -27,16 +27,21 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
 
     // Faults go on after the last edit, since only the loss of a field's last edit can be seen.
     let length = Duration::from_secs(rng.random_range(8..=16));
-    let (due, until) = (world.now(), world.now() + length.mul_f64(rng.random_range(0.2..0.9)));
-    let mut operators = Operators { rng: SmallRng::from_rng(rng), due, until, no_gossip: None };
+    let editing = length.mul_f64(rng.random_range(0.2..0.9));
+    let mut operators = Operators::new(&world, editing, SmallRng::from_rng(rng));
     let make = if rng.random() { Nemesis::of_elections } else { Nemesis::new };
     let mut foes = (make(&world, SmallRng::from_rng(rng)), &mut operators);
     contend(&mut world, &mut load, &mut foes, length)?;
     world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }])?;
-    world.run_for(SPREAD_WITHIN)?;
-    check_field(&world, |edit| edit.split_above)?;
-    check_field(&world, |edit| edit.merge_after)?;
+    judge_policy(&mut world)?;
     conclude(&mut world)
+}
+
+/// Call it once every fault has been healed.
+pub(super) fn judge_policy(world: &mut World) -> Result<(), Failure> {
+    world.run_for(SPREAD_WITHIN)?;
+    check_field(world, |edit| edit.split_above)?;
+    check_field(world, |edit| edit.merge_after)
 }
 
 fn check_field<T: PartialEq>(world: &World, field: fn(&PolicyEdit) -> Option<T>) -> Result<(), Failure> {
@@ -54,12 +59,19 @@ fn check_field<T: PartialEq>(world: &World, field: fn(&PolicyEdit) -> Option<T>)
     Ok(())
 }
 
-struct Operators {
+pub(super) struct Operators {
     rng: SmallRng,
     due: Duration,
     /// From then on they leave `split_above` alone. An edit of the other field would spread a policy that had lost it.
     until: Duration,
     no_gossip: Option<FaultId>,
+}
+
+impl Operators {
+    /// They edit `split_above` for so long.
+    pub fn new(world: &World, editing: Duration, rng: SmallRng) -> Operators {
+        Operators { rng, due: world.now(), until: world.now() + editing, no_gossip: None }
+    }
 }
 
 impl Adversary for Operators {

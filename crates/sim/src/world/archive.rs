@@ -219,10 +219,10 @@ impl World {
                 }
                 ArchiveResult::ManifestWritten(result.map(|()| true))
             }
-            // The simulated nodes have no credentials, so there is no token to keep.
             ArchiveTask::KeepAtFence(revoked) => {
-                ArchiveResult::KeptAtFence(result.ok().map(|()| revoked.into_iter().collect()))
+                ArchiveResult::KeptAtFence(result.ok().map(|()| self.keep_at_fence(revoked)))
             }
+            // Only the fence has them.
             ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(result.map(|()| Default::default())),
             ArchiveTask::FindBackup(until) => {
                 let newest = self.backups.manifests.range(..=BackupName(until)).next_back();

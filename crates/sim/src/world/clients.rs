@@ -8,6 +8,8 @@ use ledger::{
     Account, AccountId, Currency, Entry, Instruction, MAX_OPENERS, Outcome, Period, Query, Record, Rejection, Total,
 };
 
+use wire::TokenId;
+
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
 
@@ -19,6 +21,7 @@ const OPERATOR_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Call {
     pub client: usize,
     pub ask: Ask,
+    pub token: TokenId,
     pub start: Duration,
     /// Whether it is a transfer whose key was dated in the true future. It is sent again when that date comes.
     pub is_early: bool,
@@ -89,11 +92,29 @@ impl World {
     }
 
     pub(crate) fn ask_within(&mut self, client: usize, ask: Ask, timeout: Duration) -> Result<usize, Failure> {
+        self.ask_as(TokenId::NONE, client, ask, timeout)
+    }
+
+    pub(super) fn ask_as(
+        &mut self,
+        token: TokenId,
+        client: usize,
+        ask: Ask,
+        timeout: Duration,
+    ) -> Result<usize, Failure> {
         let (call, is_early, deadline) = (self.calls.len(), self.is_early(&ask), self.now + timeout);
         self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
-        self.calls.push(Call { client, ask: ask.clone(), start: self.now, is_early, reply: None, settled: None });
+        self.calls.push(Call {
+            client,
+            ask: ask.clone(),
+            token,
+            start: self.now,
+            is_early,
+            reply: None,
+            settled: None,
+        });
         self.open_calls += 1;
-        self.clients[client].start(self.now, ask, deadline, call);
+        self.clients[client].start_for(token, self.now, ask, deadline, call);
         self.drain_client(client)?;
         Ok(call)
     }
@@ -110,6 +131,10 @@ impl World {
 
     pub fn calls(&self) -> &[Call] {
         &self.calls
+    }
+
+    pub fn client(&self, client: usize) -> &Client {
+        &self.clients[client]
     }
 
     pub fn open_calls(&self) -> usize {
@@ -191,6 +216,7 @@ impl World {
             self.count_terms(instruction.transfer, &instruction.terms, paid);
         }
         let path = match reply {
+            _ if self.calls[call].token != TokenId::NONE => return Ok(()),
             Reply::Paid(Ok(Commit { replayed: true, .. })) => Path::Replayed,
             Reply::Paid(Ok(_)) if self.calls[call].is_early => Path::EarlyKeyCommitted,
             Reply::Paid(Ok(_)) if self.calls[call].ask.payment().is_some_and(|(_, terms, _)| terms.hold.is_some()) => {
@@ -291,7 +317,8 @@ impl World {
 
     pub(crate) fn history_of(&self, calls: &[Call]) -> History {
         let mut history = History::default();
-        for call in calls {
+        // The others move no money, and may never be answered.
+        for call in calls.iter().filter(|call| call.token == TokenId::NONE) {
             let (start, reply) = (call.start.into(), call.reply.as_ref().map(|(at, reply)| ((*at).into(), reply)));
             match call.ask {
                 _ if let Some((transfer, terms, wait)) = call.ask.payment() => {

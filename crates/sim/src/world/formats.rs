@@ -1,7 +1,7 @@
 //! Checks that nothing is sent that an earlier version could not read. Every simulated version is this code, and could.
 
 use ledger::{Command, Timestamp};
-use wire::{Format, Formats, Packet, PeerMessage};
+use wire::{Answer, Format, Formats, Op, Packet, PeerMessage, PeerOp, Request, Response};
 
 use crate::Failure;
 
@@ -10,8 +10,14 @@ const FIRST_NEW_COMMAND: u32 = 28;
 
 /// The oldest format in service that has a message, and all that it carries.
 fn since(message: &PeerMessage) -> Format {
-    if matches!(message, PeerMessage::ThisReading(..)) {
-        return Format::V6;
+    match message {
+        PeerMessage::ThisReading(..)
+        | PeerMessage::Settings(_)
+        | PeerMessage::Request(Request {
+            op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_)), ..
+        })
+        | PeerMessage::Response(Response { answer: Answer::Logged(_), .. }) => return Format::V6,
+        _ => {}
     }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
     let commands = entries.filter(|entry| !entry.changes_roster && !entry.data.is_empty()).flat_map(|entry| {

@@ -45,6 +45,8 @@ pub struct Invariants {
     rebuilt: BTreeSet<GroupId>,
     /// Whether every disk has been put back. Logs may then differ, and only the archive bounds what the nodes may do.
     pub are_void: bool,
+    /// Whether a voter has been reverted with its memory, and so may vote twice in a term. Only one winner can commit.
+    pub are_votes_forgotten: bool,
 }
 
 impl Invariants {
@@ -79,7 +81,7 @@ impl Invariants {
     }
 
     pub fn observe_leader(&mut self, group: GroupId, term: u64, node: usize) -> Result<(), Failure> {
-        if *self.leaders.entry((group, term)).or_insert(node) != node && !self.are_void {
+        if *self.leaders.entry((group, term)).or_insert(node) != node && !self.are_void && !self.are_votes_forgotten {
             return Err(Failure::TwoLeaders { group, term });
         }
         if let Some(known) = self.groups.get_mut(&group) {
@@ -94,7 +96,7 @@ impl Invariants {
         let Victory { group, term, is_alone, is_withheld } = victory;
         self.rebuilt.extend(is_alone.then_some(group));
         let has_rival = |runs: &mut FxHashMap<_, _>| *runs.entry((group, term)).or_insert(run) != run;
-        let is_second = !self.rebuilt.contains(&group) && has_rival(&mut self.winners)
+        let is_second = !self.rebuilt.contains(&group) && !self.are_votes_forgotten && has_rival(&mut self.winners)
             || !is_withheld && has_rival(&mut self.office_holders);
         if is_second && !self.are_void {
             return Err(Failure::TwoLeaders { group, term });

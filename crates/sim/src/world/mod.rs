@@ -24,6 +24,7 @@ mod restore;
 mod salvage;
 mod slow_store;
 mod sockets;
+mod tokens;
 mod traffic;
 mod trust;
 mod unsynced;
@@ -134,6 +135,8 @@ pub struct World {
     cluster: ClusterId,
     archive: archive::Files,
     marks: BTreeSet<ArchiveMark>,
+    /// Those at the fence. None unless the nodes have credentials.
+    revocations: Option<BTreeSet<wire::Fingerprint>>,
     /// None once they are [discarded](World::discard_log_marks).
     log_marks: Option<BTreeMap<ledger::GroupId, wire::LogMark>>,
     /// The groups whose newest log mark cannot be decoded.
@@ -217,6 +220,7 @@ impl World {
             cluster: ClusterId(seed),
             archive: archive::Files::new(),
             marks: BTreeSet::new(),
+            revocations: None,
             log_marks: Some(BTreeMap::new()),
             damaged_log_marks: Vec::new(),
             backups: archive::Backups::default(),
@@ -484,7 +488,13 @@ impl World {
             }
             (Party::Client(client), Party::Node(node), Message::Request(request)) => {
                 let has_secret = matches!(request.op, wire::Op::Admin(wire::AdminOp::Salvage(_)));
-                let token = if has_secret { TokenId::NONE } else { TokenId(client as u32 % TOKENS + 1) };
+                let token = match request.token {
+                    TokenId::NONE if has_secret => TokenId::NONE,
+                    TokenId::NONE if self.revocations.is_some() => World::token(0, false).fingerprint.into(),
+                    TokenId::NONE => TokenId(client as u32 % TOKENS + 1),
+                    named if self.lets_in(node, named) => named,
+                    _ => return Ok(()),
+                };
                 let request = Request { token, ..request };
                 if self.shape.capacity.frame_cost.is_zero() {
                     self.hosts[node].tell(self.now, Event::Requests(ClientId(client as u64), vec![request]));

@@ -36,6 +36,7 @@ mod narrow_links;
 mod notices;
 mod one_wrong_clock;
 mod openings;
+mod orders;
 mod placement;
 mod quiet_nodes;
 mod readers;

@@ -33,8 +33,12 @@ impl Cluster {
 
     /// Makes its shards as `up` and `drill` do: it splits all of the widest at once, round after round.
     pub fn of(shape: Shape, shards: usize, seed: u64) -> Cluster {
+        Cluster::of_build(wire::Formats::OF_THIS_BUILD, shape, shards, seed)
+    }
+
+    pub fn of_build(formats: wire::Formats, shape: Shape, shards: usize, seed: u64) -> Cluster {
         let mut cluster = Cluster {
-            world: World::new(shape, seed, 0).unwrap(),
+            world: World::of_build(formats, shape, seed, 0).unwrap(),
             pairs: Vec::new(),
             payments: 0,
             rng: SmallRng::seed_from_u64(seed),

@@ -8,7 +8,7 @@ use sim::{
     Damage, Fault, Parties, Party, Shape, World,
     seeded::{self, Faults},
 };
-use wire::Roster;
+use wire::{Formats, Roster};
 
 use crate::placement::{Cluster, shape};
 
@@ -210,10 +210,12 @@ fn a_voter_that_is_lost_while_its_shard_grows_is_replaced_by_the_learner_that_is
     }
 }
 
-/// The first shard's leader takes the order, and is cut off with the second shard, which obeys it.
+/// The first shard's leader takes the order, and is cut off with the second shard, which obeys it. From format 6 on, no
+/// shard hears of an order before it is committed.
 #[test]
 fn a_shard_that_has_shrunk_for_an_order_that_is_then_outbid_still_counts_as_formed() {
-    let mut cluster = Cluster::of(Shape { replicas: 5, clients: 2, ..shape(10) }, 2, 1).with_accounts();
+    let older = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
+    let mut cluster = Cluster::of_build(older, Shape { replicas: 5, clients: 2, ..shape(10) }, 2, 1).with_accounts();
     let mut shards = crate::fixtures::crowd::shards(&cluster.world);
     shards.sort();
     let (first, second) = (&shards[0].1, &shards[1].1);

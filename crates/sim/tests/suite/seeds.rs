@@ -176,6 +176,15 @@ fn shards_are_rebuilt_from_their_survivors_with_nothing_lost() {
 }
 
 #[test]
+#[ignore = "long"]
+fn what_was_confirmed_outlasts_a_reverted_machine_or_zone() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults reverts";
+        seeded::run(Faults::Reverts, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../failed-seeds.txt").lines().map(|line| line.split('#').next().unwrap_or_default());
     let seeds: Vec<u64> = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")).collect();

@@ -7,7 +7,7 @@ use client::{Ask, Reply};
 use ledger::{Key, Prefix};
 use rand::{SeedableRng, rngs::SmallRng};
 use sim::{Damage, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Fingerprint, Formats, Grant, Intent, NodesDigest, PolicyEdit, ReplicaStatus, Role, Token};
+use wire::{Fingerprint, Format, Formats, Grant, Intent, NodesDigest, PolicyEdit, ReplicaStatus, Role, Token};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -63,7 +63,9 @@ fn confirm_at_two(world: &mut World) -> [usize; 3] {
     confirm(world, order());
     // The leader goes on asking the third voter for a second.
     world.run_for(1100 * MS).and_then(|()| world.heal(cut)).and_then(|()| world.run_for(100 * MS)).unwrap();
-    assert_eq!(world.nodes().filter(|&node| has_order(world, node)).count(), 2);
+    // From format 6 on, the log brings it to the third voter.
+    let holders = if world.status(leader).unwrap().format < Format::V6 { 2 } else { 3 };
+    assert_eq!(world.nodes().filter(|&node| has_order(world, node)).count(), holders);
     [leader, voter, other]
 }
 

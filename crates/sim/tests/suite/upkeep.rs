@@ -409,20 +409,28 @@ fn stall_at_its_edit(world: &mut World, nodes: &[usize], edit: PolicyEdit) -> Fa
     }
 }
 
-/// A leader's edit is held up until its successor has made another. It arrives just before that one, or just after.
+/// At each moment of an edit, what its leader sends is held up. It arrives at each moment of the successor's edit, or after it.
 #[test]
 fn the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone() {
-    depose_an_editor(trio);
+    for seed in 0..24 * 24 {
+        let (mut world, leader) = trio(seed % 20);
+        world.ask(0, Ask::EditPolicy(Box::new(split_above()))).unwrap();
+        world.run_for(MS / 2 * (seed % 24) as u32).unwrap();
+        let old = world.inject(Fault::Stall { from: Parties::node(leader), to: Parties::NODES }).unwrap();
+        let mute = Fault::Cut { from: Party::Client(0).into(), to: Parties::NODES, both_ways: false };
+        let mute = world.inject(mute).and_then(|mute| world.run_for(SECOND).map(|()| mute)).unwrap();
+        world.ask(1, Ask::EditPolicy(Box::new(min_nodes()))).unwrap();
+        world.run_for(MS * (seed / 24).pow(2) as u32).unwrap();
+        [old, mute].into_iter().for_each(|fault| world.heal(fault).and_then(|()| world.run_for(10 * MS)).unwrap());
+        assert_both_edits_took_effect(&mut world, seed);
+    }
 }
 
+/// A leader's edit is held up until its successor has made another. It arrives just before that one, or just after.
 #[test]
 fn the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone_before_the_upgrade() {
-    depose_an_editor(trio_before_the_upgrade);
-}
-
-fn depose_an_editor(trio: fn(u64) -> (World, usize)) {
     for seed in 0..20 {
-        let (mut world, leader) = trio(seed);
+        let (mut world, leader) = trio_before_the_upgrade(seed);
         world.ask(0, Ask::EditPolicy(Box::new(split_above()))).unwrap();
         let old = stall_at_its_edit(&mut world, &[leader], split_above());
         // The first caller cannot ask again, so the successor learns nothing of its edit.
@@ -629,7 +637,11 @@ fn a_release_that_crosses_a_drain_does_not_stall_it_before_the_upgrade() {
 
 /// Gives four nodes with three clients, their leader, and the spare.
 fn cluster_with_one_spare(seed: u64) -> (World, usize, usize) {
-    let mut world = World::new(Shape { clients: 3, ..Shape::plain(4) }, seed, 0).unwrap();
+    cluster_with_one_spare_in(Formats::OF_THIS_BUILD, seed)
+}
+
+fn cluster_with_one_spare_in(formats: Formats, seed: u64) -> (World, usize, usize) {
+    let mut world = World::of_build(formats, Shape { clients: 3, ..Shape::plain(4) }, seed, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     let (_, leader) = world.groups().values().find_map(|group| group.leader).unwrap();
     let spare = world.nodes().find(|node| world.replicas(*node).is_empty()).unwrap();
@@ -722,9 +734,16 @@ fn a_deposed_leaders_release_stalls_no_drain_though_it_is_repeated_while_its_nod
 }
 
 fn assert_a_deposed_leaders_release_stalls_no_drain(is_repeated: bool) {
+    let older = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
+    assert!(count_releases_that_cross_a_drain(older, is_repeated) > 0, "the race was not met");
+    let crossings = count_releases_that_cross_a_drain(Formats::OF_THIS_BUILD, is_repeated);
+    assert_eq!(crossings, 0, "a leader took up a release that was never committed");
+}
+
+fn count_releases_that_cross_a_drain(formats: Formats, is_repeated: bool) -> usize {
     let mut crossings = 0;
     for step in 0..32 {
-        let (mut world, leader, spare) = cluster_with_one_spare(0);
+        let (mut world, leader, spare) = cluster_with_one_spare_in(formats, 0);
         let voter = world.nodes().find(|node| ![leader, spare].contains(node)).unwrap();
         world.ask(0, Ask::Assign(Party::Node(spare).addr(), Intent::Released)).unwrap();
         world.run_for(MS / 4 * step).unwrap();
@@ -750,7 +769,7 @@ fn assert_a_deposed_leaders_release_stalls_no_drain(is_repeated: bool) {
             assert!(world.replicas(voter).is_empty(), "step {step}: a confirmed drain cannot finish");
         }
     }
-    assert!(crossings > 0, "the race was not met");
+    crossings
 }
 
 /// The second arrives during the first one's first round, while the version that both name is still the latest.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use types::{Handoff, Key, Prefix};
 
-use crate::{Addr, Fingerprint, Format, Intent, NodesDigest, Policy, PolicyDigest, PolicyEdit, Token, Trust};
+use crate::{Addr, Fingerprint, Format, Intent, NodesDigest, PolicyDigest, PolicyEdit, Token, Trust};
 
 /// What operators and their tools ask about the cluster itself. Each variant names its answer.
 #[derive(Clone, Debug, PartialEq, strum::IntoStaticStr)]
@@ -43,15 +43,16 @@ pub enum AdminOp {
     Merge(Prefix),
     /// `Done` or `Conflict`, for this version of the node's record, and otherwise like `EditPolicyIf`. A release goes to the
     /// node that is to be released. Any other node can only have it confirmed again.
-    AssignIf(Addr, Intent, Option<u64>),
+    AssignIf(Addr, Intent, u64),
     /// `OtherVersion`, with the version of that record as this node knows it. It goes before an `AssignIf` with this intent.
     ProbeAssign(Addr, Intent),
     /// `OtherVersion`, with the version of that node's record at the leader of the first key.
     NodeVersion(Addr),
-    /// `Done`, once it is on two disks at least, with those of most voters of the first key's shard, whose leader takes it.
-    /// `Conflict` if the policy is none of these; with none, it may be any. `OtherVersion` if the policy does not have
-    /// this version, and `Invalid` if it names none.
-    EditPolicyIf(Box<PolicyEdit>, Vec<PolicyDigest>, Option<u64>),
+    /// `Policy`, with every change that was confirmed before the request arrived. Since [`Format::V6`].
+    Policy,
+    /// `Done`, once it is in the log of the first key's shard, whose leader takes it. `Conflict` if the policy is none of these;
+    /// with none, it may be any. `OtherVersion` if the policy does not have this version.
+    EditPolicyIf(Box<PolicyEdit>, Vec<PolicyDigest>, u64),
     /// `EditPolicyIf` of any policy with this version, which also sets the number of replicas. `Conflict` if the cluster cannot have
     /// so many. Since [`Format::V4`].
     SetReplicasIf(Box<PolicyEdit>, u8, u64),
@@ -65,8 +66,9 @@ pub enum AdminOp {
     TokensAfter(Option<Fingerprint>),
     /// `Tokens`: one with this id, or none. Only the node at this address answers it.
     TokenAt(Addr, u64),
-    /// `TokenPut`, once the node at this address has the token or its revocation on disk. Or `Conflict`, if there are too many.
-    /// The digest is of the nodes that the caller will ask in any case. A token that revokes itself makes it
+    /// `TokenPut`, once the node at this address has the token or its revocation on disk, and from format 6 on once that is confirmed.
+    /// Or `Conflict`, if there are too many.
+    /// The digest is of the nodes that the caller will ask in any case. In format 5 a token that revokes itself makes it
     /// [with the rosters](NodesDigest::with_rosters) and [the terms](NodesDigest::with_terms) that it has read at this node.
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
 
@@ -81,20 +83,8 @@ pub enum AdminOp {
     /// Since [`Format::V6`].
     Rebuild(crate::ReplicaId),
 
-    /// `Invalid`, since it names no version.
-    Assign(Addr, Intent),
-    /// `Invalid`, since it names no version.
-    SetPolicy(Box<Policy>),
-    /// `Invalid`, since it names no version.
-    EditPolicy(Box<PolicyEdit>),
-    /// `Invalid`, since it names no lost disk.
-    Trust(Prefix),
-    /// `Invalid`, since it names no lost disk.
-    TrustBrokenLogs(Prefix),
-    /// `Invalid`. See `TokensAfter`.
-    Tokens,
-    /// `Invalid`. See `PutTokenAt`.
-    PutToken(Arc<Token>, NodesDigest),
+    /// `Invalid`. It stands for every row that no supported program sends.
+    Retired,
 }
 
 impl AdminOp {
@@ -107,15 +97,14 @@ impl AdminOp {
             Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
-            AssignIf(..) | NodeVersion(_) | EditPolicyIf(..) | SetReplicasIf(..) | ProbeEdit(..) | EditPolicy(_)
+            AssignIf(..) | NodeVersion(_) | EditPolicyIf(..) | SetReplicasIf(..) | ProbeEdit(..) | Policy
             | Upgrade(_) => Some(Key(0)),
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Paused => {
                 None
             }
             Audit | Backup(_) | Salvage(_) | ProbeAssign(..) => None,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,
-            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust | Rebuild(_) => None,
-            Assign(..) | SetPolicy(_) | Tokens | PutToken(..) => None,
+            TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Rebuild(_) | Retired => None,
         }
     }
 

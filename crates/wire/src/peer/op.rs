@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use types::{AccountId, Cursors, Delivery, Handoff, Key, Parcel, Prefix, Stream};
 
-use crate::{Addr, BackupName, Boot, Condition, DiskId, NodeRecord, Policy};
+use crate::{Addr, BackupName, Boot, Condition, DiskId, NodeRecord, Policy, Token};
 
 /// What one shard asks of another.
 #[derive(Clone, Debug, PartialEq, strum::IntoStaticStr)]
@@ -30,9 +30,9 @@ pub enum PeerOp {
     Cursors { key: Key, number: u64, streams: Vec<Stream> },
     /// Asks for this node's [`NodeCapacity`].
     Capacity,
-    /// `Done`, once it is on this node's disk. If the node has a later order about the same thing, gossip of that comes first.
+    /// `Done`, once the record of this node that enrols is on the disk of the one that is asked.
     Keep(Box<Order>),
-    /// `Keep`, from the leader of the first key. It gets `Retry` from a node that does not count as that leader's voter.
+    /// `Keep`, from the leader of the first key in format 5. It gets `Retry` from a node that does not count as that leader's voter.
     /// If it is of a node's record, gossip of every node's comes before its answer.
     KeepForLeader(Box<Order>),
     /// `Copy`, from the shard that owns this key. It copies itself for the backup for as long as it is asked.
@@ -52,6 +52,11 @@ pub enum PeerOp {
     Census(Prefix),
     /// Like `Cut` with the number 0. The shard also seals nothing for a moment, unless it has just paused so. Since format 4.
     Lull(Key),
+    /// `Logged`, once the shard that owns this key has the token or its revocation in its log. Since format 6.
+    LogToken { key: Key, token: Arc<Token> },
+    /// `Done`, once every shard has logged this revocation, and it is at the fence. It goes to the leader of the first key.
+    /// Since format 6.
+    ConfirmRevocation(Arc<Token>),
 }
 
 impl PeerOp {
@@ -63,8 +68,8 @@ impl PeerOp {
             CurrenciesOf(accounts) => accounts.first().map(|account| account.key()),
             Deliver(delivery) => Some(delivery.prefix.first()),
             Load(key) | Lull(key) | Cut { key, .. } | Cursors { key, .. } | InFlight { key, .. } => Some(*key),
-            Copy { key, .. } | EndCopy { key, .. } => Some(*key),
-            Release { .. } => Some(Key(0)),
+            Copy { key, .. } | EndCopy { key, .. } | LogToken { key, .. } => Some(*key),
+            Release { .. } | ConfirmRevocation(_) => Some(Key(0)),
             Expect(_) | Import { .. } | CheckedImport { .. } => None,
             Capacity | Keep(_) | KeepForLeader(_) | Census(_) => None,
         }

@@ -127,6 +127,9 @@ pub enum PeerMessage {
     SnapshotEntries(Box<SnapshotSlice>),
     /// The sender's stopwatch. It goes with each `ThisTime`, and has the same question. Since [`Format::V6`].
     ThisReading(u64, Box<types::Reading>),
+    /// Gossip of the settings. Since [`Format::V6`].
+    #[strum(serialize = "gossip")]
+    Settings(Box<crate::Settings>),
 }
 
 /// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.
@@ -334,8 +337,21 @@ pub struct Gossip {
     pub routes: Vec<Arc<Route>>,
     /// Of streams that merges have retired.
     pub watermarks: Vec<Watermark>,
-    /// The policy, and how many times it has been set.
+    /// The [settings](crate::Settings) in format 5: the policy, after its version.
     pub policy: Option<(u64, Policy)>,
     /// Hashes of all that the sender knows, slot by slot. The answer holds the slots that differ.
     pub summary: Vec<u32>,
+}
+
+impl Gossip {
+    /// The messages that tell of these settings, and then of this gossip.
+    pub fn with_settings(self, settings: crate::Settings, format: Format) -> Vec<PeerMessage> {
+        if format < Format::V6 {
+            return vec![PeerMessage::Gossip(
+                Gossip { policy: Some((settings.version, settings.policy)), ..self }.into(),
+            )];
+        }
+        let rest = (self != Gossip::default()).then(|| PeerMessage::Gossip(self.into()));
+        [PeerMessage::Settings(settings.into())].into_iter().chain(rest).collect()
+    }
 }

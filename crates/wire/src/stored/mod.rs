@@ -7,4 +7,6 @@ pub(crate) mod log_mark;
 pub(crate) mod member;
 pub(crate) mod node_record;
 pub(crate) mod settings;
+mod settings_format5;
+pub(crate) mod standing_order;
 pub(crate) mod token;

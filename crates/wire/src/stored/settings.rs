@@ -4,13 +4,14 @@ use std::{cmp::Ordering, num::NonZeroU64, ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BackupName, ClusterId};
+use super::settings_format5;
+use crate::{BackupName, ClusterId, Format};
 
 /// Fixed when the cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterConfig {
     pub cluster: ClusterId,
-    /// Voters in each group, until an operator [chooses](PolicyVersion::replicas) another number. A status and a backup have that one.
+    /// Voters in each group, until an operator [chooses](Choices::replicas) another number. A status and a backup have that one.
     pub replicas: u8,
     /// Records are kept in buckets by this many bits of their key, so no prefix can be longer.
     pub max_depth: u8,
@@ -64,28 +65,33 @@ pub struct Policy {
     pub basis: Basis,
 }
 
-/// Rises with each change of the policy. Its upper half is the term of the leader that made the change.
-///
-/// It also holds the number of replicas, once an operator has chosen one. So that number goes wherever the policy does, in one
-/// order with it, and a [`Policy`] keeps the shape that callers of every version read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PolicyVersion(pub u64);
+/// All that an operator can change for the whole cluster while it runs. Of two, the greater is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Settings {
+    /// Rises with each change. Its upper half is the term of the leader that made the change.
+    pub version: u64,
+    pub policy: Policy,
+    pub choices: Choices,
+}
 
-impl PolicyVersion {
-    /// No term has so many changes that their count reaches this bit.
-    const HAS_REPLICAS: u64 = 1 << 31;
-    const REPLICAS: u64 = 0xf;
-
-    pub fn replicas(self) -> Option<u8> {
-        Some((self.0 & Self::REPLICAS) as u8).filter(|&count| self.0 & Self::HAS_REPLICAS != 0 && count > 0)
+types::extensible! {
+    /// The settings that are no part of a [`Policy`], which keeps the shape that callers of every version read.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+    pub struct Choices {
+        /// Voters in each group, once an operator has chosen a number.
+        pub replicas: Option<u8>,
     }
+}
 
-    /// The next version, which is `least` at least. With no `replicas`, their number stays as it is.
-    pub fn next(self, least: u64, replicas: Option<u8>) -> PolicyVersion {
-        PolicyVersion(match replicas.or(self.replicas()) {
-            Some(count) => ((self.0 | Self::REPLICAS) + 1).max(least) | Self::HAS_REPLICAS | u64::from(count),
-            None => (self.0 + 1).max(least),
-        })
+impl Settings {
+    /// The next settings, whose version is `least` at least. With no `replicas`, their number stays as it is.
+    pub fn edited(self, edit: &PolicyEdit, replicas: Option<u8>, least: u64, format: Format) -> Settings {
+        let replicas = replicas.or(self.choices.replicas);
+        let version = match replicas {
+            Some(replicas) if format < Format::V6 => settings_format5::next_version(self.version, least, replicas),
+            _ => (self.version + 1).max(least),
+        };
+        Settings { version, policy: edit.applied_to(self.policy), choices: Choices { replicas } }
     }
 }
 

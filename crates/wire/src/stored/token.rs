@@ -1,11 +1,14 @@
 //! Tokens and their grants. Nodes keep only a token's fingerprint, so no disk, packet or list gives one away.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use types::{AccountId, Amount, Marker};
 
 use crate::{Addr, Roster};
+
+/// A node tells a token where shards are for this long after it has made sure that it has missed no revocation. A revoker waits it out.
+pub const ROUTES_CHECK_LIFETIME: Duration = Duration::from_secs(2);
 
 /// What a caller shows to get in. It cannot be printed by accident.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +50,14 @@ pub struct Token {
     pub grant: Grant,
     /// The only thing about a token that ever changes, and it never changes back.
     pub revoked: bool,
+}
+
+impl Token {
+    /// With only its name and scopes, which is all that matters of a revoked one.
+    pub fn bare(&self) -> Token {
+        let grant = Grant { scopes: self.grant.scopes.clone(), ..Grant::unlimited(&self.grant.name) };
+        Token { grant, ..*self }
+    }
 }
 
 /// What a token's holder may do, and how much of it.

@@ -65,6 +65,8 @@ impl Leader {
             | PeerOp::Keep(_)
             | PeerOp::KeepForLeader(_)
             | PeerOp::Release { .. }
+            | PeerOp::LogToken { .. }
+            | PeerOp::ConfirmRevocation(_)
             | PeerOp::CurrenciesOf(_) => {
                 unreachable!("a leader was given a request that the node itself should have answered")
             }

@@ -60,11 +60,9 @@ fn need_of_admin(op: &AdminOp) -> Need {
     use AdminOp::*;
     match op {
         Status | StatusAndFacts | NodeRecords | ReceiverRoster(_) | Salvage(_) | Paused => Need::Nothing,
-        TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => Need::Nothing,
-        // These are invalid in any state.
-        Assign(..) | SetPolicy(_) | EditPolicy(_) | Tokens | PutToken(..) => Need::Nothing,
         Rebuild(_) => Need::Membership,
-        StatusOf(_) | Reach(_) | Census | Backup(_) | TokensAfter(_) | TokenAt(..) => Need::Membership,
+        TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Retired => Need::Nothing,
+        StatusOf(_) | Reach(_) | Census | Backup(_) | TokensAfter(_) | TokenAt(..) | Policy => Need::Membership,
         // A revocation should be in force by the time that a lease returns. Only its confirmation is withheld.
         PutTokenAt(..) => Need::Membership,
         Audit | Split(_) | Merge(_) | Resume(_) | Admit(_) | Upgrade(_) => Need::Lease,
@@ -80,7 +78,7 @@ fn need_of_peer(op: &PeerOp) -> Need {
         CurrencyOf(_) | CurrenciesOf(_) | Deliver(_) | Load(_) | Census(_) | Lull(_) => Need::Membership,
         Expect(_) | Import { .. } | CheckedImport { .. } => Need::Membership,
         Cut { .. } | Cursors { .. } | InFlight { .. } | Copy { .. } | EndCopy { .. } => Need::Membership,
-        Keep(_) | KeepForLeader(_) | Release { .. } => Need::Membership,
+        Keep(_) | KeepForLeader(_) | Release { .. } | LogToken { .. } | ConfirmRevocation(_) => Need::Membership,
     }
 }
 
@@ -95,9 +93,9 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
         Redirect(_) | Retry(_) | Invalid(_) | Denied(_) | Unaudited(_) => false,
         Routes(_) | Cluster(_) | StillLeads { .. } | NodeRecords(_) | Tokens(_) => false,
         Status(_) | StatusAndFacts(..) | ReceiverRoster(_) | Reached(_) | Whole(_) | Capacity(_) => false,
-        Trusted(_) | Rebuild(_) | Backup(_) | Salvage(_) => false,
+        Trusted(_) | Rebuild(_) | Backup(_) | Salvage(_) | Policy(..) => false,
         // Only nodes get these, and what they conclude passes their own gates.
-        Holds(_) | Currencies { .. } | Delivered(_) | Load { .. } => false,
+        Holds(_) | Currencies { .. } | Delivered(_) | Load { .. } | Logged(_) => false,
         Staged { .. } | Spoiled { .. } | SpoiledInPart { .. } => false,
         Cut { .. } | Copy { .. } | Cursors(_) | Backlog { .. } | InFlight(_) => false,
     }

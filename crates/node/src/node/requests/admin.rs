@@ -10,13 +10,11 @@ use wire::{
 use super::{admission::Sender, dispatch::local_owner};
 use crate::{
     Node,
-    context::{LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View, network},
+    context::{LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, TokenPut, View, network},
     env::output::Caller,
-    membership::{census, upgrade::upgrade},
+    membership::census,
+    tokens::confirmation,
 };
-
-const NEEDS_VERSION: &str =
-    "an order must name a version, and this program is too old to; upgrade it. This request changed nothing";
 
 const NEEDS_SECRET: &str = "no token can run `trust` or `rebuild`, since old folders may lack its revocation; put the nodes' \
                             secret, from `node/secret` in the credentials, in PENNYRAIL_TOKEN";
@@ -69,7 +67,7 @@ impl Node {
             AdminOp::ProbeAssign(node, _) => Answer::OtherVersion(self.record_version(&node).unwrap_or(0)),
             // A node that is not enrolled lets a release in only so that a retry can learn of its success.
             AdminOp::AssignIf(_, Intent::Released, _) if !self.is_enrolled() && !self.cx.hints.is_released => RETRY,
-            AdminOp::AssignIf(node, Intent::Released, Some(named)) if node == *own => {
+            AdminOp::AssignIf(node, Intent::Released, named) if node == *own => {
                 return self.offer.release(sender.caller, named, self.replicas.len(), network!(mut self.cx));
             }
             AdminOp::TokensAfter(_) | AdminOp::TokenAt(..) | AdminOp::PutTokenAt(..)
@@ -81,10 +79,21 @@ impl Node {
             AdminOp::TokenAt(node, _) | AdminOp::PutTokenAt(node, ..) if node != *own => RETRY,
             AdminOp::TokensAfter(after) => return self.show_in_turn(sender, View::TokensAfter(after)),
             AdminOp::TokenAt(_, id) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
-            AdminOp::PutTokenAt(_, token, nodes) => {
-                let is_news = nodes != NodesDigest::of(self.cx.hints.nodes()) && !self.is_still_as(nodes);
-                return self.tokens.put(sender.caller, token, is_news, &self.cx.hints, &mut self.cx.env);
+            // An earlier version could not read it. This node may only be late to hear of the upgrade.
+            AdminOp::PutTokenAt(_, token, _) if token.grant.conceals_balances() && self.cx.env.format < Format::V6 => {
+                RETRY
             }
+            AdminOp::PutTokenAt(_, token, _) if let Some(refusal) = self.tokens.refusal(&token) => refusal,
+            AdminOp::PutTokenAt(_, token, seen)
+                if let Caller::Client(client, callers_token, request) = sender.caller =>
+            {
+                let put = TokenPut { token, client, callers_token, request, has_news: !self.is_still_as(seen) };
+                return match self.cx.env.format < Format::V6 {
+                    true => self.tokens.put(put, false, &self.cx.hints, &mut self.cx.env),
+                    false => confirmation::begin(put, &mut self.tokens, network!(self.cx)),
+                };
+            }
+            AdminOp::PutTokenAt(..) => Answer::Invalid("a token cannot be relayed".into()),
             AdminOp::Backup(request) => {
                 Answer::Backup(self.backups.request(request, &self.cx.clock, network!(self.cx)))
             }
@@ -112,12 +121,11 @@ impl Node {
         self.cx.hints.node_records().get(node).map(|record| record.version)
     }
 
-    /// Whether the nodes and this one's replicas are as a token has seen them. The library of format 4 leaves the terms out.
+    /// Whether the nodes are those that a caller has seen. In format 5 a token that revokes itself names this node's replicas too.
     fn is_still_as(&self, seen: NodesDigest) -> bool {
-        let groups = || self.replicas.values().map(|replica| &replica.group);
-        let rosters = groups().map(|it| (it.shard.marker(), it.consensus.roster()));
-        let digest = NodesDigest::of(self.cx.hints.nodes()).with_rosters(rosters);
-        seen == digest || seen == digest.with_terms(groups().map(|it| it.consensus.term()))
+        let (nodes, groups) = (NodesDigest::of(self.cx.hints.nodes()), self.replicas.values().map(|it| &it.group));
+        let rosters = groups.clone().map(|it| (it.shard.marker(), it.consensus.roster()));
+        seen == nodes || seen == nodes.with_rosters(rosters).with_terms(groups.map(|it| it.consensus.term()))
     }
 
     /// Whether a token is revoking itself, and this node has heard of that from another first. The request then changes nothing,
@@ -154,10 +162,7 @@ impl Node {
                     Err(diversion) => self.divert(request, diversion),
                 }
             }
-            order => match local_owner(&request, Shard::serves, &self.replicas, &self.cx) {
-                Ok(_) => self.take_order(request.caller, order),
-                Err(diversion) => self.divert(request, diversion),
-            },
+            _ => self.dispatch_order(request),
         }
     }
 
@@ -166,42 +171,12 @@ impl Node {
         let cx = &mut self.cx;
         cx.calls.start_direct(cx.env.now, cx.hints.routes(), op, Target::Node(node), cx.env.now + RPC_TIMEOUT, tag);
     }
-
-    /// Takes an order at the leader of the first key. One that names a version cannot undo a later one, however late it arrives.
-    fn take_order(&mut self, caller: Caller, order: AdminOp) {
-        let policy_version = self.cx.hints.policy_version();
-        let answer = match order {
-            AdminOp::Upgrade(format) => {
-                return upgrade(caller, format, &mut self.orders, &self.replicas, network!(mut self.cx));
-            }
-            AdminOp::NodeVersion(node) => self.record_version(&node).map_or(RETRY, Answer::OtherVersion),
-            AdminOp::AssignIf(node, intent, Some(named)) => match self.record_version(&node) {
-                Some(present) if present != named => Answer::OtherVersion(present),
-                _ => return self.orders.assign(caller, &node, intent, &self.replicas, network!(mut self.cx)),
-            },
-            AdminOp::EditPolicyIf(edit, known, Some(named)) if named == policy_version => {
-                return self.orders.edit_policy(caller, (*edit, None), known, &self.replicas, network!(mut self.cx));
-            }
-            AdminOp::SetReplicasIf(edit, count, named) if named == policy_version => {
-                let edit = (*edit, Some(count));
-                return self.orders.edit_policy(caller, edit, Vec::new(), &self.replicas, network!(mut self.cx));
-            }
-            AdminOp::EditPolicyIf(..) | AdminOp::ProbeEdit(..) | AdminOp::SetReplicasIf(..) => {
-                Answer::OtherVersion(policy_version)
-            }
-            _ => unreachable!("a request that admission should have answered was dispatched"),
-        };
-        self.cx.env.output.answer(caller, answer);
-    }
 }
 
 /// Why the operation could never succeed.
 fn problem(op: &AdminOp) -> Option<&'static str> {
     match op {
-        AdminOp::Assign(..) | AdminOp::AssignIf(.., None) => Some(NEEDS_VERSION),
-        AdminOp::SetPolicy(_) | AdminOp::EditPolicy(_) | AdminOp::EditPolicyIf(.., None) => Some(NEEDS_VERSION),
-        AdminOp::Tokens | AdminOp::PutToken(..) => Some("this program is too old to manage tokens; upgrade it"),
-        AdminOp::Trust(_) | AdminOp::TrustBrokenLogs(_) => Some("this program is too old to run `trust`; upgrade it"),
+        AdminOp::Retired => Some("this program is too old for that request, which changed nothing; upgrade it"),
         AdminOp::SetReplicasIf(_, count, _) if !(1..=wire::ClusterConfig::MAX_REPLICAS).contains(count) => {
             Some("a shard can have from 1 to 9 replicas")
         }

@@ -41,7 +41,7 @@ impl Node {
 
     pub(crate) fn admit(&mut self, caller: Caller, request: Request) {
         match self.needs_token_check(request.token, &request.op) {
-            true => self.token_checks.push(caller, request, &mut self.cx.env),
+            true => self.token_checks.push(caller, request, &self.tokens, &mut self.cx.env),
             false => self.admit_checked(caller, request),
         }
     }

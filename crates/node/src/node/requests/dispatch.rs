@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// What becomes of a request that no leader on this node can take.
-pub(super) enum Diversion {
+pub(crate) enum Diversion {
     /// It waits for this shard to have a leader, or for any route.
     Await(Option<GroupId>),
     Relay(GroupId),
@@ -29,7 +29,7 @@ pub(super) enum Diversion {
 }
 
 /// The group that owns a request's key, if this node leads it and its shard can answer.
-pub(super) fn local_owner<'a>(
+pub(crate) fn local_owner<'a>(
     request: &PendingRequest,
     can_answer: impl Fn(&Shard, Key) -> bool,
     replicas: &'a Replicas,
@@ -69,7 +69,7 @@ impl Node {
     }
 
     /// A request waits or is relayed only if not too many wait for its shard already.
-    pub(super) fn divert(&mut self, request: PendingRequest, diversion: Diversion) {
+    pub(crate) fn divert(&mut self, request: PendingRequest, diversion: Diversion) {
         let answer = match diversion {
             Diversion::Await(shard) => match self.cx.wait_for(shard) {
                 Some(wait) => return self.waiting.requests.push((request, Some(wait))),
@@ -79,6 +79,9 @@ impl Node {
                 Some(wait) => return self.relay(request, Target::Owner, Some(wait)),
                 None => Answer::Retry(Unavailable::Crowded),
             },
+            Diversion::Redirect(_) if !self.may_tell_routes(request.caller.token()) => {
+                return self.waiting.requests.push((request, None));
+            }
             Diversion::Redirect(route) => Answer::Redirect(route),
             Diversion::Retry(reason) => Answer::Retry(reason),
         };

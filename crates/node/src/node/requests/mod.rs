@@ -7,6 +7,6 @@ mod admin;
 mod admission;
 mod bundles;
 mod data;
-mod dispatch;
+pub(super) mod dispatch;
 mod peer;
 pub(super) mod waiting;

@@ -22,9 +22,14 @@ impl Node {
             _ if matches!(sender.caller, Caller::Client(..)) => Answer::Invalid("only a node may ask that".into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
             PeerOp::Capacity => Answer::Capacity(Box::new(self.capacity())),
-            PeerOp::Keep(order) => return self.orders.keep(sender.caller, *order, network!(mut self.cx)),
+            PeerOp::Keep(order) => return self.enrollers.keep(sender.caller, *order, network!(mut self.cx)),
             PeerOp::KeepForLeader(order) => {
-                return self.orders.keep_for_leader(sender.caller, *order, &self.replicas, network!(mut self.cx));
+                return self.format5_orders.keep_for_leader(
+                    sender.caller,
+                    *order,
+                    &self.replicas,
+                    network!(mut self.cx),
+                );
             }
             PeerOp::CurrencyOf(account) if let Some(currency) = currencies_held_here(&[account], &self.replicas)[0] => {
                 Answer::Holds(currency)
@@ -35,6 +40,11 @@ impl Node {
             PeerOp::CheckedImport { handoff, parcel, is_sealed, .. } => {
                 return self.open_request(sender, Op::Peer(PeerOp::Import { handoff, parcel, is_sealed }));
             }
+            PeerOp::LogToken { ref token, .. } | PeerOp::ConfirmRevocation(ref token) if token.revoked => {
+                self.tokens.learn(token.clone(), &mut self.cx.env);
+                return self.open_request(sender, Op::Peer(op));
+            }
+            PeerOp::ConfirmRevocation(_) => Answer::Invalid("the token is not revoked".into()),
             op => return self.open_request(sender, Op::Peer(op)),
         };
         self.cx.env.output.answer(sender.caller, answer);
@@ -47,13 +57,16 @@ impl Node {
         if let Op::Peer(PeerOp::Census(prefix)) = request.op {
             return self.census.request(prefix, request.caller, request.claim, network!(self.cx));
         }
+        if let Op::Peer(PeerOp::Release { .. } | PeerOp::LogToken { .. }) = request.op {
+            return self.dispatch_order(request);
+        }
         let group = match local_owner(&request, Shard::serves, &self.replicas, &self.cx) {
             Ok(group) => group.id,
             Err(diversion) => return self.divert(request, diversion),
         };
-        match request.op {
-            Op::Peer(PeerOp::Release { record, is_withdrawn }) => {
-                self.orders.judge_offer(request.caller, *record, is_withdrawn, &self.replicas, network!(mut self.cx))
+        match &request.op {
+            Op::Peer(PeerOp::ConfirmRevocation(token)) => {
+                self.revocations.take(token.fingerprint, request, &mut self.cx.env)
             }
             _ => self.hand_to_leader(group, request),
         }

@@ -1,4 +1,4 @@
-//! The nodes that must have an [order](super::orders) on disk before it is confirmed.
+//! The nodes that must have an [order](super) on disk before it is confirmed.
 
 use std::collections::BTreeSet;
 

@@ -1,0 +1,45 @@
+//! The cluster's *standing orders*, such as its policy and its tokens. The ledger keeps their text and never reads it.
+//!
+//! **Invariant:** a shard has the last text that its log has given for each subject. The texts belong to the group and to no key, so
+//! every snapshot and backup has them, and no handoff moves them. The first key never leaves its group either.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Shard;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Orders {
+    revision: u64,
+    /// For each subject, the revision that last gave it a text, and that text.
+    texts: BTreeMap<Bytes, (u64, Bytes)>,
+}
+
+impl Orders {
+    /// How many [`Command::Order`](crate::Command::Order)s have been applied, with or without texts.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn get(&self, subject: &[u8]) -> Option<&Bytes> {
+        self.texts.get(subject).map(|(_, text)| text)
+    }
+
+    /// The texts that are later than this revision.
+    pub fn since(&self, revision: u64) -> impl Iterator<Item = &Bytes> {
+        self.texts.values().filter(move |(given, _)| *given > revision).map(|(_, text)| text)
+    }
+
+    pub(crate) fn revise(&mut self, texts: BTreeMap<Bytes, Bytes>) {
+        self.revision += 1;
+        self.texts.extend(texts.into_iter().map(|(subject, text)| (subject, (self.revision, text))));
+    }
+}
+
+impl Shard {
+    pub fn orders(&self) -> &Orders {
+        &self.orders
+    }
+}
