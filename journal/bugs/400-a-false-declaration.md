@@ -24,3 +24,7 @@ The tests are `a_node_that_is_cut_off_from_its_fence_and_declared_stopped_is_wai
 
 **Nothing else is left to try.** One design remained for `known_bug_400_*`: a node that starts keeps no lease. But the node sees the same after a restart during an outage of the fence, where the guide promises that a restart keeps a lease, and promise 16 that it serves.
 The restore, for its part, sees the same whether or not the node will be started. Only the wait is safe in both, and promise 23 lets the operator waive it.
+
+## The last fix
+
+Promise 23 no longer lets the operator waive the wait: see [the decision](../decisions/always-wait.md), which also has what is left. The expected failure is now `a_node_that_was_declared_stopped_and_is_started_without_its_fence_is_waited_for`, in `crates/pennyrail/tests/processes/declarations.rs`.

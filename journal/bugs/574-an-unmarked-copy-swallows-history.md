@@ -30,3 +30,8 @@ Independent testing broke it: `old_folder_displaces.py` in `scripts/fence`. A no
 To renew the note, or end it at the holder's first write, only narrows that, since old nodes write to both folders and heed no note.
 
 So in one history the first folder is true and an old node has written to the second, and in the other the second is true and an old node has written there. Both have the same files. Only an operator can say which, and `known_bug_574_*` is expected to fail.
+
+## The last fix
+
+Only an operator can say which, so now nothing else does. With the fence in a third place, a folder that has neither `original` nor a generation takes no history until `fence --move-to` names it, and a node's write no longer marks a folder.
+That would have stopped the history of every such cluster at its upgrade from `158f405f`. But that upgrade now goes through `7e23de0a`, whose nodes give the generation. The tests are in `crates/archive/tests/stores/generations.rs`.

@@ -14,3 +14,16 @@
 
 **Second fix.** Independent testing of the first ran a second restore from the copy, which marked it as the original. A restore now only syncs an earlier cluster's copy.
 The test is `a_second_restore_does_not_make_a_copy_pass_for_the_old_fence`, and the script `763-second-restore.py`. A copy that is put in place between two attempts of one restore is still marked.
+
+## The last fix
+
+Both fixes tried to tell a copy from the original, which a clone of a volume defeats. The cause was that a revocation could be confirmed after the restore had looked. A node now stores it at the fence, lists that, finds the fence open, and only then answers. A restore closes, and then lists.
+The checks of copies at the end of the wait are deleted.
+
+A move of the fence had the same race: it copied the revocations, and then wrote its link. It now copies again afterwards, and `leases/moving-from` makes a restore or the next move finish that if the command has stopped.
+
+**Cost.** A revocation takes four more round trips to the store, and is not confirmed while the fence is away. It is in force at once all the same.
+
+**What is left.** Nodes of `7e23de0a` still confirm without the fence. A replacement takes their last revocations only if it can read the old archive or fence. And a restore `--without-fence` has only those that reached its copy of the archive.
+
+**Tests.** `a_revocation_just_after_a_restore_from_a_copy_is_not_confirmed`, `a_revocation_is_in_force_at_once_*` on processes and in the simulator, and `a_revocation_that_was_kept_during_a_move_*`. The planted bug is `revocation-skips-the-fence`.

@@ -40,3 +40,15 @@ Left to try: note in the archive that its ancestors have been read, and give no 
 
 **That rest has no fix.** It needs an ancestor that no node has read since a restore which missed it. The node sees the same whether or not that archive has a revocation. If it has none, the tokens are valid, and a cluster that served them must go on doing so through its upgrade (promises 16 and 27).
 So a note that the ancestors have been read, without which there is no lease, lost on paper. It would stop for good a ledger whose ancestor is lost, and every restore that needs `--skip-history-check` for that reason. Restores by format 4 and later copy all revocations forwards, so only one by 0.1.0 can have missed any.
+
+## The last fix
+
+The note that lost on paper is built, with less reach. `leases/revocations-inherited` says that a place has the revocations of every ancestor. A restore writes it, and is refused if its source may have missed some in an ancestor that cannot be read, even with `--skip-history-check`.
+A restored cluster without the note gives no lease until a node has read the ancestors. It need not read any if it has one ancestor and its restore founded its fence, and it stops at the first ancestor of that kind or with the note. So only a cluster that 0.1.0 restored, or one that was restored twice, can wait, and only once.
+
+| option | why not |
+| --- | --- |
+| Refuse only the inherited tokens, and give a lease | Tokens have no date, and the backup that lists them is in the ancestor that cannot be read. Every caller of such a cluster would be refused either way. |
+| A flag that declares the ancestor gone | Deleting its line from `ancestors` says the same, and the error says so. |
+
+If the ancestor is destroyed, so is the only record of its revocations, and the operator must repeat them. The test is `a_node_that_cannot_read_an_ancestors_revocations_takes_no_revoked_token`.

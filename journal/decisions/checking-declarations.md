@@ -1,5 +1,7 @@
 # Checking an operator's word at a restore
 
+This was undone: see [A replacement always waits out the lease](always-wait.md).
+
 **The problem.** `--stopped` and `--destroyed` waive the wait for the old leases. If they are false, two ledgers spend one balance ([bug 400](../bugs/400-a-false-declaration.md)).
 Three of the project's own tests made that false declaration.
 
