@@ -9,8 +9,10 @@ A fence can still be moved away from a store that has turned out unfit.
 
 The old test wrote the same two bodies each time, so a copy of a probe that a bad store had overwritten would have failed a good store. The bodies are random now.
 
+The first version of the node's test wrote its probe before it had checked whose place that was. The walk `recover` caught it, since the probe made a bucket that had been taken away.
+
 **Not tested:** that the condition holds between writes that overlap. A test could only fail to show that.
 
-**Cost.** Six small requests for each place in a command, and two at a node's start. Folders need none.
+**Cost.** Six small requests for each place in a command, and three at a node's start, which its first log mark may wait for. Folders need none.
 
 **Tests.** `crates/archive/tests/stores/unconditional.rs` and `crates/pennyrail/tests/processes/unfit_stores.rs`.

@@ -260,7 +260,12 @@ impl Store {
 
     /// It comes before each write that must not replace another.
     async fn check_fitness(&self, cluster: ClusterId) -> Result<(), archive::Error> {
-        let test = async || self.archive(cluster)?.check_conditional_writes().await;
+        let test = async || {
+            let archive = self.archive(cluster)?;
+            // The test writes, so it must not be made at a wrong address.
+            archive.verify().await?;
+            archive.check_conditional_writes().await
+        };
         self.is_fit.get_or_try_init(test).await.copied()
     }
 
