@@ -41,6 +41,18 @@ pub struct LatestReplica {
     pub replica: ReplicaId,
     /// Whether so many voters survive that it must have every committed entry.
     pub has_majority: bool,
+    /// Its group.
+    pub group: GroupId,
+    /// That of its last entry.
+    pub term: u64,
+}
+
+impl LatestReplica {
+    /// Whether the group, whose newest log mark this is, may have committed other entries in the place of this replica's last ones.
+    /// That takes a later term, and a commit without this replica needs the archive.
+    pub fn may_be_overwritten(&self, mark: Option<wire::LogMark>) -> bool {
+        mark.is_some_and(|mark| mark.tip.term > self.term)
+    }
 }
 
 /// A group's surviving replicas, the one with the latest log last.
@@ -100,8 +112,14 @@ impl Survivors {
     /// One for each group. It is final once every node has halted.
     pub fn latest_replicas(&self) -> Vec<LatestReplica> {
         let of = |group: Group| {
-            let (node, latest, _) = group.latest();
-            LatestReplica { node: node.clone(), replica: latest.replica, has_majority: group.has_majority() }
+            let (node, latest, &LogEnd { last: (term, _), .. }) = group.latest();
+            LatestReplica {
+                node: node.clone(),
+                replica: latest.replica,
+                has_majority: group.has_majority(),
+                group: latest.group,
+                term,
+            }
         };
         self.groups().into_values().map(of).collect()
     }

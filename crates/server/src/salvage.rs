@@ -101,15 +101,22 @@ impl Plan {
         let count = |done| progress("replicas copied", done as u64, latest.len() as u64);
         let copies = client.copy_remnants(name, &latest, count).await?;
         let tokens = client.salvage_tokens(&halted).await?;
-        let provenances =
-            latest.iter().map(|it| if it.has_majority { Provenance::Majority } else { Provenance::Minority });
+        let mut provenances = Vec::new();
+        for replica in &latest {
+            let may_be_overwritten = !replica.has_majority
+                && match archive.patient().newest_log_mark(replica.group).await {
+                    Err(Error::RuinedLogMark(..)) => true,
+                    mark => replica.may_be_overwritten(mark?),
+                };
+            provenances.push(Provenance::of_replica(replica.has_majority, may_be_overwritten));
+        }
         let backup = latest_backup(archive, cluster_config.origin).await?;
         let own_files = archive.own_files().await?.into_iter().collect();
         let lacks_state = backup.is_none() && self.without_backup && !halted.hold_every_key();
         let inherited = if lacks_state { archive.inherited_files().await? } else { None };
         let mut evidence = Stored {
             archive,
-            copies: provenances.zip(copies.clone()).collect(),
+            copies: provenances.into_iter().zip(copies.clone()).collect(),
             backup,
             without_backup: self.without_backup,
             own_files,

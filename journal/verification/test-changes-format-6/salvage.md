@@ -14,6 +14,8 @@ It used to find a violation, match its text, and then edit the history until tha
 | A retry's `closes` and cap were dropped, so right answers failed. | They may hold once the retry has begun, and must once it is answered. | The judge was wrong in seven seeds, which now pass. "Must" is new. |
 | A rebuilt debit of a frozen account lost its answers. | Only the judge of freezes passes over it. | Stricter. |
 
+Every simulated salvage now also fails if an answered key has another outcome than its caller was told, unless it was rebuilt. That is new, for bug 1030.
+
 `a_rebuilt_debits_rules_hold_*` and `a_rebuilt_sweep_leaves_*` give the checker wrong histories.
 
 ## A consumer's time to catch up

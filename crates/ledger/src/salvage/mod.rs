@@ -57,6 +57,18 @@ pub enum Provenance {
     Majority,
 }
 
+impl Provenance {
+    /// That of the surviving replica with the latest log. A tail that may have been overwritten is not used, since its outcomes would
+    /// displace those that callers were told.
+    pub fn of_replica(has_majority: bool, may_be_overwritten: bool) -> Provenance {
+        match (has_majority, may_be_overwritten) {
+            (true, _) => Provenance::Majority,
+            (false, false) => Provenance::Minority,
+            (false, true) => Provenance::Past,
+        }
+    }
+}
+
 /// All the rows of one file of history, with its [era](crate::Contents::era) and its [mark](crate::Contents::mark).
 pub struct WholeFile {
     pub era: u16,

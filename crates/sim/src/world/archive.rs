@@ -265,7 +265,7 @@ impl World {
         self.has_slow_store = true;
     }
 
-    fn log_mark(&self, group: GroupId) -> Option<LogMark> {
+    pub(super) fn log_mark(&self, group: GroupId) -> Option<LogMark> {
         self.log_marks.as_ref()?.get(&group).copied()
     }
 

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use client::{Ask, Reply, Survivors};
 use ledger::{
-    Ending, Evidence, Excerpt, FileId, GroupId, HashSecret, Invalid, Key, Link, Provenance, Remnant, RemnantReader,
-    SalvageReport, Salvaged, Shard, Wanted, WholeFile,
+    Ending, Evidence, Excerpt, FileId, GroupId, HashSecret, Invalid, Key, Link, Outcome, Provenance, Rejection,
+    Remnant, RemnantReader, Restored, SalvageReport, Salvaged, Shard, Transfer, Wanted, WholeFile,
 };
 use rand::{Rng, rngs::SmallRng};
 use wire::{Addr, BackupName, Manifest, PartId, SalvageAnswer, SalvageStep, ShardCopy, StoredCopy};
@@ -59,7 +59,8 @@ impl World {
                 self.take_step(&latest.node, SalvageStep::Copy(name, latest.replica))?
             {
                 self.trace(|| format!("the salvage has {latest:?}"));
-                copies.push((if latest.has_majority { Provenance::Majority } else { Provenance::Minority }, copy, 0));
+                let may_be_overwritten = latest.may_be_overwritten(self.log_mark(latest.group));
+                copies.push((Provenance::of_replica(latest.has_majority, may_be_overwritten), copy, 0));
             }
         }
         let ordinary = self.backups.manifests.values().filter(|it| !self.backups.salvaged.contains(&it.name));
@@ -71,6 +72,7 @@ impl World {
             ledger::salvage(&mut Stored { world: self, copies }, ending, || GroupId(rng.random()))
                 .map_err(|why| Failure::BadBackup(name, why.0.into()))?;
         self.trace(|| format!("{report:#?}"));
+        self.check_no_answer_is_displaced(&ledger)?;
 
         let mut shards = Vec::new();
         for mut shard in ledger.into_shards() {
@@ -88,11 +90,29 @@ impl World {
         self.backups.salvaged.insert(name);
         Ok((name, report))
     }
+
+    /// A salvage may lose an outcome, which its caller can then have reinstated. But it must not give that key another.
+    fn check_no_answer_is_displaced(&self, ledger: &Restored) -> Result<(), Failure> {
+        for payment in self.history().payments {
+            let Transfer { from, id, .. } = payment.transfer;
+            let told = payment
+                .answer
+                .map(|it| it.outcome)
+                .filter(|it| *it != Outcome::Rejected(Rejection::IdempotencyConflict));
+            let kept = ledger.owner(from).remembered_outcome(from, id).filter(|it| !it.is_rebuilt());
+            if let Some((told, kept)) = told.zip(kept)
+                && kept.outcome() != Some(told)
+            {
+                return Err(Failure::Misrecorded(format!("a salvage has {kept:?} in the place of {payment:?}")));
+            }
+        }
+        Ok(())
+    }
 }
 
 struct Stored<'a> {
     world: &'a World,
-    /// Each with the cut at which it ends.
+    /// Each with the cut at which it ends, which is 0 for a replica's.
     copies: Vec<(Provenance, StoredCopy, u64)>,
 }
 
@@ -105,7 +125,7 @@ impl Stored<'_> {
                 .try_for_each(|slice| reader.absorb(slice))?;
             reader.finish()
         };
-        self.copies.iter().filter(|it| (it.0 == Provenance::Past) == of_backup).map(read).collect()
+        self.copies.iter().filter(|it| (it.2 > 0) == of_backup).map(read).collect()
     }
 }
 
@@ -154,11 +174,13 @@ impl Evidence for Stored<'_> {
 
 #[cfg(test)]
 mod tests {
-    use ledger::{Prefix, Timestamp};
+    use client::Wait;
+    use ledger::{AccountId, Amount, Prefix, Timestamp, TransferId};
+    use rand::SeedableRng;
     use wire::{Member, ReplicaId, Roster};
 
     use super::*;
-    use crate::Shape;
+    use crate::{Fault, Parties, Shape};
 
     fn settled() -> World {
         let mut world = World::new(Shape::plain(3), 0, 0).unwrap();
@@ -173,6 +195,46 @@ mod tests {
         let copy = |name| world.take_step(&latest.node, SalvageStep::Copy(BackupName(Timestamp(name)), latest.replica));
         let [first, _, again] = [1, 2, 1].map(copy).map(Result::unwrap);
         assert_eq!(first, again);
+    }
+
+    /// The old leader is sent the fare, but not the top-up that its successor takes first. It crashes before it can retract that entry.
+    #[test]
+    fn a_deposed_leaders_rejection_does_not_displace_the_payment_that_its_successor_has_confirmed() {
+        let mut world = World::new(Shape { clients: 2, ..Shape::plain(3) }, 0, 0).unwrap();
+        let (currency, [card, shop]) = ("PNY".parse().unwrap(), [1, 2].map(AccountId::from));
+        let pay = |world: &World, from, to| {
+            let id = TransferId::new(world.date(), world.calls().len() as u128);
+            Ask::Pay(Transfer { id, from, to, amount: Amount::MIN }, Wait::Committed)
+        };
+        let ask = |world: &mut World, client, ask| world.ask(client, ask).and_then(|_| world.settle()).unwrap();
+        let reserve = AccountId::reserve(currency);
+        for first in [Ask::Issue(currency, Amount::MAX), Ask::Open(card, currency), Ask::Open(shop, currency)] {
+            ask(&mut world, 0, first);
+        }
+        let sale = pay(&world, reserve, shop);
+        ask(&mut world, 0, sale);
+
+        let leader = world.groups().values().find_map(|group| group.leader).unwrap().1;
+        let others = Parties::NODES.without(Parties::node(leader));
+        world.inject(Fault::Cut { from: Parties::node(leader), to: others, both_ways: true }).unwrap();
+        let apart = world.inject(Fault::Cut { from: Party::Client(0).into(), to: others, both_ways: true }).unwrap();
+        let fare = world.ask(0, pay(&world, card, shop)).unwrap();
+        world.run_for(10 * POLL).unwrap();
+        let down = world.inject(Fault::Crash { node: leader, loses_power: false, damage: None }).unwrap();
+        world.run_for(Duration::from_secs(1)).unwrap();
+        world.ask(1, pay(&world, reserve, card)).unwrap();
+        world.run_for(Duration::from_secs(1)).unwrap();
+        world.heal(apart).unwrap();
+        while world.calls()[fare].reply.is_none() {
+            world.run_for(POLL).unwrap();
+        }
+        assert!(matches!(world.calls()[fare].paid().unwrap().outcome, Outcome::Committed { .. }));
+
+        for node in (0..3).filter(|&node| node != leader) {
+            world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap();
+        }
+        world.heal(down).and_then(|()| world.run_for(Duration::from_secs(1))).unwrap();
+        world.salvage(&mut SmallRng::seed_from_u64(0)).unwrap();
     }
 
     #[test]

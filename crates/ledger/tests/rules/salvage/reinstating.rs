@@ -209,13 +209,3 @@ fn confirmed_requests_that_come_in_any_order_leave_each_account_as_it_was() {
     assert!(runs.iter().map(|(rebuilt, _)| rebuilt).sum::<usize>() > 1000);
     println!("runs that needed a loan: {}", runs.iter().filter(|(_, has_loan)| *has_loan).count());
 }
-
-/// The only survivor is a deposed leader, which was sent the payment but not the top-up before it.
-#[test]
-#[should_panic(expected = "it has the outcome of the overwritten tail")]
-fn known_bug_1030_a_listed_payment_is_reinstated_though_an_overwritten_tail_has_rejected_it() {
-    let (top_up, fare) = (transfer(3, under("0", 1), under("0", 0), 10).into(), to_neighbour(2, 25, Terms::default()));
-    let shard = &mut paused_with_rebuilt(vec![payment(&fare)], vec![payment(&top_up), payment(&fare)]);
-    send(shard, listed(&top_up, Told::default())).unwrap();
-    assert!(send(shard, listed(&fare, paid(25))).is_ok(), "it has the outcome of the overwritten tail");
-}
