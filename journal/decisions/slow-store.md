@@ -16,3 +16,6 @@
 `production-rush` has no fault, so it keeps its folder, and compares with earlier releases. So does the demo. The existing families of seeds keep their quick store, since a seed's workload must not change.
 
 The simulator shows the cost at once: with one fault at a time, 20 seeds of 50 broke a time promise, by a failover of over a second or a wait of 2.0 to 2.7 s. That is [bug 505](../bugs/505-a-slow-archive-delays-a-failover.md).
+
+The drills did not, in one run each: `broken-machines`, `forgetful`, `late-keys`, `dead-shards` and `wallet` all passed, three at a time on four cores. But `wallet`'s median was 59 ms, and its longest wait 1.7 s of the 2 allowed.
+The store's delays are drawn afresh in each run, so CI keeps each drill's run beside a folder, and lets the slow one miss a time limit.

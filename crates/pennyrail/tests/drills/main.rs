@@ -342,3 +342,13 @@ fn by_hand_known_bug_352_no_payment_waits_long_after_a_zones_loss_at_the_peak() 
     let report = report(dir.path(), "zone-out.toml --tls --http --client-cores 22-31", true);
     assert!(report["longest_wait_ms"].as_f64() < Some(3500.0), "a payment waited {} ms", report["longest_wait_ms"]);
 }
+
+/// It has shown where the callers and the nodes share four cores, in the outage's first second and at its end.
+#[test]
+#[ignore = "takes two minutes, and fills four cores"]
+fn by_hand_known_bug_1060_no_call_waits_for_the_start_or_the_end_of_another_shards_outage() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("dead.toml"), include_str!("../../../../scenarios/two-dead-shards.toml")).unwrap();
+    let report = slow_store::assert_safe(dir.path(), "dead.toml --scale 0.17 --store folder");
+    slow_store::allow_lateness(&report);
+}

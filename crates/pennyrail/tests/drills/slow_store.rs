@@ -3,7 +3,7 @@
 //! While a replica is away, each commit and each election still waits for that store. So these runs may miss a time limit that the
 //! same drill keeps beside a folder. Nothing else is excused.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use serde_json::{Value, json};
 
@@ -12,14 +12,11 @@ use crate::{SHORT, drill, known_bugs::may_fail_with};
 const LATE: &str = "a time limit was missed";
 
 /// Fails unless every answer was right and every event landed. Gives the report.
-fn assert_safe(scenario: &str, flags: &str) -> Value {
-    let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
-    let output = drill(dir.path(), &format!("scenario.toml --report report.json{flags}")).output().unwrap();
+pub fn assert_safe(dir: &Path, arguments: &str) -> Value {
+    let output = drill(dir, &format!("{arguments} --report report.json")).output().unwrap();
     let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
-    let report: Value = serde_json::from_slice(&fs::read(dir.path().join("report.json")).unwrap()).expect(&said);
+    let report: Value = serde_json::from_slice(&fs::read(dir.join("report.json")).unwrap()).expect(&said);
 
-    assert!(report["store_requests"].as_u64() > Some(100), "the drill had no slow store: {said}");
     let is_of_time = |promise: &Value| promise["promise"] == "progress" || promise["promise"] == "isolated";
     let promises = report["promises"].as_array().unwrap();
     assert!(promises.iter().all(|promise| promise["held"] == true || is_of_time(promise)), "{said}");
@@ -27,9 +24,17 @@ fn assert_safe(scenario: &str, flags: &str) -> Value {
     report
 }
 
-fn assert_safe_and_perhaps_timely(scenario: &str, flags: &str) {
-    let report = assert_safe(scenario, flags);
+/// Asserts the time limits too, as those of an open bug.
+pub fn allow_lateness(report: &Value) {
     may_fail_with(LATE, || assert!(report["passed"] == true, "{LATE}: {}", report["violations"]));
+}
+
+fn assert_safe_and_perhaps_timely(scenario: &str, flags: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
+    let report = assert_safe(dir.path(), &format!("scenario.toml{flags}"));
+    assert!(report["store_requests"].as_u64() > Some(100), "the drill had no slow store");
+    allow_lateness(&report);
 }
 
 #[test]
