@@ -19,3 +19,6 @@ The simulator shows the cost at once: with one fault at a time, 20 seeds of 50 b
 
 The drills did not, in one run each: `broken-machines`, `forgetful`, `late-keys`, `dead-shards` and `wallet` all passed, three at a time on four cores. But `wallet`'s median was 59 ms, and its longest wait 1.7 s of the 2 allowed.
 The store's delays are drawn afresh in each run, so CI keeps each drill's run beside a folder, and lets the slow one miss a time limit.
+
+One short run of the outside check (`--seed 5 --rate 200 --faults kill pause lose_archive reboot power_cut`, on four busy cores) had no wrong answer in 61,000 transfers, and broke promises 7 and 8, with a longest wait of 2.6 s.
+That pause came 3 s after an outage of the store, when `moto` was taking over 1.5 s for some requests. The leader's log named the store. The full `slow_store` run has not been played.
