@@ -53,4 +53,5 @@ That promises nothing false, and a repeat with another token confirms it.
 ## The third fix, in format 6
 
 The nodes confirm a revocation among themselves ([orders-in-the-log.md](../decisions/orders-in-the-log.md)). So the library counts no majorities, and a late node or a change of roster costs nothing.
-It needs the answer of one node that it has seen in format 6. If that very node fails in that moment, the answer is "unconfirmed", which is then the truth as far as any caller can know.
+It needs the answer of any one node that it has seen in format 6. If every such node is late in that moment, the answer is "unconfirmed", which is then the truth as far as any caller can know.
+The test is `a_token_that_revokes_itself_is_told_of_its_success_though_two_nodes_are_down_and_the_leader_is_silent`.

@@ -13,6 +13,9 @@ Each of the first four set up a state that format 6 cannot reach: a node that ac
 | `revocation::a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_nothing` | A digest of the nodes alone is now answered, and one of the rosters without their terms is not. | Only libraries older than `7e23de0a` sent the second, and format 6 sends the first. Two requests are still answered, with nothing, and six refused. The decoy and the other token now come with a digest that is accepted. |
 | `revocation::known_bug_18_*` | It is an ordinary test. | Its body is unchanged. |
 
+The other tests of orders in `upkeep.rs` and `release.rs` now run in format 6, and again in format 5 as before, with the same bodies. So do four in `revocation.rs`.
+A unit test in `tokens/store.rs` has its peer confirm the revocation, and asserts what it did.
+
 The simulator's judges changed only for the new calls and seeds:
 
 - A call that names a token is left out of the checker's history, and may get any reply. Only the new tests make such calls, and they judge them.

@@ -40,6 +40,11 @@ fn block_the_archives_list(bench: &Bench) {
     eventually(|| fs::remove_dir_all(&list).and_then(|()| fs::write(&list, "")).ok());
 }
 
+/// In format 5 the library counts who has a revocation, and from format 6 on the nodes do.
+fn in_each_format(nodes: usize) -> impl Iterator<Item = Bench> {
+    [Bench::start, Bench::start_before_the_upgrade].into_iter().map(move |start| start(nodes))
+}
+
 fn wait_until_archived(bench: &Bench) {
     let is_noted = |file: io::Result<fs::DirEntry>| file.unwrap().file_name().len() == 64;
     eventually(|| fs::read_dir(archive(bench).join("revoked")).ok()?.any(is_noted).then_some(()));
@@ -160,7 +165,10 @@ fn a_node_that_joins_through_an_unconfirmed_one_takes_no_token() {
 #[test]
 #[ignore = "long"]
 fn a_revocation_takes_effect_but_is_not_confirmed_while_any_shard_lacks_its_majority() {
-    let mut bench = Bench::start(6);
+    in_each_format(6).for_each(revoke_beside_a_dead_shard);
+}
+
+fn revoke_beside_a_dead_shard(mut bench: Bench) {
     let (stolen, id) = stolen_token(&bench);
     bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
     let lost = eventually(|| {
@@ -301,7 +309,10 @@ fn only_the_nodes_secret_trusts_an_old_folder_whether_or_not_the_archive_has_a_r
 #[test]
 #[ignore = "long"]
 fn a_revocation_is_not_confirmed_until_a_paused_leader_has_been_replaced() {
-    let mut bench = Bench::start(3);
+    in_each_format(3).for_each(revoke_behind_a_paused_leader);
+}
+
+fn revoke_behind_a_paused_leader(mut bench: Bench) {
     let ((stolen, id), leader) = (stolen_token(&bench), bench.leader());
     let [one, other] = [1, 2].map(|step| (leader + step) % 3);
     let seed = vec![bench.cluster.nodes[one].addr.clone()];
@@ -718,7 +729,10 @@ fn a_token_that_revokes_itself_while_a_node_is_down_is_told_of_its_success() {
 #[test]
 #[ignore = "long"]
 fn a_token_that_revokes_itself_while_two_idle_nodes_are_down_is_told_of_its_success() {
-    let mut bench = Bench::start(5);
+    in_each_format(5).for_each(revoke_own_without_two_idle_nodes);
+}
+
+fn revoke_own_without_two_idle_nodes(mut bench: Bench) {
     let ((own, id), (_, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
     idle.iter().for_each(|&node| bench.cluster.nodes[node].kill());
     let revoked = bench.runtime.block_on(bench.client_with(&own).revoke_token(id));
@@ -728,7 +742,10 @@ fn a_token_that_revokes_itself_while_two_idle_nodes_are_down_is_told_of_its_succ
 #[test]
 #[ignore = "long"]
 fn a_token_that_revokes_itself_is_not_told_of_success_while_a_shard_lacks_its_majority() {
-    let mut bench = Bench::start(6);
+    in_each_format(6).for_each(revoke_own_beside_a_dead_shard);
+}
+
+fn revoke_own_beside_a_dead_shard(mut bench: Bench) {
     bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
     let ((own, id), routes) = (stolen_token(&bench), bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap());
     let client = bench.client_with(&own);
@@ -739,6 +756,36 @@ fn a_token_that_revokes_itself_is_not_told_of_success_while_a_shard_lacks_its_ma
     bench.cluster.nodes.iter_mut().filter(|node| is_doomed(&node.addr)).for_each(|node| node.kill());
     let revoked = bench.runtime.block_on(client.revoke_token(id));
     assert!(matches!(revoked, Err(Error::Unconfirmed(_) | Error::Unknown(_))), "{revoked:?}");
+}
+
+/// The leader hears no client, so the library cannot tell by itself that no other node has been elected.
+#[test]
+#[ignore = "long"]
+fn a_token_that_revokes_itself_is_told_of_its_success_though_two_nodes_are_down_and_the_leader_is_silent() {
+    let mut bench = Bench::start(5);
+    let ((own, id), (_, idle), leader) = (stolen_token(&bench), busy_and_idle(&mut bench), bench.leader());
+    idle.iter().for_each(|&node| bench.cluster.nodes[node].kill());
+    let deaf = Faults { deaf_to_clients: true, ..Faults::default() };
+    bench.cluster.nodes[leader].remote().set_faults(&deaf).unwrap();
+    let spread = bench.runtime.block_on(bench.client_with(&own).revoke_token(id)).unwrap().unwrap();
+    assert!(spread.unconfirmed.contains(&bench.cluster.nodes[leader].addr), "{spread:?}");
+}
+
+#[test]
+#[ignore = "long"]
+fn a_revocation_that_the_fence_cannot_store_takes_effect_and_names_no_node_that_has_it() {
+    for bench in in_each_format(3) {
+        let ((stolen, id), list) = (stolen_token(&bench), archive(&bench).join("revoked"));
+        fs::create_dir_all(&list).unwrap();
+        block_the_archives_list(&bench);
+        let revoke = || bench.runtime.block_on(bench.client.revoke_token(id));
+        assert!(matches!(revoke(), Err(Error::Unconfirmed(_))));
+        expect(&bench, &[(&stolen, 401)]);
+        // A busy machine can make any node late.
+        eventually(|| matches!(revoke(), Err(Error::Unconfirmed(nodes)) if nodes.is_empty()).then_some(()));
+        fs::remove_file(&list).unwrap();
+        eventually(|| revoke().ok());
+    }
 }
 
 /// Makes calls on one connection.
