@@ -18,6 +18,7 @@ use self::format5::Shown;
 use crate::{
     Ask, Client, Error, Reply, Unknown,
     client::{ask, ask_all},
+    nodes::STATUS_TIMEOUT,
 };
 
 /// How long a dead node holds up a change.
@@ -122,13 +123,12 @@ impl Client {
             }
             return Ok(Some(Spread { token, unconfirmed }));
         }
-        match (self.still_take(id, &failures).await, failures.clearest()) {
-            (_, Error::Denied(Denial::Revoked)) if is_own => Err(Error::Unconfirmed(unconfirmed)),
-            (takers, Error::Unknown(_)) if is_own || takers.len() < audience.nodes.len() => {
-                Err(Error::Unconfirmed(takers))
-            }
-            (takers, _) if audience.some_shard_agrees(&takers) => Err(Error::Unconfirmed(takers)),
-            (_, error) => Err(error),
+        let takers = self.still_take(id, &unconfirmed).await;
+        match failures.clearest() {
+            // It has been refused since its first attempt, so some node has the revocation.
+            Error::Denied(Denial::Revoked) if is_own => Err(Error::Unconfirmed(takers)),
+            error if takers.len() == audience.nodes.len() => Err(error),
+            _ => Err(Error::Unconfirmed(takers)),
         }
     }
 
@@ -207,19 +207,14 @@ impl Client {
     }
 
     /// Those of these nodes that may still take the token. One that could not confirm a revocation may have it all the same.
-    async fn still_take(&self, id: u64, failures: &Failures) -> Vec<Addr> {
-        let has_answered = |(_, error): &&(Addr, Error)| matches!(error, Error::Unknown(Unknown::Unavailable(_)));
-        let asked = Vec::from_iter(failures.0.iter().filter(has_answered).map(|(node, _)| node));
-        let asks = Vec::from_iter(asked.iter().map(|&node| Ask::TokenAt(node.clone(), id)));
-        let mut takers = failures.nodes();
-        for (node, answer) in asked.into_iter().zip(ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::Tokens)) {
-            let refuses = match answer {
-                Ok(tokens) => tokens.iter().any(|token| token.revoked),
-                Err(error) => error == Error::Denied(Denial::Revoked) && self.holds(id),
-            };
-            takers.retain(|taker| !refuses || taker != node);
-        }
-        takers
+    async fn still_take(&self, id: u64, nodes: &[Addr]) -> Vec<Addr> {
+        let asks = Vec::from_iter(nodes.iter().map(|node| Ask::TokenAt(node.clone(), id)));
+        let refuses = |answer: &Result<Vec<Arc<Token>>, Error>| match answer {
+            Ok(tokens) => tokens.iter().any(|token| token.revoked),
+            Err(error) => *error == Error::Denied(Denial::Revoked) && self.holds(id),
+        };
+        let answers = nodes.iter().zip(ask_all!(self.with_timeout(STATUS_TIMEOUT), asks, Reply::Tokens));
+        answers.filter(|(_, answer)| !refuses(answer)).map(|(node, _)| node.clone()).collect()
     }
 
     /// Whether this client's own token has that id.

@@ -61,7 +61,7 @@ impl Bench {
         // A file that this process had written might still be open in another test's child, and could not be run.
         let write = r#"printf '%s\n' "$1" > "$0" && chmod +x "$0""#;
         assert!(Command::new("sh").args(["-c", write]).arg(&program).arg(script).status().unwrap().success());
-        Bench::start_as(&Plan::new(program, dir.path().into(), nodes), dir)
+        Bench::start_as(&Plan { drill: true, ..Plan::new(program, dir.path().into(), nodes) }, dir)
     }
 
     pub fn start_as(plan: &Plan, dir: TempDir) -> Bench {
