@@ -201,8 +201,7 @@ impl Fence {
 
     /// Whether the fence is in a bucket that fails a request outright, as opposed to one that is slow.
     pub async fn is_refused(&self) -> bool {
-        !matches!(self.place.location, Location::Folder(_))
-            && self.place.store.owner().await.is_err_and(|error| !matches!(error, Error::TimedOut(_)))
+        self.place.is_refused().await
     }
 
     /// Makes the next [reading](Fence::read_clock) one from after this call.
@@ -430,6 +429,21 @@ impl Archive {
     pub(crate) fn decode(&self, bytes: &[u8]) -> Option<FenceState> {
         let link = serde_json::Deserializer::from_slice(bytes).into_iter::<FenceState>().next()?.ok();
         link.filter(|link| self.encode(link).as_bytes() == bytes)
+    }
+
+    async fn is_refused(&self) -> bool {
+        !matches!(self.location, Location::Folder(_))
+            && self.store.owner().await.is_err_and(|error| !matches!(error, Error::TimedOut(_)))
+    }
+
+    /// Whether this place, or the one that its latest link names, is a bucket that fails a request outright.
+    pub async fn is_way_to_fence_refused(&self) -> bool {
+        let start = self.through(Store::prompt);
+        let is_end_refused = async {
+            let place = start.parse(&start.latest_link().await.ok()??.place.address).ok()?;
+            Some(start.other(place).await.ok()?.through(Store::prompt).is_refused().await)
+        };
+        start.is_refused().await || is_end_refused.await == Some(true)
     }
 
     pub(crate) fn parse(&self, address: &str) -> Result<Location, Error> {

@@ -18,4 +18,5 @@ mod salvage;
 mod snapshots;
 mod support;
 mod terms;
+mod timelines;
 mod transcripts;

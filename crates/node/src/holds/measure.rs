@@ -133,21 +133,18 @@ impl<'a> Evidence<'a> {
             });
             let count = proven.map_or(seen, |it| it.max(seen));
             let awaits_store = pairs.iter().any(|it| it.outage() > 0) && self.poll.store.is_none();
-            let awaits_voters = self.has_rebooted(anchor)
-                && remaining >= self.voters()
-                && (pairs.len() < self.voters() || !self.hears_most());
-            let needs_more = awaits_store || awaits_voters;
+            let needs_more = awaits_store || self.has_rebooted(anchor) && !self.hears_most();
             Measure { count: Interval { low: count, high: count }, is_settled: pairs.len() >= majority && !needs_more }
         };
         Measure { count: Interval { low: count.low.max(anchor.count), high: count.high.max(anchor.count) }, is_settled }
     }
 
-    /// The count, if the timekeepers' outage is what they say. Only most of the cluster can speak for a reboot, since nothing
-    /// but their wall clocks has measured it. And any node whose clocks have jumped may have seen what misled the others.
+    /// The count, if the timekeepers' outage is what they say. Nothing but their wall clocks has measured a reboot, and any node
+    /// whose clocks have jumped may have seen what misled those. So a reboot counts only once most of the cluster has been heard.
     fn claimed(self, anchor: &Anchor, pairs: &[Pair], majority: usize) -> Option<Millis> {
         let by_uptimes = reached_by(majority.min(pairs.len()), pairs, |it| it.seen().low + it.stopped());
         let claim = |it: Pair| it.seen().low + it.outage();
-        let by_walls = reached_by(self.voters().max(majority), pairs, claim).min(median(pairs, claim));
+        let by_walls = reached_by(majority, pairs, claim).min(median(pairs, claim));
         let by_walls = by_walls.filter(|_| anchor.has_read_store && self.hears_most()).map(|claimed| {
             let vetoes = pairs.iter().filter(|it| it.jumped() > 0).map(|&it| claim(it));
             vetoes.fold(claimed - self.jumps_of_others(anchor, pairs), Millis::min)
@@ -173,11 +170,6 @@ impl<'a> Evidence<'a> {
     /// Whether a reboot is unproven, and a poll of more nodes might prove it.
     pub fn is_too_narrow(self, timeline: &'a Timeline) -> bool {
         timeline.earlier.as_ref().is_some_and(|it| self.has_rebooted(it) && self.has_majority(it)) && !self.hears_most()
-    }
-
-    /// How many stopwatches stand for most of the cluster.
-    fn voters(self) -> usize {
-        self.members.len().min(MAX_TIMEKEEPERS) / 2 + 1
     }
 
     fn measure_by_dates(self, anchor: &Anchor) -> Measure {

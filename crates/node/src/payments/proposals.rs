@@ -29,7 +29,7 @@ use crate::{
         batching::BatchTimer,
     },
     group::{Batch, Group},
-    time::Clock,
+    time::{Clock, lead},
 };
 
 /// The depth of the pipeline: how many entries may be proposed and not yet applied.
@@ -94,8 +94,9 @@ pub(crate) struct Proposals {
     commands: VecDeque<Queued>,
     /// How many commands those two queues stand for.
     queued: usize,
-    /// While commands must [wait](Clock::wait) for their date: a moment, and how many of `commands` were queued by then.
-    waiting: Option<(Duration, usize)>,
+    /// While commands must [wait](Clock::wait) for their date: a moment by the node's monotonic and wall clocks, and how many of
+    /// `commands` were queued by then.
+    waiting: Option<((Duration, Timestamp), usize)>,
     reads: Reads,
     /// Accounts with holds that were due by that time.
     expired: Option<(Vec<AccountId>, Timestamp)>,
@@ -257,7 +258,7 @@ impl Proposals {
         let (Some(due), Some(at)) = (self.due, at.filter(|&at| !clock.may_be_fast(at, env))) else {
             return self.propose_undated_reads(group, clock, env);
         };
-        let datable = self.count_datable(clock.wait(), env);
+        let datable = self.count_datable(clock, env);
         let limit = if datable == 0 { 0 } else { limit };
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.len == 0;
         if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
@@ -339,14 +340,17 @@ impl Proposals {
         self.in_flight.push_back(Proposal { index, proposed: env.now, holds, batch: Some(batch), waiters, reads });
     }
 
-    /// How many of `commands` have waited this long. They wait in rounds, so one may wait for twice as long.
-    fn count_datable(&mut self, wait: Duration, env: &mut Env) -> usize {
-        self.waiting.take_if(|&mut (_, count)| count == 0 || wait.is_zero());
+    /// How many of `commands` have waited for as long as the clock says. They wait in rounds, so one may wait for twice as long.
+    fn count_datable(&mut self, clock: &Clock, env: &mut Env) -> usize {
+        let (wait, wall) = (clock.wait(), clock.wall());
+        self.waiting.take_if(|&mut ((_, since), count)| count == 0 || wait.is_zero() || wall < since);
         if wait.is_zero() || self.commands.is_empty() {
             return self.commands.len();
         }
-        let (since, count) = *self.waiting.get_or_insert((env.now, self.commands.len()));
-        if env.is_due(since + wait) { count } else { 0 }
+        let ((since, wall_since), count) = *self.waiting.get_or_insert(((env.now, wall), self.commands.len()));
+        // Either of the node's clocks may be fast.
+        let end = (since + wait).max(env.now + wait.saturating_sub(lead(wall, wall_since)));
+        if env.is_due(end) { count } else { 0 }
     }
 
     /// Takes the first `ahead` commands, and more until they come to `limit` or only `behind` are left.

@@ -244,6 +244,11 @@ impl Estimate {
             with_gaps.is_some_and(|it| Bounds::exactly(own).is_near(it, MAX_SKEW) && self.keeps_time)
                 && !readings.iter().any(|it| it.wall.is_near(store, MAX_SKEW))
         };
+        let witnessed = readings
+            .iter()
+            .map(|it| it.wall)
+            .filter(|it| store.is_some_and(|store| it.is_near(store.time, MAX_JITTER)));
+        let witnessed = witnessed.map(|it| it.high).max();
         let readings = &store
             .filter(|it| it.has_vote && !may_be_right(it.time))
             .map_or_else(|| readings.to_vec(), |store| by_their_counts(readings, store.time));
@@ -254,6 +259,8 @@ impl Estimate {
             Some(winners) => self.go_by(winners, own),
             None => self.date_by(readings.iter().fold(own, |it, other| it.max(other.wall.high)), own, own),
         }
+        // Every count may have lost pauses, and so side with a clock that is behind. Entries wait for any that the store's matches.
+        self.slack = self.slack.max(lead(witnessed.unwrap_or_default(), self.date.origin).min(MAX_UNWITNESSED));
         // Either of a node's two times may be the right one. One that keeps none is held against this node's log.
         let logged = self.kept(own).filter(|_| !self.keeps_time).unwrap_or_default();
         let earliest = readings.iter().map(|it| it.wall.low.max(it.kept.map_or(logged, |kept| kept.low))).min();
@@ -296,7 +303,7 @@ impl Estimate {
             middle = best.len().saturating_sub(1) / 2;
         }
         best.sort_by_key(|wall| wall.low);
-        let Some(&median) = best.get(middle) else { return Bounds::exactly(kept.high) };
+        let Some(&median) = best.get(middle) else { return kept };
         let walls = readings.iter().map(|it| it.wall).filter(|wall| wall.is_near(median, MAX_SKEW));
         let earliest = walls.clone().fold(median.low, |it, wall| it.min(wall.low));
         let latest =

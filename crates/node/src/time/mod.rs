@@ -1,7 +1,8 @@
 //! The cluster's time, as far as one node can know it.
 //!
-//! **Invariant:** no jump of any clock passes for time that has elapsed. The node *counts* only the time that it sees pass,
-//! and the time that it [keeps](estimate) follows that count. Holds expire by those two. Entries are dated by the wall clocks.
+//! **Invariant:** no jump of any clock passes for time that has elapsed. The node's [stopwatch] counts only the time that it sees pass.
+//! Holds end by [polls](poll) of the stopwatches alone. Entries are dated by the wall clocks, and the time that the node
+//! [keeps](estimate), which follows its count, helps to tell which of those are right.
 //!
 //! The node [checks](check) its clocks against a bounded number of others: every few seconds, and at once if one of its own has
 //! jumped or a packet shows a later time than it knew of. One check serves all of its shards.
@@ -9,10 +10,12 @@
 
 mod check;
 mod estimate;
+mod format5;
 mod gaps;
 mod limits;
 mod origin;
 mod poll;
+mod polling;
 mod stopwatch;
 mod store;
 mod ties;
@@ -34,7 +37,7 @@ pub(crate) use self::{
     poll::{Answer, Interval, Poll},
 };
 use self::{
-    check::{Check, Witnesses, narrow_size, quorum},
+    check::{Check, Witnesses, quorum},
     estimate::{Estimate, is_contested, is_vouched},
     limits::{
         BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_ROUND_TRIP, MIN_PATIENCE, OUTLIER_TIMEOUT,
@@ -333,6 +336,7 @@ impl Clock {
             self.conclude(members, env);
         }
         self.advance_polls(members, env);
+        assert!(!self.is_tied() || self.standing() != Standing::Confirmed, "tied clocks have confirmed the time");
         self.compare_store();
         if self.is_tied() {
             self.want_urgent_check();
@@ -457,7 +461,7 @@ impl Clock {
             }
         });
         if is_confirmed || is_over {
-            let counted = self.counted();
+            let counted = self.stopwatch.counted();
             match majority {
                 Some(majority) => self.estimate.follow(majority, &readings, own, counted, env),
                 None => {
@@ -578,24 +582,8 @@ impl Clock {
         self.interval = self.interval.min(URGENT_INTERVAL);
     }
 
-    /// Has the next check come soon for a new hold with a timer, which a power cut or a new leader makes late until its date is confirmed.
-    /// The nodes of a small cluster write to each other all the time, so more questions cost them next to nothing.
-    pub fn want_confirmation(&mut self, nodes: usize, env: &Env) {
-        self.interval = self.interval.min(if nodes <= narrow_size(env) { URGENT_INTERVAL } else { BUSY_INTERVAL });
-    }
-
-    /// When the last check that has ended began.
-    pub fn checked_at(&self) -> Duration {
-        self.checked_at
-    }
-
     pub fn standing(&self) -> Standing {
         self.estimate.standing
-    }
-
-    /// Whether a hold can do without a timer.
-    pub fn may_date_holds(&self) -> bool {
-        self.standing() == Standing::Confirmed && !self.estimate.is_outrun
     }
 
     /// Whether the clocks in reach differ, and [nothing decides](ties) between them.
@@ -603,19 +591,14 @@ impl Clock {
         self.estimate.is_tied
     }
 
-    /// The time that this run has seen pass, plus a constant.
-    pub fn counted(&self) -> Duration {
-        self.stopwatch.counted()
+    /// What the node's own wall clock shows.
+    pub fn wall(&self) -> Timestamp {
+        self.last.wall
     }
 
     /// For how long this run has lasted.
     pub fn ran_for(&self) -> Duration {
         self.read_at
-    }
-
-    /// The time that the node has seen pass since this moment of its monotonic clock, or since its last gap.
-    pub fn seen_since(&self, moment: Duration) -> Duration {
-        self.read_at.saturating_sub(moment.max(self.resumed_at))
     }
 
     /// A time that has passed, whatever the wall clocks have done since the nodes started.

@@ -13,10 +13,9 @@ use ledger::{Millis, Reading, Timestamp};
 use wire::Addr;
 
 use super::{
-    Clock, Members,
-    check::{Check, ask, asked_at, quorum},
-    limits::{CHECK_TIMEOUT, MIN_INTERVAL},
-    origin::{lead, millis},
+    check::{Check, ask, asked_at},
+    limits::CHECK_TIMEOUT,
+    origin::millis,
 };
 use crate::env::Env;
 
@@ -70,11 +69,11 @@ struct Heard {
     own: Reading,
 }
 
-struct Open {
-    began: Duration,
-    awaited: BTreeSet<Addr>,
+pub(super) struct Open {
+    pub began: Duration,
+    pub awaited: BTreeSet<Addr>,
     /// How many nodes it has asked, if they stand for the cluster.
-    sample: Option<usize>,
+    pub sample: Option<usize>,
 }
 
 #[derive(Default)]
@@ -83,14 +82,14 @@ pub(super) struct Polls {
     void_until: Duration,
     /// Each node's latest answer.
     heard: BTreeMap<Addr, Heard>,
-    open: Option<Open>,
-    last: Option<Poll>,
+    pub open: Option<Open>,
+    pub last: Option<Poll>,
     /// To be asked with the next check, though they may not be on its panel.
-    wanted: BTreeSet<Addr>,
+    pub wanted: BTreeSet<Addr>,
     /// Other nodes' questions, which the next turn answers. An event's clocks may have been read before its question was asked.
     pub askers: Vec<(Addr, u64)>,
     /// When nodes were last asked, and how many.
-    asked: (Duration, usize),
+    pub asked: (Duration, usize),
 }
 
 impl Polls {
@@ -122,7 +121,7 @@ impl Polls {
     }
 
     /// Ends the open poll if it has learnt all that it will.
-    fn end(&mut self, now: Duration) -> Option<Open> {
+    pub fn end(&mut self, now: Duration) -> Option<Open> {
         let Open { began, awaited, .. } = self.open.as_mut()?;
         awaited.retain(|node| self.heard.get(node).is_none_or(|it| it.asked < *began));
         let ended = self.open.take_if(|it| it.awaited.is_empty() || now >= it.began + CHECK_TIMEOUT)?;
@@ -130,8 +129,13 @@ impl Polls {
         Some(ended)
     }
 
+    /// How many other nodes have answered a question from this moment on.
+    pub fn answers_since(&self, since: Duration) -> usize {
+        self.heard.values().filter(|it| it.asked >= since).count()
+    }
+
     /// The answers to questions from this moment on, as of the last of them.
-    fn gather(&self, since: Duration, own: Reading, env: &Env) -> Poll {
+    pub fn gather(&self, since: Duration, own: Reading, env: &Env) -> Poll {
         let fresh = self.heard.iter().filter(|(_, it)| it.asked >= since);
         let own = fresh.clone().map(|(_, it)| it.own).max_by_key(|it| it.seen).unwrap_or(own);
         let answer = |Heard { reading, wall, round_trip, own: then, .. }: &Heard| {
@@ -142,95 +146,5 @@ impl Polls {
         let mut answers = BTreeMap::from_iter(fresh.map(|(node, it)| (node.clone(), answer(it))));
         answers.insert(env.config.addr.clone(), Answer { reading: own, ..Answer::default() });
         Poll { at: own.seen, answers, ..Poll::default() }
-    }
-}
-
-impl Clock {
-    /// Runs in each turn, once the turn's answers have been taken.
-    pub(super) fn advance_polls(&mut self, members: &Members, env: &mut Env) {
-        for (node, question) in std::mem::take(&mut self.polls.askers) {
-            env.output.send(&node, wire::PeerMessage::ThisReading(question, self.stopwatch.reading().into()));
-        }
-        if let Some(Open { began, awaited: silent, sample }) = self.polls.end(env.now) {
-            let is_wide = sample.is_some_and(|asked| 2 * silent.len() <= asked);
-            self.polls.last = Some(Poll { silent, is_wide, ..self.gather(began, members, env) });
-        }
-    }
-
-    /// What this node's stopwatch has seen.
-    pub fn seen(&self) -> Millis {
-        self.stopwatch.reading().seen
-    }
-
-    /// The last poll that has ended, with what is known by now of the store's clock at its moment.
-    pub fn last_poll(&self) -> Option<Poll> {
-        self.polls.last.clone().map(|poll| self.with_dates(poll))
-    }
-
-    /// A poll of the nodes that have answered so far, to questions from this moment on.
-    pub fn poll_since(&self, since: Duration, members: &Members, env: &Env) -> Poll {
-        self.with_dates(self.gather(since, members, env))
-    }
-
-    /// Whether such a poll is worth taking. If no check has asked anybody since, this asks the `nodes`.
-    pub fn has_readings_since(
-        &mut self,
-        since: Duration,
-        nodes: impl FnOnce() -> BTreeSet<Addr>,
-        env: &mut Env,
-    ) -> bool {
-        if self.polls.asked.0 < since && env.is_due(self.polls.asked.0 + MIN_INTERVAL) {
-            let mut nodes = nodes();
-            nodes.remove(&env.config.addr);
-            nodes.iter().for_each(|node| ask(node, env));
-            self.polls.asked = (env.now, nodes.len());
-        }
-        let (asked_at, asked) = self.polls.asked;
-        let readings = 1 + self.polls.heard.values().filter(|it| it.asked >= since).count();
-        readings >= quorum(env) && (2 * readings > 1 + asked || env.is_due(asked_at + self.patience()))
-    }
-
-    /// Has the next poll ask these nodes too.
-    pub fn include_in_polls(&mut self, nodes: impl IntoIterator<Item = Addr>) {
-        self.polls.wanted.extend(nodes);
-    }
-
-    /// Likewise, and has it come soon.
-    pub fn want_poll(&mut self, nodes: impl IntoIterator<Item = Addr>) {
-        self.include_in_polls(nodes);
-        if self.polls.open.is_none() {
-            self.want_urgent_check();
-        }
-    }
-
-    /// Has the next poll stand for the whole cluster.
-    pub fn want_wide_poll(&mut self) {
-        self.witnesses = None;
-        self.want_check();
-    }
-
-    /// The time that has passed since a poll. Both of this machine's clocks may be fast, so another's must have shown it too.
-    pub fn passed_since(&self, poll: &Poll) -> Millis {
-        let gain = |(node, it): (&Addr, &Answer)| Some(millis(lead(self.peers.get(node)?.wall, it.wall)) - it.age.high);
-        poll.answers.iter().filter_map(gain).max().unwrap_or(Millis::MAX).min(self.seen() - poll.at).max(0)
-    }
-
-    fn gather(&self, since: Duration, members: &Members, env: &Env) -> Poll {
-        let mut poll = self.polls.gather(since, self.stopwatch.reading(), env);
-        for (node, answer) in &mut poll.answers {
-            let is_own = *node == env.config.addr;
-            answer.machine = if is_own { Some(env.config.domain.machine().into()) } else { members.machine_of(node) };
-            answer.is_regular = is_own || self.witnesses.as_ref().is_some_and(|it| it.nodes.contains(node));
-        }
-        poll
-    }
-
-    fn with_dates(&self, poll: Poll) -> Poll {
-        let then = |time: Timestamp| time.0 as Millis - (self.seen() - poll.at);
-        let store = self.store.time(self.own, self.read_at).filter(|_| !self.store.is_silent).map(|store| {
-            let [low, high] = [store.time.low, store.time.high].map(|origin| then(origin.plus(self.read_at)));
-            Interval { low, high }
-        });
-        Poll { store, date: self.date(self.read_at).map(then), ..poll }
     }
 }

@@ -34,9 +34,13 @@ pub(super) struct Known {
 }
 
 /// Puts a node's count in place of its wall clock, if the store's clock agrees only with the count. A node that keeps no time
-/// gets the count of another whose wall clock has the same error.
+/// gets the count of another whose wall clock has the same error. A count may have lost pauses, so it never stands against
+/// a later wall clock that the store's agrees with.
 pub(super) fn by_their_counts(readings: &[Reading], store: Bounds) -> Vec<Reading> {
-    let better = |it: &Reading| it.kept.filter(|&kept| agree(kept, store) && !agree(it.wall, store));
+    let is_outrun =
+        |kept: Bounds| readings.iter().any(|it| agree(it.wall, store) && it.wall.low > kept.high.plus(MAX_JITTER));
+    let better =
+        |it: &Reading| it.kept.filter(|&kept| agree(kept, store) && !agree(it.wall, store) && !is_outrun(kept));
     let alike = |it: &Reading| {
         let others = readings.iter().filter(|other| it.kept.is_none() && agree(other.wall, it.wall));
         others.filter(|_| !agree(it.wall, store)).find_map(better)

@@ -118,6 +118,17 @@ fn a_shard_serves_after_a_power_cut_though_its_archive_is_slower_than_a_nodes_fi
 #[test]
 #[ignore = "long"]
 fn payments_go_on_after_a_pause_of_every_node_while_the_bucket_refuses_requests() {
+    pause_beside_a_bucket_that_refuses(false);
+}
+
+/// No look of the new run has found the fence. The node has kept its lease.
+#[test]
+#[ignore = "long"]
+fn so_do_they_if_the_node_has_restarted_since_the_bucket_began_to_refuse() {
+    pause_beside_a_bucket_that_refuses(true);
+}
+
+fn pause_beside_a_bucket_that_refuses(restarts: bool) {
     let mut bench = Bench::start(1);
     bench.cluster.nodes[0].kill();
     let folder = bench.dir.path().join("fence");
@@ -126,8 +137,15 @@ fn payments_go_on_after_a_pause_of_every_node_while_the_bucket_refuses_requests(
     start_with_keys(&mut bench);
     bench.pay(1);
     fs::write(folder.with_extension("refuses"), "").unwrap();
+    if restarts {
+        bench.cluster.nodes[0].kill();
+        bench.cluster.nodes[0].start().unwrap();
+    }
     bench.cluster.nodes[0].pause().unwrap();
     thread::sleep(Duration::from_secs(4));
     bench.cluster.nodes[0].resume().unwrap();
-    bench.pay_within(1, Duration::from_secs(15)).remove(0).expect("the payment has waited for the look");
+    bench
+        .pay_within(1, Duration::from_secs(if restarts { 10 } else { 15 }))
+        .remove(0)
+        .expect("the payment has waited for the look");
 }

@@ -16,7 +16,7 @@ use std::{
 
 use archive::{Archive, Error, Fence, FenceState, Location};
 use disk::{KeptLease, LocalFile};
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, join_all};
 use ledger::Timestamp;
 use node::{ArchiveResult, Event, Lease, Now};
 use tokio::{
@@ -143,7 +143,14 @@ pub fn spawn(
     thread::Builder::new().name("fence".into()).spawn(move || {
         for look in looks {
             let Look { since, .. } = look;
-            let refusals = report_refusals(lookout.fence.as_ref().map(Fence::for_task), look.clocks, &tell);
+            let (found, ways, (cluster, clocks)) =
+                (lookout.fence.as_ref().map(Fence::for_task), lookout.ways(), (look.cluster, look.clocks));
+            let refusals = async {
+                match found {
+                    Some(fence) => report_refusals(fence, clocks, &tell).await,
+                    None => report_refused_ways(ways, cluster, since, &tell).await,
+                }
+            };
             let result = runtime.block_on(async {
                 tokio::select! {
                     biased;
@@ -165,16 +172,10 @@ pub fn spawn(
 
 /// Runs beside a look, which retries a bucket's errors until it times out. A check of the clocks may be waiting for that look,
 /// so this tells the node the time in each refusal, or that there is none.
-async fn report_refusals(
-    fence: Option<Fence>,
-    (start, skew_ms): (Instant, i64),
-    tell: impl Fn(ArchiveResult),
-) -> Infallible {
+async fn report_refusals(fence: Fence, (start, skew_ms): (Instant, i64), tell: impl Fn(ArchiveResult)) -> Infallible {
     sleep(PROBE_INTERVAL).await;
     // A store that is only slow must keep the time that it has shown to the look.
-    if let Some(fence) = fence
-        && fence.is_refused().await
-    {
+    if fence.is_refused().await {
         loop {
             let since = crate::clock::read(start, skew_ms);
             fence.forget_clock();
@@ -192,7 +193,30 @@ async fn report_refusals(
     std::future::pending().await
 }
 
+/// The same, for a look that has yet to find the fence. No bucket on the way is known to be the fence's, so none tells the time.
+async fn report_refused_ways(
+    ways: Vec<ArchivePlace>,
+    cluster: ClusterId,
+    since: Now,
+    tell: impl Fn(ArchiveResult),
+) -> Infallible {
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        let is_refused = async |way| Ok::<_, Error>(connect(way, cluster).await?.is_way_to_fence_refused().await);
+        let verdicts = join_all(ways.iter().cloned().map(is_refused)).await;
+        if verdicts.iter().all(|it| matches!(it, Ok(true))) {
+            tell(ArchiveResult::StoreTime { since, shown: None });
+            return std::future::pending().await;
+        }
+    }
+}
+
 impl Lookout {
+    /// The places from which the fence may be found.
+    fn ways(&self) -> Vec<ArchivePlace> {
+        self.hint.clone().map(ArchivePlace::At).into_iter().chain([self.archive.clone()]).collect()
+    }
+
     async fn look(&mut self, look: Look) -> ArchiveResult {
         let read = self.read(&look).await;
         if read.is_ok() {
@@ -331,7 +355,7 @@ impl Lookout {
         }
         // A node that has been told of another place must not begin a second chain in the archive.
         let may_found = self.unfenced.is_some() && self.hint.is_none() && self.fence.is_none();
-        for start in self.hint.clone().map(ArchivePlace::At).into_iter().chain([self.archive.clone()]) {
+        for start in self.ways() {
             match within(&mut self.timeout, find(start, look.cluster, may_found)).await {
                 Err(error) if !matches!(error, Error::Fenced(_)) => _ = failure.get_or_insert(error),
                 found => return found.map(|fence| self.fence = Some(fence)),

@@ -169,22 +169,21 @@ fn one_clock_that_steps_past_the_end_of_the_lease_lengthens_none_and_stops_nothi
     }
 }
 
+/// To the others, that is just like a freeze of all three, after which one clock is set right.
 #[test]
-#[should_panic(expected = "has stopped the cluster")]
-fn known_bug_342_one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away() {
+fn one_clock_that_steps_past_the_end_of_the_lease_stops_the_cluster_only_while_the_fence_is_away() {
     for (node, dies_after) in (0..3).flat_map(|node| [None, Some(SECOND / 20), Some(SECOND)].map(|it| (node, it))) {
         let mut world = cluster();
-        let began = world.now();
-        world.inject(cut(Parties::NODES)).unwrap();
+        let (began, outage) = (world.now(), world.inject(cut(Parties::NODES)).unwrap());
         world.inject(Fault::Clock { node, skew_ms: 3_600_000, rate: 100 }).unwrap();
         if let Some(span) = dies_after {
             let crash = Fault::Crash { node, loses_power: false, damage: None };
             world.run_for(span).and_then(|()| world.inject(crash)).unwrap();
         }
-        assert!(pays_within(2 * SECOND, &mut world), "the clock of n{node} has stopped the cluster");
-        assert!((0..16).all(|_| pays_within(SECOND / 4, &mut world)));
         world.run_for(began + LEASE - world.now()).unwrap();
         assert!(!pays_within(5 * SECOND, &mut world), "the lease has grown");
+        world.heal(outage).unwrap();
+        assert!(pays_within(3 * SECOND, &mut world), "the clock of n{node} has stopped the cluster for longer");
     }
 }
 
@@ -393,32 +392,25 @@ fn a_cluster_that_was_frozen_whole_stops_once_each_quorum_has_a_clock_that_is_se
     }
 }
 
-#[test]
-#[should_panic(expected = "one clock has stopped the cluster")]
-fn known_bug_460_a_node_that_restarts_with_its_clock_ahead_stops_nothing_while_the_fence_is_away() {
-    start_with_a_clock_ahead(false);
-}
-
 /// To the other two, that is just like a freeze of their own while the third was down.
 #[test]
-#[should_panic(expected = "one clock has stopped the cluster")]
-fn known_bug_460_nor_does_one_whose_machine_boots_so() {
-    start_with_a_clock_ahead(true);
+fn a_node_that_starts_with_its_clock_ahead_stops_the_cluster_only_while_the_fence_is_away() {
+    for loses_power in [false, true] {
+        let mut world = cluster();
+        let cut = world.inject(cut(Parties::NODES)).unwrap();
+        let outage = world.inject(Fault::Crash { node: 2, loses_power, damage: None }).unwrap();
+        world.inject(Fault::Clock { node: 2, skew_ms: 3_600_000, rate: 100 }).unwrap();
+        world.heal(outage).and_then(|()| world.run_for(SECOND)).and_then(|()| world.heal(cut)).unwrap();
+        assert!(pays_within(2 * SECOND, &mut world), "one clock has stopped the cluster for longer");
+    }
 }
 
-fn start_with_a_clock_ahead(loses_power: bool) {
-    let mut world = cluster();
-    world.inject(cut(Parties::NODES)).unwrap();
-    let outage = world.inject(Fault::Crash { node: 2, loses_power, damage: None }).unwrap();
-    world.inject(Fault::Clock { node: 2, skew_ms: 3_600_000, rate: 100 }).unwrap();
-    world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
-    assert!(pays_within(2 * SECOND, &mut world), "one clock has stopped the cluster");
-}
-
+/// To the nodes, that is just like a run in which no time has passed.
 #[test]
-#[should_panic(expected = "the cluster has outlived its lease")]
-fn known_bug_461_a_quorum_that_was_frozen_with_all_its_clocks_serves_no_more() {
+fn a_quorum_that_was_frozen_with_all_its_clocks_serves_no_longer_than_its_lease_had_left() {
     let mut world = cluster();
-    world.inject(cut(Parties::NODES)).and_then(|_| world.freeze_all(&[0, 1, 2], 2 * LEASE)).unwrap();
+    world.inject(cut(Parties::NODES)).and_then(|_| world.run_for(LEASE / 2)).unwrap();
+    let left = world.nodes().map(|node| world.status(node).unwrap().facts.lease.unwrap().left).max().unwrap();
+    world.freeze_all(&[0, 1, 2], 2 * LEASE).and_then(|()| world.run_for(left)).unwrap();
     assert!(!reads_within(5 * SECOND, &mut world), "the cluster has outlived its lease");
 }

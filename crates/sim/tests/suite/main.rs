@@ -19,6 +19,9 @@ mod feed;
 mod fees;
 mod fixtures;
 mod forks;
+#[expect(clippy::duplicate_mod, reason = "the same tests run in the older format, whose holds end in another way")]
+#[path = "hold_clocks/mod.rs"]
+mod format_5_hold_clocks;
 mod growth;
 mod head_starts;
 mod heavy_handoffs;
@@ -26,6 +29,7 @@ mod hold_clocks;
 mod hold_lifetimes;
 mod isolation;
 mod leases;
+mod logged_time;
 mod long_outage;
 mod long_pause;
 mod lost_disks;

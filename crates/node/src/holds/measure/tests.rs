@@ -212,11 +212,11 @@ impl History {
     }
 }
 
-fn assert_no_hold_is_short(seeds: std::ops::Range<u64>) {
+fn assert_no_hold_is_short(seeds: impl Iterator<Item = u64> + Clone) {
     use Source::*;
     let mut failures = Vec::new();
     for source in [None, OneMachine, TimeServer, Store, SharedSteps, SharedLeaps] {
-        for (seed, nodes) in seeds.clone().zip([3, 4, 7, 12].into_iter().cycle()) {
+        for (seed, nodes) in seeds.clone().map(|seed| (seed, [3, 4, 7, 12][seed as usize % 4])) {
             let (short, _) = History::new(seed, nodes).play(source, false);
             failures.extend((short > 0).then(|| format!("seed {seed}, {nodes} nodes, {source:?}: {short} ms")));
         }
@@ -226,13 +226,13 @@ fn assert_no_hold_is_short(seeds: std::ops::Range<u64>) {
 
 #[test]
 fn no_hold_is_short_whichever_clocks_are_wrong() {
-    assert_no_hold_is_short(0..40);
+    assert_no_hold_is_short((0..32).chain([99, 136, 239, 244]));
 }
 
 #[test]
 #[ignore = "long"]
 fn nor_is_one_in_many_more_histories() {
-    assert_no_hold_is_short(40..1000);
+    assert_no_hold_is_short(32..1000);
 }
 
 #[test]

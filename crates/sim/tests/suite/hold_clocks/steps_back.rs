@@ -72,8 +72,7 @@ fn a_hold_is_whole_though_most_clocks_are_a_little_behind_the_count_of_its_next_
 }
 
 /// The third node keeps the right count while it is cut off, and the others take that over once their clocks are right again.
-fn open_while_a_node_is_cut_off(skew_ms: i64) {
-    let mut world = cluster(0, 3);
+fn open_while_a_node_is_cut_off(skew_ms: i64, mut world: World) {
     let [node, other, away] = roles(&world);
     let cut = out_of_reach::cut_off(&mut world, &[away])[0];
     set_clocks(&mut world, &[node, other], skew_ms);
@@ -87,10 +86,10 @@ fn open_while_a_node_is_cut_off(skew_ms: i64) {
 
 #[test]
 fn a_hold_is_whole_though_a_node_was_cut_off_at_its_opening() {
-    open_while_a_node_is_cut_off(0);
+    open_while_a_node_is_cut_off(0, cluster(0, 3));
 }
 
 #[test]
 fn so_is_it_if_that_node_has_missed_a_small_step_back_of_most_clocks() {
-    open_while_a_node_is_cut_off(-800);
+    open_while_a_node_is_cut_off(-800, upgraded_cluster(0, 3));
 }

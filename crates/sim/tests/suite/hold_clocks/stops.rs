@@ -157,22 +157,31 @@ fn one_clock_that_the_store_shares_twice_does_not_outvote_two_right_ones_after_a
     }
 }
 
-/// To the nodes, that is just like a power cut of three hours.
+/// To the nodes, that is just like a power cut that was longer by the error.
 #[test]
-#[should_panic(expected = "the hold is short")]
-fn known_bug_446_a_hold_is_whole_though_the_store_shares_an_error_with_which_most_machines_boot() {
-    assert_whole_after_a_shared_error(3, true);
+fn a_hold_is_short_by_no_more_than_an_error_that_the_store_shares_and_with_which_most_machines_boot() {
+    let story = |world: &mut World| restart_these(world, &[0, 1, 2], true, |it| set_clocks(it, &[0, 1, 2], 30_000));
+    assert_ends_by_the_wrong_clocks(story);
 }
 
-/// And this is just like a restart that took three hours. Only the judge of the seeds looks at the hold.
+/// And this is just like a restart that took longer.
 #[test]
-#[should_panic(expected = "did not find a hold that was open")]
-fn known_bug_446_a_hold_is_whole_though_every_clock_and_uptime_leaps_while_all_nodes_are_down() {
+fn nor_by_more_than_a_leap_of_every_clock_and_uptime_while_all_nodes_are_down() {
+    let story = |world: &mut World| restart_these(world, &[0, 1, 2], false, |it| leap_with_the_store(it, 30 * SECOND));
+    assert_ends_by_the_wrong_clocks(story);
+}
+
+/// The story puts every clock 30 seconds ahead.
+fn assert_ends_by_the_wrong_clocks(story: impl FnOnce(&mut World)) {
     let mut world = cluster(0, 3);
-    let hold = tap_in(&mut world);
-    restart_these(&mut world, &[0, 1, 2], false, |world| leap_with_the_store(world, 3 * 3600 * SECOND));
-    tap_out(&mut world, hold);
-    world.finish(Vec::new()).unwrap();
+    let (asked, id, amount) = (world.now(), TransferId::new(world.date(), 1), 900.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 60.try_into().unwrap() }));
+    story(&mut world);
+    world.run_for(asked + 29_900 * MS - world.now()).unwrap();
+    assert_eq!(held(&mut world), 900, "the hold is short by more than the error");
+    world.run_for(32 * SECOND).unwrap();
+    assert_eq!(held(&mut world), 0, "the hold is long");
+    assert_eq!(tap_out(&mut world, id), Outcome::Rejected(Rejection::HoldNotOpen));
 }
 
 fn assert_whole_after_a_shared_error(nodes: usize, loses_power: bool) {
@@ -255,7 +264,7 @@ fn right_clocks_do_not_wait_for_a_store_that_hangs_when_all_nodes_restart() {
 #[test]
 fn a_hold_is_whole_though_one_node_restarts_after_a_power_cut_and_a_shared_step() {
     for (seed, node) in (0..8).flat_map(|seed| [0, 1, 2].map(|node| (seed, node))) {
-        let mut world = cluster(seed, 3);
+        let mut world = upgraded_cluster(seed, 3);
         tap_in(&mut world);
         world.run_for(10 * SECOND).unwrap();
         let cut = cut_off_the_store(&mut world);

@@ -133,14 +133,16 @@ fn reads_go_on_after_a_pause_of_every_node_beside_a_store_that_hangs() {
 
 /// To the nodes, that is just like a leap of all their clocks beside a slow store.
 #[test]
-#[should_panic(expected = "the payment waits for the store")]
-fn known_bug_822_payments_go_on_after_that_pause_too() {
-    let mut world = pause_beside_a_store_that_hangs();
-    keep_paying(&mut world, 1, 3 * SECOND);
-    assert!(is_paid(&world, world.calls().len() - 1), "the payment waits for the store");
+fn payments_go_on_as_soon_as_that_look_ends() {
+    let mut world = cluster(0, 3);
+    world.keep_fence_in_the_archive();
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 10 * SECOND, failing: 1.0 }).unwrap();
+    stops::pause_all(&mut world, false, 3 * SECOND, |_| ());
+    keep_paying(&mut world, 1, 11 * SECOND);
+    assert!(is_paid(&world, world.calls().len() - 1), "the payment waits for more than one look");
 }
 
-/// Bug 824. The store no longer hangs, but refuses, so no look is waited for.
+/// The store no longer hangs, but refuses, so no look is waited for.
 #[test]
 fn payments_go_on_if_all_nodes_restart_after_that_pause() {
     let mut world = cluster(0, 3);

@@ -71,10 +71,17 @@ fn no_entry_is_dated_before_a_time_that_the_feed_has_passed() {
     assert_no_date_steps_back(set_clocks_of_nodes);
 }
 
+/// Clocks that all go wrong look like clocks that are all set right, so entries take the wrong date.
 #[test]
-#[should_panic(expected = "the dates have stepped back")]
-fn known_bug_446_no_date_steps_back_though_the_stores_clock_shared_the_error() {
-    assert_no_date_steps_back(set_clocks);
+fn dates_that_step_back_with_the_stores_clock_pay_no_key_twice() {
+    let mut world = cluster(0, 3);
+    set_clocks(&mut world, &[0, 1, 2], HOUR_MS);
+    keep_paying(&mut world, 1, SECOND);
+    let first = world.calls().last().unwrap().clone();
+    set_clocks(&mut world, &[0, 1, 2], 0);
+    assert_eq!(outcome(&mut world, first.ask.clone()), first.paid().unwrap().outcome);
+    assert_lasted(time_a_hold(&mut world, Duration::ZERO, |_| ()), 60..=61);
+    world.finish(Vec::new()).unwrap();
 }
 
 #[test]
@@ -136,26 +143,16 @@ fn waits_after_a_drift(seed: u64, steps: i64) -> bool {
     assert_right_answers(&mut world)
 }
 
-#[test]
-fn a_hold_is_late_by_no_more_than_a_pause_of_every_node() {
-    assert_lasts_through_a_pause(60..=92);
-}
-
 /// To the nodes, that is just like a short pause in which every clock has leapt.
 #[test]
-#[should_panic(expected = "the hold is long")]
-fn known_bug_55_a_hold_is_on_time_after_a_pause_of_every_node() {
-    assert_lasts_through_a_pause(60..=62);
-}
-
-fn assert_lasts_through_a_pause(seconds: RangeInclusive<u32>) {
+fn a_hold_is_late_by_no_more_than_a_pause_of_every_node() {
     for (seed, suspended) in [(0, false), (0, true), (1, false), (1, true)] {
         let story = |world: &mut World| {
             let pauses = [0, 1, 2].map(|node| world.inject(Fault::Pause { node, suspended }).unwrap());
             world.run_for(30 * SECOND).unwrap();
             pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
         };
-        assert_lasted(time_a_hold(&mut cluster(seed, 3), Duration::ZERO, story), seconds.clone());
+        assert_lasted(time_a_hold(&mut cluster(seed, 3), Duration::ZERO, story), 60..=92);
     }
 }
 
@@ -192,7 +189,7 @@ fn one_clock_that_a_node_shares_with_the_store_does_not_outvote_a_right_one() {
         let outages = [2, 1 - frozen].map(|role| world.inject(kill(nodes[role])).unwrap());
         set_stores_clock(&mut world, -60_000);
         world.freeze(nodes[frozen], 60 * SECOND).and_then(|()| world.heal(outages[1])).unwrap();
-        // The time until the frozen node's next check is bug 178.
+        // The frozen node learns nothing until its next check.
         world.run_for(4 * SECOND).unwrap();
         (0..10).for_each(|_| assert_no_old_key_is_paid(&mut world));
         set_stores_clock(&mut world, 0);
@@ -212,8 +209,7 @@ fn a_hold_that_fell_due_in_an_outage_does_not_lower_what_is_available() {
 }
 
 /// Freezes the shard's machines with all of their clocks, while they are cut off from the other nodes.
-fn thaw_unawares(nodes: usize) -> World {
-    let mut world = cluster(0, nodes);
+fn thaw_unawares(mut world: World) -> World {
     let holders = holders(&world);
     out_of_reach::cut_off(&mut world, &holders);
     world.freeze_all(&holders, 60 * SECOND).unwrap();
@@ -229,7 +225,7 @@ fn assert_no_old_key_is_paid(world: &mut World) {
 
 #[test]
 fn a_shard_that_was_frozen_and_cut_off_dates_nothing_after_its_next_check() {
-    let mut world = thaw_unawares(7);
+    let mut world = thaw_unawares(cluster(0, 7));
     world.run_for(4 * SECOND).unwrap();
     assert_no_old_key_is_paid(&mut world);
 }
@@ -252,15 +248,21 @@ fn a_key_that_is_ahead_of_frozen_clocks_is_neither_dated_nor_refused_by_them() {
     }
 }
 
+/// To those three, that is just like a run in which no time has passed.
 #[test]
-#[should_panic(expected = "clocks that had stood still")]
-fn known_bug_178_nor_does_it_date_anything_before_that_check() {
-    assert_no_old_key_is_paid(&mut thaw_unawares(7));
+fn before_that_check_it_dates_early_by_no_more_than_its_freeze_and_shortens_no_hold() {
+    let mut world = thaw_unawares(upgraded_cluster(0, 7));
+    let frozen_at = world.date().minus(60 * SECOND);
+    let call = send(&mut world, frozen_at, None);
+    await_answers(&mut world);
+    assert!(is_paid(&world, call) && world.date_of_last_entry(leader(&world)) >= frozen_at);
+    let set_right = |world: &mut World| set_clocks_of_nodes(world, &holders(world), 60_000);
+    assert_lasted(time_a_hold(&mut world, 60 * SECOND, set_right), 60..=65);
 }
 
 #[test]
 fn a_whole_cluster_that_was_frozen_with_its_clocks_dates_nothing_after_its_next_look_at_the_fence() {
-    let mut world = thaw_unawares(3);
+    let mut world = thaw_unawares(cluster(0, 3));
     world.run_for(35 * SECOND).unwrap();
     // A node that restarts with that clock must not take the others' word for it.
     for node in 0..3 {

@@ -3,7 +3,7 @@
 mod deadlines;
 mod late_captures;
 mod minorities;
-mod out_of_reach;
+pub(crate) mod out_of_reach;
 mod overdue;
 mod rules;
 mod slow_answers;
@@ -22,35 +22,59 @@ use ledger::{
 };
 use node::Limits;
 use sim::{Damage, Fault, FaultId, Parties, Party, World};
-use wire::{Addr, Intent, Role};
+use wire::{Addr, Formats, Intent, Role};
 
 use crate::fixtures::one_shard;
 
-const MS: Duration = Duration::from_millis(1);
-const SECOND: Duration = Duration::from_secs(1);
-const HOUR_MS: i64 = 3_600_000;
-const RIDER: u128 = 1;
-const GATE: u128 = 2;
+pub(crate) const MS: Duration = Duration::from_millis(1);
+pub(crate) const SECOND: Duration = Duration::from_secs(1);
+pub(crate) const HOUR_MS: i64 = 3_600_000;
+pub(crate) const RIDER: u128 = 1;
+pub(crate) const GATE: u128 = 2;
+pub(crate) const OLDER_BUILD: Formats = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
 
 /// One shard on three of the nodes, whose clocks have agreed for some seconds. The rider has 1,000.
-fn cluster(seed: u64, nodes: usize) -> World {
+pub(crate) fn cluster(seed: u64, nodes: usize) -> World {
     let mut world = young_cluster(seed, nodes);
     world.run_for(5 * SECOND).unwrap();
     world
 }
 
+/// The suite has this module twice, once for each format in service.
 fn young_cluster(seed: u64, nodes: usize) -> World {
-    one_shard::with_accounts(World::new(one_shard::shape(nodes), seed, 0).unwrap(), RIDER, GATE, 1000)
+    let formats = if module_path!().contains("format_5") { OLDER_BUILD } else { Formats::OF_THIS_BUILD };
+    one_shard::with_accounts(World::of_build(formats, one_shard::shape(nodes), seed, 0).unwrap(), RIDER, GATE, 1000)
 }
 
-fn outcome(world: &mut World, ask: Ask) -> Outcome {
+/// For what only logged time gets right.
+fn upgraded_cluster(seed: u64, nodes: usize) -> World {
+    let mut world = young_cluster(seed, nodes);
+    if module_path!().contains("format_5") {
+        upgrade(&mut world);
+    }
+    world.run_for(5 * SECOND).unwrap();
+    world
+}
+
+/// Restarts the nodes in turn with this build, and raises the format.
+pub(crate) fn upgrade(world: &mut World) {
+    for node in Vec::from_iter(world.nodes()) {
+        world.install(node, Formats::OF_THIS_BUILD);
+        restart(world, node, MS);
+        world.run_for(2 * SECOND).unwrap();
+    }
+    world.ask(0, Ask::Upgrade(Formats::OF_THIS_BUILD.newest)).unwrap();
+    await_answers(world);
+}
+
+pub(crate) fn outcome(world: &mut World, ask: Ask) -> Outcome {
     let call = world.ask(0, ask).unwrap();
     world.run_for(2 * SECOND).unwrap();
     world.calls()[call].paid().expect("there is no answer").outcome
 }
 
 /// Opens a hold of 900 for two hours.
-fn tap_in(world: &mut World) -> TransferId {
+pub(crate) fn tap_in(world: &mut World) -> TransferId {
     let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
     let hold = Hold { id, account: RIDER.into(), amount, expires_in: 7200.try_into().unwrap() };
     assert!(matches!(outcome(world, Ask::Hold(hold)), Outcome::Held { .. }));
@@ -76,16 +100,16 @@ fn is_paid(world: &World, call: usize) -> bool {
     world.calls()[call].paid().is_some_and(|paid| matches!(paid.outcome, Outcome::Committed { .. }))
 }
 
-fn kill(node: usize) -> Fault {
+pub(crate) fn kill(node: usize) -> Fault {
     Fault::Crash { node, loses_power: false, damage: None }
 }
 
-fn leader(world: &World) -> usize {
+pub(crate) fn leader(world: &World) -> usize {
     world.nodes().find(|&node| world.replicas(node).iter().any(|replica| replica.role == Role::Leader)).unwrap()
 }
 
 /// The leader, and then the two followers, in a cluster of three.
-fn roles(world: &World) -> [usize; 3] {
+pub(crate) fn roles(world: &World) -> [usize; 3] {
     [0, 1, 2].map(|place| (leader(world) + place) % 3)
 }
 
@@ -228,7 +252,7 @@ fn restart_a_minute_behind(world: &mut World, returns: impl Fn(usize) -> bool) -
 
 /// Opens a hold of a minute, with a key of this age, and then plays the story. Gives for how long the hold was open.
 /// It must not be closed before the date that it was answered with.
-fn time_a_hold(world: &mut World, key_age: Duration, story: impl FnOnce(&mut World)) -> Duration {
+pub(crate) fn time_a_hold(world: &mut World, key_age: Duration, story: impl FnOnce(&mut World)) -> Duration {
     let (asked, account) = (world.now(), RIDER.into());
     let (id, amount) = (TransferId::new(world.date().minus(key_age), 1), 900.try_into().unwrap());
     let Outcome::Held { expires } =
@@ -245,7 +269,7 @@ fn time_a_hold(world: &mut World, key_age: Duration, story: impl FnOnce(&mut Wor
     world.now() - asked
 }
 
-fn held(world: &mut World) -> u64 {
+pub(crate) fn held(world: &mut World) -> u64 {
     held_of(world, RIDER)
 }
 
@@ -257,7 +281,7 @@ fn held_of(world: &mut World, account: u128) -> u64 {
 }
 
 #[track_caller]
-fn assert_lasted(lasted: Duration, seconds: RangeInclusive<u32>) {
+pub(crate) fn assert_lasted(lasted: Duration, seconds: RangeInclusive<u32>) {
     assert!(lasted >= *seconds.start() * SECOND, "the hold is short: it lasted {lasted:?}");
     assert!(lasted <= *seconds.end() * SECOND, "the hold is long: it lasted {lasted:?}");
 }
@@ -367,7 +391,7 @@ fn refuse_a_key_after_such_a_restart(early_by: Duration) {
     assert!(world.calls()[call].paid().is_none(), "the key was paid");
 }
 
-fn await_answers(world: &mut World) {
+pub(crate) fn await_answers(world: &mut World) {
     let deadline = world.now() + 5 * SECOND;
     while world.open_calls() > 0 {
         assert!(world.step(deadline).unwrap(), "there is no answer");
@@ -396,12 +420,12 @@ fn assert_holds_are_exact(world: &mut World, seconds: u128, seed: u64) {
     }
 }
 
-fn holders(world: &World) -> Vec<usize> {
+pub(crate) fn holders(world: &World) -> Vec<usize> {
     Vec::from_iter(world.nodes().filter(|&node| !world.replicas(node).is_empty()))
 }
 
 /// Stops every node for a minute, and does something to the world meanwhile.
-fn restart_all(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
+pub(crate) fn restart_all(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     let kills = Vec::from_iter(world.nodes().map(kill));
     let kills = Vec::from_iter(kills.into_iter().map(|fault| world.inject(fault).unwrap()));
     world.run_for(60 * SECOND).unwrap();
@@ -410,7 +434,7 @@ fn restart_all(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
 }
 
 /// If those are all the nodes, the cause is their time server, and the fence's store has the same one.
-fn set_clocks(world: &mut World, nodes: &[usize], skew_ms: i64) {
+pub(crate) fn set_clocks(world: &mut World, nodes: &[usize], skew_ms: i64) {
     set_clocks_of_nodes(world, nodes, skew_ms);
     if nodes.len() == world.shape().nodes {
         set_stores_clock(world, skew_ms);
@@ -422,7 +446,7 @@ fn set_clocks_and_uptimes(world: &mut World, nodes: &[usize], skew_ms: i64) {
     world.leap_uptimes(skew_ms as u32 * MS);
 }
 
-fn cut_off_the_store(world: &mut World) -> FaultId {
+pub(crate) fn cut_off_the_store(world: &mut World) -> FaultId {
     world.keep_fence_in_the_archive();
     world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap()
 }
@@ -701,7 +725,7 @@ fn restart_without_most_nodes() -> (World, Vec<Addr>) {
     (world, gone)
 }
 
-fn destroy_most_nodes(world: &mut World) -> Vec<Addr> {
+pub(crate) fn destroy_most_nodes(world: &mut World) -> Vec<Addr> {
     let gone = Vec::from_iter(world.nodes().filter(|node| !holders(world).contains(node)));
     for &node in &gone {
         world.inject(Fault::Crash { node, loses_power: true, damage: Some(Damage::Destroy) }).unwrap();
@@ -1024,7 +1048,7 @@ fn no_hold_expires_though_both_clocks_of_every_node_that_is_up_leap_ahead() {
 }
 
 /// Sends so many payments, this far apart, and waits for none.
-fn keep_paying(world: &mut World, count: usize, gap: Duration) {
+pub(crate) fn keep_paying(world: &mut World, count: usize, gap: Duration) {
     for _ in 0..count {
         let (id, amount) = (TransferId::new(world.date(), world.calls().len() as u128), 1.try_into().unwrap());
         let transfer = Transfer { id, from: RIDER.into(), to: GATE.into(), amount };

@@ -1,0 +1,210 @@
+//! Holds on their shards' timelines: at an upgrade, in backups, beside a slow store, and among more nodes than an anchor names.
+
+use std::time::Duration;
+
+use check::{Outage, Time};
+use client::Ask;
+use ledger::{Hold, Outcome, Prefix, TransferId};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use rayon::prelude::*;
+use sim::{Failure, Fault, Parties, Party, World};
+
+use crate::{
+    fixtures::one_shard,
+    hold_clocks::{out_of_reach::cut_off, *},
+};
+
+fn older_cluster(nodes: usize) -> World {
+    let world = World::of_build(OLDER_BUILD, one_shard::shape(nodes), 0, 0).unwrap();
+    let mut world = one_shard::with_accounts(world, RIDER, GATE, 1000);
+    world.run_for(5 * SECOND).unwrap();
+    world
+}
+
+fn open(world: &mut World, key_age: Duration, seconds: u64) -> Outcome {
+    let id = TransferId::new(world.date().minus(key_age), world.calls().len() as u128);
+    let (amount, expires_in) = (100.try_into().unwrap(), seconds.try_into().unwrap());
+    let call = world.ask(0, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in })).unwrap();
+    await_answers(world);
+    world.calls()[call].paid().unwrap().outcome
+}
+
+fn unplug(world: &mut World, node: usize) -> sim::FaultId {
+    world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap()
+}
+
+#[test]
+fn a_hold_that_is_open_at_the_upgrade_is_on_time() {
+    assert_lasted(time_a_hold(&mut older_cluster(3), Duration::ZERO, upgrade), 60..=61);
+}
+
+/// The hold has a timer at the upgrade, or else the kept time has followed the step.
+#[test]
+fn a_hold_that_is_open_at_the_upgrade_is_whole_though_every_clock_has_stepped_ahead() {
+    for (skew_ms, before, after) in [(HOUR_MS, 5, 0), (12_000, 20, 0), (12_000, 1, 12_000), (0, 0, HOUR_MS)] {
+        let story = |world: &mut World| {
+            set_clocks(world, &[0, 1, 2], skew_ms);
+            world.run_for(before * SECOND).unwrap();
+            upgrade(world);
+            set_clocks(world, &[0, 1, 2], skew_ms + after);
+        };
+        assert_lasted(time_a_hold(&mut older_cluster(3), Duration::ZERO, story), 60..=66);
+    }
+}
+
+/// The hold has no timer, since its shard was down while the other nodes followed the step.
+#[test]
+fn so_is_it_if_its_shard_has_missed_that_step() {
+    let story = |world: &mut World| {
+        let outages = Vec::from_iter(holders(world).into_iter().map(|node| world.inject(kill(node)).unwrap()));
+        set_clocks(world, &Vec::from_iter(0..7), 12_000);
+        world.run_for(20 * SECOND).unwrap();
+        outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+        world.run_for(2 * SECOND).unwrap();
+        upgrade(world);
+    };
+    assert_lasted(time_a_hold(&mut older_cluster(7), Duration::ZERO, story), 60..=62);
+}
+
+/// Most timekeepers of the first hold's timeline have run on, and will move it ahead.
+#[test]
+fn a_hold_that_a_frozen_minority_opens_is_whole_beside_an_older_one() {
+    let mut world = cluster(0, 7);
+    open(&mut world, Duration::ZERO, 30);
+    world.run_for(5 * SECOND).unwrap();
+    let holders = holders(&world);
+    let cut = cut_off(&mut world, &holders)[0];
+    world.freeze_all(&holders, 60 * SECOND).unwrap();
+    world.inject(Fault::StoreClock { skew_ms: -60_000 }).unwrap();
+    assert_lasted(time_a_hold(&mut world, 60 * SECOND, |world| world.heal(cut).unwrap()), 60..=62);
+}
+
+#[test]
+fn a_hold_that_a_minority_has_opened_is_whole_though_that_boots_with_an_error_that_the_store_shares() {
+    let mut world = cluster(0, 7);
+    destroy_most_nodes(&mut world);
+    tap_in(&mut world);
+    let outages = Vec::from_iter(holders(&world).into_iter().map(|node| unplug(&mut world, node)));
+    set_clocks(&mut world, &Vec::from_iter(0..7), 3 * HOUR_MS);
+    outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+    world.run_for(20 * SECOND).unwrap();
+    assert_eq!(held(&mut world), 900, "the hold is short");
+}
+
+#[test]
+fn a_hold_in_a_backup_of_either_format_ends_on_time_after_a_restore() {
+    for (mut old, nodes) in [(older_cluster(3), 3), (cluster(0, 3), 3), (cluster(1, 7), 3), (cluster(0, 3), 5)] {
+        let asked = old.date();
+        open(&mut old, Duration::ZERO, 60);
+        old.ask(0, Ask::Backup(Party::Node(0).addr(), 1)).and_then(|_| old.run_for(20 * SECOND)).unwrap();
+        let (backup, rng) = (old.backups().next().unwrap(), &mut SmallRng::seed_from_u64(0));
+        let mut world = World::restore(&old, backup, one_shard::shape(nodes), rng).unwrap();
+        world.run_for(Duration::from_millis(asked.0 + 59_900 - world.date().0)).unwrap();
+        assert_eq!(held(&mut world), 100, "the hold is short");
+        world.run_for(1300 * MS).unwrap();
+        assert_eq!(held(&mut world), 0, "the hold is long");
+    }
+}
+
+#[test]
+fn with_right_clocks_no_hold_waits_for_the_store() {
+    for key_age in [Duration::ZERO, 60 * SECOND] {
+        let mut world = cluster(0, 3);
+        world.keep_fence_in_the_archive();
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 600 * SECOND, failing: 0.0 }).unwrap();
+        for _ in 0..5 {
+            let asked = world.now();
+            assert!(matches!(open(&mut world, key_age, 60), Outcome::Held { .. }));
+            assert!(world.now() < asked + 5 * MS, "the opening took {:?}", world.now() - asked);
+            world.run_for(100 * MS).unwrap();
+        }
+    }
+}
+
+/// A bucket tells only whole seconds in the odd seed.
+#[test]
+fn a_hold_is_on_time_after_a_power_cut_whenever_the_store_returns() {
+    for (seed, nodes, away) in [(0, 3, 0), (1, 3, 0), (1, 3, 10), (0, 12, 10), (1, 40, 0)] {
+        let story = |world: &mut World| {
+            let outages = Vec::from_iter((0..nodes).map(|node| unplug(world, node)));
+            let cut = cut_off_the_store(world);
+            world.run_for(30 * SECOND).unwrap();
+            outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+            world.run_for(away * SECOND).and_then(|()| world.heal(cut)).unwrap();
+        };
+        assert_lasted(time_a_hold(&mut cluster(seed, nodes), Duration::ZERO, story), 60..=61);
+    }
+}
+
+#[test]
+fn a_hold_from_before_the_store_has_proved_an_outage_is_not_shortened_by_that_proof() {
+    let mut world = cluster(0, 3);
+    open(&mut world, Duration::ZERO, 20);
+    let cut = cut_off_the_store(&mut world);
+    restart_all(&mut world, |_| ());
+    world.run_for(5 * SECOND).unwrap();
+    assert_lasted(time_a_hold(&mut world, Duration::ZERO, |world| world.heal(cut).unwrap()), 60..=61);
+}
+
+/// Half of the machines are back, and the shard has no leader, when every clock steps.
+#[test]
+fn a_hold_is_whole_though_half_of_the_machines_boot_after_a_step_that_the_store_shares() {
+    for (seed, nodes) in (0..24).zip([4, 6, 12].into_iter().cycle()) {
+        let mut world = cluster(seed, nodes);
+        tap_in(&mut world);
+        let mut order = Vec::from_iter(0..nodes);
+        rand::seq::SliceRandom::shuffle(&mut order[..], &mut SmallRng::seed_from_u64(seed));
+        order.sort_by_key(|&node| !world.replicas(node).is_empty() && nodes > 4);
+        let outages = Vec::from_iter(order.iter().map(|&node| unplug(&mut world, node)));
+        for (place, outage) in outages.into_iter().enumerate() {
+            if place == nodes / 2 {
+                world.run_for(2 * SECOND).unwrap();
+                set_clocks(&mut world, &order, 3 * HOUR_MS);
+                world.run_for(SECOND).unwrap();
+            }
+            world.heal(outage).unwrap();
+        }
+        world.run_for(20 * SECOND).unwrap();
+        assert_eq!(held(&mut world), 900, "the hold is short, in seed {seed}");
+    }
+}
+
+/// Pauses leave the nodes' counts behind, so those can no longer stand in for the wrong clock.
+fn pay_beside_one_wrong_clock(seed: u64) -> Result<(), Failure> {
+    let mut world = cluster(seed % 2, 3);
+    let (rng, nodes) = (&mut SmallRng::seed_from_u64(seed), roles(&world));
+    let (wrong, mut pauses) = (nodes[rng.random_range(0..2)], Vec::new());
+    world.inject(Fault::Stall { from: Parties::node(nodes[2]), to: Parties::NODES })?;
+    for _ in 0..12 {
+        if rng.random_ratio(1, 4) {
+            let skew_ms = *[-HOUR_MS, -1500, -700, 0, 1500, HOUR_MS].choose(rng).unwrap();
+            world.inject(Fault::Clock { node: wrong, skew_ms, rate: *[25, 100, 100, 300].choose(rng).unwrap() })?;
+        } else {
+            pauses.push(world.inject(Fault::Pause { node: *nodes.choose(rng).unwrap(), suspended: rng.random() })?);
+        }
+        keep_paying(&mut world, rng.random_range(1..16), 50 * MS);
+        if rng.random() {
+            pauses.drain(..).try_for_each(|it| world.heal(it))?;
+            keep_paying(&mut world, rng.random_range(1..16), 50 * MS);
+        }
+    }
+    let wait = Outage { prefix: Prefix::ROOT, from: Time(0), until: world.now().into(), total: true };
+    world.finish(vec![wait]).and_then(|()| world.check_records(30 * SECOND))
+}
+
+#[test]
+fn one_wrong_clock_dates_nothing_early_among_pauses_and_stalls() {
+    assert_all_are_dated_rightly(vec![241, 355, 386, 401, 973, 4421, 7356]);
+}
+
+#[test]
+#[ignore = "long"]
+fn nor_does_it_in_many_more_runs() {
+    assert_all_are_dated_rightly(Vec::from_iter(0..2000));
+}
+
+fn assert_all_are_dated_rightly(seeds: Vec<u64>) {
+    let failure = |seed| Some(format!("seed {seed}: {}", pay_beside_one_wrong_clock(seed).err()?));
+    let failures: Vec<String> = seeds.into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
