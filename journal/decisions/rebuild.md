@@ -35,6 +35,9 @@ It stores nothing new. The one new step of a roster is to take a joint one back,
 
 A script found that a demoted voter counted as just heard from, so that the second repair of five replicas waited 10 s.
 
+Status first inferred a rebuild from a leader that missed most voters. So does a winner that waits for the archive, and a test of old copies then timed out. A survivor now has a role of its own.
+Programs of the version before cannot read that node's status while it lasts.
+
 In the simulator a small shard serves about 1.4 s after the command: a second to be sure that it has no leader, and 0.2 s in which the lost voters do not answer.
 
 ## What is not covered

@@ -51,7 +51,7 @@ impl Wreck {
             }
         }
         let wreck = |(group, mut replicas): (GroupId, Vec<(&NodeStatus, &ReplicaStatus)>)| {
-            replicas.sort_by_key(|(_, it)| Reverse((it.role == Role::Leader, it.applied)));
+            replicas.sort_by_key(|(_, it)| Reverse((it.role == Role::Survivor, it.applied)));
             let roster = replicas.iter().map(|(_, it)| &it.roster).max_by_key(|roster| roster.version)?;
             let find = |voter| replicas.iter().map(|(_, it)| it).find(|it| it.replica == voter);
             let can_elect = roster

@@ -39,7 +39,7 @@ pub struct Shard {
     /// The nodes that run one of its voters.
     #[serde(skip)]
     pub survivors: Vec<String>,
-    /// Whether its leader is a survivor that has yet to give it a majority.
+    /// Whether a survivor leads it alone.
     #[serde(skip)]
     pub is_rebuilding: bool,
     pub accounts: u64,
@@ -196,9 +196,11 @@ impl Shard {
         let is_formed = voters.len() >= survey.up().find_map(|node| node.min_voters()).unwrap_or(0);
         let can_be_unanimous = missing.is_empty() && lacking == 0 && is_formed;
 
+        let is_rebuilding =
+            replicas.iter().any(|it| it.role == Role::Survivor && leader.is_none_or(|rival| rival.term < it.term));
         let state = match leader {
             _ if replicas.iter().any(|replica| replica.outdated) => ShardState::Outdated,
-            Some(leader) if leader.leads_alone() => ShardState::NoMajority,
+            _ if is_rebuilding => ShardState::NoMajority,
             Some(leader) if !leader.vouched && prefix == route.marker.prefix => ShardState::AwaitsArchive,
             Some(leader) if !is_formed || leader.leads_a_load() => ShardState::Forming,
             Some(_) if is_sealed => ShardState::Sealed,
@@ -227,7 +229,7 @@ impl Shard {
             broken_logs: voters.iter().filter(has_broken_log).map(name).collect(),
             replacements: voters.iter().filter(is_trusted_alone).map(name).collect(),
             survivors: route.roster.old_voters().iter().filter(|it| is_up(it) && !is_useless(it)).map(name).collect(),
-            is_rebuilding: leader.is_some_and(|leader| leader.leads_alone()),
+            is_rebuilding,
             accounts: latest.map_or(0, |replica| replica.accounts),
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),

@@ -101,8 +101,7 @@ impl Consensus {
             needs_snapshot || has_started && entries_behind > MAX_ENTRIES_BEHIND
         };
         let wait = self.silence(voter, env).max(self.stall(voter, env));
-        let is_unheard = || self.leads_alone() && !self.progress(voter).has_started;
-        self.leads() && (wait.as_secs() >= 1 || voter != self.id() && (is_behind() || is_unheard()))
+        self.leads() && (wait.as_secs() >= 1 || voter != self.id() && is_behind())
     }
 
     pub fn can_change_roster(&self) -> bool {

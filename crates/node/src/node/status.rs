@@ -200,7 +200,9 @@ impl Replica {
             marker: shard.marker().filter(|_| shard.loading().is_none()),
             roster: consensus.roster().clone(),
             role: consensus.role(),
-            missing: voters.filter(|&voter| consensus.misses(voter, env) || bars_trust(voter)).collect(),
+            missing: voters
+                .filter(|&voter| consensus.misses(voter, env) && !consensus.leads_alone() || bars_trust(voter))
+                .collect(),
             vouched: consensus.is_vouched() && !(consensus.leads() && awaits_archive) && !consensus.leads_alone(),
             outdated: shard.is_outdated()
                 || consensus.has_forked()

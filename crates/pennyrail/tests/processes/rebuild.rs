@@ -82,6 +82,20 @@ fn a_survivor_that_was_late_is_refused_and_its_shard_is_left_as_it_was() {
 
 #[test]
 #[ignore = "long"]
+fn a_rebuild_that_has_no_second_node_says_so_and_goes_on_by_itself() {
+    let mut bench = Bench::start(3);
+    bench.cluster.nodes[1].kill();
+    bench.pay(5);
+    bench.cluster.nodes[0].kill();
+    assert!(String::from_utf8(rebuild(&bench, "n3").stdout).unwrap().contains("found no node for another replica"));
+    expect(&bench, &["rebuilding", "node_dead"]);
+    assert!(!bench.is_readable());
+    replace_disk(&mut bench, 1);
+    assert_eq!(bench.balance(), 5);
+}
+
+#[test]
+#[ignore = "long"]
 fn nothing_is_rebuilt_before_the_upgrade() {
     let mut bench = Bench::start_before_the_upgrade(3);
     bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());

@@ -157,11 +157,6 @@ impl ReplicaStatus {
         self.role == Role::Leader && self.marker.is_none() && self.handoff.is_none()
     }
 
-    /// Whether it leads without a majority, as only a survivor does that rebuilds its shard.
-    pub fn leads_alone(&self) -> bool {
-        self.role == Role::Leader && !self.vouched && !self.roster.is_quorum(|voter| !self.missing.contains(&voter))
-    }
-
     pub fn has_broken_log(&self) -> bool {
         self.role != Role::Leader && self.missing.iter().any(|voter| *voter != self.replica)
     }
@@ -173,4 +168,6 @@ pub enum Role {
     Follower,
     Candidate,
     Learner,
+    /// It leads alone, and answers nobody, until its rebuild has given the shard a majority. Since [`Format::V6`].
+    Survivor,
 }
