@@ -109,7 +109,7 @@ impl TokenChecks {
     }
 
     fn begin(&mut self, request: Option<(Caller, Request, Claim)>, timeout: Duration, tokens: &Tokens, now: Duration) {
-        let (round, listing) = (self.round + 1, tokens.next_listing());
+        let (round, listing) = (self.round + 1, tokens.at_fence.next_listing());
         self.waiting.push(Waiting { request, arrival: now, round, listing, deadline: now + timeout });
         self.next_renewal = now + RENEWAL_INTERVAL;
     }
@@ -136,7 +136,7 @@ impl TokenChecks {
             let support = *verdicts.entry(round).or_insert_with(|| self.support_since(round, tokens));
             let has_listed = support != Support::Backed
                 && net.env.is_due(arrival + LAST_VOTER_TIMEOUT)
-                && (tokens.has_listed(listing, net.env) || net.env.is_due(arrival + LISTING_TIMEOUT));
+                && (tokens.at_fence.has_listed(listing, net.env) || net.env.is_due(arrival + LISTING_TIMEOUT));
             if support == Support::Backed || support == Support::Majority && has_listed {
                 self.passed = self.passed.max(Some(arrival));
                 if let Some((caller, request, _)) = waiting.request {

@@ -226,7 +226,7 @@ impl Tokens {
     }
 
     pub(crate) fn tell(&mut self, env: &mut Env) {
-        self.release_answers(env);
+        self.at_fence.release_answers(env);
         let ready = Vec::from_iter(self.requesters.extract_if(.., |_, (_, write)| env.wal.is_synced(*write)));
         for (requester, (theirs, _)) in ready {
             let (since, mut tokens): (_, Vec<_>) = match self.changes_since(theirs) {
@@ -284,6 +284,26 @@ impl Tokens {
         };
         (self.archived, self.has_listed_archive) = (revocations, true);
         self.revoke_listed(listed, env);
+    }
+
+    /// Whether no restore can bring this token back, nor any other with its id. Until that is so, each call works towards it.
+    pub(crate) fn is_kept_at_fence(&mut self, revoked: Fingerprint, env: &mut Env) -> bool {
+        self.at_fence.are_kept(&self.revoked_with(revoked), env)
+    }
+
+    /// Gives the answer once the revocation is synced, and kept at the fence.
+    fn answer_once_kept(&mut self, revoked: Fingerprint, client: crate::ClientId, response: Response, env: &Env) {
+        self.at_fence.hold(self.revoked_with(revoked), client, response, env);
+    }
+
+    fn revoked_with(&self, revoked: Fingerprint) -> Vec<Fingerprint> {
+        self.with_id(revoked.id()).map(|token| token.fingerprint).chain([revoked]).collect()
+    }
+
+    /// `kept` is none if the task has failed.
+    pub(crate) fn hear_fence(&mut self, kept: Option<BTreeSet<Fingerprint>>, env: &mut Env) {
+        self.at_fence.hear(kept.as_ref(), env);
+        self.revoke_listed(kept.unwrap_or_default(), env);
     }
 
     /// Revokes the tokens with these fingerprints: at once those that this node knows, and others when it hears of them.
