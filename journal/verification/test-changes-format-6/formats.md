@@ -7,3 +7,4 @@
 | `early_commands::no_cap_is_cleared_before_the_upgrade` | Replaced by a test of payments and holds before the upgrade to 6. | Format 5 has caps' clearing. The planted bug `new-command-before-the-order` now writes format 6's row for a payment. |
 | `memory::*` | The count for format 4 is gone. | No node writes that. |
 | `lost_disks`, `reservations`, and the scripts of upgrades | Each format's number is one higher. | They test the oldest format in service. |
+| The killed cluster in `samples/5` | Written again, by a release build of `7e23de0a`. | The old one came from `4996073f`, a draft whose digests of snapshots differ. `7e23de0a` itself called it outdated in 9 starts of 9, which no test saw while 5 was the newest format. This build opens both. |
