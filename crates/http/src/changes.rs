@@ -26,7 +26,7 @@ use crate::{
     problem::{Rewind, RewindByRange, WithdrawnRange},
     schema,
     timeouts::MAX_WAIT,
-    view::{self, as_text},
+    view::{self, Text, as_text},
 };
 
 /// The events on a page, unless the caller asks for another number.
@@ -147,10 +147,6 @@ enum HoldEnding {
     Released,
     Expired,
 }
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(transparent)]
-pub(crate) struct Text<T: std::fmt::Display>(#[serde(serialize_with = "as_text")] pub T);
 
 impl ChangeEvent {
     fn of(record: &Record) -> Option<ChangeEvent> {

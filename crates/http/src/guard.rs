@@ -26,8 +26,7 @@ use axum::{
 };
 use client::Client;
 use utoipa::openapi::{
-    Content, OpenApi, PathItem, Ref, ResponseBuilder,
-    path::Operation,
+    Content, OpenApi, Ref, ResponseBuilder,
     security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
 };
 use wire::{Denial, Fingerprint, Op, Scope, Secret, TokenId};
@@ -35,7 +34,7 @@ use wire::{Denial, Fingerprint, Op, Scope, Secret, TokenId};
 use crate::{
     Arrival, Problem,
     framing::Head,
-    input,
+    input::{self, operations},
     problem::MEDIA_TYPE,
     timeouts::{TOKENS_POLL, TOKENS_TIMEOUT, answer_in_time},
 };
@@ -139,13 +138,6 @@ impl utoipa::Modify for Description {
             }
         }
     }
-}
-
-/// A described path's operations, each with its method.
-pub(crate) fn operations(item: &mut PathItem) -> impl Iterator<Item = (&'static str, &mut Operation)> {
-    let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete];
-    let all = ["GET", "PUT", "POST", "PATCH", "DELETE"].into_iter().zip(operations);
-    all.filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
 }
 
 /// Every request must come with its connection's [`ConnectionAuth`], in an `Arc`, and its [`Arrival`] as extensions.

@@ -5,9 +5,15 @@
 
 use std::{collections::HashMap, sync::LazyLock};
 
-use utoipa::{OpenApi, openapi::path::ParameterIn};
+use utoipa::{
+    OpenApi,
+    openapi::{
+        PathItem,
+        path::{Operation, ParameterIn},
+    },
+};
 
-use crate::{Api, Problem, guard::operations};
+use crate::{Api, Problem};
 
 /// Each makes a change depend on a condition, which no route tests.
 const PRECONDITIONS: [&str; 3] = ["if-match", "if-none-match", "if-unmodified-since"];
@@ -17,6 +23,13 @@ struct Inputs {
     method: &'static str,
     parameters: Vec<String>,
     has_body: bool,
+}
+
+/// A described path's operations, each with its method.
+pub(crate) fn operations(item: &mut PathItem) -> impl Iterator<Item = (&'static str, &mut Operation)> {
+    let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete];
+    let all = ["GET", "PUT", "POST", "PATCH", "DELETE"].into_iter().zip(operations);
+    all.filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
 }
 
 fn described(method: &str, route: &str) -> Option<&'static Inputs> {

@@ -15,7 +15,7 @@ use types::{AccountId, Rejection, TransferId};
 use utoipa::ToSchema;
 use wire::{Denial, Unavailable};
 
-use crate::{Code, MAX_BODY_BYTES, limits::MAX_BATCH_BYTES};
+use crate::{Code, MAX_BODY_BYTES, limits::MAX_BATCH_BYTES, view::Text};
 
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -53,7 +53,7 @@ pub struct Problem {
     /// With `events_lost`: it goes on from the same place, without the lost events.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false, value_type = Option<String>)]
-    cursor: Option<Box<crate::changes::Text<client::FeedCursor>>>,
+    cursor: Option<Box<Text<client::FeedCursor>>>,
 }
 
 /// What a consumer of the change feed must undo after a restore, and where it goes on.
@@ -295,10 +295,9 @@ impl From<FeedError> for Problem {
     fn from(error: FeedError) -> Problem {
         match error {
             FeedError::CursorLost => Problem::new(Code::CursorLost, error),
-            FeedError::Gap(ref cursor) => Problem {
-                cursor: Some(crate::changes::Text(*cursor.clone()).into()),
-                ..Problem::new(Code::EventsLost, &error)
-            },
+            FeedError::Gap(ref cursor) => {
+                Problem { cursor: Some(Text(*cursor.clone()).into()), ..Problem::new(Code::EventsLost, &error) }
+            }
             FeedError::Failed(error) => error.into(),
         }
     }

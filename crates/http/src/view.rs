@@ -471,6 +471,10 @@ pub(crate) fn as_text<S: serde::Serializer>(value: &impl std::fmt::Display, json
     json.collect_str(value)
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(transparent)]
+pub(crate) struct Text<T: std::fmt::Display>(#[serde(serialize_with = "as_text")] pub T);
+
 pub fn rfc3339(time: Timestamp) -> String {
     // The format ends with the year 9999, and a wrong clock need not.
     const LAST_MILLISECOND: u64 = 253_402_300_799_999;
