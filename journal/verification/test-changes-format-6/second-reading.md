@@ -40,3 +40,6 @@ None is looser.
 - Two tests in `leases.rs` no longer give `--destroyed`, and `rival_replacements` looks for `--without-fence` in the refusal.
 - The tests of `backups.rs` no longer wait for a revocation to reach the archive, since its confirmation implies that.
 - `ignored` in `.ci/run` skips `slow_store::`. Only the drills have such tests, and `fault_drills` runs them.
+- Every test's name was compared with the last release's. Three unit tests are missing from these files: two were renamed and extended, and `an_earlier_client_takes_a_pause_for_a_crowd` went with the clients of format 4.
+
+No planted bug was removed. Two of orders were being moved to the checks that both formats share, which leaves format 5's own two checks with none.
