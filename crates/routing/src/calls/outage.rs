@@ -69,7 +69,8 @@ impl Outage {
     fn is_current(&self, now: Duration, routes: &Routes, span: Prefix) -> bool {
         now < self.last_failure + FORGET_AFTER
             && routes.span_of(span.first()) == span
-            && version(routes, span.first()) == self.route
+            // A later route may lead nowhere too. The trial follows it, and finds out for the calls that are held.
+            && (version(routes, span.first()) == self.route || !self.held.is_empty())
     }
 
     fn is_down(&self) -> bool {
