@@ -10,6 +10,8 @@
 A new route does that as well as an answer, so there are several waves, and a profile then looks as bug 930's did.
 The drill's 425 callers to a process share one thread, so a new call waits behind other callers' backlogs.
 
-**What might end it.** Let a new route start only a new trial. Release held calls in a window that grows with each answer, as a throttle does, and apart from new calls.
+**What was tried.** To keep calls held across a new route, until the trial is answered, left the lag at 10 s in one run. The commit "Keep calls held across a later route" has it.
+
+**What might end it.** Release held calls in a window that grows with each answer, as a throttle does, and apart from new calls.
 
 **Test.** `by_hand_known_bug_1060_no_call_waits_for_the_start_or_the_end_of_another_shards_outage`.

@@ -17,6 +17,6 @@ Each time the whole pool is replaced, so one late answer clears every dead conne
 
 **Cost.** A request that is merely late costs its client new connections. A folder's requests are no longer hedged.
 
-**Tests.** `a_log_mark_waits_for_no_connection_that_has_fallen_silent`, and `a_log_mark_fails_well_before_other_requests_at_a_bucket_that_has_fallen_silent`.
+**Tests.** `a_log_mark_waits_for_no_connection_that_has_fallen_silent`, and `a_log_mark_fails_well_before_other_requests_at_a_bucket_that_has_fallen_silent`. The first failed when the pool was kept, and the second with the usual timeout.
 
 **What remains.** A large upload on a dead connection still waits for its 30 s, and so does an object whose body stops half way for its 5. No payment with a fresh key waits for either.

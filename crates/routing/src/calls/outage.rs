@@ -69,8 +69,7 @@ impl Outage {
     fn is_current(&self, now: Duration, routes: &Routes, span: Prefix) -> bool {
         now < self.last_failure + FORGET_AFTER
             && routes.span_of(span.first()) == span
-            // A later route may lead nowhere too. The trial follows it, and finds out for the calls that are held.
-            && (version(routes, span.first()) == self.route || !self.held.is_empty())
+            && version(routes, span.first()) == self.route
     }
 
     fn is_down(&self) -> bool {
