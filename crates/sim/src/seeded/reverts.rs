@@ -28,7 +28,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// A run that its twin repeats exactly, up to the moment of a snapshot.
 struct Run {
     world: World,
-    load: Load,
+    /// A payment since the snapshot would stop the shard, and so protect an order that is in no log. So half of the runs have none.
+    load: Option<Load>,
     operators: Operators,
     admins: Admins,
     /// The first shard's voters: the one that lags, the one that is reverted, and the one that is then cut off.
@@ -76,6 +77,7 @@ impl Run {
         let mut world = World::new(Shape { zones, clients: 2, ..Shape::plain(nodes) }, rng.random(), verbosity)?;
         world.require_tokens();
         let load = Load::start(&mut world, SmallRng::from_rng(rng))?;
+        let load = Some(load).filter(|_| rng.random());
         world.settle()?;
         if rng.random_ratio(1, 3) {
             world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle())?;
@@ -93,7 +95,16 @@ impl Run {
     }
 
     fn go_on(&mut self, length: Duration) -> Result<(), Failure> {
-        contend(&mut self.world, &mut self.load, &mut (&mut self.admins, &mut self.operators), length)
+        let (world, foes) = (&mut self.world, &mut (&mut self.admins, &mut self.operators));
+        if let Some(load) = &mut self.load {
+            return contend(world, load, foes, length);
+        }
+        let end = world.now() + length;
+        while world.now() < end {
+            world.step(foes.due().min(end))?;
+            foes.act(world)?;
+        }
+        Ok(())
     }
 }
 
