@@ -141,8 +141,8 @@ fn an_order_outlasts_a_power_cut_that_puts_a_voters_folder_back() {
 /// At each moment of an order, the leader is left with one other node, which has lost its replica.
 #[test]
 fn a_node_without_its_replica_confirms_no_order() {
-    for step in 0..16 {
-        let mut world = cluster(0);
+    for (seed, step) in (0..2).flat_map(|seed| (0..16).map(move |step| (seed, step))) {
+        let mut world = cluster(seed);
         let [leader, moved, _] = voters(&world);
         let rest = Parties::NODES.without(Parties::node(leader)).without(Parties::node(moved));
         let call = world.ask(1, order()).unwrap();
