@@ -134,10 +134,10 @@ impl TokenChecks {
         for waiting in unseen {
             let Waiting { arrival, round, listing, deadline, .. } = waiting;
             let support = *verdicts.entry(round).or_insert_with(|| self.support_since(round, tokens));
-            let has_listed = support != Support::Backed
+            let has_listed = support == Support::Majority
                 && net.env.is_due(arrival + LAST_VOTER_TIMEOUT)
                 && (tokens.at_fence.has_listed(listing, net.env) || net.env.is_due(arrival + LISTING_TIMEOUT));
-            if support == Support::Backed || support == Support::Majority && has_listed {
+            if support == Support::Backed || has_listed {
                 self.passed = self.passed.max(Some(arrival));
                 if let Some((caller, request, _)) = waiting.request {
                     return Some((caller, request));
