@@ -38,7 +38,7 @@ pub(crate) struct Outcomes {
 #[derive(Serialize, ToSchema)]
 struct Outcome {
     /// The idempotency key.
-    #[serde(serialize_with = "view::as_text")]
+    #[serde(serialize_with = "crate::text::as_text")]
     #[schema(value_type = String)]
     id: TransferId,
     /// Only 201 and 422 are final. After any other, send this transfer again with the same key.

@@ -25,8 +25,9 @@ use crate::{
     problem::MEDIA_TYPE,
     problem::{Rewind, RewindByRange, WithdrawnRange},
     schema,
+    text::{Text, as_text},
     timeouts::MAX_WAIT,
-    view::{self, Text, as_text},
+    view,
 };
 
 /// The events on a page, unless the caller asks for another number.

@@ -8,7 +8,7 @@ use types::AccountId;
 use utoipa::ToSchema;
 use wire::{Claim, DataOp, Op};
 
-use crate::{Answer, Load, Problem, batch::Prepayment, output::Calls, parse, problem::MEDIA_TYPE, schema, view};
+use crate::{Answer, Load, Problem, batch::Prepayment, output::Calls, parse, problem::MEDIA_TYPE, schema};
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct OpenedAccounts {
@@ -20,7 +20,7 @@ pub(crate) struct OpenedAccounts {
 
 #[derive(Serialize, ToSchema)]
 struct OpeningFailure {
-    #[serde(serialize_with = "view::as_text")]
+    #[serde(serialize_with = "crate::text::as_text")]
     #[schema(value_type = schema::AccountId)]
     id: AccountId,
     /// What `PUT /v1/accounts/{id}` would have answered.

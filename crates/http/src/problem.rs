@@ -15,7 +15,7 @@ use types::{AccountId, Rejection, TransferId};
 use utoipa::ToSchema;
 use wire::{Denial, Unavailable};
 
-use crate::{Code, MAX_BODY_BYTES, limits::MAX_BATCH_BYTES, view::Text};
+use crate::{Code, MAX_BODY_BYTES, limits::MAX_BATCH_BYTES, text::Text};
 
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 

@@ -14,6 +14,7 @@ use wire::{Member, NodeRecord};
 use crate::{
     code::{Code, RejectionCode},
     schema,
+    text::as_text,
 };
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -465,15 +466,6 @@ impl From<client::PastTransfer> for PastTransfer {
         }
     }
 }
-
-/// Writes a value as a JSON string, with no copy of its text.
-pub(crate) fn as_text<S: serde::Serializer>(value: &impl std::fmt::Display, json: S) -> Result<S::Ok, S::Error> {
-    json.collect_str(value)
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(transparent)]
-pub(crate) struct Text<T: std::fmt::Display>(#[serde(serialize_with = "as_text")] pub T);
 
 pub fn rfc3339(time: Timestamp) -> String {
     // The format ends with the year 9999, and a wrong clock need not.
