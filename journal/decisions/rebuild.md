@@ -33,6 +33,8 @@ It stores nothing new. The one new step of a roster is to take a joint one back,
 - The lost pair, cut off, won a term by votes that the rebuilt group later won too. It can never take office, so [the simulator's rule](../verification/test-changes-format-6/rebuild.md) was too strong for such a group.
 - In two, every spare node was drained. The rebuild then waits for a new node, and says so.
 
+With two zones gone, 5 shards of 8 waited for the rest of the first zone to return, as a repair does so as not to fill one node. A survivor now takes any place.
+
 A script found that a demoted voter counted as just heard from, so that the second repair of five replicas waited 10 s.
 
 Status first inferred a rebuild from a leader that missed most voters. So does a winner that waits for the archive, and a test of old copies then timed out. A survivor now has a role of its own.

@@ -515,7 +515,10 @@ impl Repair {
         let mut chosen = survey.conclude(chosen.ok_or(()))?.ok();
         let (answers, view) = (survey.answers(cx.net.env)?, cx.view().0);
         let best = chosen.as_ref().map(|nodes| nodes[0].clone());
-        if relieved.is_none() && self.zone_return.review(best, need, answers, &survey.silent(), &view).is_none() {
+        let waits_for_zone =
+            relieved.is_none() && self.zone_return.review(best, need, answers, &survey.silent(), &view).is_none();
+        // A shard that does not serve takes any place.
+        if waits_for_zone && !consensus.leads_alone() {
             chosen = None;
         }
         self.survey = None;

@@ -293,3 +293,17 @@ fn a_split_is_not_sealed_once_its_placeholders_node_has_left() {
     cluster.run(2 * SECOND);
     assert_eq!(cluster.shards(), [Prefix::ROOT], "the range has gone to a group that cannot lose a disk");
 }
+
+/// A placeholder has no log, so each of the new group's commits has a log mark.
+#[test]
+fn a_new_shard_that_has_lost_a_disk_and_its_placeholders_is_rebuilt() {
+    let SplitBesideLeaver { mut cluster, leaver, outages, receivers, hold, .. } =
+        SplitBesideLeaver::held_at(Stage::Sealed);
+    [leaver, receivers[0]].into_iter().for_each(|node| _ = cluster.world.inject(destroy(node)).unwrap());
+    cluster.heal(&[outages, vec![hold]].concat());
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.shards().len(), 1);
+    cluster.world.rebuild(&receivers[1..], 0..9, 10 * SECOND).unwrap();
+    cluster.run(SECOND);
+    assert_eq!(cluster.shards().len(), 2, "the range is served by nobody");
+}

@@ -8,7 +8,7 @@ use sim::{
     Damage, Fault, FaultId, Parties, Party, Shape,
     seeded::{self, Faults},
 };
-use wire::{Condition, Intent, Policy};
+use wire::{Condition, Intent, Policy, RebuildProgress};
 
 use crate::placement::{Cluster, shape};
 
@@ -294,4 +294,25 @@ fn callers_soon_leave_a_zone_that_is_cut_off_from_the_others() {
         .map(|it| it.reply.as_ref().map_or(Duration::MAX, |(at, _)| *at - it.start));
     let longest = waits.max().unwrap();
     assert!(longest < 300 * MS, "{longest:?}");
+}
+
+/// An ordinary repair would wait for the rest of that zone, so as not to fill its first node.
+#[test]
+fn shards_that_have_lost_two_zones_are_rebuilt_onto_the_first_node_that_returns() {
+    let mut cluster = in_three_zones(9, 8, 1);
+    let first = cluster.strike_zone(0, wipe);
+    cluster.flood_until(100, SECOND, |_| false);
+    cluster.run(SECOND);
+    let second = cluster.strike_zone(1, wipe);
+    let survivors = cluster.world.nodes_in(2);
+    let ends = cluster.world.rebuild(&survivors, 0..9, 5 * SECOND).unwrap();
+    assert!(ends.len() == 8 && ends.iter().all(|(_, end)| *end == Some(RebuildProgress::AwaitsPlace)), "{ends:?}");
+    cluster.heal(&first[..1]);
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.world.wrecks(0..9).len(), 0);
+    cluster.heal(&[&first[1..], &second].concat());
+    cluster.run(60 * SECOND);
+    let outage =
+        check::Outage { prefix: ledger::Prefix::ROOT, from: check::Time(0), until: check::Time::NEVER, total: true };
+    cluster.world.finish(vec![outage]).unwrap();
 }
