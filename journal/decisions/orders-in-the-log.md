@@ -46,18 +46,18 @@ The check of a token read a bare majority too: the reverted voter and the laggar
 | --- | --- |
 | A read through some shard's log | Not built. Status would be as late as the slowest commit, just when it is needed. |
 | Every voter, or a majority and the fence's list, with no exception | Not built. An overruled shard, or one whose fence is away, serves with a voter down, and must take revocations then. |
-| The same, but go on if the fence is away | **Chosen.** |
+| The same, but go on if the fence is away | Built in `97f1b42e`, and dropped. We argued that the same nodes must take a valid token's revocation. A second reader showed that no promise says so, and the nodes' secret still works. A revoked token saw status, and could revoke others. |
+| The same, but if the fence is away, have a leader commit an entry | **Chosen.** |
 
 By calculation, a lost zone would then send 1,000 nodes to the fence some 8,000 times a second. So a leader that commits between two of its answers counts in place of the list, and a busy cluster asks nothing.
 
-**What is left** needs three faults at once: a reverted machine, every node that knows cut off, and the fence away. A revoked token may then see status and routes, and revoke others. It can pay, order and create nothing.
-The same nodes, with a valid token and no revert, must take a revocation, and they see the same in both cases.
+The cost is that a token sees no status, and revokes nothing, while a voter is away, the fence is too, and no shard that is asked can commit.
 
 ## Routes
 
 A check for each redirect would put six calls, and with a dead voter the store, on the path of every failover. So one check is good for 2 s, and a node with callers renews it twice a second.
 1 s was considered, but leaves a congested node under 0.4 s for a round before it stops redirecting. A revoker waits the 2 s out only if some node was silent,
-and a removal waits for the second that its silence has not covered. A machine that is reverted or frozen with its clocks may tell its old routes for what was left of those 2 s.
+and a removal waits for the second that its silence has not covered. A machine that is reverted or frozen with its clocks may tell its old routes for what was left of those 2 s ([bug 1020](../bugs/1020-a-reverted-machine-tells-its-old-routes.md)).
 
 ## Second meanings
 

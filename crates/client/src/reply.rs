@@ -290,7 +290,7 @@ pub enum Error {
     /// A revocation is in force on every node but these. It is not confirmed, since some shard or the fence could not store it.
     #[error(
         "the token is revoked on every node that answered, but that is not confirmed, since some shard or the fence could not store it{}; \
-         revoke it again, with a valid token, once `pennyrail status` shows them well",
+         revoke it again, with a valid token, once `pennyrail status` shows every shard well and the fence's place takes writes",
         may_still_take(.0)
     )]
     Unconfirmed(Vec<Addr>),

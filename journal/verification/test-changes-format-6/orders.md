@@ -16,6 +16,7 @@ Each of the first four set up a state that format 6 cannot reach: a node that ac
 The other tests of orders in `upkeep.rs` and `release.rs` now run in format 6, and again in format 5 as before, with the same bodies. So do four in `revocation.rs`.
 `succession::a_node_without_its_replica_confirms_no_order` runs under a second seed, which is in format 5.
 Two planted bugs, `superseded-order-is-confirmed` and `edit-of-a-stale-policy`, now break the checks in `judging.rs`, which both formats share, and which made the old edits harmless to their tests.
+`revocation::released_nodes_take_no_token_*` pauses its idle nodes while the revocation lies in the archive, as the second reader asked.
 A unit test in `tokens/store.rs` has its peer confirm the revocation, and asserts what it did.
 
 The simulator's judges changed only for the new calls and seeds:

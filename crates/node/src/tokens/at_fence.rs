@@ -18,6 +18,8 @@ pub(super) struct AtFence {
     /// How many tasks have been begun, and whether the last is under way. Each lists all that the fence has.
     listings: u64,
     is_keeping: bool,
+    /// The number of the last that has succeeded.
+    listed: u64,
     next_attempt: Duration,
     held: Vec<HeldAnswer>,
 }
@@ -47,13 +49,17 @@ impl AtFence {
         self.listings + 1
     }
 
-    /// Whether that listing has ended, or the last has just failed. Until that is so, each call works towards it.
+    /// Whether that listing, or a later one, has succeeded. Until that is so, each call works towards it.
     pub fn has_listed(&mut self, listing: u64, env: &mut Env) -> bool {
-        let has_ended = self.listings - u64::from(self.is_keeping) >= listing || env.now < self.next_attempt;
-        if !has_ended {
+        if self.listed < listing {
             self.begin_task(env);
         }
-        has_ended
+        self.listed >= listing
+    }
+
+    /// Whether the last task that has ended has failed.
+    pub fn is_failing(&self) -> bool {
+        self.listed < self.listings - u64::from(self.is_keeping)
     }
 
     fn begin_task(&mut self, env: &mut Env) {
@@ -67,7 +73,10 @@ impl AtFence {
     pub fn hear(&mut self, kept: Option<&BTreeSet<Fingerprint>>, env: &Env) {
         self.is_keeping = false;
         match kept {
-            Some(kept) => self.kept.extend(kept),
+            Some(kept) => {
+                self.kept.extend(kept);
+                self.listed = self.listings;
+            }
             None => self.next_attempt = env.now + FENCE_RETRY_INTERVAL,
         }
     }

@@ -5,21 +5,21 @@
 //! is on a quorum of every shard. So a revoked token gets nothing from any node, even one that has been removed and
 //! does not know it. It is the read of a quorum register, and uses no clock.
 //!
-//! A bare majority may have just one voter that had the revocation, and that one's machine may have been reverted. So unless every
-//! voter has answered, or a leader is seen to commit meanwhile, the node also lists the revocations at the fence. It goes on without them if that is away, or nobody could
-//! see that outage, or revoke a token during it. While no quorum answers, only the nodes' secret sees status.
+//! A bare majority may have just one voter that had the revocation, and that one's machine may have been reverted. So it needs backing,
+//! as a payment does: every voter answers, or a leader is seen to commit an entry, or the fence lists its revocations. If the fence is
+//! away, the node has a leader commit one. Without any of those, only the nodes' secret sees status.
 //!
 //! Payments, reads and orders need no such check, since they go through a log. The routes by which a caller finds that log cannot wait
 //! for one each time. For those, a check is good for [`ROUTES_CHECK_LIFETIME`], and a node that has callers keeps one fresh.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{Key, Prefix};
+use ledger::{AccountId, Key, Prefix};
 use rand::Rng;
 use routing::Target;
 use wire::{
-    Addr, AdminOp, Answer, Claim, DataOp, Op, ROUTES_CHECK_LIFETIME, ReplicaStatus, Request, Role, TokensVersion,
-    Unavailable,
+    Addr, AdminOp, Answer, Claim, DataOp, Op, PeerOp, ROUTES_CHECK_LIFETIME, ReplicaStatus, Request, Role,
+    TokensVersion, Unavailable,
 };
 
 use super::{
@@ -47,6 +47,7 @@ pub(crate) struct TokenChecks {
     /// When the latest check that has passed began, and when the next is begun if the node has callers.
     passed: Option<Duration>,
     next_renewal: Duration,
+    next_prompt: Duration,
     /// A key of the shard that is asked beside one of the node's own. It changes only while a request waits long.
     other_shard: Option<Key>,
     /// The voters to which a call is open, each with that call's round and the version in its latest packet.
@@ -134,15 +135,16 @@ impl TokenChecks {
         for waiting in unseen {
             let Waiting { arrival, round, listing, deadline, .. } = waiting;
             let support = *verdicts.entry(round).or_insert_with(|| self.support_since(round, tokens));
-            let has_listed = support == Support::Majority
-                && net.env.is_due(arrival + LAST_VOTER_TIMEOUT)
-                && (tokens.at_fence.has_listed(listing, net.env) || net.env.is_due(arrival + LISTING_TIMEOUT));
-            if support == Support::Backed || has_listed {
+            let is_bare = support == Support::Majority && net.env.is_due(arrival + LAST_VOTER_TIMEOUT);
+            if support == Support::Backed || is_bare && tokens.at_fence.has_listed(listing, net.env) {
                 self.passed = self.passed.max(Some(arrival));
                 if let Some((caller, request, _)) = waiting.request {
                     return Some((caller, request));
                 }
             } else if !net.env.is_due(deadline) {
+                if is_bare && (tokens.at_fence.is_failing() || net.env.is_due(arrival + LISTING_TIMEOUT)) {
+                    self.prompt_a_commit(net);
+                }
                 self.waiting.push(waiting);
             } else if let Some((caller, request, _)) = waiting.request {
                 let is_audit = request.op == Op::Admin(AdminOp::Audit);
@@ -152,6 +154,20 @@ impl TokenChecks {
             }
         }
         None
+    }
+
+    /// Has each leader that has answered read through its log, since an idle one would never be seen to commit.
+    fn prompt_a_commit(&mut self, net: &mut Network) {
+        if net.env.now < self.next_prompt {
+            return;
+        }
+        self.next_prompt = net.env.now + LISTING_TIMEOUT;
+        for (voter, shown) in &self.shown {
+            if let Some(leader) = shown.replicas.iter().find(|replica| replica.role == Role::Leader) {
+                let read = PeerOp::CurrencyOf(AccountId::with_key(leader.anchor));
+                net.call(read, Target::Node(voter.clone()), RpcTag::Nobody);
+            }
+        }
     }
 
     /// Starts a round of questions, if one is needed and due.

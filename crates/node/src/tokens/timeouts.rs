@@ -18,8 +18,8 @@ pub(super) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// A check that has only a bare majority by this time asks the fence too. A busy shard has committed by then, so that the loss of a zone
 /// does not send every node there.
 pub(super) const LAST_VOTER_TIMEOUT: Duration = Duration::from_millis(100);
-/// By this time it takes the fence to be away. Each of its requests should take well under 0.1 s.
-pub(super) const LISTING_TIMEOUT: Duration = Duration::from_millis(400);
+/// By this time it has a leader commit an entry too, in case the fence is away.
+pub(super) const LISTING_TIMEOUT: Duration = Duration::from_millis(200);
 /// A node that has callers begins a check this often, so that it can tell them the routes.
 pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -35,8 +35,8 @@ const _: () = {
     assert!(ENROLMENT_INTERVAL[0].as_millis() <= ENROLMENT_INTERVAL[1].as_millis());
     // Other shards are asked only in the second half of a request's wait, which must hold a round.
     assert!(CHECK_INTERVAL.as_millis() < CHECK_TIMEOUT.as_millis() / 2);
-    // A majority is enough before the request is given up.
-    assert!(LISTING_TIMEOUT.as_millis() < CHECK_TIMEOUT.as_millis());
+    // A commit has time to be seen before the request is given up.
+    assert!(LISTING_TIMEOUT.as_millis() < CHECK_TIMEOUT.as_millis() / 2);
     // One slow renewal does not stop redirects.
     assert!(RENEWAL_INTERVAL.as_millis() + RPC_TIMEOUT.as_millis() < wire::ROUTES_CHECK_LIFETIME.as_millis());
     // A call to a voter stays open for as long as its request waits.

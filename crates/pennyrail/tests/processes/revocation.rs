@@ -95,8 +95,11 @@ fn released_nodes_take_no_token_that_was_revoked_meanwhile_and_do_not_convince_e
         eventually(|| (bench.order(busy[0], &bench.cluster.admin, &release, "").0 == 200).then_some(()));
     }
     shun(&bench, &busy, &idle);
+    // They must not find the revocation in the archive meanwhile.
+    idle.iter().for_each(|&node| bench.cluster.nodes[node].pause().unwrap());
     revoke_without(&bench, busy[0], id, &[]);
     block_the_archives_list(&bench);
+    idle.iter().for_each(|&node| bench.cluster.nodes[node].resume().unwrap());
     assert_refused(&bench, idle[0], &stolen);
 
     for (node, other) in [(idle[0], idle[1]), (idle[1], idle[0])] {

@@ -30,7 +30,18 @@ impl RevocationKeeper {
     pub fn keep(&self, revoked: Vec<Fingerprint>) {
         let (fence, to_loop) = (self.fence.borrow().as_ref().map(Fence::patient), self.to_loop.clone());
         self.runtime.spawn(async move {
-            let keep = async { fence?.keep_revocations(&revoked).await.ok() };
+            let keep = async {
+                let kept = fence?.keep_revocations(&revoked).await;
+                if let Err(reason) = &kept
+                    && !revoked.is_empty()
+                {
+                    tracing::warn!(
+                        event = "revocation_unstored",
+                        "the fence's place has not stored a revocation: {reason}"
+                    );
+                }
+                kept.ok()
+            };
             let kept = timeout(archive::WRITE_TIMEOUT, keep).await.ok().flatten();
             to_loop.post(Message::Event(Event::Archive(ArchiveResult::KeptAtFence(kept))));
         });

@@ -219,9 +219,9 @@ impl World {
                 }
                 ArchiveResult::ManifestWritten(result.map(|()| true))
             }
-            ArchiveTask::KeepAtFence(revoked) => {
-                ArchiveResult::KeptAtFence(result.ok().map(|()| self.keep_at_fence(revoked)))
-            }
+            ArchiveTask::KeepAtFence(revoked) => ArchiveResult::KeptAtFence(
+                result.ok().filter(|()| !self.fence_refuses_revocations).map(|()| self.keep_at_fence(revoked)),
+            ),
             // Only the fence has them.
             ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(result.map(|()| Default::default())),
             ArchiveTask::FindBackup(until) => {

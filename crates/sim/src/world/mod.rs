@@ -137,6 +137,8 @@ pub struct World {
     marks: BTreeSet<ArchiveMark>,
     /// Those at the fence. None unless the nodes have credentials.
     revocations: Option<BTreeSet<wire::Fingerprint>>,
+    /// Whether the fence fails to store or list any, whatever the archive does.
+    pub fence_refuses_revocations: bool,
     /// None once they are [discarded](World::discard_log_marks).
     log_marks: Option<BTreeMap<ledger::GroupId, wire::LogMark>>,
     /// The groups whose newest log mark cannot be decoded.
@@ -221,6 +223,7 @@ impl World {
             archive: archive::Files::new(),
             marks: BTreeSet::new(),
             revocations: None,
+            fence_refuses_revocations: false,
             log_marks: Some(BTreeMap::new()),
             damaged_log_marks: Vec::new(),
             backups: archive::Backups::default(),

@@ -116,12 +116,18 @@ fn a_reverted_follower_and_a_laggard_give_a_revoked_token_nothing() {
 
 /// Nothing in their reach knows of the revocation.
 #[test]
-fn without_the_stores_they_let_a_revoked_token_make_no_other_and_give_no_order() {
+fn without_the_archive_and_the_fence_they_give_it_nothing_either() {
     under_each_seed(|seed| {
         let (mut world, [follower, _], absence) = forget(seed, |world, [leader, _]| {
             assert!(puts(world, ADMIN, leader, STOLEN, true));
-            world.inject(stores_away()).unwrap();
+            world.keep_fence_in_the_archive();
+            world.inject(archive_away()).unwrap();
         });
+        let node = Some(Party::Node(follower).addr());
+        assert!(matches!(reply(&mut world, STOLEN, Ask::Status(node.clone())), Reply::Status(Err(_))));
+        assert!(matches!(reply(&mut world, STOLEN, Ask::Routes(node)), Reply::Routes(Err(_))));
+        assert!(!puts(&mut world, STOLEN, follower, ADMIN, true));
+        assert_eq!(world.is_revoked_at(follower, ADMIN), Some(false), "a revoked token has revoked another");
         assert!(!puts(&mut world, STOLEN, follower, NEW, false));
         assert_ne!(reply(&mut world, STOLEN, first_edit()), Reply::Done(Ok(())));
         world.heal(absence).and_then(|()| world.run_for(10 * SECOND)).unwrap();
@@ -129,7 +135,59 @@ fn without_the_stores_they_let_a_revoked_token_make_no_other_and_give_no_order()
     });
 }
 
-fn stores_away() -> Fault {
+/// The reverted machine led at its snapshot, and still takes itself for the leader. Nothing else is asked of it.
+#[test]
+fn nor_does_a_reverted_leader_beside_a_laggard_while_only_the_fence_is_away() {
+    under_each_seed(|seed| {
+        let (mut world, [leader, follower, laggard, spare]) = cluster(seed);
+        let lags = [laggard, spare].map(|node| isolate(&mut world, node));
+        assert!(puts(&mut world, ADMIN, leader, STOLEN, true));
+        isolate(&mut world, follower);
+        world.allow_forks();
+        world.fence_refuses_revocations = true;
+        world.revert_machine(leader, cluster(seed).0).and_then(|()| world.heal(lags[0])).unwrap();
+        let status = reply(&mut world, STOLEN, Ask::Status(Some(Party::Node(leader).addr())));
+        assert!(matches!(status, Reply::Status(Err(_))), "a revoked token was shown the status");
+    });
+}
+
+#[test]
+fn without_a_voter_and_the_fence_an_idle_shard_shows_a_token_its_status_and_takes_a_revocation() {
+    let (mut world, [leader, follower, laggard, spare]) = cluster(0);
+    isolate(&mut world, laggard);
+    world.fence_refuses_revocations = true;
+    world.run_for(3 * SECOND).unwrap();
+    for node in [leader, follower, spare] {
+        let asked = world.now();
+        assert!(matches!(reply(&mut world, ADMIN, Ask::Status(Some(Party::Node(node).addr()))), Reply::Status(Ok(_))));
+        assert!(world.now() - asked < 500 * MS);
+    }
+    assert!(!puts(&mut world, ADMIN, follower, STOLEN, true), "it was confirmed without the fence");
+    assert!([leader, follower, spare].iter().all(|&node| world.is_revoked_at(node, STOLEN) == Some(true)));
+}
+
+/// Its last check is as fresh as it was at the snapshot.
+#[test]
+#[should_panic(expected = "was told the routes")]
+fn known_bug_1020_a_machine_that_is_reverted_with_its_clocks_tells_a_revoked_token_no_routes() {
+    let checked = || {
+        let (mut world, [leader, .., spare]) = cluster(0);
+        assert!(matches!(
+            reply(&mut world, STOLEN, Ask::Routes(Some(Party::Node(spare).addr()))),
+            Reply::Routes(Ok(_))
+        ));
+        (world, leader, spare)
+    };
+    let (mut world, leader, spare) = checked();
+    assert!(puts(&mut world, ADMIN, leader, STOLEN, true));
+    world.run_for(ROUTES_CHECK_LIFETIME).unwrap();
+    isolate(&mut world, spare);
+    world.revert_machine(spare, checked().0).unwrap();
+    let routes = reply(&mut world, STOLEN, Ask::Routes(Some(Party::Node(spare).addr())));
+    assert!(matches!(routes, Reply::Routes(Err(_))), "a revoked token was told the routes");
+}
+
+fn archive_away() -> Fault {
     Fault::Archive { nodes: Parties::NODES, delay: 10 * MS, failing: 1.0 }
 }
 
@@ -188,10 +246,10 @@ fn a_revocation_is_not_confirmed_while_any_shard_cannot_log_it() {
 
 /// A payment would wait too.
 #[test]
-fn without_a_voter_and_the_stores_a_revocation_takes_effect_and_nothing_is_confirmed() {
+fn without_a_voter_and_the_archive_a_revocation_takes_effect_and_nothing_is_confirmed() {
     let (mut world, [leader, follower, laggard, spare]) = cluster(0);
     isolate(&mut world, laggard);
-    let outage = world.inject(stores_away()).unwrap();
+    let outage = world.inject(archive_away()).unwrap();
     assert!(!puts(&mut world, ADMIN, follower, STOLEN, true));
     assert!([leader, follower, spare].iter().all(|&node| world.is_revoked_at(node, STOLEN) == Some(true)));
     assert!(!puts(&mut world, ADMIN, follower, NEW, false) && !confirms(&mut world, first_edit()));
