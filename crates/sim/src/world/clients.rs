@@ -201,11 +201,14 @@ impl World {
         self.calls.iter().filter(overlaps).count() > MAX_OPENERS
     }
 
-    /// Whether a closing has been asked for, of the account that this call opens.
-    fn may_have_closed(&self, number: usize) -> bool {
-        let account = self.calls[number].opens();
-        let mut payments = self.calls.iter().filter_map(|call| call.ask.payment());
-        self.inheritance.is_some() || payments.any(|(it, terms, _)| terms.rules().closes && Some(it.from) == account)
+    /// The accounts of which a closing has been asked for, and not rejected, in this world or in one that it was restored from.
+    pub(super) fn may_be_closed(&self) -> impl Iterator<Item = AccountId> {
+        let closings = self.calls.iter().filter_map(|call| {
+            let (transfer, terms, _) = call.ask.payment()?;
+            let is_rejected = matches!(call.reply, Some((_, Reply::Paid(Err(PayError::Rejected { .. })))));
+            (terms.rules().closes && !is_rejected).then_some(transfer.from)
+        });
+        closings.chain(self.inheritance.iter().flat_map(|it| it.may_be_closed.iter().copied()))
     }
 
     fn count_reply(&mut self, call: usize, reply: &Reply) -> Result<(), Failure> {
@@ -278,7 +281,7 @@ impl World {
             Reply::Opened(Err(Error::Unknown(client::Unknown::Opener))) if self.may_forget_opener(call) => {
                 return Ok(());
             }
-            _ if says_closed(reply) && !self.may_have_closed(call) => {
+            _ if says_closed(reply) && !self.may_be_closed().any(|it| Some(it) == self.calls[call].opens()) => {
                 return Err(Failure::Senseless(format!("{reply:?} to {:?}", self.calls[call].ask)));
             }
             Reply::Read(Ok(_)) | Reply::Opened(Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {

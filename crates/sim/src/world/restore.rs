@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use client::Reply;
 use disk::Memory;
-use ledger::{Fact, FileId, GroupId, HashSecret, Record, Restore, Restored, Shard, Transfer};
+use ledger::{AccountId, Fact, FileId, GroupId, HashSecret, Record, Restore, Restored, Shard, Transfer};
 use rand::{Rng, rngs::SmallRng};
 use wire::{BackupName, ClusterConfig, ClusterId, Origin};
 
@@ -42,6 +42,7 @@ impl World {
             files: old.archive.keys().copied().collect(),
             records: records_before(old, &old.read_backup(name, rng)?),
             is_salvaged: old.backups.salvaged.contains(&name),
+            may_be_closed: old.may_be_closed().collect(),
         });
         let manifest = &old.backups.manifests[&name];
         world.cluster = ClusterId(rng.random());
@@ -89,7 +90,7 @@ impl World {
 
     /// The whole history of this ledger, with repeats. Of an ancestor's files, it has only what came before the backup.
     pub(crate) fn archived_records(&self) -> Vec<Record> {
-        let Some(Inheritance { files, records: inherited, is_salvaged }) = &self.inheritance else {
+        let Some(Inheritance { files, records: inherited, is_salvaged, .. }) = &self.inheritance else {
             return self.archived_rows().map(|row| row.record.clone()).collect();
         };
         let own =
@@ -114,6 +115,7 @@ pub struct Inheritance {
     files: HashSet<FileId>,
     records: Vec<Record>,
     is_salvaged: bool,
+    pub may_be_closed: HashSet<AccountId>,
 }
 
 /// The entries from before the cut, the marks of the refunds among them, and every other outcome.
