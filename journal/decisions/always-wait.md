@@ -20,12 +20,25 @@ A link is written at the fence's place first, and copied to the archive afterwar
 | A lease may grow only in proportion to the time since the last backup | The wait would grow with the backup's age, by wall clocks. Not built. |
 | A longer lease counts only once a backup has it | An older copy of the archive still lacks that backup. Not built. |
 
-**What is left.** The fence is destroyed, the restore has only a copy of the archive from before a lengthening, and old nodes still run out of its sight. It then sees the same as if the lease had never been lengthened, so only a week would be safe in both. `fence --lease` tells the operator to bring copies up to date, and a restore without the fence waits at least for its own `--lease`.
-A week is still presumed if the archive has no sound link at all, or has a damaged last link and only backups of `7e23de0a`.
+**That was not enough,** as [a second reader](../verification/what-no-design-can-cover.md) showed. With the fence destroyed, a copy of the archive from before a lengthening gave two ledgers, though every declaration was true. `7e23de0a` did not.
+
+| option | verdict |
+| --- | --- |
+| Ask for the length only if the archive is a copy | A bucket's replica cannot be told from its original, nor can a volume that went back. And `fence --lease` may have been given the copy, or been run by `7e23de0a`, so that the original is the one that does not know. Not built. |
+| Presume a week, unless the operator gives the length | Scripts keep working, but one forgotten flag costs a week that nothing can shorten. Not built. |
+| Take `--lease` as that word | It already means the new cluster's lease. An operator who wants a shorter one from now on would declare something false unawares. `e48f3fba` used it as an optional floor. |
+| **Always refuse without `--longest-lease`, and say what the archive records** | Two ledgers need a false word. Chosen, for `--without-fence` and `--old-place-gone` alike. |
+
+The records stay, since they tell the operator what to declare, and overrule a word that is too short. The word also takes the place of the week that was presumed when no sound link was left.
+Only `pennyrail up` still presumes a week, on a copied folder whose original is gone, since it asks nobody. `7e23de0a` did so too. A folder that was renamed is the fence itself, and presumes nothing.
 
 **A fence that is falsely declared gone** cannot be told from one that is. Its nodes stop if any of them reaches the archive that was restored, and otherwise go on.
 
 ## Revocations
 
 The end of the wait used to need the old cluster's last revocations, and had to tell the old places from their copies ([bug 763](../bugs/763-a-copy-of-the-old-fence-ends-the-wait.md)). When they were gone, only `fence --destroyed` could end it.
-Now a revocation is confirmed only once it is at the fence and that is then found open, so the restore has them all. The end of the wait still reads the old places for 10 s, but waits for nothing.
+Now a revocation is confirmed only once it is at the fence and that is then found open, so the restore has them all.
+
+`33fabe64` therefore let the wait end without the old places. That weakened promise 19 twice: nodes of `7e23de0a` confirm a revocation after the fence has closed, and any node archives one.
+To wait only for a cluster whose backups are older than format 6 would mend the first alone, and needs one more note. So every wait again ends only after a read of the old archive or fence, as in `7e23de0a`.
+If both are gone, the operator deletes `leases/replaced`, where `fence --destroyed` did that before. Every revocation that this version has confirmed survives even so.

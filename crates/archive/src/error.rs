@@ -67,6 +67,11 @@ pub enum Error {
     NoFence(Location),
     #[error("what is at {0} may be only a copy of the fence that was made at {1}")]
     CopiedFence(Location, String),
+    #[error(
+        "only the lost fence knew for sure how long the old leases are. This archive records {0}, but may have missed a `pennyrail fence \
+         --lease`. Give the longest that a node may still hold as --longest-lease TIME. Too short a one can leave two live ledgers"
+    )]
+    LeaseUnknown(String),
     #[error("the fence at {0} has just been changed by another command; try again")]
     FenceChanged(Location),
     #[error("the fence's link `leases/{1}` at {0} is damaged")]
@@ -90,6 +95,11 @@ pub enum Error {
          that was revoked there"
     )]
     RevocationsUnread(Box<Error>),
+    #[error(
+        "the last revocations of a replaced cluster cannot be read: {2}. If its fence's place is gone for good, delete the object `{1}` at \
+         {0}, and revoke again what was revoked after the restore began"
+    )]
+    LateRevocationsUnread(Location, &'static str, Box<Error>),
     #[error(
         "this node's `--archive` is a copy, or a place that the archive has left; give it the right one, or if this is it, run \
          `pennyrail fence --archive` with it, and `--move-to` with the fence's place"
@@ -130,6 +140,7 @@ impl Error {
             Error::TimedOut(_) => "the archive does not answer",
             Error::NoFence(_)
             | Error::CopiedFence(..)
+            | Error::LeaseUnknown(_)
             | Error::FenceChanged(_)
             | Error::DamagedLink(..)
             | Error::LinkNotCopied(_)
@@ -139,7 +150,9 @@ impl Error {
             | Error::UnfitPlace(..)
             | Error::UnnamedPlace(_)
             | Error::FenceIsFolder(_) => "the fence cannot be used",
-            Error::RevocationsUnread(_) => "the revocations of an earlier cluster cannot be read",
+            Error::RevocationsUnread(_) | Error::LateRevocationsUnread(..) => {
+                "the revocations of an earlier cluster cannot be read"
+            }
             Error::Moved => {
                 "the archive has been moved or copied, and this node has the wrong place. If it has the right one, run `pennyrail fence --move-to`"
             }

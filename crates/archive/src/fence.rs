@@ -300,8 +300,8 @@ impl Fence {
     }
 
     /// Goes on without the fence's place, at the change's or else in the archive. That rests on the operator's word that nobody
-    /// can reach the place any more, and that the cluster was not replaced there.
-    pub async fn recreate(archive: &Archive, change: &FenceChange) -> Result<Fence, Error> {
+    /// can reach the place any more, that the cluster was not replaced there, and that no lease from there is beyond `longest`.
+    pub async fn recreate(archive: &Archive, change: &FenceChange, longest: Duration) -> Result<Fence, Error> {
         archive.verify().await?;
         let was_copy = archive.store.is_lookalike().await?;
         let place = archive.prepare_move(change.place.as_ref().unwrap_or(&archive.location), None).await?;
@@ -312,8 +312,8 @@ impl Fence {
         {
             return fence.change(change).await.map(|()| fence);
         }
-        let copies = [place.presumed_link().await?, archive.presumed_link().await?];
-        let unknown = || FenceState { number: 0, longest: *wire::LEASES.end(), ..FenceState::late(described.clone()) };
+        let copies = [place.presumed_link(longest).await?, archive.presumed_link(longest).await?];
+        let unknown = || FenceState { number: 0, longest, ..FenceState::late(described.clone()) };
         let last = copies.into_iter().flatten().max_by_key(|link| (link.number, link.longest)).unwrap_or_else(unknown);
         let is_halted = last.is_halted || archive.has_salvage().await?;
         let state = FenceState { number: last.number + 1, place: described, is_halted, ..last }.changed(change);

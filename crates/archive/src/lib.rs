@@ -20,6 +20,7 @@ mod folder;
 mod gateway;
 mod hedging;
 mod index;
+mod late_revocations;
 mod lineage;
 mod listings;
 mod location;

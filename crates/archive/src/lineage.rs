@@ -4,7 +4,6 @@
 //! | --- | --- | --- |
 //! | `ancestors` | the restored cluster | where the files from before its backup are, one location on each line |
 //! | `inherited-days` | the restored cluster | the days of which those archives have files, one folder's name on each line |
-//! | `leases/replaced` | a replacement | where the fences are of the clusters that it has replaced |
 //! | `fence` | a cluster that has been replaced | the id of the cluster that replaced it, and where that one's archive is |
 //!
 //! The object `fence` only leads to the successor. What ends the old nodes' leases is in [`crate::Fence`].
@@ -14,10 +13,7 @@
 //! fenced the end of that chain. And a file's name means one file: an archive's own files are read first, so none takes
 //! the name of one that it inherited.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Mutex,
-};
+use std::{collections::BTreeSet, sync::Mutex};
 
 use bytes::Bytes;
 use ledger::FileId;
@@ -28,7 +24,6 @@ use crate::{Archive, Error, Location, OWNER, environment, owner_in, path, store:
 const ANCESTORS: &str = "ancestors";
 const INHERITED_DAYS: &str = "inherited-days";
 const FENCE: &str = "fence";
-const REPLACED: &str = "leases/replaced";
 const TRIAL: &str = "trial-write";
 /// Follows the owner's id in a fenced archive, so that the one read by which a node checks its archive shows the fence.
 pub(crate) const REPLACED_BY: &str = "replaced by ";
@@ -83,22 +78,6 @@ impl Archive {
     pub(crate) async fn ancestor(&self, location: Location) -> Result<Archive, Error> {
         let opened = Archive::open_with(location.clone(), &self.variables).await;
         opened.map_err(|why| Error::AncestorUnread(self.location.clone(), location.to_string(), why.into()))
-    }
-
-    /// Notes where the fences are of `old`, which is at `place`, and of the clusters that it has replaced.
-    pub async fn note_replaced(&self, old: &Archive, place: Option<&Archive>) -> Result<(), Error> {
-        let mut places: BTreeMap<u64, String> = old.read_note(REPLACED).await?;
-        if let Some(place) = place {
-            places.insert(old.cluster, place.location.absolute()?.to_string());
-        }
-        self.write_note(REPLACED, &places).await
-    }
-
-    /// The place of a replaced cluster's fence. None if it was gone, or an earlier version made the restore.
-    pub async fn replaced_fence(&self, cluster: u64) -> Result<Option<Archive>, Error> {
-        let places: BTreeMap<u64, String> = self.read_note(REPLACED).await?;
-        let place = places.get(&cluster).and_then(|address| address.parse().ok());
-        place.map(|place| Archive::connect(place, cluster, self.variables.clone())).transpose()
     }
 
     /// Whether an ancestor has a file of this name. They are asked only about the days that they have files of, so after the

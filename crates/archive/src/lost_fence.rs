@@ -6,8 +6,10 @@
 //! | `backups/NAME/link` | a copy of the latest link when the backup was completed, so that it goes wherever the backup does |
 //! | `leases/announced/N-MILLISECONDS` | a longer lease, which link N is about to give |
 //!
-//! **Invariant:** a lease is announced in the archive before any link makes it longer. So no lease is longer than some link that the
-//! archive has, and all that was announced after that one. A copy of the archive knows as much up to the time of its making.
+//! **Invariant:** a lost fence's leases are taken to be as long as the archive records, and as long as the operator declares.
+//!
+//! The record alone is never enough. An archive may be a copy from before a lengthening, or the command may have been given another
+//! copy, and nothing shows either. The record tells the operator what to declare, and overrules a word that is too short.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -35,15 +37,13 @@ impl Archive {
     }
 
     /// What must be assumed of a fence that cannot be read: the latest sound link here, under the highest number that is taken, with
-    /// the longest lease that a later one may have given.
-    pub async fn presumed_link(&self) -> Result<Option<FenceState>, Error> {
-        let (backed_up, unknown) = (self.backed_up_link().await?, *wire::LEASES.end());
+    /// the longest lease that a later one may have given. `declared` is the operator's word that no lease which still runs is longer.
+    pub async fn presumed_link(&self, declared: Duration) -> Result<Option<FenceState>, Error> {
+        let mut known = self.backed_up_link().await?;
         let numbers = self.link_numbers().await?;
-        let Some(number) = numbers.last().copied().max(backed_up.as_ref().map(|link| link.number)) else {
+        let Some(number) = numbers.last().copied().max(known.as_ref().map(|link| link.number)) else {
             return Ok(None);
         };
-        // Format 5's program puts no link in a backup, and announces nothing.
-        let (is_announcing, mut known) = (backed_up.is_some(), backed_up);
         for &earlier in numbers.iter().rev() {
             match self.link(earlier).await {
                 Ok(None) | Err(Error::DamagedLink(..)) => {}
@@ -53,19 +53,20 @@ impl Archive {
                 }
             }
         }
+        let longest = declared.max(self.announced_after(known.as_ref().map_or(0, |link| link.number)).await?);
         let Some(link) = known else {
             // Nothing says that the wait for a replaced cluster has ended.
-            let awaited = BTreeMap::from_iter(self.parent().await?.map(|parent| (parent.cluster, unknown)));
-            return Ok(Some(FenceState {
-                number,
-                longest: unknown,
-                awaited,
-                ..FenceState::late(self.describe().await?)
-            }));
+            let awaited = BTreeMap::from_iter(self.parent().await?.map(|parent| (parent.cluster, declared)));
+            return Ok(Some(FenceState { number, longest, awaited, ..FenceState::late(self.describe().await?) }));
         };
-        let later =
-            if is_announcing || link.number == number { self.announced_after(link.number).await? } else { unknown };
-        Ok(Some(FenceState { number, longest: link.longest.max(later), ..link }))
+        Ok(Some(FenceState { number, longest: link.longest.max(longest), ..link }))
+    }
+
+    /// Asks the operator for the word that [`Archive::presumed_link`] needs.
+    pub async fn ask_for_longest_lease<T>(&self) -> Result<T, Error> {
+        let recorded = self.presumed_link(Duration::ZERO).await?.map(|link| link.longest);
+        let recorded = recorded.filter(|it| !it.is_zero()).map(humantime::format_duration);
+        Err(Error::LeaseUnknown(recorded.map_or("none".into(), |it| it.to_string().replace(' ', ""))))
     }
 
     /// Names may be out of order after a wrong clock, so all are read.

@@ -21,7 +21,7 @@ const FOLDER: &str = "revoked";
 /// Says that the revocations here include those of every ancestor. It is beside the links, where every node may write.
 const INHERITED: &str = "leases/revocations-inherited";
 /// An earlier place may be gone for good, and must not use up the time of a node's look at its fence.
-const LINEAGE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const LINEAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Fence {
     /// Stores these, and gives all those that any restore is now sure to see. It fails if the fence is closed.
@@ -42,22 +42,6 @@ impl Fence {
                 return stored;
             }
         }
-    }
-
-    /// Gives the place what the replaced clusters have revoked since the restore, as far as that can be read. Only nodes of format
-    /// 5's program confirm such a revocation, but any may have told an operator that it is in force.
-    pub async fn take_late_revocations(&self, archive: &Archive) -> Result<(), Error> {
-        let (mut at_fences, mut in_archives) = (BTreeSet::new(), BTreeSet::new());
-        let read_fences = async {
-            for &replaced in self.state().awaited.keys() {
-                if let Ok(Some(place)) = archive.replaced_fence(replaced).await {
-                    at_fences.extend(place.own_revocations().await.unwrap_or_default());
-                }
-            }
-        };
-        let read_archives = archive.gather_revocations(&mut in_archives);
-        _ = timeout(LINEAGE_TIMEOUT, async { tokio::join!(read_fences, read_archives) }).await;
-        self.place().store_revocations(&Vec::from_iter(&at_fences | &in_archives)).await.map(drop)
     }
 }
 
@@ -123,7 +107,7 @@ impl Archive {
         Ok(self.has_inherited().await?
             || match Ancestors::list(&self.store).await?.len() {
                 0 => true,
-                1 => self.presumed_link().await?.is_some_and(|link| !link.began_late),
+                1 => self.presumed_link(Duration::ZERO).await?.is_some_and(|link| !link.began_late),
                 _ => false,
             })
     }

@@ -31,6 +31,9 @@ pub struct Args {
     /// Declare that nobody can reach the fence's present place any more, and that no restore has replaced this cluster
     #[arg(long, requires = "move_to")]
     old_place_gone: bool,
+    /// Declare that no node holds a longer lease than this. --old-place-gone needs it, and tells you what the archive records
+    #[arg(long, value_name = "TIME", requires = "old_place_gone", value_parser = lease)]
+    longest_lease: Option<Duration>,
 }
 
 impl Args {
@@ -49,7 +52,10 @@ impl Args {
             Err(error @ Error::Denied(_)) if !self.old_place_gone => return Err(error.into()),
             Err(error @ Error::Fenced(_)) => return Err(error.into()),
             // The operator's word is taken only if the place cannot speak for itself.
-            Err(_) if self.old_place_gone => return Ok(Fence::recreate(archive, &change).await?),
+            Err(_) if self.old_place_gone => {
+                let Some(longest) = self.longest_lease else { return Ok(archive.ask_for_longest_lease().await?) };
+                return Ok(Fence::recreate(archive, &change, longest).await?);
+            }
             found => found.context(ADVICE)?,
         };
         if change != FenceChange::default() {

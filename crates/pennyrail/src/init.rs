@@ -57,6 +57,9 @@ pub struct Args {
     /// Declare that the old fence is gone for good or never existed, and that no other restore has replaced its cluster
     #[arg(long, requires = "replace")]
     without_fence: bool,
+    /// Declare that no old node holds a longer lease than this. --without-fence needs it, and tells you what the archive records
+    #[arg(long, value_name = "TIME", requires = "without_fence", value_parser = crate::fence::lease)]
+    longest_lease: Option<Duration>,
     /// How long the cluster serves without reaching its fence. A replacement waits this long, and a tenth more [default: 15min,
     /// or the replaced cluster's]
     #[arg(long, value_name = "TIME", value_parser = crate::fence::lease)]
@@ -98,6 +101,7 @@ impl Args {
                 replaces: self.replace,
                 stopped: &self.stopped,
                 without_fence: self.without_fence,
+                longest_lease: self.longest_lease,
             };
             tokio::runtime::Runtime::new()?.block_on(self.restore(successor, name, from))?;
         } else {

@@ -67,6 +67,8 @@ pub struct Successor<'a> {
     /// The operator's word that the replaced cluster's fence is gone for good, or never existed, and that no restore from
     /// another copy of its archive has replaced it.
     pub without_fence: bool,
+    /// The operator's word that no lease from that fence, or from an earlier cluster's, is longer.
+    pub longest_lease: Option<Duration>,
 }
 
 /// The cluster that a restore replaces.
@@ -77,6 +79,8 @@ struct Replaced {
     fence: Option<Fence>,
     /// The latest that is known of its fence.
     state: Option<FenceState>,
+    /// The longest lease that may still run, in it and in each cluster that it has replaced.
+    awaited: BTreeMap<u64, Duration>,
 }
 
 impl Backup {
@@ -192,21 +196,13 @@ impl Successor<'_> {
             // An earlier attempt of this restore has got that far.
             return Ok(holder.1?.state().wait().unwrap_or_default());
         }
-        let Replaced { archive: old, fence, state } = self.replaceable(source, holder, manifest, cluster).await?;
-        let mut awaited = state.as_ref().map_or_else(BTreeMap::new, |state| state.leases(cluster.0));
+        let Replaced { archive: old, fence, state, awaited } =
+            self.replaceable(source, holder, manifest, cluster).await?;
         old.check_fenceable().await?;
         // Of two restores at once, only a conditional write there refuses one.
         fence.as_ref().map_or(&old, Fence::place).check_store().await?;
-        match &fence {
-            Some(fence) => fence.place().finish_move().await?,
-            None => {
-                // With no link at all, leases of any length may run, unless the cluster is older than they are.
-                let unknown = Some(*wire::LEASES.end()).filter(|_| state.is_none() && manifest.format >= Format::V4);
-                // A copy of the archive may be older than the last lengthening, of which only the operator then knows.
-                if let Some(longest) = awaited.get(&cluster.0).copied().or(unknown) {
-                    awaited.insert(cluster.0, longest.max(self.fence.lease.unwrap_or_default()));
-                }
-            }
+        if let Some(fence) = &fence {
+            fence.place().finish_move().await?;
         }
         let wait = wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default());
 
@@ -277,7 +273,10 @@ impl Successor<'_> {
              --stopped {id}"
         );
         let why = match fence {
-            Ok(fence) => return Ok(Replaced { archive, state: Some(fence.state().clone()), fence: Some(fence) }),
+            Ok(fence) => {
+                let (state, awaited) = (Some(fence.state().clone()), fence.state().leases(cluster.0));
+                return Ok(Replaced { archive, fence: Some(fence), state, awaited });
+            }
             Err(why) => why,
         };
         // The fence is all that the old nodes, and restores from different copies of an archive, have in common.
@@ -287,7 +286,15 @@ impl Successor<'_> {
              second live ledger. If the fence can come back, wait for it. If no node can ever reach it again, and no other restore has \
              replaced this cluster, give --without-fence: {why}"
         );
-        Ok(Replaced { state: archive.presumed_link().await?, archive, fence: None })
+        let state = archive.presumed_link(self.longest_lease.unwrap_or_default()).await?;
+        let awaited = match (self.longest_lease, &state) {
+            (Some(_), Some(state)) => state.leases(cluster.0),
+            (Some(longest), None) => [(cluster.0, longest)].into(),
+            // Its nodes have been declared stopped, and nothing shows that they ever had a fence.
+            (None, None) if !holds_leases => BTreeMap::new(),
+            (None, _) => archive.ask_for_longest_lease().await?,
+        };
+        Ok(Replaced { archive, fence: None, state, awaited })
     }
 }
 

@@ -29,3 +29,15 @@ In `revocation.rs`, five tests kept a revocation out of the archive, where their
 - `known_bug_87_*` in `backups.rs` is ordinary. Its cluster is made as format 4's program left one, with a late fence and no note. It asserts that the token is not served, where it asserted a 401 from a cluster that serves, because the fix withholds the lease.
 - `known_bug_574_*` is ordinary, and also asserts that the copy is refused. `a_copy_that_was_made_under_an_earlier_version_*` runs `fence --move-to` once if the fence is in a third place.
 - The mock in `crates/archive/tests/stores/unconditional.rs` has moved to `careless.rs`, and can list.
+
+## After the second reading
+
+**Back to their bodies of `7e23de0a`,** in `stale_copies.rs`: `a_replacement_that_waits_out_the_lease_*`, `a_late_revocation_holds_that_*`, `a_replacement_from_the_original_archive_*` (which also waits for the archive's object) and `a_copy_in_the_place_of_the_old_fence_does_not_end_the_wait`. The wait that they assert is back for every format, and its code reads no format.
+`a_second_restore_does_not_make_a_copy_pass_*` is back too. It lets a node end the wait, since `fence --stopped` is gone.
+`a_copy_in_the_place_of_the_old_fence_revives_no_token` now deletes `leases/replaced` when the log says so, and asserts the same.
+
+**A lost fence.** Every test that gives `--without-fence` or `--old-place-gone` to a cluster with leases also gives its true lease as `--longest-lease`.
+`a_restore_without_the_fence_waits_for_*` now asserts the refusal too, and that the archive overrules a word that is too short. The archive's tests of a fence that is made anew declare too short a lease, and expect the same lengths as before.
+The exception is `a_fence_is_made_anew_though_the_archives_link_is_damaged`. It has no record left, and expects the new link's own lease, where it expected a week.
+
+**The simulator's judge of "has been closed"** passed that answer in every restored world, and after a rejected closing. It now needs a closing of that account which was not rejected, in this world or an ancestor.

@@ -7,6 +7,8 @@ use archive::{Archive, Error, Fence, FenceChange, Location};
 use crate::{CLUSTER, file, in_folder, oddities, on_s3, s3};
 
 const LEASE: Duration = Duration::from_secs(10);
+/// As the longest lease of a fence that is lost. It is too short, so a link or an announcement must overrule it.
+const DECLARED: Duration = Duration::from_secs(2);
 
 pub fn lasting(lease: Duration) -> FenceChange {
     FenceChange { lease: Some(lease), ..Default::default() }
@@ -64,7 +66,7 @@ async fn a_reader_follows_the_fence_through_its_moves_and_an_unmounted_folder_gi
 
     fs::rename(&third, away).and_then(|()| fs::create_dir(&third)).unwrap();
     assert!(reader.refresh().await.is_err() && Fence::find(&archive).await.is_err());
-    Fence::recreate(&archive, &FenceChange::default()).await.unwrap();
+    Fence::recreate(&archive, &FenceChange::default(), LEASE).await.unwrap();
     assert_eq!(Fence::find_original(&archive).await.unwrap().state().lease, LEASE);
 }
 
@@ -120,7 +122,7 @@ impl Apart {
 
     async fn lose_and_recreate(&self) -> Fence {
         fs::remove_dir_all(self.path("third")).unwrap();
-        Fence::recreate(&self.archive, &moving(Location::Folder(self.path("new")))).await.unwrap();
+        Fence::recreate(&self.archive, &moving(Location::Folder(self.path("new"))), DECLARED).await.unwrap();
         Fence::find_original(&self.archive).await.unwrap()
     }
 }
@@ -219,7 +221,7 @@ async fn a_fence_is_made_anew_though_the_archives_link_is_damaged() {
     let apart = Apart::awaiting(&[]).await;
     apart.flip_a_bit("archive/leases/1");
     let state = apart.lose_and_recreate().await.state().clone();
-    assert_eq!((state.number, state.longest, state.is_halted), (2, *wire::LEASES.end(), false));
+    assert_eq!((state.number, state.longest, state.is_halted), (2, wire::DEFAULT_LEASE, false));
 }
 
 #[tokio::test]
@@ -260,7 +262,7 @@ async fn a_fence_that_is_sound_where_it_is_to_be_made_anew_stays_as_it_is() {
     let dir = tempfile::tempdir().unwrap();
     let archive = in_folder(dir.path(), CLUSTER);
     let fence = found(&archive).await;
-    assert_eq!(Fence::recreate(&archive, &FenceChange::default()).await.unwrap().state(), fence.state());
+    assert_eq!(Fence::recreate(&archive, &FenceChange::default(), LEASE).await.unwrap().state(), fence.state());
 }
 
 #[tokio::test]

@@ -62,7 +62,7 @@ async fn neither_the_fence_nor_the_archive_is_moved_to_a_copy_there() {
     }
     let elsewhere = moving(archive::Location::Folder(dir.path().into()));
     for change in [FenceChange::default(), elsewhere] {
-        assert_refused(Fence::recreate(&open(&bad.url, CLUSTER), &change).await);
+        assert_refused(Fence::recreate(&open(&bad.url, CLUSTER), &change, wire::DEFAULT_LEASE).await);
     }
     assert_eq!(*Fence::find(&open(&good.url, CLUSTER)).await.unwrap().state(), before);
 }

@@ -107,7 +107,7 @@ fn a_restore_that_has_failed_is_finished_by_the_same_command_and_still_waits_for
     let prepare = |dir: &Path| {
         copy_live(&kept, &dir.join("old"));
         fs::create_dir(dir.join("third")).unwrap();
-        must(dir, "fence --archive=old --move-to=third --old-place-gone");
+        must(dir, "fence --archive=old --move-to=third --old-place-gone --longest-lease=15min");
     };
     fail_at_each_write(&format!("{INIT} --restore={name} --from=old --replace={id}"), prepare, |dir| {
         let new = cluster_of(&dir.join("archive"));

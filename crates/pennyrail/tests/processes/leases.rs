@@ -150,7 +150,7 @@ fn a_restore_from_a_copy_of_a_lost_archive_is_refused_unless_the_fence_is_declar
     fs::rename(&copy, &original).unwrap();
     assert_fails(&replace_from(&original, &old, &name, &id, &new, &[]).0, "only a copy");
 
-    let (output, command) = replace_from(&original, &old, &name, &id, &new, &["--without-fence"]);
+    let (output, command) = replace_from(&original, &old, &name, &id, &new, &["--without-fence", "--longest-lease=3s"]);
     said(output);
     switch(&mut old, command);
     old.pay(1);
@@ -221,7 +221,8 @@ fn a_copy_of_the_fence_gives_no_lease_until_the_original_is_declared_gone() {
     assert!(!pays(&bench) && !pays(&bench), "a copy of the fence has given a lease");
     await_finding(&bench, "only a copy");
 
-    let moved = said(fence(&place, &["--move-to", place.to_str().unwrap(), "--old-place-gone"]));
+    let moved =
+        said(fence(&place, &["--move-to", place.to_str().unwrap(), "--old-place-gone", "--longest-lease=15min"]));
     assert!(moved.contains("would wait 16m 30s"), "{moved}");
     bench.pay(1);
 }
@@ -367,7 +368,10 @@ fn a_node_that_has_not_yet_found_a_fence_that_was_made_anew_is_waited_for() {
     old.pay(1);
     let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
     fs::rename(old.dir.path().join("fence"), old.dir.path().join("gone")).unwrap();
-    said(fence(&archive(&old), &["--move-to", old.dir.path().join("anew").to_str().unwrap(), "--old-place-gone"]));
+    said(fence(
+        &archive(&old),
+        &["--move-to", old.dir.path().join("anew").to_str().unwrap(), "--old-place-gone", "--longest-lease=15min"],
+    ));
     assert!(said(replace_from(&archive(&old), &old, &name, &id, &new, &["--stopped", &id]).0).contains("16m 30s"));
     assert!(said(fence(&new.path().join("archive"), &[])).contains("gives none"), "both serve");
 }

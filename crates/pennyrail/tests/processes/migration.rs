@@ -130,7 +130,7 @@ fn revive(format: Format, sample: &Path) {
     let (mut site, raised) = (Site::new(PROGRAM.into(), format), format.max(Formats::OF_THIS_BUILD.oldest));
     site.tar("-xzof", sample, &[]);
     if format >= Format::V4 {
-        said(site.run("fence --archive archive --move-to archive --old-place-gone"));
+        said(site.run("fence --archive archive --move-to archive --old-place-gone --longest-lease=15min"));
     }
     // The first node is killed as soon as it has raised its folder.
     site.start(1);

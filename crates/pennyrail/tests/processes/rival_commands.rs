@@ -60,7 +60,7 @@ fn of_two_restores_one_replaces_the_cluster() {
     for dir in rounds() {
         let dir = dir.path();
         copy_live(&archive(&old), &dir.join("old"));
-        must(dir, "fence --archive=old --move-to=old --old-place-gone");
+        must(dir, "fence --archive=old --move-to=old --old-place-gone --longest-lease=15min");
         let restore = |it| {
             format!("init --data=d{it} --witness-dir=. --archive=a{it} --restore={name} --from=old --replace={id}")
         };

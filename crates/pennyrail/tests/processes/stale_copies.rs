@@ -127,7 +127,7 @@ fn a_revocation_is_in_force_at_once_while_the_fence_is_away_and_is_confirmed_onl
     eventually(|| revoke().status.success().then_some(()));
 }
 
-/// Whatever has become of the old places by the end of the wait, the restore has had what was confirmed.
+/// The operator gives up the old place, as the log says. The restore has had what was confirmed.
 #[test]
 #[ignore = "long"]
 fn a_copy_in_the_place_of_the_old_fence_revives_no_token() {
@@ -147,6 +147,9 @@ fn a_copy_in_the_place_of_the_old_fence_revives_no_token() {
         said(output);
         fs::rename(&place, &away).and_then(|()| fs::rename(&clone, &place)).unwrap();
         switch(&mut bench, command);
+        let log = || fs::read_to_string(&bench.cluster.nodes[0].log).ok();
+        eventually(|| log().filter(|it| it.contains("delete the object `leases/replaced`")));
+        fs::remove_file(new.path().join("archive/leases/replaced")).unwrap();
         bench.pay(1);
         assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
     }
@@ -155,17 +158,26 @@ fn a_copy_in_the_place_of_the_old_fence_revives_no_token() {
 #[test]
 #[ignore = "long"]
 fn a_replacement_that_waits_out_the_lease_has_the_revocations_of_that_time() {
-    assert_a_late_revocation_holds("fence", |bench, command, _| _ = switch(bench, command));
+    assert_a_late_revocation_holds("fence", |bench, command, _| {
+        let [place, away] = ["fence", "away"].map(|it| bench.dir.path().join(it));
+        fs::rename(&place, &away).unwrap();
+        switch(bench, command);
+        await_finding(bench, "the revocations of an earlier cluster");
+        fs::rename(&away, &place).unwrap();
+    });
 }
 
 #[test]
 #[ignore = "long"]
 fn a_late_revocation_holds_that_has_reached_only_the_old_archive() {
     assert_a_late_revocation_holds("", |bench, command, _| {
-        let [late, archived] = ["revoked", "copy/revoked"].map(|it| bench.dir.path().join(it));
+        let path = |name| bench.dir.path().join(name);
+        let [place, away, late, archived] = ["fence", "away", "revoked", "copy/revoked"].map(path);
+        // That keeps the wait from ending until the node has started, and the revocation has come.
+        fs::rename(&place, &away).unwrap();
         switch(bench, command);
-        await_finding(bench, "the leases of the replaced cluster");
-        fs::rename(late, archived).unwrap();
+        await_finding(bench, "the revocations of an earlier cluster");
+        fs::rename(late, archived).and_then(|()| fs::rename(&away, &place)).unwrap();
     });
 }
 
@@ -185,24 +197,76 @@ fn a_late_revocation_holds_after_a_second_restore_has_taken_over_the_wait() {
 #[test]
 #[ignore = "long"]
 fn a_replacement_from_the_original_archive_needs_no_way_to_the_old_fence() {
-    let (new, mut bench) = (tempdir().unwrap(), Bench::start_with_a_short_lease(1, false));
+    let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=3s"));
     move_fence_to_a_third_place(&mut bench);
     let (stolen, token) = bench.token(grant(&["admin"], None));
     let (name, id) = (back_up(&bench), cluster_of(&archive(&bench)));
     let [place, revoked, late] = ["fence", "archive/revoked", "late"].map(|it| bench.dir.path().join(it));
     said(bench.run(["token", "revoke", &format!("{token:016x}")]));
+    eventually(|| fs::read_dir(place.join("revoked")).ok()?.flatten().find(|file| file.file_name().len() == 64));
     eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
+    eventually(|| place.join("leases/archive").exists().then_some(()));
     bench.cluster.nodes[0].kill();
     fs::rename(&revoked, &late).and_then(|()| fs::remove_dir_all(place.join("revoked"))).unwrap();
     let (output, command) = replace_from(&archive(&bench), &bench, &name, &id, &new, &[]);
     said(output);
+    let (share, copy, away) = (archive(&bench), crate::leases::copy(&archive(&bench)), bench.dir.path().join("away"));
     fs::rename(&late, &revoked).and_then(|()| fs::remove_dir_all(place)).unwrap();
+    // A copy at its path will not do.
+    fs::rename(&share, &away).and_then(|()| fs::rename(&copy, &share)).unwrap();
     switch(&mut bench, command);
+    await_finding(&bench, "the revocations of an earlier cluster");
+    fs::rename(&share, &copy).and_then(|()| fs::rename(&away, &share)).unwrap();
     bench.pay(1);
     assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
 }
 
-/// The revocation appears in `folder` after a restore from a copy, as one that was not confirmed may.
+#[test]
+#[ignore = "long"]
+fn a_copy_in_the_place_of_the_old_fence_does_not_end_the_wait() {
+    for (folder, is_early) in [("archive", true), ("archive", false), ("fence", false)] {
+        let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=2s"));
+        if folder == "fence" {
+            move_fence_to_a_third_place(&mut bench);
+        }
+        let (name, id) = (back_up(&bench), cluster_of(&archive(&bench)));
+        bench.cluster.nodes[0].kill();
+        let [place, source, away] = [folder, "source", "away"].map(|it| bench.dir.path().join(it));
+        copy_live(&archive(&bench), &source);
+        // An earlier version has left no mark.
+        fs::remove_file(place.join("original")).unwrap();
+        let early = is_early.then(|| crate::leases::copy(&place));
+        let (output, command) = replace_from(&source, &bench, &name, &id, &new, &[]);
+        said(output);
+        let copy = early.unwrap_or_else(|| crate::leases::copy(&place));
+        fs::rename(&place, &away).and_then(|()| fs::rename(&copy, &place)).unwrap();
+        switch(&mut bench, command);
+        await_finding(&bench, "the revocations of an earlier cluster");
+        fs::rename(&place, &copy).and_then(|()| fs::rename(&away, &place)).unwrap();
+        bench.pay(1);
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_second_restore_does_not_make_a_copy_pass_for_the_old_fence() {
+    let ([first, second], mut bench) =
+        ([(); 2].map(|()| tempdir().unwrap()), Bench::start_founded_with(1, "--lease=2s"));
+    let (name, id, source) = (back_up(&bench), cluster_of(&archive(&bench)), archive(&bench));
+    bench.cluster.nodes[0].kill();
+    said(replace_from(&source, &bench, &name, &id, &first, &[]).0);
+    let (copy, away) = (crate::leases::copy(&source), bench.dir.path().join("away"));
+    fs::rename(&source, &away).and_then(|()| fs::rename(&copy, &source)).unwrap();
+    let (output, command) =
+        replace_from(&source, &bench, &name, &cluster_of(&first.path().join("archive")), &second, &[]);
+    said(output);
+    switch(&mut bench, command);
+    await_finding(&bench, "the revocations of an earlier cluster");
+    fs::rename(&source, &copy).and_then(|()| fs::rename(&away, &source)).unwrap();
+    bench.pay(1);
+}
+
+/// The revocation appears in `folder` after a restore from a copy, as it does if an old node takes it during the wait.
 /// `start` is given the new node's command, and the backup's name.
 fn assert_a_late_revocation_holds(folder: &str, start: impl FnOnce(&mut Bench, Vec<String>, &str)) {
     let (new, mut bench) = (tempdir().unwrap(), Bench::start_founded_with(1, "--lease=3s"));
@@ -295,7 +359,10 @@ fn assert_a_restore_stops_a_node_whose_old_place_is_back(is_copy_older: bool) {
         copy_live(&archive(&bench), &copy);
     }
     fs::rename(&old_place, &away).unwrap();
-    said(fence(&archive(&bench), &["--move-to", new_place.to_str().unwrap(), "--old-place-gone"]));
+    said(fence(
+        &archive(&bench),
+        &["--move-to", new_place.to_str().unwrap(), "--old-place-gone", "--longest-lease=3s"],
+    ));
     fs::rename(&away, &old_place).unwrap();
     bench.cluster.nodes[0].start().unwrap();
     bench.pay(1);
@@ -346,7 +413,8 @@ fn a_restore_from_a_copy_finds_a_successor_that_was_founded_without_the_fence() 
     said(replace_from(&original, &old, &name, &id, &deleted, &[]).0);
     drop(deleted);
     ["fence", "leases/2"].iter().for_each(|object| fs::remove_file(original.join(object)).unwrap());
-    let restore = |from, new| replace_from(from, &old, &name, &id, new, &["--without-fence"]).0;
+    let restore =
+        |from, new| replace_from(from, &old, &name, &id, new, &["--without-fence", "--longest-lease=15min"]).0;
     said(restore(&original, &second));
     assert_fails(&restore(&copy, &third), "this ledger is held by");
 }

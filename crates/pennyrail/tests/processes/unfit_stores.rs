@@ -49,7 +49,7 @@ fn a_restore_that_only_such_a_store_would_order_is_refused() {
     let server = copy_to_an_unfit_store(&mut bench);
     std::fs::remove_dir_all(archive(&bench)).unwrap();
     let restore = ["init", "--data=new", "--witness-dir=.", "--restore", &name, "--from", &server.url];
-    let words = ["--skip-history-check", "--replace", &id, "--without-fence"];
+    let words = ["--skip-history-check", "--replace", &id, "--without-fence", "--longest-lease=15min"];
     assert_fails(&run_with_keys(&bench, &[&restore[..], &words].concat()), "If-None-Match");
     assert!(!server.state().objects.contains_key("fence"));
 }

@@ -299,7 +299,12 @@ fn adopt_fence(folder: &Path) -> Result<()> {
         {
             match archive::Fence::find_original(&archive).await {
                 Ok(_) | Err(archive::Error::Fenced(_)) => archive.adopt_copy().await?,
-                Err(_) => _ = archive::Fence::recreate(&archive, &Default::default()).await?,
+                Err(_) => {
+                    // A folder that was only renamed is the fence itself. A copy may predate any lease, and nobody is there to ask.
+                    let is_renamed = archive::Fence::find(&archive).await.is_ok();
+                    let longest = if is_renamed { Duration::ZERO } else { *wire::LEASES.end() };
+                    archive::Fence::recreate(&archive, &Default::default(), longest).await?;
+                }
             }
         }
         Ok(())

@@ -257,7 +257,7 @@ impl Lookout {
                 }
                 match error {
                     Error::CopiedFence(..) => "the node may reach only a copy of the fence".into(),
-                    Error::RevocationsUnread(_) => error.summary().into(),
+                    Error::RevocationsUnread(_) | Error::LateRevocationsUnread(..) => error.summary().into(),
                     _ => "the fence cannot be read".into(),
                 }
             }
@@ -294,7 +294,9 @@ impl Lookout {
         {
             let (place, archive, fence) = (self.archive.clone(), self.connected.clone(), fence.for_task());
             self.copying = Some(tokio::spawn(async move {
-                fence.reconcile(archive.get_or_try_init(|| connect(place, cluster)).await?).await
+                let archive = archive.get_or_try_init(|| connect(place, cluster)).await?;
+                fence.reconcile(archive).await?;
+                fence.note_archive(archive).await
             }));
         }
     }
