@@ -1,5 +1,9 @@
 # 178. A slow answer upheld a date from before a freeze
 
+**Moved to [the fault model](../../docs/concepts/fault-model.md#what-no-design-can-cover),** since no node can tell it from a run without the fault. Its expected failures now [assert the most that is possible](../verification/test-changes-format-6/time.md).
+
+The rest is as it stood before.
+
 **Fixed, by [waiting](#waiting-replaces-the-guesses).** Entries were dated early by the length of a short freeze. No balance was wrong.
 
 **How it showed.** Seed 2182 of `--faults clocks` dated a payment 230 ms before its call, where the simulator allows 225. Only the leader's clock was wrong, so the run is within the fault model. Later changes of timing took that seed elsewhere.

@@ -1,5 +1,9 @@
 # 342. One wrong clock ends every lease
 
+**Moved to [the fault model](../../docs/concepts/fault-model.md#what-no-design-can-cover),** since no node can tell it from a run without the fault. Its expected failures now [assert the most that is possible](../verification/test-changes-format-6/time.md).
+
+The rest is as it stood before.
+
 **Found by** an independent reading of the known limits, on real processes.
 
 **How it showed.** In an outage of the fence one follower's clock stepped an hour ahead. Everything stopped, even once that node was off.

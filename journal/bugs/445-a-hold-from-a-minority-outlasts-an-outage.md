@@ -1,5 +1,9 @@
 # 445. A hold that was opened without most nodes outlasts an outage
 
+**Fixed in format 6** by [logged time](../decisions/logged-time.md) for a restart, and for a reboot once most nodes are back. The test is now an ordinary one. A reboot of the minority alone is in the fault model.
+
+The rest is as it stood before.
+
 **Found by** the author of the fix of bug 260, of which it is the rest.
 
 **How it shows.** Four nodes of seven are gone, a hold is opened, and the other three are off for longer than its lifetime. Its payer then waits for that lifetime. So it is if a check was only slow, and the outage comes within a second.

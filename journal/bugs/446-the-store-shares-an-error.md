@@ -1,5 +1,9 @@
 # 446. The store's clock shares an error of most nodes
 
+**Moved to [the fault model](../../docs/concepts/fault-model.md#what-no-design-can-cover),** since no node can tell it from a run without the fault. Its expected failures now [assert the most that is possible](../verification/test-changes-format-6/time.md).
+
+The rest is as it stood before.
+
 **Found by** the author of the fix of bugs 442 and 443, of which it is the rest.
 
 **How it shows.** One bad time server sets the nodes and the fence's store, or all are on one machine. Entries are misdated, and dates step back when it is mended. A change while the nodes are down shortens holds. Dates are also wrong if the store cannot be read.

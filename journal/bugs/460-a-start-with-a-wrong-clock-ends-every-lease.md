@@ -1,5 +1,9 @@
 # 460. A node that starts with its clock ahead ends every lease
 
+**Moved to [the fault model](../../docs/concepts/fault-model.md#what-no-design-can-cover),** since no node can tell it from a run without the fault. Its expected failures now [assert the most that is possible](../verification/test-changes-format-6/time.md).
+
+The rest is as it stood before.
+
 **Found by** the author of the fix of bug 447, whose price it is. `158f405f` has it too.
 
 **How it shows.** While the fence cannot be read, one node restarts an hour ahead, and all stop.

@@ -1,5 +1,9 @@
 # 461. A quorum that was frozen with all its clocks outlives its lease
 
+**Moved to [the fault model](../../docs/concepts/fault-model.md#what-no-design-can-cover),** since no node can tell it from a run without the fault. Its expected failures now [assert the most that is possible](../verification/test-changes-format-6/time.md).
+
+The rest is as it stood before.
+
 **Found by** an independent reading of the known limits. The fault model assumes that it does not happen.
 
 **How it shows.** Every node in reach is frozen past the lease, and wakes without the fence. The cluster answers, though it may have been replaced.

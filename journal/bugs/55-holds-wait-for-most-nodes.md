@@ -1,5 +1,9 @@
 # 55. After a restart, holds wait for most nodes
 
+**Moved to [the fault model](../../docs/concepts/fault-model.md#what-no-design-can-cover),** since no node can tell it from a run without the fault. Its expected failures now [assert the most that is possible](../verification/test-changes-format-6/time.md).
+
+The rest is as it stood before.
+
 **Found by** the simulator's seeds.
 
 **How it showed.** Two seeds of 12,000, of `--faults sleepers` and `--faults trust`, ended with a hold that was never closed. At least half of their nodes were destroyed and never removed, and the rest had restarted.

@@ -1,5 +1,9 @@
 # 652. A count that is a little beyond most clocks shortens a hold
 
+**Fixed in format 6** by [logged time](../decisions/logged-time.md): no node's count is compared with a date. `known_bug_652_*` is now `so_is_it_if_that_node_has_missed_a_small_step_back_of_most_clocks`.
+
+The rest is as it stood before.
+
 **Found by** seed 710813 of `passing`, once [the judge wanted lifetimes](396-checks-ask-less-than-the-promises.md) beside wrong clocks. It ran on a draft of that change.
 
 **How it showed.** The leader's clock stepped 189 ms back, and a follower's two minutes. A hold was opened, and the leader died. The hold was closed up to 180 ms early. In a script it is 800 ms.

@@ -1,5 +1,9 @@
 # 799. Handoffs make a hold late after a pause of all nodes
 
+**Fixed in format 6** by [logged time](../decisions/logged-time.md): a timeline moves with its keys, and loses nothing on the way. The test is now an ordinary one.
+
+The rest is as it stood before.
+
 **Found by** independent testing of the record of requests, on `56818b3e`. `158f405f` has it too.
 
 **How it shows.** All nodes pause for 3 s. A hold of 15 s is then opened, and its shard splits or merges every 0.6 s. It expires 10 to 12 s late.

@@ -1,5 +1,9 @@
 # 822. A pause of all nodes without the store stops the ledger
 
+**Reads are fixed.** One that has waited 600 ms for a date gets an entry with none. Its test is now an ordinary one. The wait of payments is in the fault model.
+
+The rest is as it stood before.
+
 **Open in part:** payments and reads still wait beside a store that hangs.
 
 **Found by** independent testing on real processes (`scripts/stand-ins/pause_without_archive.py`). `158f405f` does not have it.

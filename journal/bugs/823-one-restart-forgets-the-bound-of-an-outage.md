@@ -1,5 +1,9 @@
 # 823. One node's restart forgets the bound of an outage
 
+**Fixed in format 6** by [logged time](../decisions/logged-time.md): a node measures its outage once, at its start, and logs that. The test is now an ordinary one. The other way ends for the same reason, and has no test of its own.
+
+The rest is as it stood before.
+
 **Open.** No fix was tried.
 
 **Found by** independent testing of bug 820's fix, on real processes (`scripts/lease/forgotten_bound.py`). It showed in five of six runs, and in none of six without the restart or on `158f405f`.

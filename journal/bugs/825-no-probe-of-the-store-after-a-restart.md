@@ -1,5 +1,9 @@
 # 825. A node that has not found the fence does not probe the store
 
+**Fixed.** A look that has not found the fence probes each way to it, and ends the wait if all are refused. The test is `so_do_they_if_the_node_has_restarted_since_the_bucket_began_to_refuse`, on real processes.
+
+The rest is as it stood before.
+
 **Open.** No fix was tried.
 
 **Found by** independent testing of bug 822's fix, on real processes (`scripts/stand-ins/pause_after_restart.py`), in four of four runs. `158f405f` does not have it.

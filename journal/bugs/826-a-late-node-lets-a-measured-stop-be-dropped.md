@@ -1,5 +1,9 @@
 # 826. A measured stop is still dropped if a right node starts late
 
+**Fixed.** A node keeps the rest of its stop until a majority agrees with the store, or every node has answered. The test is now an ordinary one.
+
+The rest is as it stood before.
+
 **Open.** No fix was tried.
 
 **Found by** independent testing of bug 821's fix, on real processes (`scripts/lease/late_starter.py`). It showed in 4 of 13 runs, in none of 7 in which all started together, and in none of 8 on `158f405f`.

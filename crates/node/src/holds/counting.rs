@@ -132,6 +132,9 @@ impl Counting {
                 clock.want_poll(timekeepers(timeline, members));
             } else {
                 clock.include_in_polls(timekeepers(timeline, members));
+                if poll.store.is_none() && (timeline.earlier.is_some() || !timeline.anchor.has_read_store) {
+                    clock.follow_up_with_store(parts.env.now);
+                }
                 if evidence.is_too_narrow(timeline) {
                     clock.want_wide_poll();
                 }

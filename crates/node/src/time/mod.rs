@@ -253,7 +253,7 @@ impl Clock {
 
     /// The same, but nothing waits for it.
     pub fn follow_up_with_store(&mut self, moment: Duration) {
-        self.store.follow_up = Some(moment);
+        self.store.follow_up = Some(moment).filter(|_| !self.store.has_no_clock());
     }
 
     /// By how much the date is ahead of any time that a count or the store's clock bears out.

@@ -61,6 +61,8 @@ fn slow_answers_from_all_peers_do_not_uphold_a_date_from_before_a_freeze() {
 fn answers_that_take_most_of_a_second_date_nothing_early() {
     for stalled_ms in [760, 775, 790] {
         assert_no_date_is_early(3, |world, node, others| {
+            // One follower alone cannot depose the leader.
+            world.inject(kill((node + 1) % 3)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
             let stall = Fault::Stall { from: others, to: Parties::node(node) };
             let (first, date) = (world.inject(stall).unwrap(), world.date());
             send(world, date.plus(2 * SECOND), None);
