@@ -4,7 +4,7 @@
 
 | cause | fix | test |
 | --- | --- | --- |
-| Slow answers held the date behind a right clock. | Entries wait out all of that. | `answers_that_take_most_of_a_second_date_nothing_early` |
+| Slow answers held the date behind a right clock. | Entries wait out all of that. | `an_answer_that_takes_most_of_a_second_dates_nothing_before_its_call` |
 | A count that had lost pauses stood in for a wrong clock, or sided with it. | No count stands against a later clock that the store's agrees with, and entries wait for any that it matches. | `one_wrong_clock_dates_nothing_early_among_pauses_and_stalls`. Either rule alone leaves failures. |
 | The leader judged a capture, or an `up_to` payment, by an earlier time than its entry got. | In format 6 the ledger refuses a payment whose outcome would differ without the overdue holds. | `an_overdue_hold_decides_no_payment` |
 | Half of the machines booted after a shared step. | In format 6, [logged time](../decisions/logged-time.md). | `a_hold_is_whole_though_half_of_the_machines_boot_*`, and the fuzzer of timelines |

@@ -32,6 +32,18 @@ So format 6 has no timers, deadlines, watches or laps, and no hold depends on a 
 
 A second fuzzer pays beside one wrong clock, with pauses and a stalled third node. It reproduced [830](../bugs/830-seeds-with-wrong-times.md)'s early dates in 5 of 1,000 runs, where the seeds needed about 2,000 for one.
 
+## On real processes
+
+Three nodes on five busy cores, upgraded in turn from `7e23de0a`, with 53 holds of one second opened each second for a minute. A script polled each account every 10 ms.
+
+| hold | late by |
+| --- | --- |
+| 3,199 of one second | 11 ms at least, 50 at the median, 96 at most |
+| one of 60 s beside them | 28 ms |
+| one of 40 s that was open at the upgrade | 109 ms |
+
+The scripts of bugs 799, 823, 825 and 826 saw none of them, in one run each.
+
 ## What it costs
 
 - An entry of about 300 bytes when a shard's first hold opens, when a timekeeper departs, and once a minute. A reading in each answer to a check, and a record of it every 10 s. 16 bytes for each hold.

@@ -674,7 +674,9 @@ impl Clock {
 
 #[cfg(test)]
 mod tests {
-    use wire::PeerMessage;
+    use std::time::Duration;
+
+    use wire::{Packet, PeerMessage};
 
     use crate::{Effect, Event, Now, Recovery, testing};
 
@@ -694,5 +696,33 @@ mod tests {
             assert_eq!(node.cx.clock.check.as_ref().is_none_or(|check| !check.answers.is_empty()), has_quorum);
             assert_eq!(node.cx.clock.date(now.elapsed).is_some(), has_quorum);
         }
+    }
+
+    /// The check is begun again after the first slow answer, and then takes one that holds the date behind the node's right clock.
+    #[test]
+    fn an_answer_that_takes_most_of_a_second_dates_nothing_before_its_call() {
+        let joined = Recovery { cluster_config: Some(testing::CLUSTER), ..Recovery::default() };
+        let mut node = testing::start(testing::config("n1"), joined).unwrap();
+        let at = |ms| {
+            let elapsed = Duration::from_millis(ms);
+            Now { elapsed, uptime: elapsed, wall: Now::default().wall.plus(elapsed), boot: None }
+        };
+        let sent = |effect| if let Effect::Send(_, packet) = effect { packet.messages } else { Vec::new() };
+        let answer = |it| if let PeerMessage::WhatTime(asked) = it { Some(PeerMessage::ThisTime(asked)) } else { None };
+        let (mut answers, mut clock) = (Vec::new(), at(0).wall);
+        for ms in (0..=1080).step_by(20) {
+            node.handle(at(ms), testing::store_shows(at(ms)));
+            if [0, 300, 1080].contains(&ms) {
+                let packet = Packet { clock, ..testing::packet(std::mem::take(&mut answers)) };
+                node.handle(at(ms), Event::Packet("n2".into(), packet));
+                clock = at(ms).wall;
+            }
+            answers.extend(node.turn(at(ms)).flat_map(sent).filter_map(answer));
+            answers.truncate(1);
+        }
+        let (now, clock) = (at(1080), &node.cx.clock);
+        let date = clock.date(now.elapsed).unwrap();
+        assert!(date < now.wall, "the answer has not held the date back");
+        assert!(date.plus(clock.wait()) >= now.wall, "a call that comes now would be dated early");
     }
 }
