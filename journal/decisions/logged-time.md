@@ -30,6 +30,8 @@ So format 6 has no timers, deadlines, watches or laps, and no hold depends on a 
 - **A timekeeper that was away brought back a pause.** All nodes paused, and the count left that out. One node was away, so its reading still allowed for it. Later it and a fast clock were a majority: up to 6.2 s short. Absent timekeepers now lose what the count leaves out. Taking the median of that was not enough, since a frozen node hid it.
 - **A minority of twelve nodes was most of the seven timekeepers.** They were off during a step that the store shared: up to 37 s short. A reading now says how far its clocks have jumped lately, any node's counts against a reboot, and a reboot needs a poll of most nodes. That made a rule on the number of timekeepers needless, which a planted bug showed by surviving.
 
+Seed 1377 of `passing` found a wait. A poll waits half a second for a dead node, and each merge needed a new one, so a hold was 1.1 s late. Holds now end by any answers that have come, and only a new anchor needs the whole poll.
+
 A second fuzzer pays beside one wrong clock, with pauses and a stalled third node. It reproduced [830](../bugs/830-seeds-with-wrong-times.md)'s early dates in 5 of 1,000 runs, where the seeds needed about 2,000 for one.
 
 ## On real processes

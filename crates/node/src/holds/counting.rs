@@ -4,7 +4,7 @@
 //! that has been [reached](super::measure). So it lasts its lifetime whatever the dates do. No hold starts on a timeline that
 //! an earlier outage may yet move ahead.
 
-use std::{collections::BTreeSet, num::NonZeroU32};
+use std::{collections::BTreeSet, num::NonZeroU32, time::Duration};
 
 use ledger::{
     AccountId, Command, HoldStart, Millis, Moment, Prefix, Shard, TimeStep, Timeline, TimelineId, Timelines, Timestamp,
@@ -16,12 +16,12 @@ use wire::Addr;
 use super::{
     measure::{Evidence, anchors},
     older::time_left,
-    timeouts::{MAX_DATE_WAIT, MAX_POLL_AGE_MS},
+    timeouts::{MAX_DATE_WAIT, MAX_POLL_AGE_MS, READINGS_TIMEOUT},
 };
 use crate::{
     env::Env,
     payments::proposals::{Proposals, Waiter},
-    time::{Clock, MAX_SKEW, Poll, lead, millis},
+    time::{Clock, MAX_SKEW, Members, Poll, lead, millis},
 };
 
 /// Holds in one command: about a millisecond's work, so that many which expire together delay no payment.
@@ -31,7 +31,7 @@ const MAX_HOLDS: usize = 1024;
 pub(crate) struct Parts<'a> {
     pub shard: &'a Shard,
     pub proposals: &'a mut Proposals,
-    pub members: &'a BTreeSet<Addr>,
+    pub members: &'a Members<'a>,
     pub env: &'a mut Env,
 }
 
@@ -52,8 +52,16 @@ impl Starts<'_> {
 pub(crate) struct Counting {
     /// How many of its commands are not applied yet, and what the timelines will be after them.
     outstanding: Option<(usize, Timelines)>,
-    /// The keys that the shard served, and a moment of the node's stopwatch. None of their anchors is later than that.
-    anchored: Option<(Prefix, Millis)>,
+    anchored: Option<Anchored>,
+}
+
+/// No anchor of these keys has readings from after this moment, so a later poll can be compared with them.
+#[derive(Clone, Copy)]
+struct Anchored {
+    keys: Prefix,
+    /// By the node's stopwatch, and by its monotonic clock.
+    seen: Millis,
+    at: Duration,
 }
 
 impl Counting {
@@ -97,7 +105,7 @@ impl Counting {
         clock: &Clock,
         parts: &mut Parts,
     ) -> (Prefix, Moment) {
-        let evidence = Evidence { poll, members: parts.members };
+        let evidence = Evidence { poll, members: parts.members.nodes };
         let known = self.timelines(parts.shard).under(served).filter(|(keys, _)| keys.contains(account.key()));
         let (keys, known): (Vec<_>, Vec<_>) = known.unzip();
         let (keys, is_changed, timeline) = match evidence.choose(&known) {
@@ -113,41 +121,54 @@ impl Counting {
     }
 
     pub fn tick(&mut self, clock: &mut Clock, parts: &mut Parts) {
-        let (shard, members) = (parts.shard, parts.members);
+        let (shard, members) = (parts.shard, parts.members.nodes);
         let Some(served) = shard.served() else { return };
-        let anchored = self.anchored.filter(|(keys, _)| keys.covers(served)).map_or(clock.seen(), |(_, at)| at);
-        self.anchored = Some((served, anchored));
+        let fresh = Anchored { keys: served, seen: clock.seen(), at: parts.env.now };
+        let anchored = Anchored { keys: served, ..self.anchored.filter(|it| it.keys.covers(served)).unwrap_or(fresh) };
+        self.anchored = Some(anchored);
         let has_uncounted = shard.uncounted_holds().next().is_some();
         if self.outstanding.is_some() || shard.timelines().under(served).next().is_none() && !has_uncounted {
             return;
         }
-        let Some(poll) = clock.last_poll().filter(|poll| poll.at >= anchored) else {
-            return clock.want_poll(self.timekeepers(shard, members));
-        };
-        let evidence = Evidence { poll: &poll, members };
+        let last = clock.last_poll().filter(|poll| poll.at >= anchored.seen);
+        let mut unpolled = Vec::new();
         for (keys, timeline) in shard.timelines().under(served) {
             if !shard.has_holds_on(keys, timeline.id) {
                 self.propose(TimeStep::Retire(keys, timeline.id), parts).remove(keys, timeline.id);
-            } else if !evidence.has_asked_all(timeline) {
-                clock.want_poll(timekeepers(timeline, members));
+            } else if let Some(poll) = last.as_ref().filter(|poll| Evidence { poll, members }.has_asked_all(timeline)) {
+                self.revise(keys, timeline, poll, clock, parts);
+                self.expire(keys, timeline, poll, clock, parts);
             } else {
-                clock.include_in_polls(timekeepers(timeline, members));
-                if poll.store.is_none() && (timeline.earlier.is_some() || !timeline.anchor.has_read_store) {
-                    clock.follow_up_with_store(parts.env.now);
-                }
-                if evidence.is_too_narrow(timeline) {
-                    clock.want_wide_poll();
-                }
-                let revised = evidence.revise(timeline, true);
-                if revised != *timeline {
-                    self.anchor(keys, revised, &poll, parts);
-                }
-                let reached = Moment { timeline: timeline.id, count: evidence.reached(timeline) };
-                self.expire(keys, reached, &poll, clock, parts);
+                clock.want_poll(timekeepers(timeline, members));
+                unpolled.push((keys, timeline));
             }
         }
-        if has_uncounted {
-            self.count_older_holds(&poll, clock, parts);
+        // A poll waits long for a dead node, and each merge or new leader needs another. Fewer answers prove no more than all.
+        let since = anchored.at.max(parts.env.now.saturating_sub(READINGS_TIMEOUT));
+        if !unpolled.is_empty() && clock.has_readings_since(since, || self.timekeepers(shard, members), parts.env) {
+            let poll = clock.poll_since(since, parts.members, parts.env);
+            unpolled.into_iter().for_each(|(keys, timeline)| self.expire(keys, timeline, &poll, clock, parts));
+        }
+        match last.filter(|_| has_uncounted) {
+            Some(poll) => self.count_older_holds(&poll, clock, parts),
+            None if has_uncounted => clock.want_poll([]),
+            None => {}
+        }
+    }
+
+    /// Logs the anchors that should follow from a whole poll, and asks for what the next one needs.
+    fn revise(&mut self, keys: Prefix, timeline: &Timeline, poll: &Poll, clock: &mut Clock, parts: &mut Parts) {
+        let evidence = Evidence { poll, members: parts.members.nodes };
+        clock.include_in_polls(timekeepers(timeline, evidence.members));
+        if poll.store.is_none() && (timeline.earlier.is_some() || !timeline.anchor.has_read_store) {
+            clock.follow_up_with_store(parts.env.now);
+        }
+        if evidence.is_too_narrow(timeline) {
+            clock.want_wide_poll();
+        }
+        let revised = evidence.revise(timeline, true);
+        if revised != *timeline {
+            self.anchor(keys, revised, poll, parts);
         }
     }
 
@@ -158,9 +179,9 @@ impl Counting {
         });
     }
 
-    /// `reached` is as of the poll.
-    fn expire(&mut self, keys: Prefix, reached: Moment, poll: &Poll, clock: &mut Clock, parts: &mut Parts) {
-        let after = |span: Millis| Moment { count: reached.count + span, ..reached };
+    fn expire(&mut self, keys: Prefix, timeline: &Timeline, poll: &Poll, clock: &mut Clock, parts: &mut Parts) {
+        let reached = Evidence { poll, members: parts.members.nodes }.reached(timeline);
+        let after = |span: Millis| Moment { timeline: timeline.id, count: reached + span };
         if parts.shard.ended_holds(keys, after(clock.seen() - poll.at + millis(MAX_SKEW))).next().is_none() {
             return;
         }
@@ -192,7 +213,7 @@ impl Counting {
     }
 
     fn anchor(&mut self, keys: Prefix, timeline: Timeline, poll: &Poll, parts: &mut Parts) {
-        self.anchored.iter_mut().for_each(|(_, at)| *at = poll.at.max(*at));
+        self.anchored.iter_mut().for_each(|it| (it.seen, it.at) = (poll.at.max(it.seen), parts.env.now));
         self.propose(TimeStep::Anchor(keys, timeline.clone()), parts).set(keys, timeline);
     }
 

@@ -701,11 +701,12 @@ mod tests {
     /// The check is begun again after the first slow answer, and then takes one that holds the date behind the node's right clock.
     #[test]
     fn an_answer_that_takes_most_of_a_second_dates_nothing_before_its_call() {
-        let joined = Recovery { cluster_config: Some(testing::CLUSTER), ..Recovery::default() };
+        let mut joined = Recovery { cluster_config: Some(testing::CLUSTER), ..Recovery::default() };
+        joined.nodes.extend(["n2".into()]);
         let mut node = testing::start(testing::config("n1"), joined).unwrap();
         let at = |ms| {
             let elapsed = Duration::from_millis(ms);
-            Now { elapsed, uptime: elapsed, wall: Now::default().wall.plus(elapsed), boot: None }
+            Now { elapsed, uptime: elapsed, wall: ledger::Timestamp(1 << 40).plus(elapsed), boot: None }
         };
         let sent = |effect| if let Effect::Send(_, packet) = effect { packet.messages } else { Vec::new() };
         let answer = |it| if let PeerMessage::WhatTime(asked) = it { Some(PeerMessage::ThisTime(asked)) } else { None };
@@ -713,7 +714,8 @@ mod tests {
         for ms in (0..=1080).step_by(20) {
             node.handle(at(ms), testing::store_shows(at(ms)));
             if [0, 300, 1080].contains(&ms) {
-                let packet = Packet { clock, ..testing::packet(std::mem::take(&mut answers)) };
+                let packet =
+                    Packet { clock, trusted_time: Some(clock), ..testing::packet(std::mem::take(&mut answers)) };
                 node.handle(at(ms), Event::Packet("n2".into(), packet));
                 clock = at(ms).wall;
             }

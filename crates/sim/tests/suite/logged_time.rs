@@ -121,6 +121,22 @@ fn with_right_clocks_no_hold_waits_for_the_store() {
     }
 }
 
+/// Each merge brings a timeline that the leader has not polled, and each poll waits half a second for the dead node.
+#[test]
+fn a_hold_is_on_time_beside_a_dead_node_though_its_shard_keeps_merging() {
+    for phase in 0..4 {
+        let mut world = cluster(0, 5);
+        world.inject(kill((0..5).find(|node| !holders(&world).contains(node)).unwrap())).unwrap();
+        world.run_for(10 * SECOND + phase * 120 * MS).unwrap();
+        open(&mut world, Duration::ZERO, 3);
+        let end = world.now() + 3300 * MS;
+        for ask in [Ask::Split(Prefix::ROOT), Ask::Merge("1".parse().unwrap())].into_iter().cycle().take(22) {
+            world.ask(0, ask).and_then(|_| world.run_for(150 * MS)).unwrap();
+        }
+        assert_eq!((world.now(), held(&mut world)), (end, 0), "the hold is long, in phase {phase}");
+    }
+}
+
 /// A bucket tells only whole seconds in the odd seed.
 #[test]
 fn a_hold_is_on_time_after_a_power_cut_whenever_the_store_returns() {

@@ -107,10 +107,11 @@ impl Leader {
             let keeps_breakdown = manner.keeps_breakdown || refunded_amount.is_some();
             let has_found_hold = request.has_found_hold && manner.told.is_some();
             let mut manner = Manner { refunded_amount, keeps_breakdown, has_found_hold, ..manner };
-            let (shard, proposals, members) = (&group.shard, &mut self.proposals, cx.hints.nodes());
+            let (shard, proposals) = (&group.shard, &mut self.proposals);
             match opening {
                 _ if terms.opens_hold().is_none() => {}
                 Opening::Counted(starts) if shard.is_new(transfer.from, transfer.id, request.absence) => {
+                    let members = &Members { nodes: cx.hints.nodes(), records: cx.hints.node_records() };
                     let parts = &mut Parts { shard, proposals, members, env: &mut cx.env };
                     let start = self.counting.start_hold(transfer, starts, &cx.clock, parts);
                     manner.hold_start = Some(start.ok_or(Answer::Retry(Unavailable::Crowded))?);
