@@ -12,11 +12,13 @@
 //! The [store's clock](super::store) lets no clock win that it contradicts. But it votes only for one that some node has counted
 //! up to, and only against this node's own, if its uptime contradicts that too. The store may share the clock of any node.
 
+use std::time::Duration;
+
 use ledger::Timestamp;
 
 use super::{
     check::Reading,
-    limits::{MAX_JITTER, MAX_RATE, MAX_SKEW},
+    limits::{MAX_JITTER, MAX_RATE, MAX_SKEW, MAX_UNWITNESSED},
     origin::{Bounds, lead},
     store::StoreTime,
 };
@@ -77,7 +79,12 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
         return Some(store.filter(|it| !is_behind(it)).map_or_else(|| readings.to_vec(), |store| vec![store]));
     };
     let is_contradicted = known.store.is_some_and(|store| store.contradicts);
-    if store.is_some_and(|store| is_contradicted || !is_behind(&store) || votes(winner) < readings.len())
+    // The nodes follow clocks that are a little ahead of the store's. That puts it behind their time, and yet it may be right.
+    let is_discredited = |store: Reading| {
+        let raised = Bounds { high: store.wall.high.plus(MAX_UNWITNESSED), ..store.wall };
+        is_behind(&store) && (is_behind(&Reading { wall: raised, ..store }) || raised.is_near(winner, Duration::ZERO))
+    };
+    if store.is_some_and(|store| is_contradicted || !is_discredited(store) || votes(winner) < readings.len())
         && !is_witnessed(winner)
     {
         return None;

@@ -55,6 +55,24 @@ fn nor_does_one_that_has_just_lost_as_much_as_the_pause_lasts() {
     pause_beside_a_late_store(0, 0, 15);
 }
 
+/// The small leaps are within what the store's clock tolerates, so the nodes follow them, and that clock is then behind their time.
+#[test]
+fn small_leaps_of_every_node_do_not_discredit_the_store_before_a_large_one() {
+    for (phase, pause) in (0..10).flat_map(|phase| [(phase, SECOND), (phase, 12 * SECOND)]) {
+        let mut world = cluster(1, 3);
+        world.run_for(phase * 100 * MS).unwrap();
+        for span in [600 * MS, 600 * MS, 600 * MS, 5 * SECOND] {
+            let first = if span < SECOND { Parties::node(0) } else { Parties::NODES };
+            let leap = world.inject(Fault::Leap { first, span, store: false }).unwrap();
+            world.run_for(200 * MS).and_then(|()| world.heal(leap)).unwrap();
+            world.run_for(if span < SECOND { pause } else { Duration::ZERO }).unwrap();
+        }
+        keep_paying(&mut world, 1, SECOND);
+        let date = world.date_of_last_entry(leader(&world));
+        assert!(date <= world.date().plus(3 * SECOND), "an entry is dated {} ms ahead", date.0 - world.date().0);
+    }
+}
+
 /// Every node restarts with its clock five minutes ahead, and a look at the fence takes up to `delay`.
 fn start_beside_a_slow_store(delay: Duration) {
     for seed in 0..4 {
