@@ -19,11 +19,13 @@ These lost by argument:
 
 **Fix.** The third. A cursor keeps its start, in bytes that an earlier version passes over. A salvage after its replay, and a restore after its load, move the present on by a millisecond and store it. A rewind goes no further back than the start or that time, whichever is earlier.
 
-**What is left.** In three cases a rewind still gives true events from before the start, since to pass over them could lose one:
+**What is left.** In four cases a rewind still gives true events from before the start, since to pass over them could lose one:
 
-- A range was salvaged from a minority's tail, or the clocks stepped back after its copy. Its events from its cut on come again.
+- A range was salvaged from a minority's tail with an event that the archive lacks. Events from that one's date on come again. At first any such tail counted from the range's cut, though the archive bore all of it out.
+  The event itself must come: the survivors and the cursor are the same whether it was committed before the consumer began, or was overwritten and is first paid by the salvage. Later events that the archive has need not.
+- The clocks stepped back after a range's copy. Its events from its cut on come again, since the replay keeps no eras.
 - The places differ in over 33 ranges, which a cursor has no room for. Neighbours then share the earliest.
 - The cursor was made or passed on by an earlier version, and so has no start.
 
-**The tests** are `a_consumer_from_now_rewinds_no_further_than_its_start`, `a_rewind_gives_a_chain_from_now_nothing_from_before_its_start`, and `a_consumer_from_now_misses_no_payment_*`, which is unchanged.
+**The tests** are `a_consumer_from_now_rewinds_no_further_than_its_start`, `a_rewind_gives_a_chain_from_now_nothing_from_before_its_start`, and `a_consumer_from_now_misses_no_payment_*`, which is unchanged. `a_minoritys_tail_counts_as_the_old_ledgers_*` has a tail that the archive bears out, and one that it does not.
 `known_bug_636_*` shows the first case that is left.

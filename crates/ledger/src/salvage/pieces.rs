@@ -13,8 +13,8 @@ use super::{
     Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, Setback, baseline::Baseline, legs::Leg, window::Dates,
 };
 use crate::{
-    Absence, AccountId, Applied, Command, Currency, Cursors, Epoch, FileId, GroupId, HashSecret, Invalid, Key, Marker,
-    Outcome, Period, Prefix, Progress, Query, QueryResult, Record, Shard, Timestamp, Transfer, TransferId,
+    Absence, AccountId, Applied, Command, Currency, Cursors, Epoch, FeedTime, FileId, GroupId, HashSecret, Invalid,
+    Key, Marker, Outcome, Period, Prefix, Progress, Query, QueryResult, Record, Shard, Timestamp, Transfer, TransferId,
     books::Books,
     cut::Cuts,
     store::{Copier, Found},
@@ -194,12 +194,15 @@ impl Pieces {
         }
     }
 
-    /// Notes that the records so far are the old cluster's, at their old feed times or later. That may not hold for a tail
-    /// that was overwritten, or for a record of a later era than its piece.
-    pub fn end_inheritance(&mut self, cluster: u64, archived_era: u16) {
-        for piece in self.all.iter_mut().filter(|piece| !self.unproven_tails.contains(&piece.source)) {
-            if archived_era <= piece.shard.shared_with(cluster, piece.prefix).era().max(1) {
-                piece.shard.end_inheritance(cluster);
+    /// Notes that the records so far are the old cluster's, at their old feed times or later. That may not hold for a record of a later
+    /// era than its piece, or from the time on that `doubtful` has for the piece's keys.
+    pub fn end_inheritance(&mut self, cluster: u64, archived_era: u16, doubtful: &BTreeMap<Prefix, FeedTime>) {
+        for Piece { prefix, shard, .. } in &mut self.all {
+            if archived_era <= shard.shared_with(cluster, *prefix).era().max(1) {
+                match doubtful.get(prefix) {
+                    Some(&time) => shard.end_inheritance_at(cluster, time),
+                    None => shard.end_inheritance(cluster),
+                }
             }
         }
     }

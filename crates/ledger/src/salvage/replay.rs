@@ -3,17 +3,20 @@
 //! **Invariant:** only committed records are archived, so the archive wins over a tail. An entry is taken only if it follows
 //! from its account's last, so it keeps its sequence number, and a statement has no gap.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::{
     Evidence, Provenance, Setback, WholeFile,
     baseline::Baseline,
     order::{self, Timed},
     pairing::{self, Payments},
-    pieces::{EntryName, Pieces},
+    pieces::{EntryName, Piece, Pieces},
 };
 use crate::{
-    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Record, Row, Timestamp, TransferId,
+    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Prefix, Record, Row, Timestamp, TransferId,
     books::Books,
     store::{Found, StoredRecord},
 };
@@ -74,6 +77,23 @@ fn contradicted_tail(pieces: &Pieces, archived: &[Timed]) -> Option<usize> {
         let differs = [event, outcome].iter().flatten().any(|own| own != record);
         (differs && pieces.unproven_tails.contains(&piece.source)).then_some(piece.source)
     })
+}
+
+/// For each piece with a tail that may have been overwritten: the time of the first event of that tail which the archive does not bear out.
+pub(super) fn doubtful_since(pieces: &Pieces, cluster: u64, archived: &[Timed]) -> BTreeMap<Prefix, FeedTime> {
+    let unproven = pieces.all.iter().filter(|piece| pieces.unproven_tails.contains(&piece.source));
+    let proven = LazyCell::new(|| BTreeSet::from_iter(archived.iter().filter_map(|(_, it)| it.event_id())));
+    let first_doubt = |Piece { prefix, shard, .. }: &Piece| {
+        let cut = shard.shared_with(cluster, *prefix);
+        // Only within one era are dates in order.
+        if cut.era() == 0 || cut.era() != shard.present().era() {
+            return Some((*prefix, cut));
+        }
+        let is_doubtful = |it: &Record| it.at >= cut.date() && it.event_id().is_some_and(|id| !proven.contains(&id));
+        let first = pairing::remembered(shard).filter(is_doubtful).map(|it| it.at).min()?;
+        Some((*prefix, FeedTime::new(cut.era(), first).min(shard.present())))
+    };
+    unproven.filter_map(first_doubt).collect()
 }
 
 /// Demotes a tail after which the account is frozen or closed, if the archive shows that it has spent next.

@@ -54,3 +54,28 @@ fn the_largest_credit_of_format_4_is_taken_for_the_payment() {
     let originals = originals_of_a_rebuilt_sale(false, manners()[0]);
     assert_eq!(originals, [Original::Missing, Original::Paid(4.try_into().unwrap())]);
 }
+
+/// A rewind passes over what a consumer from `now` had begun after, up to this time. A payment that only a deposed leader has may never have
+/// been committed, and is then news to every consumer.
+#[test]
+fn a_minoritys_tail_counts_as_the_old_ledgers_as_far_as_the_archive_bears_it_out() {
+    for is_overwritten in [false, true] {
+        let (mut cluster, [card, shop, bank]) = card_shop_and_bank(SUPPLY);
+        cluster.archive_all(0);
+        let applied = cluster.groups[0].log.len();
+        (100..103).for_each(|id| cluster.pay(0, transfer(id, card, shop, 1).into()));
+        let (mut tail, unanswered) = (cluster.groups[0].log[applied..].to_vec(), Timestamp(cluster.now.0 + 1));
+        tail.extend(is_overwritten.then(|| (unanswered, payment(&transfer(103, bank, 1.into(), 1).into()))));
+        cluster.now.0 += 10;
+        cluster.pay(0, transfer(104, card, shop, 1).into());
+        let replayed = cluster.now;
+        cluster.archive_all(0);
+        cluster.remnants.insert(0, (0, applied, tail, Provenance::Minority));
+
+        let ledger = cluster.salvage().unwrap().ledger;
+        let stretch = Stretch { keys: Prefix::ROOT.into(), since: FeedTime::START, until: FeedTime::START, head: None };
+        let answer = ledger.shards()[0].read_feed(FeedQuery { cluster: 1, stretch, want: Want::Inherited }, 9, &mut 0);
+        let FeedProgress::Done(FeedAnswer::Inherited(end)) = answer else { panic!("no answer") };
+        assert_eq!(end.date(), if is_overwritten { unanswered } else { Timestamp(replayed.0 + 1) });
+    }
+}

@@ -409,7 +409,7 @@ fn a_consumer_from_now_rewinds_no_further_than_its_start() {
     }
 }
 
-/// A salvage cannot vouch for what follows such a tail, and so does not end the inheritance.
+/// A salvage cannot vouch for what follows an event of such a tail that the archive lacks, or a step back of the clocks.
 #[test]
 #[should_panic(expected = "events from before its start")]
 fn known_bug_636_a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tail() {
