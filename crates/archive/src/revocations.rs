@@ -20,6 +20,7 @@ use crate::{Archive, Error, Fence, Location, lineage::Ancestors};
 const FOLDER: &str = "revoked";
 /// Says that the revocations here include those of every ancestor. It is beside the links, where every node may write.
 const INHERITED: &str = "leases/revocations-inherited";
+const TRIAL: &str = "leases/trial-write";
 /// An earlier place may be gone for good, and must not use up the time of a node's look at its fence.
 pub(crate) const LINEAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -42,6 +43,12 @@ impl Fence {
                 return stored;
             }
         }
+    }
+
+    /// Fails unless the place takes a write, as a revocation and a restore need, and can store these.
+    pub async fn try_writes(&self, unstored: &[Fingerprint]) -> Result<(), Error> {
+        self.place().store.replace(&TRIAL.into(), Bytes::from("\n")).await?;
+        self.place().store_revocations(unstored).await.map(drop)
     }
 }
 

@@ -70,6 +70,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         no_majority(status, survey).map(with_moves),
         stranded(status).map(with_moves),
         lease(survey),
+        unwritable_fence(survey),
         tied_clocks(survey),
         paused(survey),
         awaits_archive(status),
@@ -503,6 +504,16 @@ fn lease(survey: &Survey) -> Option<Finding> {
     }
     let summary = format!("Payments stop in {} s, when the lease on {names} ends: {why}.", worst.left.as_secs());
     finding(Severity::Warning, "lease_ending", summary, advice)
+}
+
+fn unwritable_fence(survey: &Survey) -> Option<Finding> {
+    let fails = |lease: &LeaseStatus| lease.trouble.as_deref() == Some(LeaseStatus::UNWRITABLE);
+    let failing = survey.up().filter(|node| node.facts.lease.as_ref().is_some_and(fails));
+    let names = list(failing.map(|node| node.name.to_string()).collect())?;
+    let summary = format!("The fence's place takes no writes from {names}, so revocations and restores can fail.");
+    let advice = "`pennyrail fence` says where it is, and the nodes' logs say what fails. Give that place room, and the nodes the right \
+                  to write there. Then repeat any revocation that has failed.";
+    finding(Severity::Warning, "fence_unwritable", summary, advice)
 }
 
 fn lost_files(survey: &Survey) -> Option<Finding> {

@@ -234,6 +234,8 @@ pub enum ArchiveResult {
     RevocationsWritten(Result<BTreeSet<Fingerprint>, String>),
     /// All the revocations that were listed there. None if the fence is away, or closed.
     KeptAtFence(Option<BTreeSet<Fingerprint>>),
+    /// Whether the latest write to the fence's place has succeeded. This is the result of no task.
+    FenceTakesWrites(bool),
     /// An excerpt for each part, in order. None if any of them could not be read.
     Read(Query, Option<Vec<Excerpt>>),
     /// None if any file could not be read.

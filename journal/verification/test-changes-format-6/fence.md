@@ -35,6 +35,7 @@ In `revocation.rs`, five tests kept a revocation out of the archive, where their
 **Back to their bodies of `7e23de0a`,** in `stale_copies.rs`: `a_replacement_that_waits_out_the_lease_*`, `a_late_revocation_holds_that_*`, `a_replacement_from_the_original_archive_*` (which also waits for the archive's object) and `a_copy_in_the_place_of_the_old_fence_does_not_end_the_wait`. The wait that they assert is back for every format, and its code reads no format.
 `a_second_restore_does_not_make_a_copy_pass_*` is back too. It lets a node end the wait, since `fence --stopped` is gone.
 `a_copy_in_the_place_of_the_old_fence_revives_no_token` now deletes `leases/replaced` when the log says so, and asserts the same.
+Two tests in `backups.rs` take an old archive away before the wait for its cluster has ended: `a_backup_that_is_restored_again_*` and `a_node_applies_the_revocations_in_its_ancestors_archive_*`. They failed once the wait was back, since it is meant to last then. In `7e23de0a` they waived it with `--stopped`. They now give the word that has taken its place, by deleting `leases/replaced`, and assert what they did.
 
 **A lost fence.** Every test that gives `--without-fence` or `--old-place-gone` to a cluster with leases also gives its true lease as `--longest-lease`.
 `a_restore_without_the_fence_waits_for_*` now asserts the refusal too, and that the archive overrules a word that is too short. The archive's tests of a fence that is made anew declare too short a lease, and expect the same lengths as before.

@@ -48,6 +48,8 @@ pub(crate) struct Leaseholder {
     next_look: Duration,
     /// Why the last look gave no lease.
     trouble: Option<String>,
+    /// It is only shown in the status.
+    pub is_fence_unwritable: bool,
     /// The number of the latest question, and when it was first asked. It is repeated until it is answered, however slow the link.
     question: Option<(u64, Now, Origins)>,
     /// Some node has answered that question, so the next round asks a new one.
@@ -96,7 +98,8 @@ impl Leaseholder {
     }
 
     pub fn status(&self) -> LeaseStatus {
-        LeaseStatus { left: self.left(), length: self.lease.length, trouble: self.trouble.clone() }
+        let unwritable = || self.is_fence_unwritable.then(|| LeaseStatus::UNWRITABLE.into());
+        LeaseStatus { left: self.left(), length: self.lease.length, trouble: self.trouble.clone().or_else(unwritable) }
     }
 
     /// Whether the node has no lease, and a look at the fence has failed to give it one.

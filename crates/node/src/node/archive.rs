@@ -35,6 +35,7 @@ impl Node {
             }
             ArchiveResult::StoreTime { since, shown } => self.cx.clock.hear_store(since, shown),
             ArchiveResult::FirstStart(clocks) => self.cx.lease.recall_first_start(clocks),
+            ArchiveResult::FenceTakesWrites(takes) => self.cx.lease.is_fence_unwritable = !takes,
             ArchiveResult::KeptLease(lease) => self.cx.lease.recall(lease),
             ArchiveResult::Foreign(reason) => self.cx.archive.found_foreign(reason, &self.cx.env),
             ArchiveResult::Owner(owner) => {

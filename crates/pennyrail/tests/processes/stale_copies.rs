@@ -5,7 +5,7 @@ use std::{fs, path::Path, process::Command};
 use tempfile::tempdir;
 
 use crate::{
-    backups::{archive, back_up, cluster_of, contents, forgetful, replace_from, said},
+    backups::{archive, back_up, cluster_of, contents, forgetful, give_up_late_revocations, replace_from, said},
     harness::{Bench, assert_fails, eventually},
     leases::{await_finding, fence, give_archive, move_fence_to_a_third_place, switch},
     rollback::wait_until_archived,
@@ -127,6 +127,35 @@ fn a_revocation_is_in_force_at_once_while_the_fence_is_away_and_is_confirmed_onl
     eventually(|| revoke().status.success().then_some(()));
 }
 
+/// A file where a folder belongs, or the reverse, fails even root's writes.
+#[test]
+fn status_warns_while_the_fences_place_takes_no_writes() {
+    let mut bench = Bench::start_with_a_short_lease(1, false);
+    move_fence_to_a_third_place(&mut bench);
+    let [trial, revoked] = ["fence/leases/trial-write", "fence/revoked"].map(|it| bench.dir.path().join(it));
+    let await_all_clear = |bench: &Bench| {
+        let status = || String::from_utf8(bench.run_as_nodes(["status", "--json"]).stdout).unwrap();
+        eventually(|| Some(status()).filter(|it| it.contains("findings") && !it.contains("fence_unwritable")))
+    };
+    bench.cluster.nodes[0].kill();
+    _ = fs::remove_file(&trial);
+    fs::create_dir(&trial).unwrap();
+    bench.cluster.nodes[0].start().unwrap();
+    await_finding(&bench, "fence_unwritable");
+    bench.pay(1);
+    fs::remove_dir(&trial).unwrap();
+    await_all_clear(&bench);
+
+    // The next trial is far off, and would pass by itself.
+    let (_, token) = bench.token(grant(&["admin"], None));
+    fs::write(&revoked, "").unwrap();
+    assert!(!bench.run(["token", "revoke", &format!("{token:016x}")]).status.success(), "it was confirmed");
+    await_finding(&bench, "fence_unwritable");
+    fs::remove_file(&revoked).unwrap();
+    await_all_clear(&bench);
+    assert_eq!(fs::read_dir(revoked).unwrap().count(), 1);
+}
+
 /// The operator gives up the old place, as the log says. The restore has had what was confirmed.
 #[test]
 #[ignore = "long"]
@@ -149,7 +178,7 @@ fn a_copy_in_the_place_of_the_old_fence_revives_no_token() {
         switch(&mut bench, command);
         let log = || fs::read_to_string(&bench.cluster.nodes[0].log).ok();
         eventually(|| log().filter(|it| it.contains("delete the object `leases/replaced`")));
-        fs::remove_file(new.path().join("archive/leases/replaced")).unwrap();
+        give_up_late_revocations(&new.path().join("archive"));
         bench.pay(1);
         assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
     }

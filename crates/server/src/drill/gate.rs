@@ -83,7 +83,7 @@ impl Gate {
                     ArchiveResult::BackupFound(_) => ArchiveResult::BackupFound(cut.map(|()| None)),
                     ArchiveResult::RevocationsWritten(had) => ArchiveResult::RevocationsWritten(cut.and(had)),
                     ArchiveResult::KeptAtFence(_) => ArchiveResult::KeptAtFence(None),
-                    ArchiveResult::Revoked(_) => return None,
+                    ArchiveResult::Revoked(_) | ArchiveResult::FenceTakesWrites(_) => return None,
                     lost @ ArchiveResult::Lost(_) => lost,
                 }))
             }

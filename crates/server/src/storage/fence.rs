@@ -158,8 +158,8 @@ pub fn spawn(
                     never = refusals => match never {},
                 }
             });
-            lookout.fence.iter().for_each(|fence| follower.follow(fence));
             let has_read = matches!(result, ArchiveResult::Lease(Ok(_)));
+            lookout.fence.iter().for_each(|fence| follower.follow(fence, has_read));
             tell(ArchiveResult::StoreTime { since, shown: runtime.block_on(lookout.read_clock(since, has_read)) });
             if let Some(revoked) = lookout.inherited.as_mut().filter(|it| !it.is_empty()) {
                 tell(ArchiveResult::Revoked(std::mem::take(revoked)));

@@ -27,11 +27,14 @@ pub struct LeaseStatus {
     pub left: Duration,
     /// Zero if it has had none since it started.
     pub length: Duration,
-    /// Why its own last look at the fence gave it none. It may still have another node's.
+    /// What fails between it and the fence: its last look, or else its last write. It may still have a lease.
     pub trouble: Option<String>,
 }
 
 impl LeaseStatus {
+    /// The trouble of a node whose looks succeed.
+    pub const UNWRITABLE: &str = "the fence's place takes no writes";
+
     /// Whether it has missed several renewals, from the fence and from other nodes alike.
     pub fn is_running_out(&self) -> bool {
         self.length.saturating_sub(self.left) > 4 * renewal_interval(self.length)
