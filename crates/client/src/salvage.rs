@@ -246,13 +246,25 @@ impl Client {
         }
     }
 
-    /// Lets the accounts that a salvage has paused pay again, one shard after another. It may be repeated.
+    /// Pauses every account, so that it makes no new payment or hold but those that are [admitted](Client::admit).
+    /// It goes through the shards as [`resume`](Client::resume) does.
+    pub async fn pause(&self) -> Result<(), Error> {
+        self.set_pause(Ask::Pause).await
+    }
+
+    /// Lets paused accounts pay again, one shard after another. It may be repeated.
     /// It goes on past a shard that does not answer, and returns that error at the end.
     pub async fn resume(&self) -> Result<(), Error> {
+        self.set_pause(Ask::Resume).await
+    }
+
+    async fn set_pause(&self, ask: fn(Key) -> Ask) -> Result<(), Error> {
         let (mut next, mut result) = (Some(Key(0)), Ok(()));
+        let after = |keys: Prefix| keys.last().0.checked_add(1).map(Key);
         while let Some(key) = next {
-            next = match ask!(self, Ask::Resume(key), Reply::Salvage) {
-                Ok(SalvageAnswer::Resumed(keys)) => keys.last().0.checked_add(1).map(Key),
+            next = match ask!(self, ask(key), Reply::Salvage) {
+                Ok(SalvageAnswer::Resumed(keys)) => after(keys),
+                Ok(SalvageAnswer::Paused(shards)) if let [keys] = shards[..] => after(keys),
                 Ok(_) => return Err(Unknown::Misunderstood.into()),
                 Err(error @ Error::Unknown(_)) => {
                     result = result.and(Err(error));
@@ -265,17 +277,20 @@ impl Client {
         result
     }
 
-    /// Lets these payers' requests with these keys through a salvage's pause, to be reinstated as they were told. A shard forgets
-    /// them if its leader changes.
-    pub async fn admit(&self, requests: &[(AccountId, TransferId, Told)]) -> Result<(), Error> {
+    /// Lets these payers' requests with these keys through a pause, to be reinstated as they were told. A shard forgets
+    /// them if its leader changes. Returns how many are for shards that have paused accounts. The others are judged as usual.
+    pub async fn admit(&self, requests: &[(AccountId, TransferId, Told)]) -> Result<usize, Error> {
+        let mut admitted = 0;
         for requests in requests.chunks(MAX_ADMISSIONS) {
             let asks = requests.iter().map(|&line| Ask::Admit(line.into()));
-            ask_all!(self, asks, Reply::Salvage).try_for_each(|answer| answer.map(drop))?;
+            for answer in ask_all!(self, asks, Reply::Salvage) {
+                admitted += usize::from(answer? == SalvageAnswer::Admitted);
+            }
         }
-        Ok(())
+        Ok(admitted)
     }
 
-    /// The shards that this node leads, and in which a salvage has paused accounts. The cluster must write format 5.
+    /// The shards that this node leads, and that have paused accounts. The cluster must write format 5.
     pub async fn paused_shards(&self, node: Addr) -> Result<Vec<Prefix>, Error> {
         match ask!(self, Ask::Paused(node), Reply::Salvage)? {
             SalvageAnswer::Paused(shards) => Ok(shards),

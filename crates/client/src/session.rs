@@ -120,6 +120,8 @@ pub enum Ask {
     AuditAt(Addr),
     /// Ends in [`Reply::Backup`]. The first ask with this number starts one at that node, and repeats ask after it.
     Backup(Addr, u64),
+    /// Ends in [`Reply::Salvage`], once this key's shard is paused.
+    Pause(types::Key),
     /// Ends in [`Reply::Salvage`], once this key's shard is not paused.
     Resume(types::Key),
     /// `Salvage`: lets this payer's key through the pause.
@@ -191,7 +193,7 @@ impl Ask {
             Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
             Ask::Rebuild(..) => Kind::Rebuild,
             Ask::Backup(..) => Kind::Backup,
-            Ask::Salvage(..) | Ask::Resume(_) | Ask::Admit(..) | Ask::Paused(_) => Kind::Salvage,
+            Ask::Salvage(..) | Ask::Pause(_) | Ask::Resume(_) | Ask::Admit(..) | Ask::Paused(_) => Kind::Salvage,
             Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
             Ask::PutTokenAt(..) => Kind::TokenPut,
         }
@@ -249,6 +251,7 @@ impl Ask {
             Ask::Census(node) => (Op::Admin(AdminOp::Census), node),
             Ask::Audit => (Op::Admin(AdminOp::Audit), None),
             Ask::AuditAt(node) => (Op::Admin(AdminOp::Audit), Some(node)),
+            Ask::Pause(key) => (Op::Admin(AdminOp::Pause(key)), None),
             Ask::Resume(key) => (Op::Admin(AdminOp::Resume(key)), None),
             Ask::Admit(ref line) => (Op::Admin(AdminOp::Admit(line.clone())), None),
             Ask::Paused(node) => (Op::Admin(AdminOp::Paused), Some(node)),

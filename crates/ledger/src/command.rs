@@ -64,7 +64,9 @@ pub enum Command {
     LoadAndSeparate(Box<Portion>),
     /// It does nothing if the account has no such cap. Since format 5.
     ClearCap(Box<crate::ClearCap>),
-    /// Ends a salvage's pause of all the keys that this key's shard serves. Since format 5.
+    /// Pauses all the keys that this key's shard serves, as a salvage does. Since format 6.
+    Pause(Key),
+    /// Ends the pause of all the keys that this key's shard serves. Since format 5.
     Resume(Key),
     /// The retry of this debit, which a salvage has rebuilt. It does what the debit had done to its cap, its hold
     /// or its closure. Since format 5.
@@ -244,6 +246,8 @@ pub enum Applied {
     },
     /// Every receipt of the delivery under this prefix is credited.
     Delivered(Prefix),
+    /// Every key under this prefix is paused.
+    Paused(Prefix),
     /// No key under this prefix is paused.
     Resumed(Prefix),
     /// The receiver is busy with the handoff, and needs this parcel next. Also the answer to a repeat or a gap.
@@ -302,7 +306,7 @@ pub enum Refusal {
     Impossible,
     #[error("the account exists, and the shard no longer remembers which call opened it")]
     OpenerForgotten,
-    #[error("a salvage has paused the payer")]
+    #[error("the payer is paused")]
     Paused,
     #[error("{}", Transfer::UNDECIDED)]
     Undecided,

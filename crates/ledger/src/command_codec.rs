@@ -55,6 +55,7 @@ types::table! {
         29 LoadAndSeparate(portion: Box<Portion>) in Command,
         30 Time(step: Box<crate::TimeStep>) in Command,
         31 Order(texts: BTreeMap<Bytes, Bytes>) in Command,
+        32 Pause(key: Key) in Command,
     }
     write {
         Command::Pay(it @ Payment { transfer, payee, .. }) if has_no_terms(it) =>

@@ -1,4 +1,5 @@
 //! A salvage may have lost freezes, closings and caps' counts in the ranges that it exposes, so it *pauses* those.
+//! After any other restore, an operator pauses every range in order to send its lost requests again.
 //!
 //! **Invariant:** a paused account gets no new outcome but a closing's or an admitted key's, until an operator resumes it.
 //! The pause moves with its keys, as a cursor does.
@@ -54,6 +55,12 @@ impl Books<'_> {
         let highest = self.cursors.highest(PAUSES, self.served);
         let began = if highest.is_multiple_of(2) { highest.max(2 * now.0) } else { highest };
         self.cursors.raise(PAUSES, self.served, began | 1);
+    }
+
+    pub(crate) fn pause_on_order(&mut self, key: Key) -> Result<Applied, Refusal> {
+        self.check_owner(key)?;
+        self.pause(self.at.date());
+        Ok(Applied::Paused(self.served))
     }
 
     /// Whether the key has been paused ever since this date.

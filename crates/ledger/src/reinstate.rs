@@ -1,4 +1,4 @@
-//! Applies a lost request as its caller was told, during a salvage's [pause](crate::pause).
+//! Applies a lost request as its caller was told, during a [pause](crate::pause).
 //!
 //! **Invariant:** a reinstated request has its first effect or none. It is never rejected, and no freeze, closure, cap or sequence
 //! number bears on it, so the order in which such requests come changes no amount.
@@ -25,7 +25,7 @@ impl Books<'_> {
         told: Told,
     ) -> Result<Applied, Refusal> {
         if let Some(lifetime) = terms.opens_hold() {
-            return self.reinstate_hold(payer, transfer, terms, lifetime, told.ended);
+            return self.reinstate_hold(payer, transfer, terms, lifetime, told);
         }
         let (paid, closes) = (amount_paid(transfer.amount, terms, told)?, terms.rules().closes);
         let refund = Transfer { amount: paid.unwrap_or(transfer.amount), ..transfer };
@@ -47,10 +47,11 @@ impl Books<'_> {
         transfer: Transfer,
         terms: &Terms,
         lifetime: Lifetime,
-        ended: Option<HoldEnd>,
+        told: Told,
     ) -> Result<Applied, Refusal> {
         let restrictions = self.store.restrictions(payer);
-        let ended = ended.or(restrictions.closed.then_some(HoldEnd::Released));
+        let expired = told.expires.filter(|&it| it <= self.at.date()).map(|_| HoldEnd::Expired);
+        let ended = told.ended.or(expired).or(restrictions.closed.then_some(HoldEnd::Released));
         if ended.is_none() {
             if restrictions.holds.len() >= Hold::MAX_OPEN {
                 return Err(Refusal::OutOfTurn(Rejection::TooManyHolds));

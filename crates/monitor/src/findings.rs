@@ -565,7 +565,7 @@ fn disks_filling(survey: &Survey) -> Option<Finding> {
 
 fn paused(survey: &Survey) -> Option<Finding> {
     let shards = list(survey.paused.iter().map(|prefix| format!("{prefix}*")).collect())?;
-    let summary = format!("A salvage has paused accounts in {shards}, so they pay nothing new.");
+    let summary = format!("A salvage or an operator has paused accounts in {shards}, so they pay nothing new.");
     let advice = "Send the requests that it may have lost again, and then run `pennyrail resume`. A backup from before that \
                   restores as paused.";
     finding(Severity::Critical, "paused", summary, advice)

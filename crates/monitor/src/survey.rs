@@ -50,7 +50,7 @@ pub struct Survey {
     pub parted: Vec<[Vec<Addr>; 2]>,
     /// The links between working shards that it has not tried, or of which it was told nothing.
     pub untried_links: usize,
-    /// The shards in which a salvage has paused accounts.
+    /// The shards that have paused accounts.
     pub paused: BTreeSet<types::Prefix>,
     pub(crate) refusals: Refusals,
     /// Refusals a second. It takes two readings, as [`Survey::measure_refusals`] makes.

@@ -148,7 +148,9 @@ impl Args {
             true => println!("What may be lost is in backups/{name}/salvage.json at {from}."),
             false => println!(
                 "Payments, holds, freezes and tokens made after the backup's cut are lost here, and a retry of such a key is \
-                 judged afresh.\nTo list the archived ones: pennyrail backups lost {name} --from {from}"
+                 judged afresh.\nTo list the archived ones: pennyrail backups lost {name} --from {from}\n\
+                 To bring them back as they were, run `pennyrail pause` before you let callers in, and follow \
+                 docs/reference/lost-requests.md."
             ),
         }
         println!("Keep that archive: the older history is read from it.");

@@ -1,10 +1,10 @@
 //! `pennyrail backups lost`: the archived requests that came after a backup.
 //!
-//! **Invariant:** a row has all that its request had, and the rows are in an order in which they can be sent again. What is lost is
-//! decided by the backup's own state, and by no clock.
+//! **Invariant:** a row that names a command has all that its request had, and each has what its caller was told, so that the list
+//! can be [reinstated](ledger::Told). What is lost is decided by the backup's own state, and by no clock.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{Write, stdout},
     time::{Duration, UNIX_EPOCH},
 };
@@ -12,7 +12,7 @@ use std::{
 use anyhow::Result;
 use archive::Archive;
 use ledger::{
-    Absence, AccountId, Breakdown, Cap, Fact, Fee, HoldEnd, Progress, Query, Record, Restored, Shard, Terms, Transfer,
+    Absence, AccountId, Breakdown, Cap, Fact, Fee, HoldEnd, Outcome, Progress, Query, Record, Restored, Shard, Terms, Timestamp, Transfer,
     TransferId, in_causal_order,
 };
 use serde::Serialize;
@@ -22,7 +22,7 @@ use crate::restore;
 
 /// The fields of a [`Row`], which are printed even if there is none.
 const HEADER: &str = "time,key,from,to,amount,fees,currency,sequence,request,reference,fee,refund_of,partial,hold,up_to,cap,\
-                      if_sequence,expires_in";
+                      if_sequence,expires_in,paid,ended,expires_at";
 
 /// One request. Where a column has the name of an option, it has that option's value.
 #[derive(Default, Serialize)]
@@ -38,7 +38,7 @@ struct Row {
     currency: Option<String>,
     /// The payer's. A payment has none if only its credits were archived.
     sequence: Option<u64>,
-    /// The command that sends it.
+    /// The command that sends it. It is `credited` if only credits were archived, which do not show the whole request.
     request: &'static str,
     reference: Option<String>,
     /// Each as `ACCOUNT=AMOUNT`, with spaces between them.
@@ -52,6 +52,10 @@ struct Row {
     if_sequence: Option<u64>,
     /// In seconds.
     expires_in: Option<u64>,
+    /// These three are for `resume --only`.
+    paid: Option<u64>,
+    ended: Option<&'static str>,
+    expires_at: Option<String>,
 }
 
 pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
@@ -64,12 +68,18 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
     // A payment needs its payee's opening, which only their dates would put before it.
     records.sort_by_key(|it| (!matches!(it.fact, Fact::Issued(_)), !matches!(it.fact, Fact::Opened(_))));
 
+    let ends = BTreeMap::from_iter(records.iter().filter_map(|it| match it.fact {
+        Fact::HoldClosed(end) => Some(((it.transfer.from, it.transfer.id), end)),
+        _ => None,
+    }));
+
     let mut backup = Backup { archive, accounted_for: ledger.unacknowledged(), ledger, lost_holds: BTreeSet::new() };
     let mut out = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
     out.write_record(HEADER.split(','))?;
     for record in records {
         if backup.lacks_request_of(&record).await? {
-            Row::of(&record).into_iter().try_for_each(|row| out.serialize(row))?;
+            let end = ends.get(&(record.transfer.from, record.transfer.id)).copied();
+            Row::of(&record, end).into_iter().try_for_each(|row| out.serialize(row))?;
         }
     }
     Ok(stdout().write_all(&out.into_inner()?)?)
@@ -123,22 +133,30 @@ impl Backup<'_> {
 }
 
 impl Row {
-    /// None for a record that only follows from another.
-    fn of(record: &Record) -> Option<Row> {
+    /// None for a record that only follows from another. `end` is how the hold with its key has ended.
+    fn of(record: &Record, end: Option<HoldEnd>) -> Option<Row> {
         let Transfer { id, from, to, amount } = record.transfer;
-        let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(record.at.0)).to_string();
         let currency = record.currency().map(|it| it.to_string());
-        let row = Row { time, from: from.to_string(), currency, ..Row::default() };
+        let row = Row { time: rfc3339(record.at), from: from.to_string(), currency, ..Row::default() };
         let (key, amount, terms) = (Some(id.to_string()), Some(amount.get()), record.terms());
         Some(match record.fact {
             Fact::Issued(_) => Row { request: "currency", amount, ..row },
             Fact::Opened(_) => Row { request: "open", ..row },
             Fact::Frozen => Row { request: "freeze", ..row },
             Fact::Thawed => Row { request: "thaw", ..row },
-            Fact::Held => Row { request: "hold", key, amount, expires_in: terms.opens_hold().map(u64::from), ..row },
+            Fact::Held => {
+                let Outcome::Held { expires } = record.outcome()? else { return None };
+                let (expires_in, expires_at) = (terms.opens_hold().map(u64::from), Some(rfc3339(expires)));
+                let ended = end.map(|end| match end {
+                    HoldEnd::Captured => "captured",
+                    HoldEnd::Released => "released",
+                    HoldEnd::Expired => "expired",
+                });
+                Row { request: "hold", key, amount, expires_in, expires_at, ended, ..row }
+            }
             Fact::HoldClosed(HoldEnd::Released | HoldEnd::Expired) => Row { request: "release-hold", key, ..row },
             Fact::NothingSwept { .. } => {
-                Row { request: "close", key, to: Some(to.to_string()), amount: Some(0), ..row }
+                Row { request: "close", key, to: Some(to.to_string()), amount: Some(0), paid: Some(0), ..row }
             }
             Fact::Debited(entry, _) => {
                 Row { sequence: Some(entry.sequence), ..row.with_payment(record.transfer, terms) }
@@ -146,9 +164,9 @@ impl Row {
             Fact::Credited(_) => match terms.breakdown.as_deref().cloned() {
                 Some(Breakdown { own: Fee { to, amount }, fees, refund_of, .. }) => {
                     let terms = Terms { fees, refund_of, ..terms.clone() };
-                    row.with_payment(Transfer { id, from, to, amount }, &terms)
+                    Row { request: "credited", ..row.with_payment(Transfer { id, from, to, amount }, &terms) }
                 }
-                None => Row { fees: None, ..row.with_payment(record.transfer, terms) },
+                None => Row { request: "credited", fees: None, ..row.with_payment(record.transfer, terms) },
             },
             Fact::HoldClosed(HoldEnd::Captured) | Fact::Rejected(_) | Fact::Refunded | Fact::Closed => return None,
         })
@@ -161,6 +179,7 @@ impl Row {
             key: Some(paid.id.to_string()),
             to: Some(paid.to.to_string()),
             amount: Some(paid.amount.get()),
+            paid: Some(paid.amount.get()),
             fees: Some(terms.total(paid.amount) - paid.amount.get()),
             reference: terms.reference.as_ref().map(|it| as_text(it.to_string())),
             fee: Some(Vec::from_iter(fees).join(" ")),
@@ -173,6 +192,10 @@ impl Row {
             ..self
         }
     }
+}
+
+fn rfc3339(time: Timestamp) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0)).to_string()
 }
 
 /// Puts an apostrophe before a user's text unless that begins with a letter, so that no spreadsheet takes it for a formula or a number.

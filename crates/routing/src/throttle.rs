@@ -38,7 +38,7 @@ pub(crate) enum Queue {
     Searches(TokenId),
     /// Only those that it refused because another shard cannot be reached, by their payee's shard if they have a payee.
     Unreachable(TokenId, Option<Prefix>),
-    /// Only those whose payers a salvage has paused, by their shard.
+    /// Only those whose payers are paused, by their shard.
     Paused(TokenId, Option<Prefix>),
 }
 

@@ -1,6 +1,6 @@
-//! What the caller of a request that a salvage has lost was told, as an operator lists it.
+//! What the caller of a request that a restore or a salvage has lost was told, as an operator lists it.
 
-use crate::HoldEnd;
+use crate::{HoldEnd, Timestamp};
 
 crate::extensible! {
     /// The request was confirmed. These are the parts of its answer that it does not say itself. Since format 6.
@@ -10,5 +10,7 @@ crate::extensible! {
         pub paid: Option<u64>,
         /// How the hold that it opened has ended, if that has.
         pub ended: Option<HoldEnd>,
+        /// When that hold was to expire.
+        pub expires: Option<Timestamp>,
     }
 }

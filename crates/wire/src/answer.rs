@@ -228,7 +228,7 @@ pub enum Unavailable {
     #[error("the shard was started on old copies of its folders, and lacks payments; see `pennyrail status`")]
     Outdated,
     /// Since format 5.
-    #[error("a salvage has paused the payer until `pennyrail resume`")]
+    #[error("the payer is paused until `pennyrail resume`")]
     Paused,
 }
 

@@ -103,6 +103,7 @@ table! {
         57 NodeVersion(node: Addr),
         58 MayTrust,
         59 StatusAndFacts,
+        60 Pause(key: Key) in AdminOp,
     }
     write {
         Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() => Flat::Admit(&(line.0, line.1).into()),

@@ -100,7 +100,7 @@ impl AdminOp {
             | Paused | Policy => Scope::Read,
             Backup(_) | Split(_) | Merge(_) | AssignIf(..) | EditPolicyIf(..) | Upgrade(_) => Scope::Admin,
             ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) | SetReplicasIf(..) | Salvage(_) | Resume(_)
-            | Admit(_) => Scope::Admin,
+            | Pause(_) | Admit(_) => Scope::Admin,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => Scope::Admin,
             TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Rebuild(_) | Retired => Scope::Admin,
         }

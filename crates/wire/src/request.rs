@@ -50,7 +50,7 @@ impl Response {
         Response { id, answer, pause_ms: 0 }
     }
 
-    /// Whether a salvage has paused the payer.
+    /// Whether the payer is paused.
     #[inline]
     pub fn is_paused(&self) -> bool {
         matches!(self.answer, Answer::Retry(Unavailable::Paused))

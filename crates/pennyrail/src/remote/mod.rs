@@ -116,7 +116,11 @@ pub enum Command {
     /// Every node stops serving, and never serves on its folder again. The last line is the backup's name, for `init --restore`.
     /// It changes nothing unless some shard has lost its majority. If it is interrupted, run it again.
     Salvage(Remote<salvage::Salvage>),
-    /// Let the accounts that a salvage has exposed pay again
+    /// Stop all new payments and holds until `resume`, in order to send a restore's lost requests again
+    ///
+    /// See docs/reference/lost-requests.md. It is safe to repeat.
+    Pause(Remote<resume::Pause>),
+    /// Let paused accounts pay again
     ///
     /// First send their lost requests again, as in steps 4 and 5 of docs/guides/salvage.md. It is safe to repeat.
     Resume(Remote<resume::Resume>),
@@ -157,6 +161,7 @@ impl Command {
             Command::Trust(remote) => remote.run(),
             Command::Rebuild(remote) => remote.run(),
             Command::Salvage(remote) => remote.run(),
+            Command::Pause(remote) => remote.run(),
             Command::Resume(remote) => remote.run(),
         }
     }

@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::{
     backups::{archive, back_up, backups, rehearse, said},
-    harness::Bench,
+    harness::{Bench, assert_fails},
     rollback::wait_until_archived,
 };
 
@@ -38,6 +38,25 @@ fn command(row: &Row) -> Vec<String> {
     words.extend(row["fee"].split_whitespace().map(|fee| option("fee", fee)));
     words.extend((!row["partial"].is_empty()).then(|| "--partial".into()));
     words
+}
+
+fn rows_of(list: &str) -> Vec<Row> {
+    csv::Reader::from_reader(list.as_bytes()).deserialize().collect::<Result<_, _>>().unwrap()
+}
+
+/// Follows the steps of the list's page.
+fn send_again(new: &Bench, list: &str) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, list).unwrap();
+    let admit = || new.run(["resume", "--only", file.path().to_str().unwrap()]);
+    assert_fails(&admit(), "`pennyrail pause` first");
+    said(new.run(["pause"]));
+    let payment = rows_of(list).into_iter().find(|row| row["request"] == "pay").unwrap();
+    let unlisted = new.run([command(&payment), vec!["--timeout=300ms".into()]].concat());
+    assert_fails(&unlisted, "paused");
+    said(admit());
+    rows_of(list).iter().for_each(|row| drop(said(new.run(command(row)))));
+    said(new.run(["resume"]));
 }
 
 fn accounts(bench: &Bench) -> Vec<Value> {
@@ -80,14 +99,49 @@ fn the_lost_requests_are_sent_again_from_their_rows_and_their_callers_retries_ar
     lost.iter().for_each(|line| drop(run(&old, line)));
     wait_until_archived(&old);
     let list = said(backups(&archive(&old), &["lost", &name]));
-    let rows: Vec<Row> = csv::Reader::from_reader(list.as_bytes()).deserialize().collect::<Result<_, _>>().unwrap();
+    let rows = rows_of(&list);
     assert_eq!(rows.len(), lost.len(), "{list}");
     assert!(rows.iter().flat_map(Row::values).all(|cell| !cell.starts_with(['=', '+', '-', '@'])), "{list}");
     assert!(rows.iter().any(|row| row["reference"] == "'007"), "{list}");
 
     let new = rehearse(&old, &name, 1);
-    rows.iter().for_each(|row| drop(said(new.run(command(row)))));
+    send_again(&new, &list);
     assert_eq!(accounts(&new), accounts(&old));
     lost.iter().filter(|line| line.contains("--key")).for_each(|line| drop(run(&new, line)));
     assert_eq!(accounts(&new), accounts(&old));
+}
+
+/// Two top-ups stand for credits that were in flight at the cut, and a release for an expiry. At first they came after the rows.
+#[test]
+fn rows_do_what_they_first_did_though_a_balance_and_a_sequence_differ_and_a_hold_has_ended() {
+    let old = Bench::start(1);
+    let run = |bench: &Bench, line: &str| said(bench.run(line.split(' ')));
+    let opens = ["11", "12", "13", "14", "15"].map(|id| format!("open {id} PNY"));
+    opens.iter().for_each(|line| drop(run(&old, line)));
+    let hold = new_transfer_id();
+    for line in ["currency EUR 500", "pay reserve:PNY 11 100", "pay reserve:PNY 13 40", "pay reserve:PNY 14 900"] {
+        run(&old, line);
+    }
+    run(&old, &format!("hold 14 900 --expires-in 1h --key {hold}"));
+    let name = back_up(&old);
+
+    let keyed = |line: &str| format!("{line} --key {}", new_transfer_id());
+    let lost = [
+        keyed("pay 11 12 500 --up-to --if-sequence 1"),
+        keyed("close 13 --sweep-to 12"),
+        keyed(&format!("pay 14 15 280 --hold {hold}")),
+        keyed("pay 15 12 280"),
+    ];
+    lost.iter().for_each(|line| drop(run(&old, line)));
+    wait_until_archived(&old);
+    let list = said(backups(&archive(&old), &["lost", &name]));
+
+    let new = rehearse(&old, &name, 1);
+    for line in ["pay reserve:PNY 11 7", "pay reserve:PNY 13 7", &format!("release-hold 14 {hold}")] {
+        [&old, &new].into_iter().for_each(|bench| drop(run(bench, line)));
+    }
+    send_again(&new, &list);
+    lost.iter().for_each(|line| drop(run(&new, line)));
+    let balances = |bench| Vec::from_iter(accounts(bench).iter().map(|it| it["balance"].clone()));
+    assert_eq!(balances(&new), balances(&old));
 }

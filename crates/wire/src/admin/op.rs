@@ -30,9 +30,12 @@ pub enum AdminOp {
     Backup(u64),
     /// `Salvage`, as the step says.
     Salvage(Box<crate::SalvageStep>),
-    /// `Salvage`, with `Resumed`. It ends a salvage's pause of this key's shard. Since [`Format::V5`].
+    /// `Salvage`, with `Paused`. It pauses this key's shard. Since [`Format::V6`].
+    Pause(Key),
+    /// `Salvage`, with `Resumed`. It ends the pause of this key's shard. Since [`Format::V5`].
     Resume(Key),
     /// `Salvage`, with `Admitted`. The payer's leader reinstates this key during a pause, for as long as it leads.
+    /// If its shard has no paused key, the answer is an empty `Paused`.
     Admit(Box<(types::AccountId, types::TransferId, types::Told)>),
     /// `Salvage`, with `Paused`. Since [`Format::V5`].
     Paused,
@@ -92,7 +95,7 @@ impl AdminOp {
     pub fn key(&self) -> Option<Key> {
         use AdminOp::*;
         match self {
-            Resume(key) => Some(*key),
+            Pause(key) | Resume(key) => Some(*key),
             Admit(request) => Some(request.0.key()),
             Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.

@@ -33,7 +33,7 @@ pub enum SalvageAnswer {
     /// No key under this prefix is paused.
     Resumed(Prefix),
     Admitted,
-    /// The shards that the node leads, and that have paused keys.
+    /// The shards that have paused keys, of those that the request is about.
     Paused(Vec<Prefix>),
 }
 

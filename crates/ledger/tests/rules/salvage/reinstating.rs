@@ -61,6 +61,27 @@ fn a_hold_that_had_ended_takes_no_money_and_no_duplicate_opens_it() {
 }
 
 #[test]
+fn a_hold_whose_date_has_passed_is_reinstated_as_expired() {
+    for (expires, open) in [(Timestamp(1), 0), (Timestamp(NOW.0 + 3_600_000), 1)] {
+        let (shard, hold) = (&mut paused_with_rebuilt(vec![], vec![]), opening(9, 5));
+        send(shard, listed(&hold, Told { expires: Some(expires), ..Told::default() })).unwrap();
+        assert_eq!(shard.open_holds(hold.transfer.from).len(), open);
+    }
+}
+
+#[test]
+fn an_operator_can_pause_a_shard_again_and_again() {
+    let shard = &mut paused_with_rebuilt(vec![], vec![]);
+    for id in 2..5 {
+        shard.run(Command::Resume(Key(0))).unwrap();
+        (0..id).for_each(|_| _ = shard.run(Command::Pause(Key(0))).unwrap());
+        let fare = to_neighbour(id, 1, Terms::default().with(Rules { if_sequence: Some(99), ..Rules::default() }));
+        assert_eq!(shard.run(payment(&fare)), Err(Refusal::Paused));
+        assert_eq!(send(shard, listed(&fare, Told::default())), Ok((false, 0, 0)));
+    }
+}
+
+#[test]
 fn a_capture_waits_for_its_holds_opening_and_a_list_does_not_outlast_the_pause() {
     let (shard, hold) = (&mut paused_with_rebuilt(vec![], vec![]), opening(9, 5));
     let capture = |id| {

@@ -1,4 +1,4 @@
-//! Takes an operator's split, merge or end of a pause. The node itself answers whatever else an operator asks.
+//! Takes an operator's split, merge or orders about a pause. The node itself answers whatever else an operator asks.
 
 use ledger::Command;
 use wire::{AdminOp, Answer, Op, SalvageAnswer};
@@ -11,6 +11,9 @@ use crate::{
 
 impl Leader {
     pub(super) fn take_admin(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
+        if let Op::Admin(AdminOp::Pause(key)) = request.op {
+            return self.propose_or_answer(Ok(Command::Pause(key)), request, &mut cx.env);
+        }
         if let Op::Admin(AdminOp::Resume(key)) = request.op {
             self.admitted.clear();
             return self.propose_or_answer(Ok(Command::Resume(key)), request, &mut cx.env);
@@ -19,10 +22,11 @@ impl Leader {
             let (payer, id, told) = **line;
             let answer = match group.shard.has_paused_keys() {
                 true if cx.env.format < wire::Format::V6 => Answer::Conflict("run `pennyrail upgrade` first".into()),
-                is_paused => {
-                    self.admitted.extend(is_paused.then_some(((payer, id), told)));
+                true => {
+                    self.admitted.insert((payer, id), told);
                     Answer::Salvage(SalvageAnswer::Admitted)
                 }
+                false => Answer::Salvage(SalvageAnswer::Paused(Vec::new())),
             };
             return cx.env.output.answer(request.caller, answer);
         }

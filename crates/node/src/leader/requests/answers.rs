@@ -160,6 +160,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         (Ok(Applied::Frozen(account)), _) => Answer::account(account.map(|account| *account)),
         (Ok(Applied::Released { was_open }), _) => Answer::Released { was_open },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
+        (Ok(Applied::Paused(prefix)), _) => Answer::Salvage(SalvageAnswer::Paused(vec![prefix])),
         (Ok(Applied::Resumed(prefix)), _) => Answer::Salvage(SalvageAnswer::Resumed(prefix)),
         (Ok(Applied::Staged { next }), _) => Answer::Staged {
             next,

@@ -65,7 +65,7 @@ fn need_of_admin(op: &AdminOp) -> Need {
         StatusOf(_) | Reach(_) | Census | Backup(_) | TokensAfter(_) | TokenAt(..) | Policy => Need::Membership,
         // A revocation should be in force by the time that a lease returns. Only its confirmation is withheld.
         PutTokenAt(..) => Need::Membership,
-        Audit | Split(_) | Merge(_) | Resume(_) | Admit(_) | Upgrade(_) => Need::Lease,
+        Audit | Split(_) | Merge(_) | Pause(_) | Resume(_) | Admit(_) | Upgrade(_) => Need::Lease,
         AssignIf(..) | ProbeAssign(..) | NodeVersion(_) => Need::Lease,
         EditPolicyIf(..) | SetReplicasIf(..) | ProbeEdit(..) => Need::Lease,
     }

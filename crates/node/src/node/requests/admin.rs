@@ -153,8 +153,11 @@ impl Node {
                 self.waiting.relayed += 1;
                 census::ask(Prefix::ROOT, relayed(request), network!(self.cx));
             }
+            AdminOp::Pause(_) if self.cx.env.format < wire::Format::V6 => {
+                self.cx.env.output.answer(request.caller, Answer::Conflict("run `pennyrail upgrade` first".into()))
+            }
             // A sealed shard refuses an operator's split or merge. Every other request waits for the new owner.
-            AdminOp::Split(_) | AdminOp::Merge(_) | AdminOp::Resume(_) | AdminOp::Admit(_) => {
+            AdminOp::Split(_) | AdminOp::Merge(_) | AdminOp::Pause(_) | AdminOp::Resume(_) | AdminOp::Admit(_) => {
                 let refuses = matches!(op, AdminOp::Split(_) | AdminOp::Merge(_));
                 let can_answer = |shard: &Shard, key| shard.serves(key) || refuses && shard.marker().is_some();
                 match local_owner(&request, can_answer, &self.replicas, &self.cx) {

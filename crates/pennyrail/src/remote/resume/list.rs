@@ -1,6 +1,7 @@
 //! Reads the list of `resume --only`, as a person types it or a spreadsheet saves it.
 //!
-//! **Invariant:** a column is known by its name, or else every line is a payer and then a key. No line that has a key is passed over.
+//! **Invariant:** a column is known by its name, or else every line is a payer and then a key. No line that has a key is passed over,
+//! unless its `request` is one that no pause holds back.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use ledger::{AccountId, HoldEnd, Told, TransferId};
 
+/// The rows of `backups lost` that open no hold and make no payment.
+const NEVER_PAUSED: [&str; 5] = ["currency", "open", "freeze", "thaw", "release-hold"];
 const DELIMITERS: [u8; 5] = *b",;\t| ";
 
 #[derive(Clone, Debug, PartialEq)]
@@ -22,6 +25,8 @@ enum Column {
     Key,
     Paid,
     Ended,
+    ExpiresAt,
+    Request,
 }
 
 /// The cells of one line that has any, with its number.
@@ -34,6 +39,8 @@ impl Column {
             "key" | "idempotencykey" => Some(Column::Key),
             "paid" => Some(Column::Paid),
             "ended" => Some(Column::Ended),
+            "expiresat" => Some(Column::ExpiresAt),
+            "request" => Some(Column::Request),
             _ => None,
         }
     }
@@ -66,9 +73,13 @@ impl List {
         }
         let mut requests = BTreeMap::new();
         for (number, cells) in lines.iter().filter(|(_, cells)| cells != header) {
+            let cell = |column| places.get(&column).and_then(|&place| cells.get(place)).unwrap_or_default();
+            if NEVER_PAUSED.contains(&cell(Column::Request)) {
+                continue;
+            }
             let read = || {
                 ensure!(cells.iter().skip(header.len()).all(str::is_empty), "it has more cells than there are columns");
-                request(|column| places.get(&column).and_then(|&place| cells.get(place)).unwrap_or_default())
+                request(cell)
             };
             let (payer, id, told) = read().with_context(|| format!("line {number}"))?;
             let (first, earlier) = *requests.entry((payer, id)).or_insert((number, told));
@@ -118,7 +129,11 @@ fn request<'a>(cell: impl Fn(Column) -> &'a str) -> Result<(AccountId, TransferI
         "expired" => Some(HoldEnd::Expired),
         _ => bail!("ended is {ended:?}; give captured, released or expired, or leave it empty"),
     };
-    Ok((payer, key, Told { paid, ended }))
+    let expires = Some(cell(Column::ExpiresAt)).filter(|it| !it.is_empty()).map(|text| {
+        let time = http::parse::time("expires_at", text).ok();
+        time.with_context(|| format!("expires_at is {text:?}; give it as in the hold's answer, like 2027-01-08T14:02:11.204Z"))
+    });
+    Ok((payer, key, Told { paid, ended, expires: expires.transpose()? }))
 }
 
 #[cfg(test)]
@@ -152,7 +167,7 @@ mod tests {
             "key  payer  paid  ended\nKEY  PAYER  20    released\nkey payer paid ended\nKEY PAYER 20 released",
         ] {
             let list = List {
-                requests: only(Told { paid: Some(20), ended: Some(HoldEnd::Released) }).into(),
+                requests: only(Told { paid: Some(20), ended: Some(HoldEnd::Released), expires: None }).into(),
                 unused_columns: vec![],
             };
             assert_eq!(parse(text).unwrap(), list, "{text}");
@@ -175,6 +190,7 @@ mod tests {
             ("payer,key\n1.23E+15,KEY", "the payer is \"1.23E+15\""),
             ("payer,key\n7", "the key is \"\""),
             ("payer,key,ended\n7,KEY,no", "ended is \"no\""),
+            ("payer,key,expires_at\n7,KEY,08/01/2027 14:02", "expires_at is \"08/01/2027 14:02\""),
             ("payer,from,key", "mean the same"),
             ("payer,key,paid\n7,KEY,1\n7,KEY,2", "lines 2 and 3"),
         ] {

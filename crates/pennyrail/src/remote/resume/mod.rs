@@ -1,4 +1,4 @@
-//! `pennyrail resume`.
+//! `pennyrail pause` and `pennyrail resume`.
 
 mod list;
 
@@ -11,9 +11,20 @@ use self::list::List;
 use super::{Action, Report};
 
 #[derive(Args)]
+pub struct Pause {}
+
+impl Action for Pause {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        client.pause().await?;
+        Ok(Report::new("every account is paused until `pennyrail resume`".to_owned(), json!({ "paused": true })))
+    }
+}
+
+#[derive(Args)]
 pub struct Resume {
     /// Keep the pause, but let the confirmed requests in this file through it, as they were answered. It is CSV with the columns payer
-    /// and key, paid for a closing or a payment with up_to, and ended for a hold that was captured, released or expired
+    /// and key, paid for a closing or a payment with up_to, ended for a hold that was captured, released or expired, and expires_at
+    /// for any other hold. The output of `backups lost` is such a file
     #[arg(long, value_name = "FILE", value_parser = read)]
     only: Option<List>,
 }
@@ -24,7 +35,11 @@ impl Action for Resume {
             client.resume().await?;
             return Ok(Report::new("no account is paused".to_owned(), json!({ "paused": false })));
         };
-        client.admit(&requests).await?;
+        if client.admit(&requests).await? == 0 && !requests.is_empty() {
+            let why = "none of these payers is paused, so their requests would be judged afresh. After a restore, run \
+                       `pennyrail pause` first";
+            return Err(client::Error::Conflict(why.into()).into());
+        }
         let paid = requests.iter().filter(|(.., told)| told.paid.is_some()).count();
         let ended = requests.iter().filter(|(.., told)| told.ended.is_some()).count();
         let mut text = format!(
@@ -33,7 +48,7 @@ impl Action for Resume {
             requests.len()
         );
         if !unused_columns.is_empty() {
-            text += &format!("\nThese columns were not used: {unused_columns:?}. Only payer, key, paid and ended are.");
+            text += &format!("\nThese columns were not used: {unused_columns:?}. Only payer, key, paid, ended and expires_at are.");
         }
         let json =
             json!({ "admitted": requests.len(), "paid": paid, "ended": ended, "unused_columns": unused_columns });
