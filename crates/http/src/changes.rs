@@ -13,7 +13,7 @@ use access::TokenState;
 use axum::{Extension, extract::RawQuery, http::header::CONTENT_TYPE, response::IntoResponse};
 use client::{FeedCursor, FeedError, Reading};
 use serde::Serialize;
-use types::{AccountId, Currency, EventId, Fact, HoldEnd, Outcome, Record, TransferId};
+use types::{AccountId, Currency, EventId, Fact, HoldEnd, Key, Outcome, Record, TransferId};
 use utoipa::ToSchema;
 use wire::{Claim, Share};
 
@@ -33,7 +33,7 @@ use crate::{
 /// The events on a page, unless the caller asks for another number.
 pub const DEFAULT_LIMIT: u32 = 1000;
 /// With UUIDs for the accounts' ids.
-const USUAL_EVENT_BYTES: usize = 360;
+const USUAL_EVENT_BYTES: usize = 385;
 
 /// What all tokens' unanswered requests for the feed share. A place is one open call, or room for `EVENTS_PER_PLACE` events.
 /// That is fewer calls than a client keeps open, and about 200 MB of events.
@@ -86,6 +86,10 @@ pub struct ChangeEvent {
     #[serde(serialize_with = "as_text")]
     #[schema(value_type = String)]
     account: AccountId,
+    /// The account's key, by which a rewind withdraws events.
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    key: Key,
     /// By the cluster's clocks, in RFC 3339.
     time: String,
     /// Of an `entry`: how many times the balance has changed.
@@ -175,6 +179,7 @@ impl ChangeEvent {
             id: record.event_id()?,
             r#type,
             account: record.account(),
+            key: record.account().key(),
             time: view::rfc3339(record.at),
             sequence: record.sequence(),
             transfer: entry.map(|_| Text(transfer.id)),
@@ -202,22 +207,21 @@ impl From<&client::Changes> for Changes {
     }
 }
 
-/// The problem that offers this rewind. Its text gives the `advised` form.
-pub fn cursor_lost(rewind: &client::Rewind, advised: &client::RewindByRange) -> Problem {
-    let client::Rewind { since, cursor, by_range, .. } = rewind;
+/// The problem that offers this rewind.
+pub fn cursor_lost(client::Rewind { since, by_range, .. }: &client::Rewind) -> Problem {
     let ranges = by_range.ranges.iter().map(|&(keys, since)| WithdrawnRange {
         first: keys.first.to_string(),
         last: keys.last.to_string(),
         since: view::rfc3339(since),
     });
-    let by_range = RewindByRange { ranges: ranges.collect(), cursor: by_range.cursor.to_string() };
+    let cursor = by_range.cursor.to_string();
     let detail = format!(
         "the feed was read beyond the backup that this ledger was restored from. Drop or undo \
-         every event that you have {}, or lost and repeated payments will be counted. Then go on from the cursor {}",
-        withdrawn_by(advised),
-        advised.cursor
+         every event that you have {}, or lost and repeated payments will be counted. Then go on from the cursor {cursor}",
+        withdrawn_by(by_range),
     );
-    Problem::cursor_lost(Rewind { since: view::rfc3339(*since), cursor: cursor.to_string(), by_range }, detail)
+    let by_range = RewindByRange { ranges: ranges.collect(), cursor: cursor.clone() };
+    Problem::cursor_lost(Rewind { by_range, since: since.map(view::rfc3339), cursor: since.map(|_| cursor) }, detail)
 }
 
 /// Which events a rewind withdraws, in words.
@@ -264,7 +268,7 @@ pub(crate) async fn get_changes(
     if page == Err(FeedError::CursorLost)
         && let Some(rewind) = client.rewind(&cursor).await?
     {
-        return Err(cursor_lost(&rewind, &rewind.as_one_range()));
+        return Err(cursor_lost(&rewind));
     }
     Ok(([(CONTENT_TYPE, "application/json")], page_json(page?).expect("a page is not JSON")))
 }
@@ -290,10 +294,10 @@ fn page_json(mut page: client::Changes) -> io::Result<Vec<u8>> {
             if code.0 != Some(entry.currency) {
                 code = (Some(entry.currency), entry.currency.to_string());
             }
-            let (account, time) = (record.account(), view::rfc3339(record.at));
+            let (account, key, time) = (record.account(), record.account().key(), view::rfc3339(record.at));
             let (sequence, transfer, amount) = (entry.sequence, record.transfer.id, record.signed_amount());
             let (balance, currency, counterparty) = (entry.balance, &code.1, record.counterparty());
-            write!(json, r#"{{"id":"{id}","type":"entry","account":"{account}","time":"{time}","#)?;
+            write!(json, r#"{{"id":"{id}","type":"entry","account":"{account}","key":"{key}","time":"{time}","#)?;
             write!(json, r#""sequence":{sequence},"transfer":"{transfer}","amount":{amount},"#)?;
             write!(json, r#""balance":{balance},"currency":"{currency}","counterparty":"{counterparty}"}}"#)?;
         } else {

@@ -59,14 +59,18 @@ pub struct Problem {
 /// What a consumer of the change feed must undo after a restore, and where it goes on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub(crate) struct Rewind {
-    /// In RFC 3339. Drop or undo every event of the chain whose `time` is this or later.
-    pub since: String,
-    /// It gives what this ledger has in their place.
-    pub cursor: String,
     pub by_range: RewindByRange,
+    /// In RFC 3339, and only if one time does for every key: the events whose `time` is this or later are withdrawn.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub since: Option<String>,
+    /// Only with `since`. It is that of `by_range`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub cursor: Option<String>,
 }
 
-/// A rewind that withdraws less. Use it in place of the other if a salvage has lacked a file, whose events cannot be read again.
+/// The events that are withdrawn, for each range of keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub(crate) struct RewindByRange {
     pub ranges: Vec<WithdrawnRange>,
@@ -74,7 +78,7 @@ pub(crate) struct RewindByRange {
     pub cursor: String,
 }
 
-/// Drop or undo the events from `since` on of each account whose `key` is from `first` to `last`.
+/// Drop or undo the events from `since` on whose `key` is from `first` to `last`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub(crate) struct WithdrawnRange {
     pub first: String,

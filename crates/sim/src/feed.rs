@@ -32,8 +32,11 @@ impl World {
     ) -> Result<(), Failure> {
         history.finals = self.read_all(&BTreeSet::from_iter(history.touched()))?;
         let whole = self.add_consumer(Habits::EAGER, "", self.now());
-        let records = self.archived_records().len() as u32;
-        self.drain_feed_from(0, |habits| CAUGHT_UP_WITHIN.max(PAGE_WITHIN * (records / habits.limit)))?;
+        let records = self.archived_records();
+        let pages = |habits: &Habits| {
+            records.iter().filter(|it| habits.prefix.contains(it.account().key())).count() as u32 / habits.limit
+        };
+        self.drain_feed_from(0, |habits| CAUGHT_UP_WITHIN.max(PAGE_WITHIN * pages(habits)))?;
         // A hold may have expired while the slower consumers read on.
         self.drain_feed_from(whole, |_| CAUGHT_UP_WITHIN)?;
         for consumer in self.consumers().iter().filter(|consumer| !consumer.is_lost) {

@@ -3,8 +3,8 @@
 //! Beyond the cut the two ledgers differ. A payment from there may be lost, or be made again with another date, sequence number and
 //! balance. No id can make up for either, so the consumer goes back to a time that both ledgers share.
 //!
-//! **Invariant:** of the events that the old chain gave, those dated before `since` are exactly the events before the new cursor.
-//! The same holds for each range of a [`RewindByRange`]. A chain from `now` is given none of the old ledger's events from before
+//! **Invariant:** of the events that the old chain gave, those dated before their range's `since` are exactly the events before
+//! the new cursor. A chain from `now` is given none of the old ledger's events from before
 //! its start, and all that the new ledger has made, whatever their dates.
 
 use types::{FeedAnswer, FeedQuery, FeedTime, Key, KeyRange, Prefix, Stretch, Timestamp, Want};
@@ -21,12 +21,11 @@ const MAX_RANGES: usize = 2 * MAX_GAPS + 1;
 /// Takes a consumer from the feed of an ended cluster to that of the one that was restored from it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rewind {
-    /// Every event of the old chain that is dated this or later is withdrawn. Drop or undo those.
-    pub since: Timestamp,
-    /// It gives what this ledger has in their place, and no event that is kept.
-    pub cursor: FeedCursor,
-    /// Use it in place of both if a salvage has lacked a file, since this ledger cannot give that file's events again.
+    /// What to drop or undo, and where to go on. It takes back no more than it must, since a salvage may have lacked a file, and
+    /// this ledger cannot give that file's events again.
     pub by_range: RewindByRange,
+    /// If one date does for every key, as is usual after a plain restore: the events from this date on are withdrawn.
+    pub since: Option<Timestamp>,
     cuts: Vec<Cut>,
 }
 
@@ -48,6 +47,11 @@ impl RewindByRange {
         self.ranges.iter().any(|&(keys, since)| keys.contains(key) && date >= since)
     }
 
+    /// Whether it withdraws all the events of some range.
+    pub fn is_to_the_beginning(&self) -> bool {
+        self.ranges.iter().any(|&(_, since)| since == Timestamp(0))
+    }
+
     /// The one that withdraws what this cursor gives.
     fn to(cursor: FeedCursor) -> RewindByRange {
         RewindByRange { ranges: cursor.stretches.iter().map(|it| (it.keys, it.since.date())).collect(), cursor }
@@ -55,11 +59,6 @@ impl RewindByRange {
 }
 
 impl Rewind {
-    /// Its `since` and its `cursor`, as one range.
-    pub fn as_one_range(&self) -> RewindByRange {
-        RewindByRange { ranges: vec![(self.cursor.prefix.into(), self.since)], cursor: self.cursor.clone() }
-    }
-
     /// Whether this ledger may lack the old one's events of this date of the account with this key. It withdraws some others too.
     pub fn is_beyond_cut(&self, key: Key, date: Timestamp) -> bool {
         self.cuts.iter().any(|&(keys, cut)| keys.contains(key) && date >= cut.date())
@@ -84,7 +83,7 @@ impl Rewind {
             unasked = stretch.split_after(present.last).1;
         }
         let rewind = Rewind::to_cuts(old, cluster, cuts, &mut ask).await?;
-        if rewind.cursor.stretches.iter().all(|stretch| stretch.since >= old.start) {
+        if rewind.by_range.cursor.stretches.iter().all(|stretch| stretch.since >= old.start) {
             return Ok(Some(rewind));
         }
         let mut floors = rewind.cuts.clone();
@@ -100,13 +99,13 @@ impl Rewind {
             }
             *floor = old.start.min(*floor);
         }
-        let [cursor, by_range] = [&rewind.cursor, &rewind.by_range.cursor].map(|it| raised(it, &floors, cluster));
+        let cursor = raised(&rewind.by_range.cursor, &floors, cluster);
         // After a rewind to the beginning, dates do not show which events are withdrawn.
-        Ok(Some(match rewind.since {
-            Timestamp(0) => {
-                Rewind { cursor, by_range: RewindByRange { cursor: by_range, ..rewind.by_range }, ..rewind }
+        Ok(Some(match rewind.by_range.is_to_the_beginning() {
+            true => Rewind { by_range: RewindByRange { cursor, ..rewind.by_range }, ..rewind },
+            false => {
+                Rewind { since: rewind.since.map(|_| cursor.start.date()), by_range: RewindByRange::to(cursor), ..rewind }
             }
-            _ => Rewind { since: cursor.start.date(), cursor, by_range: RewindByRange::to(by_range), ..rewind },
         }))
     }
 
@@ -123,7 +122,7 @@ impl Rewind {
         // An event shows its date and not its era. If some date is on the wrong side of this one, only the beginning is safe.
         let by_range = RewindByRange::to(FeedCursor::beginning(prefix));
         let to_the_beginning =
-            Ok(Rewind { since: Timestamp(0), cursor: by_range.cursor.clone(), by_range, cuts: cuts.clone() });
+            Ok(Rewind { since: Some(Timestamp(0)), by_range, cuts: cuts.clone() });
         if time.era() == 0 || old.stretches.iter().any(|stretch| stretch.reach().era() > time.era()) {
             return to_the_beginning;
         }
@@ -138,10 +137,9 @@ impl Rewind {
                 };
             }
         }
-        let at = |stretches| FeedCursor { era: time.era(), stretches, ..*old };
-        let cursor = at(vec![whole(prefix, time, time)]);
-        let by_range = RewindByRange::to(if places.len() <= MAX_RANGES { at(places) } else { cursor.clone() });
-        Ok(Rewind { since: time.date(), cursor, by_range, cuts })
+        let stretches = if places.len() <= MAX_RANGES { places } else { vec![whole(prefix, time, time)] };
+        let since = (stretches.len() == 1).then_some(time.date());
+        Ok(Rewind { since, by_range: RewindByRange::to(FeedCursor { era: time.era(), stretches, ..*old }), cuts })
     }
 }
 

@@ -203,8 +203,12 @@ fn a_consumer_that_has_a_lost_payment_gets_no_event_until_it_rewinds_and_then_co
         refusal = get(&new, 0, &format!("rehearsal=true&cursor={cursor}")).1;
         assert_eq!((&refusal["code"], &refusal["events"]), (&json!("cursor_lost"), &Value::Null));
     }
-    events.retain(|event| event["time"].as_str() < refusal["rewind"]["since"].as_str());
-    events.extend(catch_up(&new, "rehearsal=true", refusal["rewind"]["cursor"].as_str().unwrap()).0);
+    let rewind = &refusal["rewind"]["by_range"];
+    for range in rewind["ranges"].as_array().unwrap() {
+        let [first, last, since] = ["first", "last", "since"].map(|name| range[name].as_str().unwrap());
+        events.retain(|it| !(first..=last).contains(&it["key"].as_str().unwrap()) || it["time"].as_str().unwrap() < since);
+    }
+    events.extend(catch_up(&new, "rehearsal=true", rewind["cursor"].as_str().unwrap()).0);
     assert_eq!(events.iter().filter(|it| it["transfer"] == payment.id.to_string() && it["amount"] == 1).count(), 1);
 }
 

@@ -8,7 +8,7 @@ mod output;
 use std::{io, path::PathBuf, time::Duration};
 
 use clap::Args;
-use client::{Client, Error, FeedCursor, FeedError, Reading, Rewind, RewindByRange, Unknown};
+use client::{Client, Error, FeedCursor, FeedError, Reading, Rewind, Unknown};
 use http::{Problem, changes, parse};
 use ledger::Prefix;
 
@@ -82,11 +82,11 @@ impl Action for Changes {
             let is_foreign = page.as_ref().is_ok_and(|page| page.cursor.is_of_other_cluster_than(&cursor));
             if (is_lost || is_foreign)
                 && let Some(rewind) = rewind(client, &cursor, !stops_when_caught_up).await?
-                && let chosen = choose(&rewind, &output)
-                && (is_lost || rewind.since.0 > 0 && output.has_events(&rewind).map_err(cannot_print)?)
+                && let withdrawn = &rewind.by_range
+                && (is_lost || !withdrawn.is_to_the_beginning() && output.has_events(&rewind).map_err(cannot_print)?)
             {
                 if !self.rewind || output.is_unreadable_file() {
-                    let mut problem = changes::cursor_lost(&rewind, &chosen);
+                    let mut problem = changes::cursor_lost(&rewind);
                     problem.detail += match output.is_unreadable_file() {
                         true => ". Or let this user read the file that it appends to, and run this once with --rewind",
                         false => ". Or run this once with --rewind, which does so for the file that it appends to",
@@ -94,12 +94,12 @@ impl Action for Changes {
                     return Err(problem);
                 }
                 // No stored cursor may be beyond events that have left. But only the old cluster's shows a rerun that a rewind is due.
-                let shows_rewind = !chosen.cursor.is_of_other_cluster_than(&cursor);
-                cursor = chosen.cursor.clone();
+                let shows_rewind = !withdrawn.cursor.is_of_other_cluster_than(&cursor);
+                cursor = withdrawn.cursor.clone();
                 if let Some(file) = file.as_ref().filter(|_| shows_rewind && cursor.complete_until().is_some()) {
                     file.store(&cursor)?;
                 }
-                output.withdraw(&chosen).map_err(cannot_print)?;
+                output.withdraw(withdrawn).map_err(cannot_print)?;
                 follower = client.follow(cursor.clone(), Reading::MAX_LIMIT);
                 continue;
             }
@@ -131,11 +131,6 @@ impl Action for Changes {
             }
         }
     }
-}
-
-/// A file loses only what it must. Any other reader drops the events itself, and may not know their accounts' keys.
-fn choose(rewind: &Rewind, output: &Output) -> RewindByRange {
-    if output.can_withdraw() { rewind.by_range.clone() } else { rewind.as_one_range() }
 }
 
 async fn rewind(client: &Client, cursor: &FeedCursor, outlasts_outages: bool) -> Result<Option<Rewind>, Error> {

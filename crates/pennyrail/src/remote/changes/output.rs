@@ -75,10 +75,6 @@ impl Output {
         matches!(self.kind, Kind::File(None))
     }
 
-    pub fn can_withdraw(&self) -> bool {
-        matches!(self.kind, Kind::File(Some(_)))
-    }
-
     /// Whether it is a file with events that the restored ledger may lack.
     pub fn has_events(&self, rewind: &Rewind) -> io::Result<bool> {
         Ok(self.with_mended_file(|file| file.find(|key, date| rewind.is_beyond_cut(key, date)))?.flatten().is_some())

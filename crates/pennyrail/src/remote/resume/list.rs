@@ -114,7 +114,7 @@ fn split_at_header(mut lines: Vec<Line>) -> Option<(StringRecord, Vec<Line>)> {
 }
 
 fn request<'a>(cell: impl Fn(Column) -> &'a str) -> Result<(AccountId, TransferId, Told)> {
-    let [payer, key, paid, ended] = [Column::Payer, Column::Key, Column::Paid, Column::Ended].map(cell);
+    let [payer, key, paid, ended] = [Column::Payer, Column::Key, Column::Paid, Column::Ended].map(&cell);
     let (payer, key) = (
         payer.parse().with_context(|| format!("the payer is {payer:?}"))?,
         key.parse().with_context(|| format!("the key is {key:?}"))?,

@@ -319,7 +319,8 @@ fn a_rewind_gives_again_exactly_what_it_withdraws_whatever_the_clocks_did() {
         events.extend(in_a_window.events);
 
         ledger.cluster += 2;
-        let Rewind { since, mut cursor, by_range, .. } = ledger.rewind(&in_a_window.cursor);
+        let Rewind { since, by_range, .. } = ledger.rewind(&in_a_window.cursor);
+        let (since, mut cursor) = (since.expect("every range was read beyond its cut"), by_range.cursor.clone());
         assert!(rewound(&mut ledger, events.clone(), by_range) == ledger.truth(), "round {wrong_round}");
         events.retain(|event| event.at < since);
         assert_eq!(!events.is_empty(), keeps_some, "round {wrong_round}");
@@ -375,7 +376,7 @@ fn no_event_of_a_half_read_window_from_before_the_backup_is_beyond_the_cut() {
     ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
     ledger.cluster += 2;
     let rewind = ledger.rewind(&cursor);
-    assert!(events.iter().all(|it| it.at >= rewind.since && !rewind.is_beyond_cut(it.account().key(), it.at)));
+    assert!(events.iter().all(|it| rewind.by_range.withdraws(it.account().key(), it.at) && !rewind.is_beyond_cut(it.account().key(), it.at)));
     assert!(rewind.is_beyond_cut(events[0].account().key(), ledger.now));
 }
 
@@ -403,7 +404,7 @@ fn a_consumer_from_now_rewinds_no_further_than_its_start() {
 
         ledger.cluster += 2;
         let rewind = ledger.rewind(&cursor.to_string().parse().unwrap());
-        for rewind in [rewind.as_one_range(), rewind.by_range] {
+        for rewind in [as_one_time_if_offered(rewind.clone()), rewind.by_range] {
             assert!(rewound(&mut ledger, events.clone(), rewind) == expected, "{lost:b} lost, {step_back} ms back");
         }
     }
@@ -441,10 +442,34 @@ fn a_consumer_from_now_misses_no_payment_of_a_restored_ledger_that_is_dated_befo
 
 #[test]
 fn a_rewind_by_range_reads_no_file_of_a_healthy_shard_again() {
-    // Each bit is a shard whose surviving copy is old.
-    for lost in 1..15 {
-        let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::beginning(Prefix::ROOT));
-        (0..2).for_each(|_| ledger.split_all());
+    rewind_without_the_healthy_shards_files(|rewind| rewind.by_range);
+}
+
+#[test]
+fn a_rewind_to_one_time_is_offered_only_if_it_needs_no_file_of_a_healthy_shard() {
+    rewind_without_the_healthy_shards_files(as_one_time_if_offered);
+}
+
+/// What a consumer does that looks at events' keys only when it must.
+fn as_one_time_if_offered(Rewind { since, by_range, .. }: Rewind) -> RewindByRange {
+    RewindByRange { ranges: since.map_or(by_range.ranges, |since| vec![(Prefix::ROOT.into(), since)]), ..by_range }
+}
+
+/// A cursor has no room for so many ranges, so all go back to one time.
+#[test]
+#[should_panic(expected = "withdrawn events have not come again")]
+fn known_bug_557_a_rewind_of_over_33_ranges_reads_no_file_of_a_healthy_shard_again() {
+    rewind_without_files(6, 0x5555_5555_5555_5555, |rewind| rewind.by_range);
+}
+
+fn rewind_without_the_healthy_shards_files(choose: fn(Rewind) -> RewindByRange) {
+    (1..15).for_each(|lost| rewind_without_files(2, lost, choose));
+}
+
+/// Each bit of `lost` is a shard whose surviving copy is old.
+fn rewind_without_files(depth: u8, lost: u64, choose: fn(Rewind) -> RewindByRange) {
+        let (mut ledger, mut cursor) = (Ledger::new(depth + 2, true), FeedCursor::beginning(Prefix::ROOT));
+        (0..depth).for_each(|_| ledger.split_all());
         let (cluster, is_lost) = (ledger.cluster, |place: usize| lost >> place & 1 == 1);
         ledger.shards.values_mut().enumerate().filter(|it| is_lost(it.0)).for_each(|it| it.1.end_feed(cluster));
         ledger.pay_some(300);
@@ -457,12 +482,11 @@ fn a_rewind_by_range_reads_no_file_of_a_healthy_shard_again() {
 
         ledger.cluster += 2;
         let files =
-            Vec::from_iter((0..4).filter(|&it| !is_lost(it)).map(|it| (it, std::mem::take(&mut ledger.files[it]))));
+            Vec::from_iter((0..1 << depth).filter(|&it| !is_lost(it)).map(|it| (it, std::mem::take(&mut ledger.files[it]))));
         let rewind = ledger.rewind(&in_a_window.cursor);
-        let events = rewound(&mut ledger, events, rewind.by_range);
+        let events = rewound(&mut ledger, events, choose(rewind));
         files.into_iter().for_each(|(place, file)| ledger.files[place] = file);
         assert!(events == ledger.truth(), "withdrawn events have not come again, with these shards lost: {lost:b}");
-    }
 }
 
 #[test]
