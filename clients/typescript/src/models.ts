@@ -80,6 +80,8 @@ export interface components {
             expires_at?: string;
             /** @description The same whenever this event is delivered again, and no other event's. */
             id: string;
+            /** @description The account's key, by which a rewind withdraws events. */
+            key: string;
             reason?: components["schemas"]["HoldEnding"];
             /** @description Of an `entry`: how many times the balance has changed. */
             sequence?: number;
@@ -299,12 +301,12 @@ export interface components {
         /** @description What a consumer of the change feed must undo after a restore, and where it goes on. */
         Rewind: {
             by_range: components["schemas"]["RewindByRange"];
-            /** @description It gives what this ledger has in their place. */
-            cursor: string;
-            /** @description In RFC 3339. Drop or undo every event of the chain whose `time` is this or later. */
-            since: string;
+            /** @description Only with `since`. It is that of `by_range`. */
+            cursor?: string;
+            /** @description In RFC 3339, and only if one time does for every key: the events whose `time` is this or later are withdrawn. */
+            since?: string;
         };
-        /** @description A rewind that withdraws less. Use it in place of the other if a salvage has lacked a file, whose events cannot be read again. */
+        /** @description The events that are withdrawn, for each range of keys. */
         RewindByRange: {
             /** @description It gives what this ledger has in their place. */
             cursor: string;
@@ -452,7 +454,7 @@ export interface components {
          * @enum {string}
          */
         Wait: "committed" | "settled";
-        /** @description Drop or undo the events from `since` on of each account whose `key` is from `first` to `last`. */
+        /** @description Drop or undo the events from `since` on whose `key` is from `first` to `last`. */
         WithdrawnRange: {
             first: string;
             last: string;

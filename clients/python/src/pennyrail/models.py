@@ -425,7 +425,7 @@ Wait: TypeAlias = Literal["committed", "settled"]
 
 class WithdrawnRange(TypedDict):
     """
-    Drop or undo the events from `since` on of each account whose `key` is from `first` to `last`.
+    Drop or undo the events from `since` on whose `key` is from `first` to `last`.
     """
 
     first: str
@@ -475,6 +475,10 @@ class ChangeEvent(Terms):
     id: str
     """
     The same whenever this event is delivered again, and no other event's.
+    """
+    key: str
+    """
+    The account's key, by which a rewind withdraws events.
     """
     reason: NotRequired[HoldEnding]
     sequence: NotRequired[int]
@@ -584,7 +588,7 @@ PastTransfer = TypedDict(
 
 class RewindByRange(TypedDict):
     """
-    A rewind that withdraws less. Use it in place of the other if a salvage has lacked a file, whose events cannot be read again.
+    The events that are withdrawn, for each range of keys.
     """
 
     cursor: str
@@ -672,13 +676,13 @@ class Rewind(TypedDict):
     """
 
     by_range: RewindByRange
-    cursor: str
+    cursor: NotRequired[str]
     """
-    It gives what this ledger has in their place.
+    Only with `since`. It is that of `by_range`.
     """
-    since: str
+    since: NotRequired[str]
     """
-    In RFC 3339. Drop or undo every event of the chain whose `time` is this or later.
+    In RFC 3339, and only if one time does for every key: the events whose `time` is this or later are withdrawn.
     """
 
 
