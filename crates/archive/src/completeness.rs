@@ -2,7 +2,7 @@
 //! have a whole backup, and lack an earlier file.
 //!
 //! **Invariant:** the check visits every file that a search could. A search reaches a file only by a bucket's catalogue, or
-//! by an account's chain, whose files are in that catalogue too.
+//! by an account's chain, whose files are in that catalogue too. Only a file that a salvage has given up may be lost.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -38,7 +38,7 @@ impl Archive {
         scrutiny: Scrutiny,
         progress: impl Fn(u64),
     ) -> Result<u64, Error> {
-        let visit = |file, is_new: bool, buckets| self.visit(file, is_new.then_some(scrutiny), buckets);
+        let visit = |file, is_new: bool, buckets| self.check_file(file, is_new.then_some(scrutiny), buckets);
         Ok(walk(links, visit, progress).await.map_err(|error| blame(backup, error))?.len() as u64)
     }
 
@@ -53,7 +53,7 @@ impl Archive {
         let shared: HashSet<_> = earlier.iter().map(target).collect();
         let unshared = |links: &[_]| Vec::from_iter(links.iter().copied().filter(|it| !shared.contains(&target(it))));
         let visit = |file, is_new: bool, buckets| async move {
-            Ok(unshared(&self.visit(file, is_new.then_some(Scrutiny::Contents), buckets).await?))
+            Ok(unshared(&self.check_file(file, is_new.then_some(Scrutiny::Contents), buckets).await?))
         };
         walk(unshared(links), visit, drop).await.map(drop).map_err(|error| blame(backup, error))
     }
@@ -73,6 +73,19 @@ impl Archive {
             Ok(self.unless_lost(|| self.visit(file, None, buckets.clone())).await?.unwrap_or_default())
         };
         walk(links, visit, drop).await
+    }
+
+    /// Like `visit`, but a lost file that has been given up leads to no other.
+    async fn check_file(
+        &self,
+        file: FileId,
+        scrutiny: Option<Scrutiny>,
+        buckets: Vec<Key>,
+    ) -> Result<Vec<(Key, Link)>, Error> {
+        match self.visit(file, scrutiny, buckets).await {
+            Err(Error::Missing(_) | Error::Damaged(..)) if self.has_given_up(file).await? => Ok(Vec::new()),
+            visited => visited,
+        }
     }
 
     /// Checks a file, unless `scrutiny` is None, and gives the links in its forks of these buckets.

@@ -38,6 +38,11 @@ impl Archive {
         Ok(Some(Vec::from_iter(BTreeSet::from_iter(self.files_under(links, |_| true).await?))))
     }
 
+    pub(crate) async fn has_given_up(&self, file: FileId) -> Result<bool, Error> {
+        let names: Vec<String> = self.read_note(GIVEN_UP).await?;
+        Ok(names.iter().any(|name| file_named(name) == Some(file)))
+    }
+
     /// Like [`read_all`](Archive::read_all), but a missing or damaged file that a salvage has given up gives [`Excerpt::GivenUp`].
     pub async fn read_unless_given_up(&self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Error> {
         let mut gone = BTreeSet::new();
@@ -50,8 +55,7 @@ impl Archive {
                     return Ok(parts.iter().filter_map(next).collect());
                 }
                 Err(error @ (Error::Missing(file) | Error::Damaged(file, _))) => {
-                    let names: Vec<String> = self.read_note(GIVEN_UP).await?;
-                    if !names.iter().any(|name| file_named(name) == Some(file)) {
+                    if !self.has_given_up(file).await? {
                         return Err(error);
                     }
                     gone.insert(file);

@@ -12,8 +12,8 @@ use std::{
 use anyhow::Result;
 use archive::Archive;
 use ledger::{
-    Absence, AccountId, Breakdown, Cap, Fact, Fee, HoldEnd, Outcome, Progress, Query, Record, Restored, Shard, Terms, Timestamp, Transfer,
-    TransferId, in_causal_order,
+    Absence, AccountId, Breakdown, Cap, Fact, Fee, HoldEnd, Outcome, Progress, Query, Record, Restored, Shard, Terms,
+    Timestamp, Transfer, TransferId, in_causal_order,
 };
 use serde::Serialize;
 use wire::BackupName;

@@ -206,7 +206,9 @@ fn a_consumer_that_has_a_lost_payment_gets_no_event_until_it_rewinds_and_then_co
     let rewind = &refusal["rewind"]["by_range"];
     for range in rewind["ranges"].as_array().unwrap() {
         let [first, last, since] = ["first", "last", "since"].map(|name| range[name].as_str().unwrap());
-        events.retain(|it| !(first..=last).contains(&it["key"].as_str().unwrap()) || it["time"].as_str().unwrap() < since);
+        events.retain(|it| {
+            !(first..=last).contains(&it["key"].as_str().unwrap()) || it["time"].as_str().unwrap() < since
+        });
     }
     events.extend(catch_up(&new, "rehearsal=true", rewind["cursor"].as_str().unwrap()).0);
     assert_eq!(events.iter().filter(|it| it["transfer"] == payment.id.to_string() && it["amount"] == 1).count(), 1);

@@ -621,6 +621,20 @@ pub fn salvaged_without_history(requests: impl FnOnce(&Bench)) -> (Bench, Bench)
 
 #[test]
 #[ignore = "long"]
+fn a_later_backup_is_sound_without_the_files_that_a_salvage_has_given_up_but_not_without_another() {
+    let (_old, new) = salvaged_without_history(|old| old.pay(3));
+    new.pay(3);
+    wait_until_archived(&new);
+    let name = crate::backups::back_up(&new);
+    let check = || crate::backups::backups(&archive(&new), &["check", &name]);
+    said(check());
+    crate::backups::rehearse(&new, &name, 1);
+    fs::rename(archive(&new).join("history"), new.dir.path().join("away")).unwrap();
+    assert_fails(&check(), "lacks history");
+}
+
+#[test]
+#[ignore = "long"]
 fn loads_and_refills_need_no_file_that_a_salvage_has_given_up_and_pay_no_account_twice() {
     let load = |bench: &Bench, accounts| {
         let bulk = client::Bulk { accounts, currency: currency(), balance: Some(1.try_into().unwrap()) };

@@ -131,7 +131,9 @@ fn request<'a>(cell: impl Fn(Column) -> &'a str) -> Result<(AccountId, TransferI
     };
     let expires = Some(cell(Column::ExpiresAt)).filter(|it| !it.is_empty()).map(|text| {
         let time = http::parse::time("expires_at", text).ok();
-        time.with_context(|| format!("expires_at is {text:?}; give it as in the hold's answer, like 2027-01-08T14:02:11.204Z"))
+        time.with_context(|| {
+            format!("expires_at is {text:?}; give it as in the hold's answer, like 2027-01-08T14:02:11.204Z")
+        })
     });
     Ok((payer, key, Told { paid, ended, expires: expires.transpose()? }))
 }

@@ -48,7 +48,9 @@ impl Action for Resume {
             requests.len()
         );
         if !unused_columns.is_empty() {
-            text += &format!("\nThese columns were not used: {unused_columns:?}. Only payer, key, paid, ended and expires_at are.");
+            text += &format!(
+                "\nThese columns were not used: {unused_columns:?}. Only payer, key, paid, ended and expires_at are."
+            );
         }
         let json =
             json!({ "admitted": requests.len(), "paid": paid, "ended": ended, "unused_columns": unused_columns });
