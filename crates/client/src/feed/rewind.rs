@@ -103,9 +103,11 @@ impl Rewind {
         // After a rewind to the beginning, dates do not show which events are withdrawn.
         Ok(Some(match rewind.by_range.is_to_the_beginning() {
             true => Rewind { by_range: RewindByRange { cursor, ..rewind.by_range }, ..rewind },
-            false => {
-                Rewind { since: rewind.since.map(|_| cursor.start.date()), by_range: RewindByRange::to(cursor), ..rewind }
-            }
+            false => Rewind {
+                since: rewind.since.map(|_| cursor.start.date()),
+                by_range: RewindByRange::to(cursor),
+                ..rewind
+            },
         }))
     }
 
@@ -121,8 +123,7 @@ impl Rewind {
 
         // An event shows its date and not its era. If some date is on the wrong side of this one, only the beginning is safe.
         let by_range = RewindByRange::to(FeedCursor::beginning(prefix));
-        let to_the_beginning =
-            Ok(Rewind { since: Some(Timestamp(0)), by_range, cuts: cuts.clone() });
+        let to_the_beginning = Ok(Rewind { since: Some(Timestamp(0)), by_range, cuts: cuts.clone() });
         if time.era() == 0 || old.stretches.iter().any(|stretch| stretch.reach().era() > time.era()) {
             return to_the_beginning;
         }

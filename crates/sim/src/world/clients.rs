@@ -255,6 +255,12 @@ impl World {
                     Rejection::TooManyCaps | Rejection::TooManyRefunds => return Ok(()),
                 }
             }
+            Reply::Paid(Err(PayError::Invalid(why))) | Reply::Held(Err(PayError::Invalid(why)))
+                if why.starts_with(ledger::Transfer::OUT_OF_TURN)
+                    && self.calls.iter().any(|it| matches!(it.ask, Ask::Admit(_))) =>
+            {
+                return Ok(());
+            }
             Reply::Paid(Err(PayError::Unknown(_))) if self.calls[call].is_early => Path::EarlyKeyGivenUp,
             Reply::Audited(Ok(totals)) if totals.iter().any(|total| total.in_flight > 0) => Path::AuditedInFlight,
             Reply::Audited(Ok(_)) => Path::AuditedAtRest,

@@ -23,6 +23,19 @@ fn a_salvage_names_all_that_it_loses_though_the_clocks_ran_ahead() {
     reports(Faults::MisdatedSalvage, 0..8);
 }
 
+/// Each seed judges its own. This shows that they do reinstate, and that few requests need a loan.
+#[test]
+#[ignore = "long"]
+fn the_lost_requests_that_are_listed_are_reinstated() {
+    let run = |seed| {
+        seeded::run(Faults::UnarchivedSalvage, seed, 0).unwrap_or_else(|why| panic!("seed {seed}: {why}")).reinstatement
+    };
+    let counts = (0..48).into_par_iter().map(run).map(|it| (it.reinstated, it.refused));
+    let (reinstated, refused) = counts.reduce(|| (0, 0), |one, other| (one.0 + other.0, one.1 + other.1));
+    println!("{reinstated} reinstated, {refused} refused");
+    assert!(reinstated > 100 && refused * 10 < reinstated);
+}
+
 #[test]
 #[ignore = "long"]
 fn a_salvage_replays_the_archive_and_rebuilds_debits() {

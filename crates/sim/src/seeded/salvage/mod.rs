@@ -1,9 +1,11 @@
 //! A cluster at work loses some shards' majorities, is salvaged, and goes on as a new cluster.
 //!
 //! The loss comes at any stage of a handoff, and often after a survivor has fallen behind or been deposed. The salvage may be
-//! interrupted, and the lost nodes may return. [`verdict`] judges the new cluster by what the old one's clients were told.
+//! interrupted, and the lost nodes may return. [`verdict`] judges the new cluster by what the old one's clients were told,
+//! and [`reinstating`] a second one, to which they send their lost requests during its pause.
 
 mod rebuilt;
+mod reinstating;
 mod verdict;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -17,11 +19,11 @@ use rand::{
 };
 use wire::{Failpoint, Policy, Stage};
 
-use super::{Adversary, Report, contend, load::Load, nemesis::Nemesis, pick, shape, span};
+pub use self::reinstating::Reinstatement;
+use super::{Adversary, Faults, Report, contend, load::Load, nemesis::Nemesis, pick, shape, span};
 use crate::{Damage, Failure, Fault, Parties, Party, Shape, World};
 
-/// With `is_misdated`, all clocks run ahead while the survivor gets its last records.
-pub fn simulate(rng: &mut SmallRng, is_misdated: bool, verbosity: u8) -> Result<Report, Failure> {
+pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     let shape = shape::any(rng);
     let (nodes, backup_every) = (
         usize::from(shape.replicas) + pick(rng, &[0, 2, 3, 6]),
@@ -42,7 +44,13 @@ pub fn simulate(rng: &mut SmallRng, is_misdated: bool, verbosity: u8) -> Result<
     let length = if rng.random_ratio(1, 16) { span(rng, 70_000, 100_000) } else { span(rng, 2000, 8000) };
     contend(&mut old, &mut load, &mut Peace, length)?;
 
-    let (lost, returns) = (lose_a_majority(&mut old, &mut load, is_misdated, rng)?, rng.random_ratio(1, 3));
+    let mut outage = None;
+    if matches!(faults, Faults::UnarchivedSalvage) {
+        outage = Some(old.inject(Fault::Archive { nodes: Parties::NODES, delay: Duration::ZERO, failing: 1.0 })?);
+        contend(&mut old, &mut load, &mut Peace, span(rng, 500, 3000))?;
+    }
+    let (lost, returns) = (lose_a_majority(&mut old, &mut load, faults, rng)?, rng.random_ratio(1, 3));
+    outage.into_iter().try_for_each(|fault| old.heal(fault))?;
     contend(&mut old, &mut load, &mut Peace, span(rng, 1, 4000))?;
     if rng.random_ratio(1, 3) {
         interrupt_a_salvage(&mut old, &mut load, rng)?;
@@ -61,17 +69,20 @@ pub fn simulate(rng: &mut SmallRng, is_misdated: bool, verbosity: u8) -> Result<
     if let Some(late) = old.calls().iter().find(|call| call.start >= ended && call.paid().is_some()) {
         return Err(Failure::TwoLedgers(format!("{late:?}")));
     }
-    verdict::judge(&old, World::restore(&old, name, shape, rng)?, &report, rng)
+    let judged = verdict::judge(&old, World::restore(&old, name, shape.clone(), rng)?, &report, rng)?;
+    let reinstatement = reinstating::judge(&old, World::restore(&old, name, shape, rng)?, &report, rng)?;
+    Ok(Report { reinstatement, ..judged })
 }
 
 /// Switches off most or all of the nodes of a group, and perhaps others. Only the healing of every fault brings them back.
+/// In a misdated run, all clocks run ahead while the survivor gets its last records.
 fn lose_a_majority(
     world: &mut World,
     load: &mut Load,
-    is_misdated: bool,
+    faults: Faults,
     rng: &mut SmallRng,
 ) -> Result<BTreeSet<usize>, Failure> {
-    let ahead = is_misdated.then(|| Fault::TimeServer {
+    let ahead = matches!(faults, Faults::MisdatedSalvage).then(|| Fault::TimeServer {
         skew_ms: span(rng, 60_000, 320_000_000_000).as_millis() as i64,
         store: true,
         callers: rng.random_ratio(1, 3),
@@ -92,6 +103,7 @@ fn lose_a_majority(
     };
     let leader = group.and_then(|group| Some(world.groups().get(&group)?.leader?.1)).filter(|_| rng.random());
     let survivor = leader.or_else(|| holders(world).into_iter().choose(rng)).filter(|_| rng.random_ratio(3, 4));
+    let survivor = survivor.filter(|_| !matches!(faults, Faults::UnarchivedSalvage));
     let trouble = survivor.filter(|_| rng.random_ratio(2, 3)).map(|node| {
         let (from, to) = (Parties::node(node), Parties::NODES.without(Parties::node(node)));
         world.inject(pick(rng, &[Fault::Lag(node), Fault::Cut { from, to, both_ways: true }]))

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// No more calls are made while this many are open.
-const MAX_OPEN_CALLS: usize = 8;
+pub const MAX_OPEN_CALLS: usize = 8;
 
 pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut SmallRng) -> Result<Report, Failure> {
     consumers::carry_over(old, &mut new, Duration::ZERO, rng);
@@ -257,7 +257,7 @@ fn is_undone(first: &Call, retry: &Call, report: &SalvageReport) -> bool {
 }
 
 /// Whether the report names the call's account, and the time of its answer.
-fn may_be_lost(old: &World, call: &Call, report: &SalvageReport) -> bool {
+pub fn may_be_lost(old: &World, call: &Call, report: &SalvageReport) -> bool {
     let account = match call.ask {
         Ask::Read(account) | Ask::Open(account, _) | Ask::EnsureOpen(account, _) | Ask::ReleaseHold(account, _) => {
             account
@@ -277,7 +277,7 @@ fn may_be_lost(old: &World, call: &Call, report: &SalvageReport) -> bool {
 }
 
 /// Each account's entries must add up to its balance without a gap, and the debits must owe exactly the credits.
-fn check_statements(world: &mut World, accounts: &[Account]) -> Result<(), Failure> {
+pub fn check_statements(world: &mut World, accounts: &[Account]) -> Result<(), Failure> {
     let (mut owed, mut credited) = (Vec::<(Transfer, Terms)>::new(), Vec::new());
     for &Account { id: account, mut balance, mut sequence, .. } in accounts {
         let mut from = None;
@@ -311,7 +311,7 @@ fn check_statements(world: &mut World, accounts: &[Account]) -> Result<(), Failu
     }
 }
 
-fn resume(world: &mut World) -> Result<(), Failure> {
+pub fn resume(world: &mut World) -> Result<(), Failure> {
     let mut resumed = Vec::new();
     while let Some(keys) = Prefix::ROOT.without(&resumed).pop() {
         let call = ask_all(world, [Ask::Resume(keys.first())])?.start;
@@ -324,7 +324,7 @@ fn resume(world: &mut World) -> Result<(), Failure> {
 }
 
 /// Makes the calls, a few at a time, and returns their places once all are answered.
-fn ask_all(world: &mut World, asks: impl IntoIterator<Item = Ask>) -> Result<std::ops::Range<usize>, Failure> {
+pub fn ask_all(world: &mut World, asks: impl IntoIterator<Item = Ask>) -> Result<std::ops::Range<usize>, Failure> {
     let first = world.calls().len();
     for ask in asks {
         if world.open_calls() >= MAX_OPEN_CALLS {
@@ -335,13 +335,13 @@ fn ask_all(world: &mut World, asks: impl IntoIterator<Item = Ask>) -> Result<std
     world.settle().map(|()| first..world.calls().len())
 }
 
-fn instruction(ask: &Ask) -> Option<Instruction> {
+pub fn instruction(ask: &Ask) -> Option<Instruction> {
     match *ask {
         Ask::Hold(hold) => Some(hold.into()),
         _ => ask.payment().map(|(transfer, terms, _)| Instruction { transfer, terms: terms.clone() }),
     }
 }
 
-fn without_waiting(ask: &Ask) -> Ask {
+pub fn without_waiting(ask: &Ask) -> Ask {
     ask.payment().and(instruction(ask)).map_or(ask.clone(), |instruction| Ask::pay(instruction, Wait::Committed))
 }

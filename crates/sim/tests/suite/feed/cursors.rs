@@ -376,7 +376,10 @@ fn no_event_of_a_half_read_window_from_before_the_backup_is_beyond_the_cut() {
     ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
     ledger.cluster += 2;
     let rewind = ledger.rewind(&cursor);
-    assert!(events.iter().all(|it| rewind.by_range.withdraws(it.account().key(), it.at) && !rewind.is_beyond_cut(it.account().key(), it.at)));
+    assert!(
+        events.iter().all(|it| rewind.by_range.withdraws(it.account().key(), it.at)
+            && !rewind.is_beyond_cut(it.account().key(), it.at))
+    );
     assert!(rewind.is_beyond_cut(events[0].account().key(), ledger.now));
 }
 
@@ -468,25 +471,26 @@ fn rewind_without_the_healthy_shards_files(choose: fn(Rewind) -> RewindByRange) 
 
 /// Each bit of `lost` is a shard whose surviving copy is old.
 fn rewind_without_files(depth: u8, lost: u64, choose: fn(Rewind) -> RewindByRange) {
-        let (mut ledger, mut cursor) = (Ledger::new(depth + 2, true), FeedCursor::beginning(Prefix::ROOT));
-        (0..depth).for_each(|_| ledger.split_all());
-        let (cluster, is_lost) = (ledger.cluster, |place: usize| lost >> place & 1 == 1);
-        ledger.shards.values_mut().enumerate().filter(|it| is_lost(it.0)).for_each(|it| it.1.end_feed(cluster));
-        ledger.pay_some(300);
-        ledger.archive(true);
-        let mut events = ledger.catch_up(&mut cursor, 1000);
-        ledger.pay_some(100);
-        let in_a_window = ledger.page(&cursor, 10).unwrap();
-        events.extend(in_a_window.events);
-        ledger.shards.values_mut().for_each(|shard| shard.end_feed(cluster));
+    let (mut ledger, mut cursor) = (Ledger::new(depth + 2, true), FeedCursor::beginning(Prefix::ROOT));
+    (0..depth).for_each(|_| ledger.split_all());
+    let (cluster, is_lost) = (ledger.cluster, |place: usize| lost >> place & 1 == 1);
+    ledger.shards.values_mut().enumerate().filter(|it| is_lost(it.0)).for_each(|it| it.1.end_feed(cluster));
+    ledger.pay_some(300);
+    ledger.archive(true);
+    let mut events = ledger.catch_up(&mut cursor, 1000);
+    ledger.pay_some(100);
+    let in_a_window = ledger.page(&cursor, 10).unwrap();
+    events.extend(in_a_window.events);
+    ledger.shards.values_mut().for_each(|shard| shard.end_feed(cluster));
 
-        ledger.cluster += 2;
-        let files =
-            Vec::from_iter((0..1 << depth).filter(|&it| !is_lost(it)).map(|it| (it, std::mem::take(&mut ledger.files[it]))));
-        let rewind = ledger.rewind(&in_a_window.cursor);
-        let events = rewound(&mut ledger, events, choose(rewind));
-        files.into_iter().for_each(|(place, file)| ledger.files[place] = file);
-        assert!(events == ledger.truth(), "withdrawn events have not come again, with these shards lost: {lost:b}");
+    ledger.cluster += 2;
+    let files = Vec::from_iter(
+        (0..1 << depth).filter(|&it| !is_lost(it)).map(|it| (it, std::mem::take(&mut ledger.files[it]))),
+    );
+    let rewind = ledger.rewind(&in_a_window.cursor);
+    let events = rewound(&mut ledger, events, choose(rewind));
+    files.into_iter().for_each(|(place, file)| ledger.files[place] = file);
+    assert!(events == ledger.truth(), "withdrawn events have not come again, with these shards lost: {lost:b}");
 }
 
 #[test]

@@ -1,0 +1,178 @@
+//! Follows the guide in a second cluster from the same salvage: lists the confirmed requests of the exposed ranges, and sends them
+//! again in any order during the pause.
+//!
+//! Each must pay what its caller was told, once, or be refused with its key left unused. The checker of histories cannot judge that,
+//! since a reinstated request rightly passes freezes, closures and caps.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use client::{Ask, PayError, Reply};
+use ledger::{Fact, HoldEnd, Instruction, Outcome, Query, SalvageReport, Told, Transfer};
+use rand::{rngs::SmallRng, seq::SliceRandom};
+
+use super::verdict::{MAX_OPEN_CALLS, ask_all, check_statements, instruction, may_be_lost, resume, without_waiting};
+use crate::{Call, Failure, World, seeded::ARCHIVED_WITHIN};
+
+/// A leader forgets the list when its shard splits or merges, so the keys of open calls are listed again this often.
+const LISTED_EVERY: Duration = Duration::from_millis(500);
+const ANSWERED_WITHIN: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(5);
+
+/// What became of the lost requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Reinstatement {
+    pub reinstated: usize,
+    /// These were still out of turn once no other could go on.
+    pub refused: usize,
+}
+
+struct Lost<'a> {
+    first: &'a Call,
+    transfer: Transfer,
+    told: Told,
+}
+
+pub fn judge(
+    old: &World,
+    mut new: World,
+    report: &SalvageReport,
+    rng: &mut SmallRng,
+) -> Result<Reinstatement, Failure> {
+    new.settle()?;
+    let is_opening = |it: &&Call| matches!(it.reply, Some((_, Reply::Opened(Ok(_))))) && may_be_lost(old, it, report);
+    for opening in old.calls().iter().filter(is_opening) {
+        ask_all(&mut new, [opening.ask.clone()])?;
+    }
+    let (mut left, mut done, mut reinstated) = (list(old, report), Vec::new(), 0);
+    loop {
+        left.shuffle(rng);
+        let (calls, before) = (send_listed(&mut new, &left)?, done.len());
+        for (lost, call) in std::mem::take(&mut left).into_iter().zip(calls) {
+            let retry = &new.calls()[call];
+            if is_out_of_turn(retry) {
+                left.push(lost);
+            } else {
+                lost.check(retry)?;
+                reinstated += usize::from(retry.paid().is_some_and(|it| !it.replayed));
+                done.push(lost);
+            }
+        }
+        if done.len() == before {
+            break;
+        }
+    }
+    resume(&mut new)?;
+
+    let retries = ask_all(&mut new, done.iter().map(|it| without_waiting(&it.first.ask)))?;
+    done.iter().zip(&new.calls()[retries]).try_for_each(|(lost, retry)| match retry.paid() {
+        Some(paid) if paid.replayed => lost.check(retry),
+        _ => Err(lost.became(retry)),
+    })?;
+    let look_up = |it: &Lost| Ask::Search(Query::Outcome { payer: it.transfer.from, id: it.transfer.id });
+    let look_ups = ask_all(&mut new, left.iter().map(look_up))?;
+    for (lost, look_up) in left.iter().zip(&new.calls()[look_ups]) {
+        if !matches!(look_up.reply, Some((_, Reply::LookedUp(Ok(None))))) {
+            return Err(lost.became(look_up));
+        }
+    }
+    let accounts = old
+        .history()
+        .touched()
+        .into_iter()
+        .chain(report.losses.iter().flat_map(|it| [it.transfer.from, it.transfer.to]));
+    let finals = new.read_all(&BTreeSet::from_iter(accounts))?;
+    new.await_archive(ARCHIVED_WITHIN)?;
+    check_statements(&mut new, &finals)?;
+    check_one_debit_a_key(&new)?;
+    ask_all(&mut new, [Ask::Audit])?;
+    new.check_audits().map(|()| Reinstatement { reinstated, refused: left.len() })
+}
+
+/// One line for each confirmed key that the report says may be lost.
+fn list<'a>(old: &'a World, report: &SalvageReport) -> Vec<Lost<'a>> {
+    let released = BTreeSet::from_iter(old.calls().iter().filter_map(|it| match (&it.ask, &it.reply) {
+        (&Ask::ReleaseHold(account, id), Some((_, Reply::Released(Ok(_))))) => Some((account, id)),
+        _ => None,
+    }));
+    let lines = old.calls().iter().filter(|it| !it.is_early && may_be_lost(old, it, report)).filter_map(|first| {
+        let Instruction { transfer, .. } = instruction(&first.ask)?;
+        let key = (transfer.from, transfer.id);
+        let told = match first.paid()?.outcome {
+            Outcome::Rejected(_) => return None,
+            Outcome::Held { expires } => {
+                Told { paid: None, ended: released.contains(&key).then_some(HoldEnd::Released), expires: Some(expires) }
+            }
+            _ => Told { paid: amount_paid(first), ..Told::default() },
+        };
+        Some((key, Lost { first, transfer, told }))
+    });
+    BTreeMap::from_iter(lines).into_values().collect()
+}
+
+/// Gives each one's call, once all are answered. A request may overtake its line, and must then wait for it.
+fn send_listed(world: &mut World, requests: &[Lost]) -> Result<Vec<usize>, Failure> {
+    let mut calls = Vec::new();
+    for requests in requests.chunks(MAX_OPEN_CALLS / 2) {
+        let (first, began) = (calls.len(), world.now());
+        for lost in requests {
+            calls.push(world.ask(0, without_waiting(&lost.first.ask))?);
+        }
+        let mut listed_at = None;
+        while world.open_calls() > 0 {
+            if world.now() > began + ANSWERED_WITHIN {
+                return Err(Failure::Stuck(format!(
+                    "one of the calls {:?} is listed, and has no answer",
+                    &calls[first..]
+                )));
+            }
+            if listed_at.is_none_or(|at| world.now() >= at + LISTED_EVERY) {
+                listed_at = Some(world.now());
+                for Lost { transfer, told, .. } in requests {
+                    world.ask(0, Ask::Admit((transfer.from, transfer.id, *told).into()))?;
+                }
+            }
+            world.run_for(POLL)?;
+        }
+    }
+    Ok(calls)
+}
+
+impl Lost<'_> {
+    fn check(&self, retry: &Call) -> Result<(), Failure> {
+        let kind = |call: &Call| call.paid().map(|it| std::mem::discriminant(&it.outcome));
+        let is_same = kind(retry) == kind(self.first) && amount_paid(retry) == amount_paid(self.first);
+        if is_same { Ok(()) } else { Err(self.became(retry)) }
+    }
+
+    fn became(&self, later: &Call) -> Failure {
+        Failure::Misrecorded(format!("{:?} was listed, and then came {later:?}", self.first))
+    }
+}
+
+fn amount_paid(call: &Call) -> Option<u64> {
+    match call.paid()?.outcome {
+        Outcome::Committed { .. } => Some(instruction(&call.ask)?.transfer.amount.get() - call.remainders().0),
+        Outcome::NothingSwept { .. } => Some(0),
+        Outcome::Held { .. } | Outcome::Rejected(_) => None,
+    }
+}
+
+/// A refusal that asks for the amount is not one, since every line has that.
+fn is_out_of_turn(call: &Call) -> bool {
+    let Some((_, Reply::Paid(Err(PayError::Invalid(why))) | Reply::Held(Err(PayError::Invalid(why))))) = &call.reply
+    else {
+        return false;
+    };
+    why.starts_with(Transfer::OUT_OF_TURN) && *why != ledger::Refusal::AmountUntold.to_string()
+}
+
+fn check_one_debit_a_key(world: &World) -> Result<(), Failure> {
+    let mut sequences = BTreeMap::new();
+    let mut debits = world.archived_records().into_iter().filter(|it| matches!(it.fact, Fact::Debited(..)));
+    let repeat = debits
+        .find(|it| *sequences.entry((it.transfer.from, it.transfer.id)).or_insert(it.sequence()) != it.sequence());
+    repeat.map_or(Ok(()), |it| Err(Failure::Misrecorded(format!("a reinstated key has paid twice: {it:?}"))))
+}
