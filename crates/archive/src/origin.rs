@@ -29,12 +29,14 @@ impl Archive {
         self.store.replace(&LINKS.into(), sealed::seal(&LINKS.into(), &links)).await
     }
 
+    /// None if the note is missing or damaged.
+    pub async fn origin_links(&self) -> Result<Option<Vec<(Key, Link)>>, Error> {
+        Ok(self.store.get(&LINKS.into()).await?.and_then(|it| sealed::unseal(&LINKS.into(), &it).ok()))
+    }
+
     /// The ancestors' files that hold the history from before this cluster began. None if no sound note says which those are.
     pub async fn inherited_files(&self) -> Result<Option<Vec<FileId>>, Error> {
-        let note = self.store.get(&LINKS.into()).await?;
-        let Some(links) = note.and_then(|it| sealed::unseal::<Vec<(Key, Link)>>(&LINKS.into(), &it).ok()) else {
-            return Ok(None);
-        };
+        let Some(links) = self.origin_links().await? else { return Ok(None) };
         Ok(Some(Vec::from_iter(BTreeSet::from_iter(self.files_under(links, |_| true).await?))))
     }
 

@@ -6,14 +6,14 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use archive::{Archive, Error, Location, Scrutiny};
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar};
 use ledger::Timestamp;
 use server::restore::AuditedBackup;
 use uuid::Uuid;
-use wire::BackupName;
+use wire::{BackupName, Origin};
 
 use crate::{lost, restore};
 
@@ -186,7 +186,21 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
         }
         later = intact.or(later);
     }
-    Ok(writeln!(stdout(), "Complete backups kept: {kept}.")?)
+    writeln!(stdout(), "Complete backups kept: {kept}.")?;
+    note_missing_origin(archive).await.context("the object `origin-links` is missing, and cannot be made")
+}
+
+/// Makes the note that a restore by an earlier version has not, while the backup that it began with is still there.
+async fn note_missing_origin(archive: &Archive) -> Result<()> {
+    if archive.origin_links().await?.is_none()
+        && let Some(parent) = archive.parent().await?
+        && let Some((own, _)) = inspect_all(archive).await?.into_iter().rfind(|(_, state)| state.is_ok())
+        && let Origin::Replacement(name) | Origin::Rehearsal(name) = archive.manifest(own).await?.cluster_config.origin
+        && let Some(origin) = read_if_intact(&parent, name).await?
+    {
+        archive.note_origin(&parent, name, &origin.links).await?;
+    }
+    Ok(())
 }
 
 /// Why a replacement may still need one of these backups, from which it loads, and which its salvage starts from.
@@ -197,6 +211,7 @@ async fn replacements_need(archive: &Archive) -> Result<Option<String>> {
     }
     for (name, state) in inspect_all(&holder).await?.into_iter().rev() {
         if state.is_ok() && !holder.is_salvaged(name).await? && read_if_intact(&holder, name).await?.is_some() {
+            note_missing_origin(&holder).await?;
             return Ok(None);
         }
     }

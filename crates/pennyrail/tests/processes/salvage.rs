@@ -353,6 +353,21 @@ fn salvaged_without_backup(old: &Bench, has_origin_links: bool) -> (Bench, Value
 
 #[test]
 #[ignore = "long"]
+fn pruning_makes_the_origin_links_that_an_earlier_versions_restore_has_not() {
+    let old = forgetful(1);
+    old.pay(3);
+    wait_until_archived(&old);
+    let new = rehearse(&old, &back_up(&old), 1);
+    let path = archive(&new).join("origin-links");
+    let links = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    back_up(&new);
+    said(crate::backups::backups(&archive(&new), &["prune", "--keep", "1"]));
+    assert_eq!(fs::read(&path).unwrap(), links);
+}
+
+#[test]
+#[ignore = "long"]
 fn a_restored_cluster_keeps_a_shard_whose_replicas_and_backups_are_all_gone() {
     let (old, paid) = (forgetful(1), top_up());
     let first = old.runtime.block_on(old.client.transfer(paid, Wait::Settled)).unwrap();
