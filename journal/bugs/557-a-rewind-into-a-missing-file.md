@@ -20,3 +20,6 @@ The rewind to one time stays, since events do not show their keys, and it is rig
 ## In format 6
 
 **Fixed,** but for the destroyed events themselves. The feed gives 410 `events_lost` once, with a cursor that gives every other event: [the decision](../decisions/given-up-files.md). The tests are `a_consumer_is_told_of_a_given_up_file_*` and `the_feed_reports_the_events_that_a_salvage_has_given_up_*`.
+
+**The rewind to one time is gone too,** since a second reader showed that it dropped events of which a copy existed. Events show their key. `since` and `cursor` are given only where one range does, so a program that knows only those stops after a salvage, and loses nothing.
+What is left: with over 33 ranges, or dates out of order, every key goes back together. `known_bug_557_a_rewind_of_over_33_ranges_*` shows the first.

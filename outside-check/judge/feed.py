@@ -87,7 +87,7 @@ def judge_entries(chain: dict, events: dict, statements: dict, from_now: bool, r
         verdicts.expect("N24", all(a + 1 == b for a, b in pairwise(numbers)), f"the entries of {account} skip or repeat", chain, numbers)
         for event in entries:
             stated = statements.get(account, {}).get(event["sequence"])
-            fields = {name: value for name, value in event.items() if name not in ("id", "type", "account")}
+            fields = {name: value for name, value in event.items() if name not in ("id", "type", "account", "key")}
             verdicts.expect("N23", fields == stated, "an event is not the statement's entry", chain, event, stated)
 
 

@@ -38,3 +38,19 @@ The old limit was wrong. In all 13 seeds that failed it, the consumer had read 3
 | `known_bug_557_*` | It asked for events whose file is gone. `a_consumer_is_told_of_a_given_up_file_*` asks for the report and every other event. |
 
 `an_undecided_key_its_look_up_*` now deletes `origin-links` first, as after an earlier version's restore, and its old cluster pays once more after the backup. Its claims are unchanged. The drill of `backups lost` expects the new columns.
+
+## After the second reading
+
+No second reader has checked these. No existing seed's workload has changed.
+
+| test or judge | change | why |
+| --- | --- | --- |
+| A consumer's time to catch up | It counts only the records under its prefix. | Stricter, as the reader asked. |
+| `known_bug_557_a_rewind_to_one_time_*` | It is back as `a_rewind_to_one_time_is_offered_only_if_*`, with the same histories, and passes. `known_bug_557_a_rewind_of_over_33_ranges_*` is new. | The rewind to one time is now offered only where it is the rewind by range. |
+| Three other tests in `feed/cursors.rs` | They take the one time if it is offered, and else the ranges. | The other rewind no longer exists. |
+| `a_consumer_that_has_a_lost_payment_*` | It rewinds by range, with the events' keys. | That is what the guide now says. Its neighbours still use `since`. |
+| Entries of the feed against statements, in `processes/feed.rs` and the outside check's `feed.py` and `rules.py` | They leave out `key`, as they do `account`. The first asserts its value. | Events have gained that field. |
+| `lost_requests.rs`, and the drill of `backups lost` | The rows are sent during a pause, and have three more columns. | That is what the page now says. |
+| Each salvage seed | It also judges a second cluster, in `seeded/salvage/reinstating.rs`. A refusal as out of turn is senseless only in a world that has listed no key. | Stricter. The first cluster is judged as before. |
+
+`the_lost_requests_that_are_listed_*` is new, and asks that 48 seeds reinstate over 100 requests. The old family reinstated 9, so it failed. A family with an outage of the archive reinstated 74, and failed too. That family then spared no replica, and reinstated 235.

@@ -54,7 +54,11 @@ fn assert_entries_are_the_statements(bench: &Bench, events: &[Value]) {
     for account in ACCOUNTS {
         let own = events.iter().filter(|event| event["account"] == account && event["type"] == "entry");
         let entries = own.rev().cloned().map(|mut event| {
-            event.as_object_mut().unwrap().retain(|field, _| !["id", "type", "account"].contains(&field.as_str()));
+            assert_eq!(event["key"], account.parse::<ledger::AccountId>().unwrap().key().to_string());
+            event
+                .as_object_mut()
+                .unwrap()
+                .retain(|field, _| !["id", "type", "account", "key"].contains(&field.as_str()));
             event
         });
         let request = format!("GET /v1/accounts/{account}/entries?limit=60");

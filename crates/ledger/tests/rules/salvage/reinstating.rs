@@ -70,6 +70,15 @@ fn a_hold_whose_date_has_passed_is_reinstated_as_expired() {
 }
 
 #[test]
+#[should_panic(expected = "it outlasts its first answer")]
+fn known_bug_1031_a_hold_that_is_reinstated_while_open_expires_when_it_first_would_have() {
+    let (shard, hold) = (&mut paused_with_rebuilt(vec![], vec![]), opening(9, 5));
+    let expires = Timestamp(NOW.0 + 3_600_000);
+    send(shard, listed(&hold, Told { expires: Some(expires), ..Told::default() })).unwrap();
+    assert_eq!(shard.open_holds(hold.transfer.from)[0].expires, expires, "it outlasts its first answer");
+}
+
+#[test]
 fn an_operator_can_pause_a_shard_again_and_again() {
     let shard = &mut paused_with_rebuilt(vec![], vec![]);
     for id in 2..5 {
