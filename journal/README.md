@@ -134,6 +134,10 @@ Older entries also use these words:
 - [given-up-files.md](decisions/given-up-files.md): what follows when a file of history is lost.
 - [log-mark-tree.md](decisions/log-mark-tree.md): how log marks are filed.
 - [slow-store.md](decisions/slow-store.md): testing beside a store with real delays.
+- [rebuild.md](decisions/rebuild.md): one shard from its survivor, while the others serve.
+- [logged-time.md](decisions/logged-time.md): holds that end by time in the log.
+- [orders-in-the-log.md](decisions/orders-in-the-log.md): orders and tokens on the same quorum as a payment.
+- [always-wait.md](decisions/always-wait.md): why no declaration shortens a replacement's wait.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
 [changes-up-to-7e23de0a.md](changes-up-to-7e23de0a.md) and [changes-before-0.1.0.md](changes-before-0.1.0.md) list the changes of earlier versions.
@@ -142,6 +146,7 @@ Older entries also use these words:
 
 [bugs/](bugs) has one file for each bug of `c61c1d0` (1 to 39, worst first), and for each that was found while those were fixed: how it showed, its cause, its fix, its test, and what was tried to break the fix.
 Those from 260 on are of `158f405f`, or were found while its bugs were fixed, and [their fixes did have a cost](measurements/what-the-fixes-cost.md).
+Those from 900 to 945 are of `7e23de0a`, and those from 1000 on were found while its bugs were fixed.
 Many were first shown on real processes by a script, which these files name as `scripts/…`. No test ran those scripts, so they have been removed. Commit `7e23de0a` holds them all: `git archive 7e23de0a:journal/bugs/scripts | tar -x -C DIR`.
 Those that are still open are in [the known issues](../docs/reference/known-issues.md). A number with a K, such as K1, is a limit that `158f405f` had documented.
 
@@ -181,6 +186,9 @@ That includes zeroing the log's segments before each use.
 - [independent-check-8671ccd4.md](verification/independent-check-8671ccd4.md): the same, with changes of the number of replicas, on up to 150 nodes.
 - [independent-check-56818b3e.md](verification/independent-check-56818b3e.md): the same, with log marks.
 - [the-last-check.md](verification/the-last-check.md): every check on the final code of format 5, and what failed.
+- [what-no-design-can-cover.md](verification/what-no-design-can-cover.md): an attempt to refute each case of the fault model.
+- [test-changes-format-6/](verification/test-changes-format-6): the tests that changed with format 6, and [a second reading](verification/test-changes-format-6/second-reading.md) of them.
+- [format-6-disasters-and-access.md](verification/format-6-disasters-and-access.md): salvages, restores and tokens, checked from outside.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.
 - [test-changes.md](verification/test-changes.md): each test that was changed after it failed, and whether it is as strict.
