@@ -111,17 +111,19 @@ No leader writes to a replica that was replaced, so it then rejects the leaders 
 
 - **A statement, and not a look-up of the key.** A lost credit has no key at its payee, and a key that was sent again after the fork has an outcome in both histories.
 - **Not a bookmark.** It would be one read, but a wrong position and a damaged file give the same error, and a false alarm stops a shard for good.
+- **Set aside, where it cannot be checked.** A shard that answers no look-up may need this very voter, as while the archive is away. At first the snapshot then went ahead, which a second reader showed to be needless.
+  The replica now saves itself, and logs that file under a new id that no roster has. It is then a removed replica like any other.
 - **A wrong first version** judged every snapshot. One that the log has overtaken rightly lacks the last entry, and 1 seed in 30 of `misdated-salvage` stopped a sound shard.
 
 **What is left.**
 
-- A shard that answers no look-up may need this very voter, and the manual says that a node's return revives a shard while the archive is away. So the snapshot then goes ahead, if it has forgotten that position. A deletion waits.
+- A snapshot that cannot be checked goes ahead if the disk has no room to set the old state aside.
 - "Last" goes by the entries' times, so a fork within one millisecond of the replica's last entry, or just before the clocks stepped back, may be missed. So may an entry behind 64 other records of its bucket.
 - Holds, freezes and openings that no payment followed are not looked for.
 
 **Cost.** One statement for each replica that is deleted unawares with unarchived entries. Its node holds it until then, so a drain may wait for that shard.
 
-**Tests.** Three in `crates/sim/tests/suite/forks.rs`, with two planted bugs. The rollback itself is in the fault model.
+**Tests.** Five in `crates/sim/tests/suite/forks.rs`, with three planted bugs. The rollback itself is in the fault model.
 
 ## A torn sector
 

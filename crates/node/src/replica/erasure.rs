@@ -7,16 +7,25 @@
 //! If the ledger has another in its place, the replica is contradicted. Entries that it knows to be archived need no check, since
 //! a shard that lacks one is outdated.
 //!
-//! There is one exception. A shard that can answer no look-up may need this very voter, so a snapshot then goes ahead, unless it
-//! shows a difference itself.
+//! A shard that can answer no look-up may need this very voter. Its old state is then *set aside* as a replica of no roster, which
+//! is checked like any that has been removed. Only a disk that has no room for that does without.
 
 use ledger::{Bookmark, Period, PlacedEntry, Query, QueryResult, Shard, Timestamp};
+use rand::Rng;
 use routing::Target;
-use wire::{Answer, DataOp, Op, Unavailable};
+use wire::{Answer, Birth, Create, DataOp, Member, Op, ReplicaId, Roster, Unavailable};
 
+use super::{
+    replay::{Loading, Recovered, Replay},
+    snapshot::admits_snapshot,
+};
 use crate::{
+    CaughtUp,
     context::{Network, RPC_TIMEOUT, RpcTag},
-    env::Env,
+    env::{
+        Env,
+        wal::{Record, Saved},
+    },
     group::Group,
 };
 
@@ -30,9 +39,20 @@ pub(crate) enum Erasure {
         entry: Box<PlacedEntry>,
     },
     Unanswered,
+    /// It is saving its own snapshot, which is to be set aside.
+    Saving,
     Safe {
         applied: u64,
     },
+}
+
+/// What becomes of a snapshot that has arrived whole.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Wait,
+    /// A replica that is contradicted by then will not take it.
+    Install,
+    SetAsideAndInstall,
 }
 
 enum Check {
@@ -55,23 +75,37 @@ impl Erasure {
         false
     }
 
-    /// Whether the fate of a snapshot that has arrived whole is decided. A replica that is contradicted by then will not take it.
-    pub fn has_judged_snapshot(&mut self, snapshot: &Shard, group: &mut Group, net: &mut Network) -> bool {
+    /// `is_saved` says that the replica's own snapshot has all that it has applied.
+    pub fn judge_snapshot(
+        &mut self,
+        snapshot: &Shard,
+        is_saved: bool,
+        group: &mut Group,
+        net: &mut Network,
+    ) -> Verdict {
+        if self.is_saving() && !is_saved && admits_snapshot(group.shard.copy_bytes(), net.env) {
+            return Verdict::Wait;
+        }
         let entry = match self.check(group, net.env) {
-            Check::Needless => return true,
-            Check::UnderWay => return false,
+            Check::Needless => return Verdict::Install,
+            Check::UnderWay => return Verdict::Wait,
             Check::Due(entry) => entry,
         };
-        let is_unanswered = matches!(std::mem::take(self), Erasure::Unanswered);
-        match snapshot.has_entry_of_earlier_state(&entry) {
-            Some(true) => return true,
+        match (snapshot.has_entry_of_earlier_state(&entry), std::mem::take(self)) {
+            (Some(true), _) => return Verdict::Install,
             // A leader in doubt has confirmed nothing, and what an overruled one confirms may be lost. Either may be an old copy.
-            Some(false) if group.consensus.is_in_doubt() || group.consensus.is_overruled() => {}
-            Some(false) => group.consensus.find_contradicted(net.env),
-            None if is_unanswered => return true,
-            None => self.ask(entry, group, net),
+            (Some(false), _) if group.consensus.is_in_doubt() || group.consensus.is_overruled() => {}
+            (Some(false), _) => group.consensus.find_contradicted(net.env),
+            (None, Erasure::Unanswered | Erasure::Saving) if is_saved => return Verdict::SetAsideAndInstall,
+            (None, Erasure::Unanswered) => *self = Erasure::Saving,
+            (None, Erasure::Saving) => return Verdict::Install,
+            (None, _) => self.ask(entry, group, net),
         }
-        false
+        Verdict::Wait
+    }
+
+    pub fn is_saving(&self) -> bool {
+        matches!(self, Erasure::Saving)
     }
 
     fn check(&self, group: &Group, env: &Env) -> Check {
@@ -128,4 +162,18 @@ fn call(entry: &PlacedEntry, from: Option<Bookmark>, group: &Group, net: &mut Ne
     let op = Op::Data(DataOp::Search(Query::Statement { account, period, limit: Query::MAX_LIMIT, from }));
     let tag = RpcTag::Erasure(group.consensus.id());
     net.calls.start(now, net.hints.routes(), op, Target::Owner, now + RPC_TIMEOUT, tag);
+}
+
+/// Logs a shard that a snapshot has displaced, and its file, as a replica with a new id. No roster has that, so it takes no part.
+pub(super) fn set_aside(shard: Shard, saved: Saved, origin: &Create, env: &mut Env) -> CaughtUp {
+    let (replica, (anchor, epoch)) = (ReplicaId(env.rng.random_range(1..=u64::MAX)), shard.anchor());
+    let member = Member { replica, ..origin.member.clone() };
+    let (roster, birth) = (Roster::of(vec![member.clone()]), Birth::Blank { anchor, epoch });
+    let origin = Create { member, group: origin.group, roster, birth };
+    env.wal.append(&Record::Created(origin.clone()));
+    env.wal.append(&Record::Saved { replica, snapshot: saved.clone(), replaces_log: true });
+    let recovered =
+        Recovered { snapshot: Some(saved), loading: Loading::Whole(shard.into()), ..Recovered::new(origin) };
+    let replay = Replay { recovered, max_depth: env.cluster_config().max_depth, secret: env.config.hash_secret };
+    replay.apply().expect("a whole snapshot with no log could not be replayed")
 }

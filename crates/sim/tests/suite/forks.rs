@@ -103,16 +103,56 @@ fn so_is_one_whose_shard_has_been_split_and_has_moved() {
     assert_kept_and_stopped(&mut world, holder, &replica);
 }
 
+/// Its leader keeps little log, and its shard little history.
+fn forgetful() -> Shape {
+    let shape = Shape::plain(3);
+    Shape { limits: Limits { tail_bytes: 256, retry_window: 10 * SECOND, ..shape.limits }, ..shape }
+}
+
 /// After the longer absence only the archive has the rival entry.
 #[test]
 fn so_is_one_that_is_sent_a_snapshot_before_any_append() {
     for (seed, away) in (0..4).flat_map(|seed| [(seed, 2 * SECOND), (seed, 120 * SECOND)]) {
-        let shape = Shape::plain(3);
-        let shape = Shape { limits: Limits { tail_bytes: 256, retry_window: 10 * SECOND, ..shape.limits }, ..shape };
-        let (mut world, holder, replica) = fork_among(shape, Formats::OF_THIS_BUILD, seed, |world| {
+        let (mut world, holder, replica) = fork_among(forgetful(), Formats::OF_THIS_BUILD, seed, |world| {
             (0..20).for_each(|_| assert!(pays_within(SECOND, world)));
             world.run_for(away).unwrap();
         });
         assert_kept_and_stopped(&mut world, holder, &replica);
     }
+}
+
+#[test]
+fn one_that_cannot_be_checked_without_the_archive_is_set_aside_until_it_can() {
+    for seed in 0..4 {
+        let mut outage = None;
+        let (mut world, holder, replica) = fork_among(forgetful(), Formats::OF_THIS_BUILD, seed, |world| {
+            (0..20).for_each(|_| assert!(pays_within(SECOND, world)));
+            world.run_for(120 * SECOND).unwrap();
+            outage = Some(world.inject(cut(Parties::NODES)).unwrap());
+        });
+        world.run_for(5 * SECOND).unwrap();
+        restart(&mut world, holder, None);
+        world.run_for(5 * SECOND).unwrap();
+        let (voters, aside): (Vec<_>, Vec<_>) =
+            world.replicas(holder).into_iter().partition(|it| it.replica == replica.replica);
+        assert!(voters[0].commands > replica.commands, "the voter has not caught up");
+        assert_eq!(Vec::from_iter(aside.iter().map(|it| it.commands)), [replica.commands]);
+        world.heal(outage.unwrap()).and_then(|()| world.run_for(10 * SECOND)).unwrap();
+        assert_kept_and_stopped(&mut world, holder, &aside[0]);
+    }
+}
+
+#[test]
+fn what_was_set_aside_is_deleted_if_there_has_been_no_fork() {
+    let mut world = open_account(World::new(forgetful(), 0, 0).unwrap());
+    let laggard = (leader(&world) + 1) % 3;
+    assert!(pays_within(SECOND, &mut world));
+    let absence = isolate(&mut world, laggard);
+    (0..20).for_each(|_| assert!(pays_within(5 * SECOND, &mut world)));
+    world.run_for(120 * SECOND).and_then(|()| world.inject(cut(Parties::NODES))).unwrap();
+    world.heal(absence).unwrap();
+    assert!(pays_within(10 * SECOND, &mut world), "the shard does not serve with all of its nodes");
+    assert_eq!(world.replicas(laggard).len(), 2);
+    world.settle().unwrap();
+    assert_eq!(world.replicas(laggard).len(), 1);
 }

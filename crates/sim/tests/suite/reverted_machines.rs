@@ -706,6 +706,17 @@ fn they_never_serve_if_the_payment_was_confirmed_without_a_voter() {
     });
 }
 
+/// At most one of the two is an old copy, so the longer log that holds the newest log mark's entry is complete.
+#[test]
+#[should_panic(expected = "the shard waits for an operator")]
+fn known_bug_1010_two_disks_serve_by_themselves_after_a_power_cut_that_the_third_does_not_outlast() {
+    let (mut world, nodes) = cluster(0);
+    let crash = |node| Fault::Crash { node, loses_power: true, damage: (node == nodes[2]).then_some(Damage::Wipe) };
+    let cuts = nodes.map(|node| world.inject(crash(node)).unwrap());
+    cuts.into_iter().for_each(|cut| world.heal(cut).unwrap());
+    assert!(pays_within(60 * SECOND, &mut world), "the shard waits for an operator");
+}
+
 #[test]
 fn a_shard_that_has_lost_two_disks_serves_again_without_a_salvage() {
     let (mut world, [survivor, lost @ ..]) = cluster(0);

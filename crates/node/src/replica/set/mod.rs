@@ -70,6 +70,9 @@ impl Replicas {
 
     /// Gives each replica its turn. A follower's entries are [lent](super::loan) if this thread has others to apply meanwhile.
     pub fn advance(&mut self, cx: &mut Context) {
+        for former in Vec::from_iter(self.values_mut().filter_map(|replica| replica.set_aside.take())) {
+            self.insert(Replica::start(*former, cx));
+        }
         let mut behind = self.values().filter(|it| it.group.applied.index < it.group.consensus.applicable()).count();
         let Some(appliers) = self.appliers.as_mut().filter(|_| behind > 1) else {
             return self.values_mut().for_each(|replica| replica.advance(cx));

@@ -10,7 +10,7 @@ pub(super) const WINDOW: u64 = 8;
 
 /// Whether a snapshot of about this size may begin or go on. The size may be several times too high, and only a checkpoint
 /// frees the log. So a snapshot that seems not to fit is tried all the same, until little room is left.
-pub(super) fn admits_snapshot(bytes: u64, env: &Env) -> bool {
+pub(crate) fn admits_snapshot(bytes: u64, env: &Env) -> bool {
     env.free_bytes >= bytes.min(env.config.limits.log_bytes / 2)
 }
 

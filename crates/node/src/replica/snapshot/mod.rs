@@ -16,9 +16,8 @@ mod send;
 use ledger::Shard;
 use wire::{Note, SnapshotEnd};
 
-pub(crate) use self::kind::SliceKind;
+pub(crate) use self::{file::admits_snapshot, kind::SliceKind};
 use self::{
-    file::admits_snapshot,
     head_start::{Donation, Donor},
     receive::{Incoming, Received},
     save::Saving,
@@ -34,6 +33,9 @@ use crate::{
     flow::budget::Slots,
     group::Group,
 };
+
+/// The shard that a leader's snapshot has replaced, and the last snapshot that was saved of it.
+type Displaced = (Shard, Option<Saved>);
 
 /// One replica's snapshots.
 #[derive(Default)]
@@ -55,6 +57,10 @@ impl Snapshots {
 
     pub fn donor<'a>(&'a mut self, group: &'a mut Group) -> Donor<'a> {
         Donor { group, donation: &mut self.donation }
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.saving.is_some()
     }
 
     /// Starts a snapshot, or takes its next slice if that is due.
@@ -86,47 +92,46 @@ impl Snapshots {
     pub fn finished(&mut self, file: SnapshotId, group: &mut Group, env: &mut Env) {
         if let Some(saved) = self.saving.take_if(|saving| saving.file() == file).and_then(Saving::finish) {
             self.saved_bytes = group.shard.copy_bytes();
-            self.adopt(saved, false, group, env);
+            self.adopt(saved, false, group, env).into_iter().for_each(|old| delete(old, env));
             group.consensus.note_snapshot_saved(env);
         }
         self.incoming.note_synced(file);
     }
 
-    /// Returns whether the group has been restarted from the snapshot that it has received.
-    pub fn install_synced(&mut self, group: &mut Group, env: &mut Env) -> bool {
+    /// Restarts the group from the snapshot that it has received, if that is still of use.
+    pub fn install_synced(&mut self, group: &mut Group, env: &mut Env) -> Option<Displaced> {
         let mut incoming = std::mem::take(&mut self.incoming);
-        let is_used = incoming.finish(env, |received, env| self.install(received, group, env));
+        let displaced = incoming.finish(env, |received, env| self.install(received, group, env));
         self.incoming = incoming;
-        is_used
+        displaced
     }
 
-    /// Returns whether the snapshot was used.
-    fn install(&mut self, received: Received, group: &mut Group, env: &mut Env) -> bool {
+    fn install(&mut self, received: Received, group: &mut Group, env: &mut Env) -> Option<Displaced> {
         let Received { leader, term, .. } = received;
         let position = Position { index: received.end.index, term: received.end.term };
         // Under another leader, this log may have been extended with entries that must not be thrown away.
         if group.consensus.is_contradicted() || group.consensus.term() != term {
             received.abandon(env);
-            return false;
+            return None;
         }
-        let is_needed = !group.consensus.reaches(position);
-        if is_needed {
-            self.restart_from(*received.shard, Saved { file: received.file.id, end: received.end }, group, env);
-        } else {
+        let displaced = if group.consensus.reaches(position) {
             received.abandon(env);
-        }
+            None
+        } else {
+            Some(self.restart_from(*received.shard, Saved { file: received.file.id, end: received.end }, group, env))
+        };
         group.consensus.report_snapshot(leader, term, position, env);
-        is_needed
+        displaced
     }
 
     /// Replaces the shard and the log with a snapshot. The log does not contain the snapshot's last entry, so no entry
     /// that it has beyond that index can have been committed.
-    fn restart_from(&mut self, shard: Shard, snapshot: Saved, group: &mut Group, env: &mut Env) {
+    fn restart_from(&mut self, shard: Shard, snapshot: Saved, group: &mut Group, env: &mut Env) -> Displaced {
         self.abandon(group, env);
         let SnapshotEnd { index, term, commands, roster } = snapshot.end.clone();
         let (replica, hard_state) = (group.consensus.id(), group.consensus.hard_state());
         self.saved_bytes = shard.copy_bytes();
-        self.adopt(snapshot, true, group, env);
+        let old = self.adopt(snapshot, true, group, env);
         env.wal.append(&Record::Appended { replica, hard_state, entries: Vec::new() });
 
         group.applied = Position { index, term };
@@ -141,8 +146,8 @@ impl Snapshots {
             boots: Boots::default(),
         };
         group.consensus.restart(start, env);
-        env.garbage.add(std::mem::replace(&mut group.shard, shard).into_garbage());
         env.output.note(Note::Restored { group: group.id, replica });
+        (std::mem::replace(&mut group.shard, shard), old)
     }
 
     pub fn abandon(&mut self, group: &mut Group, env: &mut Env) {
@@ -154,10 +159,14 @@ impl Snapshots {
         self.incoming.abandon(env);
     }
 
-    fn adopt(&mut self, snapshot: Saved, replaces_log: bool, group: &Group, env: &mut Env) {
+    /// Returns the one that the log named before.
+    fn adopt(&mut self, snapshot: Saved, replaces_log: bool, group: &Group, env: &mut Env) -> Option<Saved> {
         env.wal.append(&Record::Saved { replica: group.consensus.id(), snapshot: snapshot.clone(), replaces_log });
-        if let Some(old) = self.saved.replace(snapshot) {
-            env.wal.after_sync(Effect::Snapshot(old.file, SnapshotWrite::Delete));
-        }
+        self.saved.replace(snapshot)
     }
+}
+
+/// Deletes a snapshot's file, once the log no longer names it.
+pub(crate) fn delete(saved: Saved, env: &mut Env) {
+    env.wal.after_sync(Effect::Snapshot(saved.file, SnapshotWrite::Delete));
 }

@@ -264,16 +264,20 @@ impl Incoming {
         }
     }
 
-    /// Gives a snapshot that is synced to `install`, and returns whether it was used.
-    pub(super) fn finish(&mut self, env: &mut Env, install: impl FnOnce(Received, &mut Env) -> bool) -> bool {
-        let Some(receiving) = self.receiving.take_if(|it| it.is_synced) else { return false };
+    /// Gives a snapshot that is synced to `install`, and returns what that does.
+    pub(super) fn finish<T>(
+        &mut self,
+        env: &mut Env,
+        install: impl FnOnce(Received, &mut Env) -> Option<T>,
+    ) -> Option<T> {
+        let receiving = self.receiving.take_if(|it| it.is_synced)?;
         let Receiving { sender, term, file, state, nonce, taken, .. } = receiving;
         let State::Syncing(shard, end) = state else {
             unreachable!("a snapshot file was finished before its last slice")
         };
-        let is_used = install(Received { leader: sender.0, term, file, shard, end }, env);
+        let result = install(Received { leader: sender.0, term, file, shard, end }, env);
         self.installed = Some(Installed { nonce, last_slice: taken - 1, write: env.wal.latest() });
-        is_used
+        result
     }
 
     pub(super) fn appended(&mut self, file: SnapshotId, env: &mut Env) {
