@@ -68,16 +68,7 @@ impl Client {
     /// It needs the nodes' secret. Unless `lost` has the name or address of every voter whose disk is missing, it changes
     /// nothing, and gives an [`Error::Conflict`] that names them.
     pub async fn trust(&self, prefix: Prefix, lost: &[String], broken_logs: bool) -> Result<Trusted, Error> {
-        let addresses = self.addresses_for_trust().await?;
-        let statuses = ask_all!(self, addresses.iter().map(|node| Ask::Status(Some(node.clone()))), Reply::Status);
-        let (mut running, mut counts) = (Vec::new(), BTreeMap::new());
-        for (addr, status) in addresses.into_iter().zip(statuses) {
-            match status {
-                Ok(status) => running.push(*status),
-                Err(error) => _ = counts.insert(addr, Err(error)),
-            }
-        }
-        counts.extend(running.iter().map(|node| (node.addr.clone(), Ok(0))));
+        let (running, mut counts) = self.survey_for_trust().await?;
         let revivals = Revival::all(&running, prefix, broken_logs);
         check_named(&revivals, lost)?;
 
@@ -90,19 +81,50 @@ impl Client {
             if matches!(answer, Ok(1..)) {
                 lost.extend(revival.missing.iter().map(|voter| voter.name.to_string()));
             }
-            let count = counts.entry(node).or_insert(Ok(0));
-            *count = count.clone().and_then(|count| Ok(count + answer?));
+            add_count(&mut counts, node, answer);
         }
         Ok(Trusted { nodes: counts.into_iter().collect(), lost })
     }
 
     /// Lets the shards under `prefix` that wait for the archive after a reboot serve without it, and says how many each
     /// node led. It needs the nodes' secret. **If their folders are old copies, they may then spend a balance again.**
+    /// So may replicas that a rebuild has done without. It passes over those, but only if some node of the rebuilt shard answers.
     pub async fn trust_without_archive(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
-        let nodes = self.addresses_for_trust().await?;
-        let asks = Vec::from_iter(nodes.iter().map(|node| Ask::TrustWithoutArchive(node.clone(), prefix)));
-        let trusted = ask_all!(self, asks, Reply::Trusted);
-        Ok(nodes.into_iter().zip(trusted).collect())
+        let (running, mut counts) = self.survey_for_trust().await?;
+        let mut asks = Vec::new();
+        for node in &running {
+            let meant = node.replicas.iter().filter(|it| prefix.contains(it.anchor));
+            let (behind, current): (Vec<_>, Vec<_>) = meant.partition(|it| is_left_behind(it, &running));
+            let anchors = current.iter().map(|it| it.anchor).filter(|&key| behind.iter().all(|it| it.anchor != key));
+            let prefixes = match behind.is_empty() {
+                true => BTreeSet::from([prefix]),
+                false => anchors.map(|key| Prefix::of(key, 64)).collect(),
+            };
+            asks.extend(prefixes.into_iter().map(|prefix| (node.addr.clone(), prefix)));
+            if behind.iter().any(|it| it.role == Role::Leader) {
+                counts.insert(node.addr.clone(), Err(Error::Conflict(LEFT_BEHIND.into())));
+            }
+        }
+        let calls = Vec::from_iter(asks.iter().map(|(node, prefix)| Ask::TrustWithoutArchive(node.clone(), *prefix)));
+        for ((node, _), answer) in asks.into_iter().zip(ask_all!(self, calls, Reply::Trusted)) {
+            add_count(&mut counts, node, answer);
+        }
+        Ok(counts.into_iter().collect())
+    }
+
+    /// The status of each node that answers, and a count of 0 or the error for each node.
+    async fn survey_for_trust(&self) -> Result<(Vec<NodeStatus>, Counts), Error> {
+        let addresses = self.addresses_for_trust().await?;
+        let statuses = ask_all!(self, addresses.iter().map(|node| Ask::Status(Some(node.clone()))), Reply::Status);
+        let (mut running, mut counts) = (Vec::new(), BTreeMap::new());
+        for (addr, status) in addresses.into_iter().zip(statuses) {
+            match status {
+                Ok(status) if counts.insert(status.addr.clone(), Ok(0)).is_none() => running.push(*status),
+                Ok(_) => {}
+                Err(error) => _ = counts.entry(addr).or_insert(Err(error)),
+            }
+        }
+        Ok((running, counts))
     }
 
     /// A token is refused first, since without a quorum it would only wait in vain for the list of nodes.
@@ -110,6 +132,26 @@ impl Client {
         ask!(self, Ask::MayTrust, Reply::Trusted)?;
         Ok(self.addresses().await?.into_iter().chain(self.seeds().iter().cloned()).collect())
     }
+}
+
+type Counts = BTreeMap<Addr, Result<u32, Error>>;
+
+fn add_count(counts: &mut Counts, node: Addr, answer: Result<u32, Error>) {
+    let count = counts.entry(node).or_insert(Ok(0));
+    *count = count.clone().and_then(|count| Ok(count + answer?));
+}
+
+const LEFT_BEHIND: &str = "it leads a shard that has gone on without it, as after a rebuild, and that one was passed over. If status \
+                           still asks for this, stop the nodes that the shard has lost, and run it again";
+
+/// Whether another replica has a later roster or a later owner of its keys, or is rebuilding its shard. After a rebuild the lost voters
+/// are still a majority of their own roster, and only the archive keeps them from committing.
+fn is_left_behind(replica: &ReplicaStatus, nodes: &[NodeStatus]) -> bool {
+    nodes.iter().flat_map(|node| &node.replicas).any(|other| match other.group == replica.group {
+        true => other.roster.version > replica.roster.version || other.role == Role::Survivor,
+        false => (other.marker.zip(replica.marker))
+            .is_some_and(|(theirs, own)| theirs.prefix.contains(replica.anchor) && theirs.epoch > own.epoch),
+    })
 }
 
 fn check_named(revivals: &[Revival], lost: &[String]) -> Result<(), Error> {

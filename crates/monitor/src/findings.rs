@@ -282,7 +282,7 @@ fn awaits_archive(status: &Status) -> Option<Finding> {
          power cut, and while one of its replicas is away."
     );
     let advice = "Bring the archive back, or the missing node. If that cannot be, and you are sure that no folder or \
-                  machine has been restored from a copy, \
+                  machine has been restored from a copy, and that no node which a rebuild has done without is running, \
                   run `pennyrail trust --without-archive` with the nodes' secret as its token.";
     finding(Severity::Critical, "awaits_archive", summary, advice)
 }

@@ -9,6 +9,7 @@ use std::{
 
 use client::Wait;
 use ledger::Transfer;
+use server::drill::{Faults, Nodes};
 use wire::Stage;
 
 use crate::{
@@ -92,6 +93,37 @@ fn a_rebuild_that_has_no_second_node_says_so_and_goes_on_by_itself() {
     assert!(!bench.is_readable());
     replace_disk(&mut bench, 1);
     assert_eq!(bench.balance(), 5);
+}
+
+/// The pair hears no other node and no archive, and elects a leader. The operator reaches every node.
+#[test]
+#[ignore = "long"]
+fn the_pair_that_a_rebuild_has_done_without_is_not_let_serve_without_the_archive() {
+    let mut bench = Bench::start(5);
+    let voters = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0).roster.voters;
+    let pair =
+        Vec::from_iter((0..5).filter(|&node| voters[1..].iter().any(|it| it.addr == bench.cluster.nodes[node].addr)));
+    let isolate = |node: usize, from: &[usize]| {
+        let others = || Nodes::These(from.iter().map(|&it| bench.cluster.nodes[it].addr.clone()).collect());
+        let faults = Faults { mute_to: others(), deaf_to: others(), without_archive: true, ..Faults::default() };
+        bench.cluster.nodes[node].remote().set_faults(&faults).unwrap()
+    };
+    let rest = Vec::from_iter((0..5).filter(|node| !pair.contains(node)));
+    isolate(pair[0], &[&rest[..], &pair[1..]].concat());
+    bench.pay(5);
+    isolate(pair[1], &rest);
+    isolate(pair[0], &rest);
+    // While they answer, the command would see a majority.
+    pair.iter().for_each(|&node| bench.cluster.nodes[node].pause().unwrap());
+    let nodes = Vec::from_iter(rest.iter().map(|&node| bench.cluster.nodes[node].addr.as_str())).join(",");
+    said(bench.run_as_nodes(["rebuild", "--node", &nodes, "--from", &voters[0].name]));
+    pair.iter().for_each(|&node| bench.cluster.nodes[node].resume().unwrap());
+
+    eventually(|| {
+        let said = String::from_utf8(bench.trust(&["--without-archive"]).stdout).unwrap();
+        assert!(!said.contains("1 replica may now serve"), "{said}");
+        said.contains("has gone on without it").then_some(())
+    });
 }
 
 #[test]

@@ -68,11 +68,16 @@ impl Replicas {
         self.by_id.values_mut()
     }
 
-    /// Gives each replica its turn. A follower's entries are [lent](super::loan) if this thread has others to apply meanwhile.
-    pub fn advance(&mut self, cx: &mut Context) {
+    /// Call it before any replica is removed or restated.
+    fn take_in_what_was_set_aside(&mut self, cx: &mut Context) {
         for former in Vec::from_iter(self.values_mut().filter_map(|replica| replica.set_aside.take())) {
             self.insert(Replica::start(*former, cx));
         }
+    }
+
+    /// Gives each replica its turn. A follower's entries are [lent](super::loan) if this thread has others to apply meanwhile.
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.take_in_what_was_set_aside(cx);
         let mut behind = self.values().filter(|it| it.group.applied.index < it.group.consensus.applicable()).count();
         let Some(appliers) = self.appliers.as_mut().filter(|_| behind > 1) else {
             return self.values_mut().for_each(|replica| replica.advance(cx));
