@@ -113,6 +113,7 @@ No leader writes to a replica that was replaced, so it then rejects the leaders 
 - **Not a bookmark.** It would be one read, but a wrong position and a damaged file give the same error, and a false alarm stops a shard for good.
 - **Set aside, where it cannot be checked.** A shard that answers no look-up may need this very voter, as while the archive is away. At first the snapshot then went ahead, which a second reader showed to be needless.
   The replica now saves itself, and logs that file under a new id that no roster has. It is then a removed replica like any other.
+  Seed 2161 left that file behind, when the voter was deleted in the same turn.
 - **A wrong first version** judged every snapshot. One that the log has overtaken rightly lacks the last entry, and 1 seed in 30 of `misdated-salvage` stopped a sound shard.
 
 **What is left.**

@@ -47,6 +47,7 @@ In the simulator a small shard serves about 1.4 s after the command: a second to
 - **An overruling that nobody survives to tell of.** With the survivor down and the archive away, the pair may serve on `trust --without-archive`, and be destroyed before the archive is back. If they confirm nothing, all that is left is the same.
   Other nodes' routes expose it if the pair has held an election, which it does once any call has waited half a second. They do not if there are no other nodes, if all have restarted, or if the shard was overruled while idle. So the operator declares it.
   To raise the term at each overruling would close the last of those. It was not tried, since the next leader would wait again for an archive that hangs.
+- **An overruling of the lost pair afterwards,** by an operator who reaches no node of the rebuilt shard ([bug 1101](../bugs/1101-the-lost-pair-is-overruled.md)).
 - **An old copy from after the last archived file,** as after any power cut.
 - **A survivor that was 12 ms late at that moment** is refused, though the entry that it lacks may never have been confirmed.
 - If the first key's shard is lost and every spare node is drained, no drain can be undone. A new node must be started.
