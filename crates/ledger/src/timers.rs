@@ -17,7 +17,7 @@ use crate::{
 pub struct TimedHold {
     pub account: AccountId,
     pub id: TransferId,
-    /// Its [deadline](OpenHold::deadline).
+    /// Its [deadline](crate::OpenHold::deadline).
     pub expires: Timestamp,
     /// The age that it must reach. None if `expires` is known to cover its lifetime.
     pub lifetime: Option<Lifetime>,
