@@ -199,7 +199,9 @@ async fn guard(mut request: Request, next: Next) -> Response {
 
 /// Gives the request back, unless it asks for something that its route would not read.
 async fn understood(request: Request, route: Option<&str>) -> Result<Request, Problem> {
-    let Some(route) = route else { return Ok(request) };
+    let Some(route) = route.filter(|route| !input::lacks_method(request.method().as_str(), route)) else {
+        return Ok(request);
+    };
     let (method, headers) = (request.method().as_str(), request.headers().keys().map(|name| name.as_str()));
     input::check_head(method, route, request.uri().query(), headers)?;
     if input::reads_body(method, route) {

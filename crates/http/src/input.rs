@@ -32,7 +32,7 @@ pub(crate) fn operations(item: &mut PathItem) -> impl Iterator<Item = (&'static 
     all.filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
 }
 
-fn described(method: &str, route: &str) -> Option<&'static Inputs> {
+fn methods_of(route: &str) -> Option<&'static [Inputs]> {
     static ROUTES: LazyLock<HashMap<String, Vec<Inputs>>> = LazyLock::new(|| {
         let routes = Api::openapi().paths.paths.into_iter().map(|(route, mut item)| {
             let inputs = operations(&mut item).map(|(method, operation)| {
@@ -45,8 +45,17 @@ fn described(method: &str, route: &str) -> Option<&'static Inputs> {
         });
         routes.collect()
     });
+    ROUTES.get(route).map(Vec::as_slice)
+}
+
+fn described(method: &str, route: &str) -> Option<&'static Inputs> {
     let method = if method == "HEAD" { "GET" } else { method };
-    ROUTES.get(route)?.iter().find(|inputs| inputs.method == method)
+    methods_of(route)?.iter().find(|inputs| inputs.method == method)
+}
+
+/// Whether the route is described without this method. Such a request gets 405, whatever else it has.
+pub(crate) fn lacks_method(method: &str, route: &str) -> bool {
+    methods_of(route).is_some() && described(method, route).is_none()
 }
 
 fn is_read(method: &str) -> bool {

@@ -33,9 +33,10 @@ impl Consensus {
         assert!(is_sound, "an unvouched replica won without every vote");
     }
 
-    pub(super) fn assert_raft_has_roster(&self) {
-        let (actual, wanted) = (self.raw.raft.prs().conf().to_conf_state(), codec::conf_state(&self.roster));
+    /// A roster comes from the log, so one that Raft's changes cannot reach stops the node with a message, and no panic.
+    pub(super) fn raft_has(&self, roster: &wire::Roster) -> bool {
+        let (actual, wanted) = (self.raw.raft.prs().conf().to_conf_state(), codec::conf_state(roster));
         let sets = |it: raft::eraftpb::ConfState| [it.voters, it.voters_outgoing, it.learners].map(BTreeSet::from_iter);
-        assert_eq!(sets(actual), sets(wanted), "Raft's configuration differs from the roster");
+        sets(actual) == sets(wanted)
     }
 }

@@ -128,11 +128,11 @@ impl Consensus {
         if !follows
             || changes.is_empty()
             || changes.iter().any(|change| self.within_backing(|raw| raw.apply_conf_change(change)).is_err())
+            || !self.raft_has(&roster)
         {
             return Err(Invalid("a roster does not follow from the one before"));
         }
         let old = std::mem::replace(&mut self.roster, roster);
-        self.assert_raft_has_roster();
         self.forget_boots_of_leavers();
         let new = &self.roster;
         let added = new.learners.iter().filter(|learner| old.member(learner.replica).is_none());

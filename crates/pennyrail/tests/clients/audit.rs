@@ -36,12 +36,18 @@ fn it_adds_up_while_money_and_keys_move() {
 #[test]
 #[ignore = "long"]
 fn it_names_the_shards_that_it_cannot_reach() {
-    let up = Up::with_accounts(2, 1);
+    let mut up = Up::with_accounts(2, 1);
+    let secret = std::fs::read_to_string(up.path("credentials/node/secret")).unwrap().trim().to_owned();
     up.wait_for_shards(&["0", "1"]);
     [1, 2].into_iter().for_each(|node| up.signal(node, Signal::STOP));
+    let unchecked = up.request(0, "GET", "/v1/audit", None, "");
+    up.token = secret;
     let answer = up.request(0, "GET", "/v1/audit", None, "");
     [1, 2].into_iter().for_each(|node| up.signal(node, Signal::CONT));
 
+    // A node that cannot check a token tells it nothing of the shards.
+    unchecked.assert_problem(503, "unavailable");
+    assert!(unchecked.body["detail"].as_str().unwrap().contains("[*]"), "{unchecked:?}");
     answer.assert_problem(503, "unavailable");
     assert!(answer.body["detail"].as_str().unwrap().contains("[0*, 1*]"), "{answer:?}");
     eventually("it is answered again", || (up.get("/v1/audit").status == 200).then_some(()));
