@@ -1,6 +1,6 @@
 # 178. A slow answer upheld a date from before a freeze
 
-**Moved to [the fault model](../../docs/concepts/fault-model.md#what-no-design-can-cover),** since no node can tell it from a run without the fault. Its expected failures now [assert the most that is possible](../verification/test-changes-format-6/time.md).
+**Open beside a store that answers promptly.** A look after each call would tell, at the price of a request to the store for each batch. With the store away it is in the fault model.
 
 The rest is as it stood before.
 

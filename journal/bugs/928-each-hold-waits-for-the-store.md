@@ -4,8 +4,7 @@
 
 **Cause.** A cluster that was frozen whole dates a hold early, and only the store's clock shows that. So each opening waited for a look at the fence.
 
-**Fix.** In format 6 a hold ends by [stopwatches](../decisions/logged-time.md), which a freeze does not advance. A look follows the opening, at most four times a second, and nothing waits for it.
+**Open.** `bcba830c` let the look follow the opening, and was undone: if all of those machines then reboot before it is logged, the hold is short.
+[The decision](../decisions/logged-time.md#not-waiting-for-the-store-lost) has the three choices. Each has a price, and this one's is only time.
 
-**Cost.** If all of those machines reboot before that look is logged, the freeze passes for part of the outage.
-
-**Test.** `with_right_clocks_no_hold_waits_for_the_store`.
+**Test.** `known_bug_928_*` is expected to fail.

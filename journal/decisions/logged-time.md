@@ -2,7 +2,7 @@
 
 **The problem.** A hold ended when a node's *kept time* reached its date. Each node kept that privately, inherited it from peers, and
 [patched it](counting-time.md) with timers, deadlines and a gossiped sum of jumps. Bugs [652](../bugs/652-a-count-beyond-the-majority-shortens-a-hold.md), 823 and part of 830 were that state being wrong, forgotten or
-dropped, and made holds short. 445 and 799 were timers losing time. 928 was each opening waiting for the store.
+dropped, and made holds short. 445 and 799 were timers losing time.
 
 **The design.** Compare each stopwatch only with its own earlier reading, which the shard has logged. [Clocks](../../docs/concepts/clocks.md#counting-time) describes it, and
 `holds/measure.rs` has the rules. It passed all but one of the tests of holds and clocks at its first run. That one wants a hold to last until the date in its answer, though no clock outside bears that date out.
@@ -49,5 +49,18 @@ The scripts of bugs 799, 823, 825 and 826 saw none of them, in one run each.
 ## What it costs
 
 - An entry of about 300 bytes when a shard's first hold opens, when a timekeeper departs, and once a minute. A reading in each answer to a check, and a record of it every 10 s. 16 bytes for each hold.
-- A node's jump at boot, as when a machine without a clock battery is set right, makes holds late by that outage. Nothing tells it from a shared step that only this node has seen.
-- Not waiting for the store reopens one case among seven nodes or fewer: all machines and the caller are frozen, and the power fails within 250 ms of the opening. The other choice was to prove no outage for a hold until a look had followed it. Then every power cut under load would leave some holds late by its whole length, and the test of a hold from just before a backup forbids it.
+- A machine that boots with its clock where it stopped, and is then set right, makes holds late by an outage of all timekeepers. Nothing tells that from a shared step that only this node has seen. One that boots behind its own log is known to be wrong, and costs nothing.
+
+## Not waiting for the store lost
+
+`bcba830c` opened holds without a look at the fence, which was [bug 928](../bugs/928-each-hold-waits-for-the-store.md), and let one follow within 250 ms. A second reader showed that this promised less than `7e23de0a`.
+All machines and the caller are frozen, a hold is opened at the thaw, and the power fails before that look is logged. To the nodes that is a longer power cut, so the hold was short by the freeze.
+
+| choice | price |
+| --- | --- |
+| Wait for the look, 200 ms at most. **Chosen.** | Latency, among seven nodes or fewer. |
+| Do not wait, and count the outage. | That hold is short. |
+| Do not wait, and count no outage for a hold until a look has followed it. Not built. | Every power cut under load leaves some holds late by its whole length, with right clocks. The test of a hold from just before a backup forbids that too. Each hold would need a second entry. |
+
+The same reader found that a pause of the seven timekeepers made holds late though other nodes had run on. Any node that has run all that time without a jump now bears the pause out.
+A hold that a salvage rebuilds has only its date, which a shared jump may have passed. It now gets its whole lifetime again, and so is late by its age.

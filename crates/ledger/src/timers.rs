@@ -36,10 +36,15 @@ impl Books<'_> {
         if let Applied::Paid { outcome: Outcome::Held { .. }, replayed: false } = applied
             && self.store.restrictions_of(transfer.from).hold(transfer.id).is_some()
         {
-            let timer = Timer { id: transfer.id, lifetime: terms.opens_hold(), age: Duration::ZERO };
-            self.change_restrictions(transfer.from, HoldEnd::Expired, |restrictions| restrictions.timers.push(timer));
+            terms.opens_hold().into_iter().for_each(|lifetime| self.give_timer(transfer.from, transfer.id, lifetime));
         }
         Ok(applied)
+    }
+
+    /// For a hold that has just been opened with no end.
+    pub(crate) fn give_timer(&mut self, account: AccountId, id: TransferId, lifetime: Lifetime) {
+        let timer = Timer { id, lifetime: Some(lifetime), age: Duration::ZERO };
+        self.change_restrictions(account, HoldEnd::Expired, |restrictions| restrictions.timers.push(timer));
     }
 
     /// An account that is served elsewhere is left to its owner.

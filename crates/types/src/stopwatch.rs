@@ -23,5 +23,7 @@ crate::extensible! {
         pub jumped_lately: Millis,
         /// The date that its wall clock showed after the last.
         pub jumped_to: Millis,
+        /// What it has seen since its last jump, or else since its node started.
+        pub unbroken: Millis,
     }
 }

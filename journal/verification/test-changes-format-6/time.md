@@ -10,12 +10,14 @@
 | --- | --- | --- |
 | 55, after a power cut that a minority outlasts | The payment is paid in 5 s. | In 35 s, which is what the hold of 30 s had left and 5 more. |
 | 55, after a pause | The hold lasts 60 to 62 s. | Deleted. Its twin, with the same story, already asserted 60 to 92. |
-| 178 | No payment is dated by frozen clocks. | It is early by no more than the freeze, and a hold from then lasts 60 to 65 s. Its neighbour asserts that nothing is dated after the next check. |
+| 178 | No payment is dated by frozen clocks. | That stays an expected failure. With the store away, another test asserts that it is early by no more than the freeze, and a hold from then lasts 60 to 65 s. Its neighbour asserts that nothing is dated after the next check. |
 | 446, two of holds | A hold is whole after a shared error of 3 hours. | After one of 30 s, a hold of 60 s is short by no more than that, closes, and is not captured. |
 | 446, dates | No date steps back. | The key from the wrong time gets its first outcome, a later hold lasts 60 to 61 s, and the checker passes. |
-| 822, payments | Paid in 3 s beside a store that hangs. | Paid within a second of the longest that the look can take. |
+| 822, payments | Paid in 3 s beside a store that hangs. | Paid in 21 s beside the same store. A second test has a store that fails within 10 s, and wants it paid in 11. |
 | 342 | Payments go on, and the lease does not grow. | The lease does not grow, and payments go on within 3 s of the fence's return. |
 | 460, two | Payments go on. | They do within 2 s of the fence's return. |
 | 461 | A frozen quorum serves nothing. | It serves nothing once it has seen the rest of its lease pass. |
 
 **Planted bugs.** Those of timers follow their code to `holds/format5`. `expiry-takes-every-hold` and `imported-holds-never-expire` now change format 6's code, since the seeds run in that.
+
+**The simulated look at the fence** now times out after 20 s, as the server's first does. Before, it could hang for as long as the store did.

@@ -226,6 +226,8 @@ impl Books<'_> {
         let (id, terms) = (record.account(), record.terms());
         if let (Fact::Held, Some(account), Some(lifetime)) = (record.fact, self.store.find(id), terms.opens_hold()) {
             self.open_hold(&account, record.transfer, terms, lifetime).expect("a hold with no start was refused");
+            // History has only dates, and the clocks may have jumped since. So the whole lifetime is counted again.
+            self.give_timer(id, record.transfer.id, lifetime);
         } else {
             self.store.edit(id.key()).append_with(&StoredRecord::new(self.at, record.transfer, record.fact, 0), terms);
         }

@@ -22,7 +22,8 @@ use crate::{
     time::{Clock, MAX_SKEW, lead},
 };
 
-/// In a cluster of up to so many nodes, which may all have been frozen on one host, a look at the store's clock follows each opening.
+/// In a cluster of up to so many nodes, which may all have been frozen on one host, each opening waits for the store's clock too.
+/// Otherwise a power cut just after it would pass that freeze off as part of the outage.
 /// The looks of a larger one could get the fence throttled, and so end its leases.
 const MAX_NODES_THAT_LOOK: usize = 7;
 
@@ -34,9 +35,9 @@ struct Waiting {
     /// The number of the first check that can confirm it.
     check: u64,
     since: Duration,
-    /// Whether its key contradicts the node's time, so that it waits for the store's clock.
+    /// Whether its key does not bear out the node's time, so that the store's clock must.
     needs_store: bool,
-    /// In format 5 it waits for that clock too if its caller may have been frozen.
+    /// Whether it waits for that clock, if only because its caller may have been frozen too.
     awaits_store: bool,
 }
 
@@ -44,6 +45,8 @@ struct Waiting {
 pub(crate) struct Checked {
     pub request: PendingRequest,
     pub since: Duration,
+    /// Whether it needed the store's clock, and has waited for that in vain.
+    pub lacks_store: bool,
     /// In format 5, whether its hold can do without a timer.
     pub is_date_confirmed: bool,
 }
@@ -54,17 +57,10 @@ pub(crate) fn is_ahead(id: TransferId, clock: &Clock) -> bool {
 }
 
 impl Confirmations {
-    pub fn push(&mut self, id: TransferId, request: PendingRequest, nodes: usize, clock: &mut Clock, env: &mut Env) {
+    pub fn push(&mut self, id: TransferId, request: PendingRequest, nodes: usize, clock: &Clock, env: &mut Env) {
         env.wake_by(env.now);
-        let (is_ahead, is_old) = (is_ahead(id, clock), lead(clock.time(env.now), id.date()) > MAX_SKEW);
-        let looks = is_old || nodes <= MAX_NODES_THAT_LOOK;
-        let (needs_store, awaits_store) = match env.format >= Format::V6 {
-            true => (is_ahead, is_ahead),
-            false => (is_ahead || is_old, is_ahead || looks),
-        };
-        if looks && !awaits_store {
-            clock.follow_up_with_store(env.now);
-        }
+        let needs_store = is_ahead(id, clock) || lead(clock.time(env.now), id.date()) > MAX_SKEW;
+        let awaits_store = needs_store || nodes <= MAX_NODES_THAT_LOOK;
         self.0.push_back(Waiting { request, check: clock.next_check(), since: env.now, needs_store, awaits_store });
     }
 
@@ -84,7 +80,8 @@ impl Confirmations {
         }
         // Only a timer shows that a hold is younger than a jump of the clocks, if its key is older.
         let is_date_confirmed = is_confirmed && jumps_since(transfer.id, clock).is_none();
-        self.0.pop_front().map(|Waiting { request, since, .. }| Checked { request, since, is_date_confirmed })
+        let Waiting { request, since, .. } = self.0.pop_front()?;
+        Some(Checked { request, since, lacks_store: !has_witness, is_date_confirmed })
     }
 
     pub fn len(&self) -> usize {

@@ -7,7 +7,7 @@
 //! | since the anchor | the timeline has gained |
 //! | --- | --- |
 //! | Some timekeepers have run on. | The median of what those have seen, but no more than most of the others allow. |
-//! | All have been stopped or paused. | What they have seen, and as much of their outage as the store's clock bears out. |
+//! | All have been stopped or paused. | What they have seen, and as much of their outage, or of a pause that another node has watched, as the store's clock bears out. |
 //! | None is left, as after a restore. | What the store's clock and the date have both gained. |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -132,8 +132,9 @@ impl<'a> Evidence<'a> {
                 if claimed <= store.high - anchor.store_origin { claimed } else { store.low - anchor.store_origin }
             });
             let count = proven.map_or(seen, |it| it.max(seen));
-            let awaits_store = pairs.iter().any(|it| it.outage() > 0) && self.poll.store.is_none();
-            let needs_more = awaits_store || self.has_rebooted(anchor) && !self.hears_most();
+            let may_gain = pairs.iter().any(|it| it.outage() > 0) || self.witnessed_pause(anchor, &pairs).is_some();
+            let awaits_store = may_gain && self.poll.store.is_none();
+            let needs_more = awaits_store || self.needs_others(anchor);
             Measure { count: Interval { low: count, high: count }, is_settled: pairs.len() >= majority && !needs_more }
         };
         Measure { count: Interval { low: count.low.max(anchor.count), high: count.high.max(anchor.count) }, is_settled }
@@ -149,12 +150,29 @@ impl<'a> Evidence<'a> {
             let vetoes = pairs.iter().filter(|it| it.jumped() > 0).map(|&it| claim(it));
             vetoes.fold(claimed - self.jumps_of_others(anchor, pairs), Millis::min)
         });
-        by_uptimes.max(by_walls)
+        by_uptimes.max(by_walls).max(self.witnessed_pause(anchor, pairs))
+    }
+
+    /// The count, if the timekeepers were truly paused. Another node must have run all that time without a jump, and its wall
+    /// clock must show what theirs have gained.
+    fn witnessed_pause(self, anchor: &Anchor, pairs: &[Pair]) -> Option<Millis> {
+        let claimed = reached_by(pairs.len() / 2 + 1, pairs, |it| it.seen().low + it.unseen())?;
+        let bears_it_out = |it: &&Answer| {
+            let count = it.wall.0 as Millis - anchor.store_origin;
+            it.reading.unbroken + it.age.high >= claimed - anchor.count
+                && is_near(Interval { low: count + it.age.low, high: count + it.age.high }, Interval::exactly(claimed))
+        };
+        self.others(pairs).find(bears_it_out).filter(|_| anchor.has_read_store).map(|_| claimed)
+    }
+
+    /// The answers of the nodes that are no timekeepers.
+    fn others(self, pairs: &[Pair]) -> impl Iterator<Item = &'a Answer> {
+        self.poll.answers.values().filter(|it| !pairs.iter().any(|pair| std::ptr::eq(pair.now, *it)))
     }
 
     /// The most that any node which is no timekeeper has seen its clocks jump, as far as that was since the anchor.
     fn jumps_of_others(self, anchor: &Anchor, pairs: &[Pair]) -> Millis {
-        let others = self.poll.answers.values().filter(|it| !pairs.iter().any(|pair| std::ptr::eq(pair.now, *it)));
+        let others = self.others(pairs);
         let since = anchor.store_origin + anchor.count - millis(MAX_UNWITNESSED);
         others.filter(|it| it.reading.jumped_to >= since).map(|it| it.reading.jumped_lately).max().unwrap_or(0)
     }
@@ -163,13 +181,16 @@ impl<'a> Evidence<'a> {
         self.poll.is_wide || 2 * self.poll.answers.len() > self.members.len()
     }
 
-    fn has_rebooted(self, anchor: &'a Anchor) -> bool {
-        self.pairs(anchor).iter().any(|it| it.outage() > it.stopped())
+    /// Whether more nodes must be asked, since the timekeepers have rebooted, or were paused while others may have run.
+    fn needs_others(self, anchor: &'a Anchor) -> bool {
+        let may_miss_one = self.members.len() > MAX_TIMEKEEPERS && !self.poll.is_wide;
+        let is_open = |it: &Pair| it.outage() > it.stopped() && !self.hears_most() || it.jumped() > 0 && may_miss_one;
+        self.pairs(anchor).iter().any(is_open)
     }
 
-    /// Whether a reboot is unproven, and a poll of more nodes might prove it.
+    /// Whether a poll of more nodes might prove an outage or a pause.
     pub fn is_too_narrow(self, timeline: &'a Timeline) -> bool {
-        timeline.earlier.as_ref().is_some_and(|it| self.has_rebooted(it) && self.has_majority(it)) && !self.hears_most()
+        timeline.earlier.as_ref().is_some_and(|it| self.needs_others(it) && self.has_majority(it))
     }
 
     fn measure_by_dates(self, anchor: &Anchor) -> Measure {

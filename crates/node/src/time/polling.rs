@@ -88,6 +88,9 @@ impl Clock {
         let mut poll = self.polls.gather(since, self.stopwatch.reading(), env);
         for (node, answer) in &mut poll.answers {
             let is_own = *node == env.config.addr;
+            if is_own {
+                answer.wall = Timestamp(self.wall().0.saturating_add_signed(poll.at - self.seen()));
+            }
             answer.machine = if is_own { Some(env.config.domain.machine().into()) } else { members.machine_of(node) };
             answer.is_regular = is_own || self.witnesses.as_ref().is_some_and(|it| it.nodes.contains(node));
         }

@@ -23,6 +23,10 @@ pub(super) struct Stopwatch {
     last: Now,
     /// See [`LoggedReading::lately_began`].
     lately_began: Millis,
+    /// What it had seen at the last jump of this run, or else at its start.
+    unbroken_since: Millis,
+    /// The wall clock at the last record of the last run. One that is behind this is known to be wrong.
+    logged_wall: Timestamp,
     /// Whether the next run would measure its outage wrongly from the last record.
     pub is_unlogged: bool,
 }
@@ -49,7 +53,8 @@ impl Stopwatch {
         }
         let count = Running { origin: COUNT_AT_START.minus(now.elapsed), own: origin_of(now) };
         let lately_began = logged.map_or(0, |it| it.lately_began);
-        Stopwatch { reading, count, last: now, lately_began, is_unlogged: true }
+        let (unbroken_since, logged_wall) = (reading.seen, logged.map(|it| it.wall).unwrap_or_default());
+        Stopwatch { reading, count, last: now, lately_began, unbroken_since, logged_wall, is_unlogged: true }
     }
 
     /// Reads the node's clocks, and says whether they have parted or left a gap.
@@ -64,7 +69,10 @@ impl Stopwatch {
         let mut gained = gap;
         if has_moved(before) {
             self.count.skip_step(before, own);
-            (gained, self.is_unlogged) = (gap + lead(own, before), true);
+            // A machine with no clock battery boots far behind. That it is set right says nothing about other clocks.
+            let is_mended = span.max(uptime) <= MAX_GAP && (last.wall.0 + 1..=now.wall.0).contains(&self.logged_wall.0);
+            (gained, self.is_unlogged) = (if is_mended { gap } else { gap + lead(own, before) }, true);
+            self.unbroken_since = self.reading().seen;
         }
         if span.max(uptime) > MAX_GAP {
             self.count.origin = self.count.origin.minus(gap);
@@ -89,7 +97,7 @@ impl Stopwatch {
             (self.lately_began, reading.jumped_lately) = (seen, 0);
         }
         (reading.jumped, reading.jumped_lately) = (reading.jumped + gained, reading.jumped_lately + gained);
-        reading.jumped_to = self.last.wall.0 as Millis;
+        (reading.jumped_to, self.unbroken_since) = (self.last.wall.0 as Millis, seen);
     }
 
     /// The time that this run has seen pass, plus a constant.
@@ -99,7 +107,7 @@ impl Stopwatch {
 
     pub fn reading(&self) -> Reading {
         let seen = self.reading.seen + millis(self.counted()) - COUNT_AT_START.0 as Millis;
-        Reading { seen, ..self.reading }
+        Reading { seen, unbroken: seen - self.unbroken_since, ..self.reading }
     }
 
     pub fn to_log(&self) -> LoggedReading {

@@ -64,6 +64,9 @@ pub struct LookUps {
     refunded: BTreeSet<Query>,
 }
 
+/// As the server's first.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(20);
+
 impl World {
     pub(super) fn count_late_key(&mut self, transfer: Transfer, replayed: bool) {
         let (LookUps { asked, late, .. }, query) =
@@ -121,7 +124,10 @@ impl World {
         if self.has_slow_store {
             carried += slow_store::latency(&request.task, self.rng_for(&request.task));
         }
-        let due = carried + self.shape.network_latency + up_to(self.rng_for(&request.task), slowest);
+        let mut due = carried + self.shape.network_latency + up_to(self.rng_for(&request.task), slowest);
+        if matches!(request.task, ArchiveTask::LookAtFence { .. }) && due > self.now + LOOK_TIMEOUT {
+            (due, request.times_out) = (self.now + LOOK_TIMEOUT, true);
+        }
         self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, request);
     }
 

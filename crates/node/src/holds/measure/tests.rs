@@ -70,6 +70,7 @@ impl Machine {
         if reading.jumped > jumped {
             (reading.jumped_lately, reading.jumped_to) = (reading.jumped, self.wall);
         }
+        reading.unbroken = if has_run_on && wall == uptime { reading.unbroken + uptime } else { 0 };
         reading.stretch += u32::from(!has_run_on);
         self.last = (self.wall, self.uptime);
     }
@@ -160,7 +161,16 @@ impl History {
         let reached = Vec::from_iter(self.machines.iter().filter(is_in_reach));
         let answer = |it: &&Machine| {
             let age = Interval { low: 0, high: self.rng.random_range(0..4) };
-            (it.addr.clone(), Answer { reading: it.reading, age, is_regular: true, ..Answer::default() })
+            (
+                it.addr.clone(),
+                Answer {
+                    reading: it.reading,
+                    age,
+                    wall: ledger::Timestamp(it.wall as u64),
+                    is_regular: true,
+                    ..Answer::default()
+                },
+            )
         };
         Some(Poll {
             answers: reached.iter().map(answer).collect(),

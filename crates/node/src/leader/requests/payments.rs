@@ -42,7 +42,7 @@ impl Leader {
         match self.wait_of(transfer, terms, cx.env.is_in_turn, group, cx) {
             Some(Wait::Turn) => cx.returned.push(request),
             Some(Wait::ClockCheck) => {
-                self.confirmations.push(transfer.id, request, cx.hints.nodes().len(), &mut cx.clock, &mut cx.env)
+                self.confirmations.push(transfer.id, request, cx.hints.nodes().len(), &cx.clock, &mut cx.env)
             }
             None => self.propose_payment(request, Opening::Timed, group, cx),
         }
@@ -57,7 +57,8 @@ impl Leader {
         let checked = Vec::from_iter(std::iter::from_fn(|| self.confirmations.pop(nodes, &mut cx.clock, &mut cx.env)));
         let Some(last) = checked.last() else { return };
         let members = Members { nodes: cx.hints.nodes(), records: cx.hints.node_records() };
-        let poll = cx.clock.poll_since(last.since, &members, &cx.env);
+        let mut poll = cx.clock.poll_since(last.since, &members, &cx.env);
+        poll.store.take_if(|_| checked.iter().any(|it| it.lacks_store));
         let mut starts = Starts::new(&poll);
         for it in checked {
             let opening = match it.is_date_confirmed {

@@ -76,7 +76,8 @@ fn no_fault_of_the_clocks_passes_for_time_and_each_is_noted() {
         for _ in 0..40 {
             (0..rng.random_range(1..20)).for_each(|_| machine.turn());
             let (fault, span) = (*faults.choose(rng).unwrap(), *SPANS.choose(rng).unwrap());
-            let before = machine.stopwatch.reading();
+            let (before, wall, logged_wall) =
+                (machine.stopwatch.reading(), machine.now.wall, machine.stopwatch.logged_wall);
             machine.suffer(fault, span, rng.random());
             let after = machine.stopwatch.reading();
             let story = format!("seed {seed}: {fault:?} of {span:?} took {before:?} to {after:?}");
@@ -84,7 +85,9 @@ fn no_fault_of_the_clocks_passes_for_time_and_each_is_noted() {
             assert_eq!(after.stopped + after.off, millis(machine.down), "{story}");
             assert_eq!(after.off > before.off, fault == Reboot, "{story}");
             assert_eq!(after.stretch == before.stretch, matches!(fault, StepAhead | StepBack), "{story}");
-            let has_jumped = matches!(fault, Pause | Suspension | Leap | StepAhead);
+            assert_eq!(after.unbroken, 0, "{story}");
+            let is_mended = fault == StepAhead && wall < logged_wall && machine.now.wall >= logged_wall;
+            let has_jumped = matches!(fault, Pause | Suspension | Leap | StepAhead) && !is_mended;
             assert_eq!(after.jumped - before.jumped, if has_jumped { millis(span) } else { 0 }, "{story}");
             assert_eq!(after.jumped_lately, after.jumped, "{story}");
             assert!(!has_jumped || after.jumped_to == machine.now.wall.0 as Millis, "{story}");

@@ -248,15 +248,24 @@ fn a_key_that_is_ahead_of_frozen_clocks_is_neither_dated_nor_refused_by_them() {
     }
 }
 
-/// To those three, that is just like a run in which no time has passed.
+#[test]
+#[should_panic(expected = "clocks that had stood still")]
+fn known_bug_178_nor_does_it_date_anything_before_that_check() {
+    assert_no_old_key_is_paid(&mut thaw_unawares(cluster(0, 7)));
+}
+
+/// With the store away, that is just like a run in which no time has passed.
 #[test]
 fn before_that_check_it_dates_early_by_no_more_than_its_freeze_and_shortens_no_hold() {
     let mut world = thaw_unawares(upgraded_cluster(0, 7));
-    let frozen_at = world.date().minus(60 * SECOND);
+    let (frozen_at, cut) = (world.date().minus(60 * SECOND), cut_off_the_store(&mut world));
     let call = send(&mut world, frozen_at, None);
     await_answers(&mut world);
     assert!(is_paid(&world, call) && world.date_of_last_entry(leader(&world)) >= frozen_at);
-    let set_right = |world: &mut World| set_clocks_of_nodes(world, &holders(world), 60_000);
+    let set_right = |world: &mut World| {
+        set_clocks_of_nodes(world, &holders(world), 60_000);
+        world.heal(cut).unwrap();
+    };
     assert_lasted(time_a_hold(&mut world, 60 * SECOND, set_right), 60..=65);
 }
 
