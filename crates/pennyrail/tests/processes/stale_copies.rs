@@ -295,6 +295,29 @@ fn a_second_restore_does_not_make_a_copy_pass_for_the_old_fence() {
     bench.pay(1);
 }
 
+/// The revocation is hidden from the restore, like one that an old node takes after it.
+#[test]
+#[should_panic(expected = "has been shown the status")]
+fn known_bug_1040_a_replacement_that_still_waits_shows_no_status_to_a_token_that_was_revoked_late() {
+    let (new, mut bench) = (tempdir().unwrap(), Bench::start(1));
+    let (stolen, token) = bench.token(grant(&["admin"], None));
+    let (name, id, old) = (back_up(&bench), cluster_of(&archive(&bench)), archive(&bench));
+    said(bench.run(["token", "revoke", &format!("{token:016x}")]));
+    bench.cluster.nodes[0].kill();
+    fs::rename(old.join("revoked"), old.join("late")).unwrap();
+    let (output, command) = replace_from(&old, &bench, &name, &id, &new, &[]);
+    said(output);
+    fs::rename(old.join("late"), old.join("revoked")).unwrap();
+    fs::rename(&old, bench.dir.path().join("away")).unwrap();
+    switch(&mut bench, command);
+    await_finding(&bench, "the leases of the replaced cluster");
+    let is_shown = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        bench.http(0, &stolen, "GET /v1/status", "").0 == 200
+    };
+    assert!(!(0..20).any(is_shown), "a revoked token has been shown the status");
+}
+
 /// The revocation appears in `folder` after a restore from a copy, as it does if an old node takes it during the wait.
 /// `start` is given the new node's command, and the backup's name.
 fn assert_a_late_revocation_holds(folder: &str, start: impl FnOnce(&mut Bench, Vec<String>, &str)) {
