@@ -54,7 +54,9 @@ def judge_page(line: dict, known: dict, verdicts: Verdicts) -> None:
     verdicts.expect("N26", CURSOR.fullmatch(reply["cursor"]) and len(reply["events"]) <= line["limit"], "a page or its cursor is too long", line)
     for event in reply["events"]:
         first = known.setdefault(event["id"], event)
-        verdicts.expect("N24", first == event and len(event["id"]) <= MAX_ID, "one id names two events", first, event)
+        # During an upgrade, only the newer nodes show an event's key.
+        key = {"key": first.get("key", event.get("key"))}
+        verdicts.expect("N24", key | first == key | event and len(event["id"]) <= MAX_ID, "one id names two events", first, event)
 
 
 def judge_order(chain: dict, pages: list[dict], upgraded: float, verdicts: Verdicts) -> dict[str, list[dict]]:

@@ -8,7 +8,10 @@
 
 mod format5;
 
-use crate::{Applied, Cursors, Key, Manner, Refusal, Shard, Stream, Terms, Timestamp, Told, Transfer, books::Books};
+use crate::{
+    AccountId, Applied, Cursors, Key, Manner, Refusal, Shard, Stream, Terms, Timestamp, Told, Transfer, TransferId,
+    books::Books, undecided::may_lack,
+};
 
 /// The cursor of this stream is odd at the keys that are paused, and half of it is then the date at which that began. Since format 5.
 const PAUSES: Stream = Stream(Key(u64::MAX - 16));
@@ -26,6 +29,14 @@ impl Shard {
         let payer = transfer.from.key();
         let is_new_closing = || terms.rules().closes && transfer.id.date().0 > self.cursors.get(PAUSES, payer) / 2;
         is_paused(&self.cursors, payer) && manner.told.is_none() && !is_new_closing()
+    }
+
+    /// Whether the retry of a rebuilt capture must wait, unless the archive has its hold's opening. Only that retry ends the hold, so
+    /// one that was reinstated later would stay open, and could be captured again.
+    pub fn pause_defers_capture(&self, payer: AccountId, hold: TransferId) -> bool {
+        is_paused(&self.cursors, payer.key())
+            && !may_lack(&self.cursors, payer.key(), hold)
+            && self.open_holds(payer).iter().all(|it| it.id != hold)
     }
 
     /// Whether any key that it serves is paused.

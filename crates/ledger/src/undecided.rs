@@ -13,7 +13,7 @@ const END_OF_LOAD_DATES: Timestamp = Timestamp(1 << 40);
 
 /// Whether this key's history may have lost a record under this id.
 #[inline(always)]
-fn may_lack(cursors: &Cursors, key: Key, id: TransferId) -> bool {
+pub(crate) fn may_lack(cursors: &Cursors, key: Key, id: TransferId) -> bool {
     id.date().0 < cursors.get(UNDECIDED, key)
 }
 

@@ -54,3 +54,5 @@ No second reader has checked these. No existing seed's workload has changed.
 | Each salvage seed | It also judges a second cluster, in `seeded/salvage/reinstating.rs`. A refusal as out of turn is senseless only in a world that has listed no key. | Stricter. The first cluster is judged as before. |
 
 `the_lost_requests_that_are_listed_*` is new, and asks that 48 seeds reinstate over 100 requests. The old family reinstated 9, so it failed. A family with an outage of the archive reinstated 74, and failed too. That family then spared no replica, and reinstated 235.
+
+The outside check's rule that one id names one event now lets either copy lack `key`, which nodes of format 5 do not show. Two keys must still agree.

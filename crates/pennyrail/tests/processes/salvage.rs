@@ -556,6 +556,33 @@ fn a_cap_counts_a_rebuilt_payment_that_is_sent_again_after_its_shard_has_forgott
     assert_eq!([first.clone(), first, fare(), fare()].map(pay), [Some(true), Some(true), Some(false), None]);
 }
 
+#[test]
+#[ignore = "long"]
+fn the_retry_of_a_rebuilt_capture_waits_for_its_hold_and_then_ends_it() {
+    let mut bench = six_nodes_with_riders(false);
+    back_up(&bench);
+    let (lost, [from, to]) = two_shards_apart(&mut bench);
+    let [opening, capture] = [(); 2].map(|()| Transfer { from, to, ..top_up() });
+    let hold = format!("hold {from} 1 --expires-in 1h --key {}", opening.id);
+    let pay = format!("pay {from} {to} 1 --hold {} --key {}", opening.id, capture.id);
+    let run = |bench: &Bench, line: &str| bench.run(line.split(' '));
+    [&hold, &pay].into_iter().for_each(|line| drop(said(run(&bench, line))));
+    bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.kill());
+
+    let report = report(&bench, salvage(&bench, &lost.join(",")));
+    let mut new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
+    let account = |new: &Bench| new.runtime.block_on(new.client.account(from)).unwrap().unwrap();
+    let before = account(&new).balance;
+    assert_fails(&run(&new, &format!("{pay} --timeout=1s")), "paused");
+    admit(&new, opening);
+    [&hold, &pay].into_iter().for_each(|line| drop(said(run(&new, line))));
+    assert_eq!((account(&new).balance, account(&new).held), (before, 0));
+
+    forget_at_once(&mut new);
+    eventually(|| new.cluster.statuses().first()?.replicas.iter().all(|it| it.records == 0).then_some(()));
+    assert!(said(run(&new, &pay)).contains("already paid"));
+}
+
 /// The nodes of one shard, a rider there, and a rider in a shard that has none of those nodes.
 fn two_shards_apart(bench: &mut Bench) -> (Vec<String>, [AccountId; 2]) {
     let routes = eventually(|| {

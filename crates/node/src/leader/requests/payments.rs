@@ -3,7 +3,8 @@
 //! **Invariant:** one rule admits every payment, whether it comes alone, in a bundle, or after a check of the clocks.
 
 use ledger::{
-    Absence, AccountId, Command, Instruction, Manner, Original, Payee, Record, Shard, Terms, Transfer, max_records_of,
+    Absence, AccountId, Command, Instruction, Manner, Original, Payee, Query, Record, Shard, Terms, Transfer,
+    max_records_of,
 };
 use wire::{Answer, Format, Unavailable};
 
@@ -99,6 +100,12 @@ impl Leader {
     }
 
     fn propose_payment(&mut self, request: PendingRequest, opening: Opening, group: &Group, cx: &mut Context) {
+        if let Some(query @ Query::Outcome { payer, id }) = request.unchecked_hold()
+            && group.shard.pause_defers_capture(payer, id)
+            && let rebuilt @ Some(_) = rebuilt_debit(&request, &group.shard)
+        {
+            return cx.search(query, PendingRequest { rebuilt, ..request }, &group.shard);
+        }
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");
         let command = self.admit(transfer, terms, request.absence, group, cx).and_then(|manner| {
             let refunded_amount = match request.findings().original {
@@ -203,14 +210,19 @@ fn command_for(
         return Err(Answer::Retry(Unavailable::Unreachable));
     }
     let instruction = Instruction { transfer, terms: terms.clone() };
-    if terms.has_hidden_effects() {
-        let remembered = shard.remembered_outcome(transfer.from, transfer.id).filter(Record::is_rebuilt);
-        if let Some(debit) = remembered.map(Box::new).or_else(|| request.rebuilt.clone()) {
-            return Ok(Command::CompleteRebuilt { instruction: instruction.into(), debit });
-        }
+    if terms.has_hidden_effects()
+        && let Some(debit) = rebuilt_debit(request, shard)
+    {
+        return Ok(Command::CompleteRebuilt { instruction: instruction.into(), debit });
     }
     let (payee, findings) = (request.checked.unwrap_or(Payee::Unchecked), request.findings.as_deref().cloned());
     Ok(Command::pay_with(instruction, payee, request.absence, findings.unwrap_or_default(), manner))
+}
+
+/// The debit that a salvage has rebuilt under a payment's key.
+fn rebuilt_debit(request: &PendingRequest, shard: &Shard) -> Option<Box<Record>> {
+    let (Transfer { from, id, .. }, _) = request.op.payment()?;
+    shard.remembered_outcome(from, id).filter(Record::is_rebuilt).map(Box::new).or_else(|| request.rebuilt.clone())
 }
 
 /// Whether the transfer opens a hold, or is the payer's first under a cap's name.

@@ -367,6 +367,37 @@ fn a_consumer_is_told_of_a_given_up_file_once_in_each_cluster_and_then_gets_ever
     }
 }
 
+/// Some files hold a fork, which is the only way to the older files below it.
+#[test]
+#[should_panic(expected = "events of intact files are missing")]
+fn known_bug_1156_a_given_up_file_hides_no_other() {
+    let mut ledger = Ledger::new(4, true);
+    for _ in 0..20 {
+        ledger.pay_some(30);
+        ledger.archive(true);
+    }
+    let truth = ledger.truth();
+    for place in 0..ledger.files.len() {
+        ledger.given_up = [place].into();
+        let (mut cursor, mut given) = (FeedCursor::beginning(Prefix::ROOT), BTreeSet::new());
+        loop {
+            match ledger.page(&cursor, 1000) {
+                Err(FeedError::Gap(beyond)) => cursor = *beyond,
+                page => {
+                    let page = page.unwrap();
+                    given.extend(page.events.iter().map(Record::event_id));
+                    cursor = page.cursor;
+                    if page.caught_up {
+                        break;
+                    }
+                }
+            }
+        }
+        given.extend(ledger.files[place].rows().map(|row| row.record.event_id()));
+        assert!(truth.iter().all(|it| given.contains(&it.event_id())), "events of intact files are missing: {place}");
+    }
+}
+
 #[test]
 fn no_event_of_a_half_read_window_from_before_the_backup_is_beyond_the_cut() {
     let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::beginning(Prefix::ROOT));
