@@ -10,7 +10,7 @@ use std::{
 };
 
 use client::{Ask, PayError, Reply};
-use ledger::{Fact, HoldEnd, Instruction, Outcome, Query, SalvageReport, Told, Transfer};
+use ledger::{AccountId, Fact, HoldEnd, Instruction, Outcome, Query, SalvageReport, Told, Transfer, TransferId};
 use rand::{rngs::SmallRng, seq::SliceRandom};
 
 use super::verdict::{MAX_OPEN_CALLS, ask_all, check_statements, instruction, may_be_lost, resume, without_waiting};
@@ -46,8 +46,13 @@ pub fn judge(
     for opening in old.calls().iter().filter(is_opening) {
         ask_all(&mut new, [opening.ask.clone()])?;
     }
-    let (mut left, mut done, mut reinstated) = (list(old, report), Vec::new(), 0);
+    let is_rebuilt = |lost: &Lost| report.rebuilt.iter().any(|it| key(it.transfer) == key(lost.transfer));
+    // The retry of a rebuilt capture gets no answer until its hold is back, or the pause is over.
+    let (mut captures, mut left): (Vec<_>, Vec<_>) =
+        list(old, report).into_iter().partition(|it| it.captured().is_some() && is_rebuilt(it));
+    let (mut done, mut reinstated) = (Vec::<Lost>::new(), 0);
     loop {
+        left.extend(captures.extract_if(.., |it| done.iter().any(|hold| it.captured() == Some(key(hold.transfer)))));
         left.shuffle(rng);
         let (calls, before) = (send_listed(&mut new, &left)?, done.len());
         for (lost, call) in std::mem::take(&mut left).into_iter().zip(calls) {
@@ -65,12 +70,19 @@ pub fn judge(
         }
     }
     resume(&mut new)?;
+    done.extend(captures);
 
     let retries = ask_all(&mut new, done.iter().map(|it| without_waiting(&it.first.ask)))?;
     done.iter().zip(&new.calls()[retries]).try_for_each(|(lost, retry)| match retry.paid() {
         Some(paid) if paid.replayed => lost.check(retry),
         _ => Err(lost.became(retry)),
     })?;
+    let releases = done.iter().filter_map(Lost::captured).map(|(account, hold)| Ask::ReleaseHold(account, hold));
+    let releases = ask_all(&mut new, releases)?;
+    if let Some(open) = new.calls()[releases].iter().find(|it| matches!(it.reply, Some((_, Reply::Released(Ok(true))))))
+    {
+        return Err(Failure::Misrecorded(format!("a hold was open after its capture: {open:?}")));
+    }
     let look_up = |it: &Lost| Ask::Search(Query::Outcome { payer: it.transfer.from, id: it.transfer.id });
     let look_ups = ask_all(&mut new, left.iter().map(look_up))?;
     for (lost, look_up) in left.iter().zip(&new.calls()[look_ups]) {
@@ -99,7 +111,7 @@ fn list<'a>(old: &'a World, report: &SalvageReport) -> Vec<Lost<'a>> {
     }));
     let lines = old.calls().iter().filter(|it| !it.is_early && may_be_lost(old, it, report)).filter_map(|first| {
         let Instruction { transfer, .. } = instruction(&first.ask)?;
-        let key = (transfer.from, transfer.id);
+        let key = key(transfer);
         let told = match first.paid()?.outcome {
             Outcome::Rejected(_) => return None,
             Outcome::Held { expires } => {
@@ -140,7 +152,15 @@ fn send_listed(world: &mut World, requests: &[Lost]) -> Result<Vec<usize>, Failu
     Ok(calls)
 }
 
+fn key(transfer: Transfer) -> (AccountId, TransferId) {
+    (transfer.from, transfer.id)
+}
+
 impl Lost<'_> {
+    fn captured(&self) -> Option<(AccountId, TransferId)> {
+        Some((self.transfer.from, self.first.ask.payment()?.1.captures_hold()?))
+    }
+
     fn check(&self, retry: &Call) -> Result<(), Failure> {
         let kind = |call: &Call| call.paid().map(|it| std::mem::discriminant(&it.outcome));
         let is_same = kind(retry) == kind(self.first) && amount_paid(retry) == amount_paid(self.first);
@@ -172,7 +192,6 @@ fn is_out_of_turn(call: &Call) -> bool {
 fn check_one_debit_a_key(world: &World) -> Result<(), Failure> {
     let mut sequences = BTreeMap::new();
     let mut debits = world.archived_records().into_iter().filter(|it| matches!(it.fact, Fact::Debited(..)));
-    let repeat = debits
-        .find(|it| *sequences.entry((it.transfer.from, it.transfer.id)).or_insert(it.sequence()) != it.sequence());
+    let repeat = debits.find(|it| *sequences.entry(key(it.transfer)).or_insert(it.sequence()) != it.sequence());
     repeat.map_or(Ok(()), |it| Err(Failure::Misrecorded(format!("a reinstated key has paid twice: {it:?}"))))
 }
