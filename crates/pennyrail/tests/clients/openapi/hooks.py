@@ -46,6 +46,7 @@ def breaks_a_rule(case):
         or len(accounts) > 100
         or ("admin" in body.get("scopes", []) and bool(accounts or body.get("max_amount")))
         or ("feed" in body.get("scopes", []) and bool(accounts))
+        or (bool(body.get("payees") or body.get("max_amount")) and not {"pay", "reserve"} & set(body.get("scopes", [])))
         or ("from" in body and any(number(body["from"]) == number(leg["to"]) for leg in [body, *fees]))
         or sum(leg.get("amount", 0) for leg in [body, *fees]) >> 53
         or (case.operation.label in ("PUT /v1/accounts/{id}", CLOSING) and named(case) >> 64 == RESERVES)
