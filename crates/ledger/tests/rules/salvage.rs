@@ -463,6 +463,13 @@ fn after_the_clocks_have_stepped_back_a_window_has_no_start_and_every_file_is_re
 }
 
 #[test]
+fn a_hold_that_only_history_has_is_counted_afresh_since_the_clocks_may_have_jumped() {
+    let salvaged = salvaged(vec![], vec![], vec![vec![(1, hold_and_release().0)]]);
+    let timers = salvaged.ledger.shards()[0].timed_holds(None).map(|it| (it.lifetime, it.age.as_millis()));
+    assert_eq!(Vec::from_iter(timers), [(60.try_into().ok(), 0)]);
+}
+
+#[test]
 fn files_of_one_millisecond_are_replayed_in_their_order_though_no_record_shows_it() {
     let (hold, release) = hold_and_release();
     let commands = [hold, release, spend(0), set_frozen(true), thaw_after_freeze(), spend(1)];
