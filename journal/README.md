@@ -138,6 +138,7 @@ Older entries also use these words:
 - [logged-time.md](decisions/logged-time.md): holds that end by time in the log.
 - [orders-in-the-log.md](decisions/orders-in-the-log.md): orders and tokens on the same quorum as a payment.
 - [always-wait.md](decisions/always-wait.md): why no declaration shortens a replacement's wait.
+- [first-run.md](decisions/first-run.md): a demo that shares its compiled code with the tests.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
 [changes-up-to-7e23de0a.md](changes-up-to-7e23de0a.md) and [changes-before-0.1.0.md](changes-before-0.1.0.md) list the changes of earlier versions.
@@ -189,6 +190,7 @@ That includes zeroing the log's segments before each use.
 - [what-no-design-can-cover.md](verification/what-no-design-can-cover.md): an attempt to refute each case of the fault model.
 - [test-changes-format-6/](verification/test-changes-format-6): the tests that changed with format 6, and [a second reading](verification/test-changes-format-6/second-reading.md) of them.
 - [format-6-disasters-and-access.md](verification/format-6-disasters-and-access.md): salvages, restores and tokens, checked from outside.
+- [format-6-rebuilds-and-clocks.md](verification/format-6-rebuilds-and-clocks.md): rebuilds, logged time, orders and the upgrade, checked from outside.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.
 - [test-changes.md](verification/test-changes.md): each test that was changed after it failed, and whether it is as strict.
