@@ -112,7 +112,11 @@ impl Joining {
 #[cfg(test)]
 mod tests {
     use ledger::{Epoch, GroupId, Key};
-    use wire::{Birth, Create, Intent, Member, NodeRecord, Packet, ReplicaId, Roster};
+    use placement::params::HOME_TIMEOUT;
+    use wire::{
+        Answer, Birth, Condition, Create, Intent, Member, NodeRecord, Op, Packet, PeerOp, ReplicaId, Request, Response,
+        Roster,
+    };
 
     use super::*;
     use crate::{ArchiveResult, Config, Event, Node, Now, Recovery, env::wal::encode, testing};
@@ -150,6 +154,33 @@ mod tests {
         let (foreign, down) = (|| ArchiveResult::Foreign(String::new()), ArchiveResult::Checked(Err(String::new())));
         assert!(!takes_a_replica([]) && !takes_a_replica([foreign()]) && !takes_a_replica([foreign(), down]));
         assert!(takes_a_replica([ArchiveResult::Checked(Ok(()))]));
+    }
+
+    /// What a member that has just started tells a survey after this result of its check, and this much time.
+    fn offers(result: Option<ArchiveResult>, elapsed: Duration) -> Vec<Condition> {
+        let answers = |node: &mut Node, elapsed| {
+            let sent = node.turn(Now { elapsed, ..Now::default() }).flat_map(|effect| match effect {
+                Effect::Send(_, packet) => packet.messages,
+                _ => Vec::new(),
+            });
+            Vec::from_iter(sent.filter_map(|message| match message {
+                PeerMessage::Response(Response { answer: Answer::Capacity(it), .. }) => Some(it.condition),
+                _ => None,
+            }))
+        };
+        let (mut node, survey) = (member(&[], []), Request::new(1, false, Op::Peer(PeerOp::Capacity)));
+        node.handle(Now::default(), Event::Packet("n2".into(), testing::packet(vec![PeerMessage::Request(survey)])));
+        assert_eq!(answers(&mut node, Duration::ZERO), [], "it has answered before it could know");
+        result.into_iter().for_each(|result| node.handle(Now::default(), Event::Archive(result)));
+        answers(&mut node, elapsed)
+    }
+
+    #[test]
+    fn a_survey_of_an_empty_member_waits_briefly_for_the_first_word_from_its_archive() {
+        let own = ArchiveResult::Owner(Some(testing::CLUSTER.cluster));
+        assert_eq!(offers(Some(own), Duration::ZERO), [Condition::Fit]);
+        assert_eq!(offers(Some(ArchiveResult::Foreign(String::new())), Duration::ZERO), [Condition::Leaving]);
+        assert_eq!(offers(None, HOME_TIMEOUT), [Condition::Leaving]);
     }
 
     #[test]

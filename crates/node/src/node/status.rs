@@ -1,11 +1,21 @@
 //! Read-only views of a node, for operators and for the simulator.
 
+use std::time::Duration;
+
 use ledger::{GroupId, Handoff, Shard};
 use placement::node_load::accounts_that_fit;
-use wire::{ClusterId, Condition, Facts, NodeCapacity, NodeStatus, ReplicaId, ReplicaStatus, Roster, Stage};
+use wire::{Answer, ClusterId, Condition, Facts, NodeCapacity, NodeStatus, ReplicaId, ReplicaStatus, Roster, Stage};
 
 use super::gate::State;
-use crate::{Node, context::Context, env::Env, group::Group, handoff::giver, leader::Leader, replica::Replica};
+use crate::{
+    Node,
+    context::Context,
+    env::{Env, output::Caller},
+    group::Group,
+    handoff::giver,
+    leader::Leader,
+    replica::Replica,
+};
 
 impl Node {
     /// A lease is judged by the clocks of the latest turn.
@@ -35,8 +45,21 @@ impl Node {
         }
     }
 
-    /// The answer to another node's survey.
-    pub(super) fn capacity(&mut self) -> NodeCapacity {
+    /// An empty node that has just started cannot say yet whether it takes replicas. To say that it is leaving would keep it
+    /// empty through the very splits for which it was switched on, so its answer waits for the archive's, until `deadline`.
+    pub(super) fn answer_survey(&mut self, caller: Caller, deadline: Duration) {
+        if self.replicas.is_empty() && self.cx.archive.is_untried() && !self.cx.env.is_due(deadline) {
+            return self.surveyors.push((caller, deadline));
+        }
+        let capacity = Box::new(self.capacity());
+        self.cx.env.output.answer(caller, Answer::Capacity(capacity));
+    }
+
+    pub(super) fn answer_held_surveys(&mut self) {
+        std::mem::take(&mut self.surveyors).into_iter().for_each(|(caller, until)| self.answer_survey(caller, until));
+    }
+
+    fn capacity(&mut self) -> NodeCapacity {
         let condition = self.offered_condition();
         // A node that holds nothing writes nothing, and would not notice that its disk hangs.
         if self.replicas.is_empty() && condition != Condition::Leaving && self.cx.env.disk_stall.is_untried() {

@@ -462,9 +462,9 @@ impl Store {
             } else {
                 archive.verify().await?;
             }
-            // A store that takes no writes is still this cluster's, so the node may be given replicas.
-            let own = || self.to_loop.post(Message::Event(Event::Archive(ArchiveResult::Owner(Some(cluster)))));
-            tokio::try_join!(self.check_fitness(cluster), archive.try_log_mark()).map(drop).inspect_err(|_| own())
+            // A store that takes writes slowly, or none, is still this cluster's, so the node may be given replicas.
+            self.to_loop.post(Message::Event(Event::Archive(ArchiveResult::Owner(Some(cluster)))));
+            tokio::try_join!(self.check_fitness(cluster), archive.try_log_mark()).map(drop)
         };
         match check.await {
             Err(archive::Error::Fenced(_)) => ArchiveResult::Fenced,

@@ -1,6 +1,7 @@
 //! Admits and dispatches what nodes ask of each other: payee checks, deliveries, handoffs, cuts and copies of orders.
 
 use ledger::{Handoff, Shard};
+use placement::params::HOME_TIMEOUT;
 use routing::Target;
 use wire::{Answer, Denial, Op, PeerOp, Relay, Unavailable};
 
@@ -21,7 +22,7 @@ impl Node {
             }
             _ if matches!(sender.caller, Caller::Client(..)) => Answer::Invalid("only a node may ask that".into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
-            PeerOp::Capacity => Answer::Capacity(Box::new(self.capacity())),
+            PeerOp::Capacity => return self.answer_survey(sender.caller, self.cx.env.now + HOME_TIMEOUT),
             PeerOp::Keep(order) => return self.enrollers.keep(sender.caller, *order, network!(mut self.cx)),
             PeerOp::KeepForLeader(order) => {
                 return self.format5_orders.keep_for_leader(
