@@ -56,3 +56,5 @@ No second reader has checked these. No existing seed's workload has changed.
 `the_lost_requests_that_are_listed_*` is new, and asks that 48 seeds reinstate over 100 requests. The old family reinstated 9, so it failed. A family with an outage of the archive reinstated 74, and failed too. That family then spared no replica, and reinstated 235.
 
 The outside check's rule that one id names one event now lets either copy lack `key`, which nodes of format 5 do not show. Two keys must still agree.
+
+`the_retry_of_a_rebuilt_capture_*` failed once in 20 runs, since the retry was answered at once. That is right if the hold had been archived, which the test did not rule out. It now looks the hold up first, and begins again if that has survived. Whenever the hold is lost, it asserts what it did.

@@ -559,6 +559,11 @@ fn a_cap_counts_a_rebuilt_payment_that_is_sent_again_after_its_shard_has_forgott
 #[test]
 #[ignore = "long"]
 fn the_retry_of_a_rebuilt_capture_waits_for_its_hold_and_then_ends_it() {
+    assert!((0..5).any(|_| retry_a_capture_before_its_hold()), "no salvage has lost the hold");
+}
+
+/// False if the shard happened to archive the hold before it was lost, which leaves nothing to wait for.
+fn retry_a_capture_before_its_hold() -> bool {
     let mut bench = six_nodes_with_riders(false);
     back_up(&bench);
     let (lost, [from, to]) = two_shards_apart(&mut bench);
@@ -573,6 +578,10 @@ fn the_retry_of_a_rebuilt_capture_waits_for_its_hold_and_then_ends_it() {
     let mut new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
     let account = |new: &Bench| new.runtime.block_on(new.client.account(from)).unwrap().unwrap();
     let before = account(&new).balance;
+    if new.runtime.block_on(new.client.look_up(from, opening.id)).unwrap().is_some() {
+        println!("the hold has survived");
+        return false;
+    }
     assert_fails(&run(&new, &format!("{pay} --timeout=1s")), "paused");
     admit(&new, opening);
     [&hold, &pay].into_iter().for_each(|line| drop(said(run(&new, line))));
@@ -581,6 +590,7 @@ fn the_retry_of_a_rebuilt_capture_waits_for_its_hold_and_then_ends_it() {
     forget_at_once(&mut new);
     eventually(|| new.cluster.statuses().first()?.replicas.iter().all(|it| it.records == 0).then_some(()));
     assert!(said(run(&new, &pay)).contains("already paid"));
+    true
 }
 
 /// The nodes of one shard, a rider there, and a rider in a shard that has none of those nodes.
