@@ -10,6 +10,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use hex::FromHex;
 use object_store::path::Path;
 use tokio::time::timeout;
@@ -18,6 +19,8 @@ use wire::Fingerprint;
 use crate::{Archive, Error, Fence, Location, lineage::Ancestors};
 
 const FOLDER: &str = "revoked";
+/// At once. A restore copies every revocation that was ever made.
+const MAX_WRITES: usize = 16;
 /// Says that the revocations here include those of every ancestor. It is beside the links, where every node may write.
 const INHERITED: &str = "leases/revocations-inherited";
 const TRIAL: &str = "leases/trial-write";
@@ -144,8 +147,9 @@ impl Archive {
         write: impl Fn(Path) -> F,
     ) -> Result<BTreeSet<Fingerprint>, Error> {
         let stored = self.own_revocations().await?;
-        for fingerprint in revoked.iter().filter(|fingerprint| !stored.contains(fingerprint)) {
-            write(format!("{FOLDER}/{}", hex::encode(fingerprint.0)).into()).await?;
+        let new = Vec::from_iter(revoked.iter().filter(|it| !stored.contains(it)).map(|it| hex::encode(it.0)));
+        for names in new.chunks(MAX_WRITES) {
+            try_join_all(names.iter().map(|name| write(format!("{FOLDER}/{name}").into()))).await?;
         }
         if revoked.iter().any(|fingerprint| stored.contains(fingerprint)) {
             self.store.sync(&FOLDER.into()).await?;
