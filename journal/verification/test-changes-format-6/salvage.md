@@ -57,4 +57,4 @@ No second reader has checked these. No existing seed's workload has changed.
 
 The outside check's rule that one id names one event now lets either copy lack `key`, which nodes of format 5 do not show. Two keys must still agree.
 
-`the_retry_of_a_rebuilt_capture_*` failed once in 20 runs, since the retry was answered at once. That is right if the hold had been archived, which the test did not rule out. It now looks the hold up first, and begins again if that has survived. Whenever the hold is lost, it asserts what it did.
+`the_retry_of_a_rebuilt_capture_*` failed once in 20 runs, since the retry was answered at once. That is right if the hold had been archived, which the test did not rule out. It now looks the hold up first, and begins again if that has survived. Whenever the hold is lost, it asserts what it did. It then passed 35 runs, in none of which the hold survived, so that cause is not confirmed.
