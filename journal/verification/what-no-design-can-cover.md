@@ -162,3 +162,51 @@ They break no promise, but are not impossible.
 | A snapshot overwrites a returning replica unchecked, if its shard can answer no look-up. Only changes of balance are looked for. | Set the replica's files aside first, and check every kind of record later. |
 | A range starts empty if an earlier version made the restore. | Write `origin-links` at the upgrade, while the backup is still there. |
 | A reinstated hold gets its whole lifetime again. | List its `expires_at`, which its caller was told. |
+
+## The arguments that were added later
+
+Another model read the fault model at `389f6dc6` by the same two questions, with the remainders that were then proposed for it. Its verdicts are model-labelled, and nothing was run or built.
+
+| argument | verdict |
+| --- | --- |
+| 1. To do without a write or a comparison is a price | stands, as a price |
+| 2. An amount, a release, an event or a revocation of which nothing is left | stands. Bug 1156 hides intact files, and is no part of it. |
+| 4. A clone of the fence | stands. It revives a token only if the restored archive lacks the revocation too. |
+| 5. A hold is short after a freeze and a reboot, with the store away | **refuted** |
+| 5. Dates and leases beside a store that takes over 200 ms | **refuted**, unless the store is too slow for the promises of time |
+| 6. The four cases in which holds are late | stand |
+| 7. A token finds a balance | stands |
+| 7. It reaches eight times its largest amount | **refuted** |
+| `--longest-lease`, and a deleted `leases/replaced` | only an operator's false word |
+| The lost pair is overruled after a rebuild (1101) | only an operator's false word, which the table of declarations should spell out |
+| A replica is erased for want of room, or since no balance changed (17) | **refuted** |
+| A lost key is sent before `pennyrail pause` | **refuted** |
+| A lost key is sent after `resume` | only an operator's false word, that the list was whole |
+| The hold of a rebuilt capture stays open (1159) | **refuted** |
+| A range starts empty, since its backup went before the first prune (420) | **refuted**, unless it went before the upgrade |
+
+### A hold is short with the store away
+
+The twin is a hold that was opened under right clocks while the store was away, and then a long outage. Case 6 lists that very pair, and lets the hold be late. So one answer is never short, at a price that the page already accepts.
+Promise 25 makes no exception for it either, since the store's clock does not jump.
+
+**Design.** If the wait for the look ends in vain, log that with the hold, and count no outage for it until a look has followed. [The decision](../decisions/logged-time.md#not-waiting-for-the-store-lost) turned that down for every hold. Here it touches only those whose look has failed.
+
+### A store that takes over 200 ms
+
+A store that answers in 300 ms tells the histories apart, and no promise forbids that wait. The 200 ms are a chosen price, so up to the promises' limits this is bug 178.
+
+### Eight times the largest amount
+
+`judge_spending` looks at the funds before the number of holds. So beside eight holds a ninth attempt still tells, and the token reaches nine times as far without spending anything. The largest amount is for one key, so a token that goes on paying finds any balance.
+
+**Design.** Count a token's open holds on an account against its largest amount. Only what it learns by paying cannot be prevented.
+
+### The other four
+
+| remainder | design |
+| --- | --- |
+| 17 | Refuse the snapshot until there is room, and look for every kind of record. |
+| A key before the pause | Let a restore begin paused, as a salvage does. |
+| 1159 | Let a capture's credit name its hold, as a refund's names its payment. |
+| 420 | Write `origin-links` at the upgrade. |

@@ -43,3 +43,36 @@ None is looser.
 - Every test's name was compared with the last release's. Three unit tests are missing from these files: two were renamed and extended, and `an_earlier_client_takes_a_pause_for_a_crowd` went with the clients of format 4.
 
 No planted bug was removed. Two of orders were being moved to the checks that both formats share, which leaves format 5's own two checks with none.
+
+## The changes from `f8d9c9a7` to `231f40f8`
+
+Another model, which wrote none of them, read these in the same way. Its verdicts are model-labelled, and nothing was run. Of the wholly new tests of real processes it read only some.
+
+**The seven above are mended.** Of 4, the short hold is fixed and tested among seven nodes or fewer, and has no test among more. Of 5, only the first timeout of 20 s is simulated, and the server's later ones reach 160 s.
+
+**Five more are looser without good reason.**
+
+| | test or judge | what is wrong | mend |
+| --- | --- | --- | --- |
+| 8 | Events' `key`, in the outside check's `feed.py` and `rules.py` | Every field of an entry was judged, and this one is not. It may be missing in any run. If an id's first copy lacks it, two later copies with different keys both pass, though `salvage.md` says otherwise. | In `judge_page`, expect each `key` to be `key_of` its account. Let it be missing only in a run with an upgrade. |
+| 9 | `answers_that_take_most_of_a_second_date_nothing_early` | `874f88de` deleted it, which was not declared. Its successor tests one node's arithmetic, and dates no entry. | Restore it in `hold_clocks/slow_answers.rs`, beside the unit test. |
+| 10 | `audit::it_names_the_shards_that_it_cannot_reach` | It ends with the nodes' secret. So it no longer shows that a token is answered again once the nodes are back. | Put the token back in `up.token` before the last line. |
+| 11 | `observe_victory` | The reason covers only voters that a rebuild has done without. But any two withheld winners of that group pass for the rest of the run, so a new voter that votes twice can go unseen. | Have `Victory` name its replica. Leave only those lost voters out of `winners`, and never the whole group. |
+| 12 | `allow_lateness`, in the drills' `slow_store.rs` | It excuses a wait of any length, where bug 505 states 2.7 s. These runs are new, so no old one is weaker, but a stall of 30 s beside the default store passes them all. | Outside `may_fail_with`, assert a ceiling on `longest_wait_ms`: say 5,000 for the tests of 505. |
+
+**The others stand.**
+
+| change | verdict |
+| --- | --- |
+| Two seeds in `isolation` | Looser for a good reason, which the promises now state. The client with the nodes' secret keeps the old seed. Both now ask that seed for its status first, which only the token's client needs. |
+| `file_rows` of `slow-store` | The workload was changed after three seeds failed. The reason is good: no server has files of two rows, and every other family keeps them. But nothing records that seeds 57, 131 and 263 do finish when given time, which would rule out a stall. |
+| `may_fail_with` | It catches only its own message, after every other promise, event and expectation has been asserted. See 12. |
+| The last section of `salvage.md` | True, but for 8. The old seeds draw as before until the second cluster. The family that failed to reinstate enough was made harsher. The new judge lets up to one listed request in eleven stay refused, and does not show that each needs a loan. |
+| The test of a rebuilt capture | It tries again only if its set-up has missed. A failed assertion still fails it. |
+| The last four rows of `formats.md` | True, but for 10. The draft's sample of format 5 is no longer opened by any test. |
+| The last sections of `fence.md`, `orders.md` and `time.md` | True, but for 9. Format 5's own two checks of orders still have no planted bug. |
+
+Two more changes were not declared, and have good reasons.
+
+- Half of the seeds of `--faults reverts` now have no payments, which had hidden the loss of an order. Every seed of it takes another course, and twice as many are needed to test payments as much.
+- `with_right_clocks_no_hold_waits_for_the_store` is an expected failure again, as bug 928. That is the price of mending 4.
