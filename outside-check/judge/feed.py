@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from math import inf
 
-from ids import bits_of
+from ids import bits_of, key_of
 from judge.history import History
 from judge.lifetimes import seconds
 from judge.verdicts import Verdicts
@@ -55,7 +55,8 @@ def judge_page(line: dict, known: dict, verdicts: Verdicts) -> None:
     for event in reply["events"]:
         first = known.setdefault(event["id"], event)
         # During an upgrade, only the newer nodes show an event's key.
-        key = {"key": first.get("key", event.get("key"))}
+        key = {"key": f"{key_of(event['account']):016x}"}
+        verdicts.expect("N24", key | event == event | key, "an event has another key than its account", event)
         verdicts.expect("N24", key | first == key | event and len(event["id"]) <= MAX_ID, "one id names two events", first, event)
 
 

@@ -76,3 +76,8 @@ Two more changes were not declared, and have good reasons.
 
 - Half of the seeds of `--faults reverts` now have no payments, which had hidden the loss of an order. Every seed of it takes another course, and twice as many are needed to test payments as much.
 - `with_right_clocks_no_hold_waits_for_the_store` is an expected failure again, as bug 928. That is the price of mending 4.
+
+## What was mended after that
+
+Rows 9 and 10 were mended as advised. For row 8, each `key` is now compared with its account's, but it may still be missing in any run.
+Rows 11 and 12 are open, and count under bug 396.

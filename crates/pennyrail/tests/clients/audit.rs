@@ -41,7 +41,7 @@ fn it_names_the_shards_that_it_cannot_reach() {
     up.wait_for_shards(&["0", "1"]);
     [1, 2].into_iter().for_each(|node| up.signal(node, Signal::STOP));
     let unchecked = up.request(0, "GET", "/v1/audit", None, "");
-    up.token = secret;
+    let token = std::mem::replace(&mut up.token, secret);
     let answer = up.request(0, "GET", "/v1/audit", None, "");
     [1, 2].into_iter().for_each(|node| up.signal(node, Signal::CONT));
 
@@ -50,5 +50,6 @@ fn it_names_the_shards_that_it_cannot_reach() {
     assert!(unchecked.body["detail"].as_str().unwrap().contains("[*]"), "{unchecked:?}");
     answer.assert_problem(503, "unavailable");
     assert!(answer.body["detail"].as_str().unwrap().contains("[0*, 1*]"), "{answer:?}");
+    up.token = token;
     eventually("it is answered again", || (up.get("/v1/audit").status == 200).then_some(()));
 }

@@ -56,6 +56,26 @@ fn slow_answers_from_all_peers_do_not_uphold_a_date_from_before_a_freeze() {
     });
 }
 
+/// The check is begun again after the first stall, and then takes answers that hold the date behind the leader's right clock.
+#[test]
+fn answers_that_take_most_of_a_second_date_nothing_early() {
+    for stalled_ms in [760, 775, 790] {
+        assert_no_date_is_early(3, |world, node, others| {
+            // One follower alone cannot depose the leader.
+            world.inject(kill((node + 1) % 3)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
+            let stall = Fault::Stall { from: others, to: Parties::node(node) };
+            let (first, date) = (world.inject(stall).unwrap(), world.date());
+            send(world, date.plus(2 * SECOND), None);
+            world.run_for(300 * MS).and_then(|()| world.heal(first)).and_then(|()| world.run_for(MS / 16)).unwrap();
+            for (payments, gap) in [(1, stalled_ms * MS), (20, 5 * MS)] {
+                let next = world.inject(stall).unwrap();
+                keep_paying(world, payments, gap);
+                world.heal(next).unwrap();
+            }
+        });
+    }
+}
+
 #[test]
 fn stalled_answers_do_not_pass_a_leap_off_as_time() {
     let story = |world: &mut World| {
