@@ -104,6 +104,56 @@ fn a_capture_waits_for_its_holds_opening_and_a_list_does_not_outlast_the_pause()
     assert_eq!(send(shard, capture(3)), Err(Rejection::HoldNotOpen));
 }
 
+/// A payment of 5 to the shop, whose credit outlasts the card's shard.
+fn capture_of(hold: &Instruction, id: u64) -> Command {
+    let terms = Terms { hold: Some(HoldTerm::Capture(hold.transfer.id)), ..Terms::default() };
+    payment(&Instruction { transfer: transfer(id, under("0", 0), under("1", 0), 5), terms })
+}
+
+/// The salvage has lost the hold, and rebuilt its capture under the key 10.
+fn paused_with_rebuilt_capture(hold: &Instruction) -> Shard {
+    let shard = paused_with_rebuilt(vec![], vec![payment(hold), capture_of(hold, 10)]);
+    let debit = shard.remembered_outcome(hold.transfer.from, instruction_of(capture_of(hold, 10)).transfer.id);
+    assert!(debit.is_some_and(|it| it.is_rebuilt()) && shard.open_holds(hold.transfer.from).is_empty());
+    shard
+}
+
+/// The hold is listed as open, since its capture's answer was lost. Gives the answer to a capture under another key.
+fn capture_again(is_first_retried: bool) -> Result<(bool, u64, u64), Rejection> {
+    let hold = opening(9, 5);
+    let shard = &mut paused_with_rebuilt_capture(&hold);
+    send(shard, listed(&hold, Told::default())).unwrap();
+    shard.run(Command::Resume(Key(0))).unwrap();
+    if is_first_retried {
+        assert_eq!(complete(shard, capture_of(&hold, 10)), Ok((true, 0, 0)));
+    }
+    send(shard, capture_of(&hold, 11))
+}
+
+#[test]
+fn a_hold_cannot_be_captured_again_after_the_retry_of_its_rebuilt_capture() {
+    assert_eq!(capture_again(true), Err(Rejection::HoldNotOpen));
+}
+
+#[test]
+#[should_panic(expected = "the hold was captured twice")]
+fn known_bug_1159_nor_can_it_before_that_retry() {
+    let answer = capture_again(false);
+    assert!(answer.is_err(), "the hold was captured twice");
+    assert_eq!(answer, Err(Rejection::HoldNotOpen));
+}
+
+#[test]
+#[should_panic(expected = "the captured hold is open again")]
+fn known_bug_1159_a_duplicate_opens_no_hold_after_the_pause_and_the_retry_of_its_rebuilt_capture() {
+    let hold = opening(9, 5);
+    let shard = &mut paused_with_rebuilt_capture(&hold);
+    shard.run(Command::Resume(Key(0))).unwrap();
+    assert_eq!(complete(shard, capture_of(&hold, 10)), Ok((true, 0, 0)));
+    _ = shard.run(payment(&hold));
+    assert_eq!(shard.open_holds(hold.transfer.from), [], "the captured hold is open again");
+}
+
 #[test]
 fn a_reinstated_payment_passes_its_cap_and_counts_against_it() {
     let cap = Some(Cap { name: "day".parse().unwrap(), period: 1, max: 5.try_into().unwrap() });
