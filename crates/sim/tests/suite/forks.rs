@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use client::Ask;
-use ledger::Prefix;
+use client::{Ask, Reply};
+use ledger::{Prefix, SetFrozen};
 use node::Limits;
 use sim::{Damage, Fault, FaultId, Parties, Shape, World};
 use wire::{Formats, ReplicaStatus};
@@ -39,6 +39,17 @@ fn fork_among(
     seed: u64,
     meanwhile: impl FnOnce(&mut World),
 ) -> (World, usize, ReplicaStatus) {
+    fork_losing(|world| assert!(pays_within(SECOND, world)), shape, formats, seed, meanwhile)
+}
+
+/// `change` makes what the fork loses.
+fn fork_losing(
+    change: impl FnOnce(&mut World),
+    shape: Shape,
+    formats: Formats,
+    seed: u64,
+    meanwhile: impl FnOnce(&mut World),
+) -> (World, usize, ReplicaStatus) {
     let mut world = open_account(World::of_build(formats, shape, seed, 0).unwrap());
     let holder = leader(&world);
     let followers = Vec::from_iter(world.nodes().filter(|&it| it != holder && !world.replicas(it).is_empty()));
@@ -47,7 +58,7 @@ fn fork_among(
     world.inject(cut(Parties::node(holder))).unwrap();
     world.back_up_with_memory(followers[0]);
     let lag = isolate(&mut world, followers[1]);
-    assert!(pays_within(SECOND, &mut world));
+    change(&mut world);
     let (absence, replica) = (isolate(&mut world, holder), world.replicas(holder).remove(0));
     restart(&mut world, followers[0], Some(Damage::Rollback));
     world.heal(lag).unwrap();
@@ -155,4 +166,45 @@ fn what_was_set_aside_is_deleted_if_there_has_been_no_fork() {
     assert_eq!(world.replicas(laggard).len(), 2);
     world.settle().unwrap();
     assert_eq!(world.replicas(laggard).len(), 1);
+}
+
+/// The fork loses a freeze that was confirmed, and no payment.
+fn assert_kept_with_a_freeze(away: Duration) {
+    let freeze = |world: &mut World| {
+        let change = SetFrozen { account: 1.into(), frozen: true, version: 0, nonce: 1 };
+        let (call, deadline) = (world.ask(0, Ask::SetFrozen(change)).unwrap(), world.now() + SECOND);
+        while world.calls()[call].is_open() && world.step(deadline).unwrap() {}
+        assert!(matches!(&world.calls()[call].reply, Some((_, Reply::Read(Ok(Some(it))))) if it.frozen));
+    };
+    let (mut world, holder, replica) =
+        fork_losing(freeze, Shape::plain(4), Formats::OF_THIS_BUILD, 0, |world| world.run_for(away).unwrap());
+    world.run_for(10 * SECOND).unwrap();
+    let is_kept = world.replicas(holder).iter().any(|it| it.replica == replica.replica);
+    assert!(is_kept, "the only replica with the lost freeze is erased");
+    assert_kept_and_stopped(&mut world, holder, &replica);
+}
+
+#[test]
+fn a_replica_whose_lost_records_changed_no_balance_is_kept_if_it_returns_at_once() {
+    assert_kept_with_a_freeze(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "the only replica with the lost freeze is erased")]
+fn known_bug_17_a_replica_whose_lost_records_changed_no_balance_is_kept_though_it_was_replaced() {
+    assert_kept_with_a_freeze(60 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the only replica with the lost payment is erased")]
+fn known_bug_17_a_replica_that_cannot_be_checked_is_kept_though_its_disk_has_no_room_to_set_it_aside() {
+    let (mut world, holder, replica) = fork_among(forgetful(), Formats::OF_THIS_BUILD, 0, |world| {
+        (0..20).for_each(|_| assert!(pays_within(SECOND, world)));
+        world.run_for(120 * SECOND).and_then(|()| world.inject(cut(Parties::NODES))).unwrap();
+        let absent = world.nodes().min_by_key(|&node| world.replicas(node)[0].commands).unwrap();
+        world.measure_disk(absent, 0);
+    });
+    world.run_for(10 * SECOND).unwrap();
+    let is_kept = world.replicas(holder).iter().any(|it| it.commands == replica.commands);
+    assert!(is_kept, "the only replica with the lost payment is erased");
 }
