@@ -1,4 +1,4 @@
-# 1155. By holds, a token works out a balance of eight times its largest amount
+# 1155. By holds, a token works out a balance of nine times its largest amount
 
 **Found by** independent testing, at `f8d9c9a7`.
 
@@ -6,4 +6,4 @@
 
 **Cause.** Each hold lowers what is available, and an account takes eight. Its caller must be told whether a hold was opened, just as for a payment ([bug 337](337-a-token-does-more-than-it-was-given.md)).
 
-**The manual was wrong,** and the code is unchanged. It had put the limit at the token's largest amount. The second reader of the fault model saw the argument for payments, and not this one.
+**Open,** with no test. It was first taken for part of that pair, at eight times. [A second reader](../verification/what-no-design-can-cover.md#eight-times-the-largest-amount) showed that a ninth attempt still tells, and that a token's open holds could count against its largest amount.
