@@ -126,7 +126,17 @@ impl Consensus {
         // Raft grants a vote to a rival log that is merely as long. The archive knows nothing of what every voter has had.
         let has_majority =
             |it: &Backing| !it.is_withheld || self.leads_alone() || self.roster.is_quorum(|voter| self.endorses(voter));
-        self.backing().is_some_and(|it| it.is_unopposed || it.archived.is_some() && has_majority(it))
+        self.backing()
+            .is_some_and(|it| it.is_unopposed && !it.awaits_check || it.archived.is_some() && has_majority(it))
+    }
+
+    /// Whether this winner or one of its voters may be an old copy, and so have forgotten a rebuild.
+    pub fn has_unsure_vote(&self) -> bool {
+        self.backing().is_some_and(|it| it.has_unsure_vote || !self.is_vouched_outright())
+    }
+
+    pub fn await_check(&mut self, awaits_check: bool) {
+        self.backing_mut().awaits_check = awaits_check;
     }
 
     fn endorses(&self, voter: ReplicaId) -> bool {
@@ -134,7 +144,7 @@ impl Consensus {
     }
 
     /// Takes note of where a voter's log ends. It says so in its vote, and again whenever it answers a winner that is withheld.
-    pub(super) fn hear_of_log_end(&mut self, message: &Message) {
+    pub(super) fn hear_of_log_end(&mut self, message: &Message, is_outright: bool) {
         let is_told = match message.msg_type {
             MessageType::MsgRequestVoteResponse => !message.reject,
             MessageType::MsgHeartbeatResponse => message.index > 0 && self.is_victory_withheld(),
@@ -147,7 +157,8 @@ impl Consensus {
         let own = if self.leads() { self.backing.won_with } else { self.log_end() };
         let may_be_right = theirs.index > self.raw.raft.raft_log.committed && self.differs_from(theirs);
         let endorses = (theirs.term, theirs.index) <= (own.term, own.index) && !may_be_right;
-        let verdicts = &mut self.backing_mut().verdicts;
+        self.backing_mut().has_unsure_vote |= !is_outright;
+        let verdicts = &mut self.backing.verdicts;
         verdicts.retain(|(other, _)| *other != voter);
         verdicts.push((voter, endorses));
         if self.raw.raft.raft_log.match_term(theirs.index, theirs.term) && endorses && theirs.term > 0 {

@@ -134,6 +134,7 @@ impl Consensus {
         }
         let old = std::mem::replace(&mut self.roster, roster);
         self.forget_boots_of_leavers();
+        self.note_leavers(&old);
         let new = &self.roster;
         let added = new.learners.iter().filter(|learner| old.member(learner.replica).is_none());
         self.heard.retain(|&replica, _| new.member(replica).is_some());

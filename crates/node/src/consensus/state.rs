@@ -118,6 +118,10 @@ pub(super) struct Backing {
     /// Where the logs end that are known to be a part of its own.
     pub log_ends: BTreeMap<ReplicaId, u64>,
     pub is_unopposed: bool,
+    /// Whether it has a vote from a replica that is not vouched for outright.
+    pub has_unsure_vote: bool,
+    /// Whether the voters' endorsement does not count yet, since the newest log mark is still to be checked.
+    pub awaits_check: bool,
     /// The voters that it sends its log to while it is withheld, so that one of them can win instead.
     pub successors: Vec<ReplicaId>,
     /// The last entry of this term that a majority has synced.

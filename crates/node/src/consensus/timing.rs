@@ -51,8 +51,10 @@ impl Consensus {
         self.report_absences(env);
         self.watch_disk(env);
         self.vouching.full_size = env.min_voters().into();
-        let may_campaign =
-            self.vouching.may_campaign(&self.raw.raft) && !self.would_lead_unsynced() && !self.has_short_log();
+        let may_campaign = self.vouching.may_campaign(&self.raw.raft)
+            && !self.would_lead_unsynced()
+            && !self.has_short_log()
+            && !self.is_removed();
         let raft = &mut self.raw.raft;
         if env.disk_stall.must_go_silent() || raft.election_elapsed >= STICKINESS_TICKS && !may_campaign {
             // Forget the leader and restart the election timer, so that this replica never campaigns.

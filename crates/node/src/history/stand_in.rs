@@ -8,6 +8,10 @@
 //! A group that may be all old copies stores nothing until it has passed a comparison, or it would shut out the latest folders.
 //! Its leader only reads the mark, which is enough for the first entry that the comparison needs. A survivor that leads alone
 //! has an operator's word that it is no old copy, and has been examined.
+//!
+//! A rebuild changes the roster on the survivor's disk alone, so one old copy can make the old roster unanimous. A winner with a vote
+//! that may be such a copy's therefore *checks* the newest mark before it takes office. It does without only if the archive fails,
+//! since a shard must outlast a reboot then. An operator who rebuilds has promised that the lost disks do not return.
 
 use std::time::Duration;
 
@@ -38,6 +42,8 @@ pub(crate) struct StandIn {
     taken: Option<u64>,
     /// Whether the archive has given an error, or an operator has said that it is away, since a mark was last stored.
     is_away: bool,
+    /// Whether it has read the newest mark, and found nothing against itself.
+    has_checked: bool,
     ruined: Option<Ruined>,
 }
 
@@ -74,7 +80,9 @@ impl StandIn {
             return;
         }
         self.is_away |= comparison == Comparison::Unreadable;
-        let (is_waived, consensus) = (self.is_waived(group), &mut group.consensus);
+        let (is_waived, owes_check) = (self.is_waived(group), self.owes_check(group));
+        let consensus = &mut group.consensus;
+        consensus.await_check(owes_check);
         let has_passed_early = consensus.is_doubt_deferred() && group.shard.marker().is_none();
         let may_be_all_old = consensus.may_be_all_old() && !consensus.leads_alone();
         let may_store = comparison == Comparison::Passed || has_passed_early || !may_be_all_old;
@@ -119,6 +127,17 @@ impl StandIn {
         self.is_away && consensus.is_overruled() && !consensus.is_in_doubt() && !consensus.leads_alone()
     }
 
+    /// A winner in doubt confirms nothing before its own reading, and is not let off that.
+    fn owes_check(&self, group: &Group) -> bool {
+        let consensus = &group.consensus;
+        let is_yet_to_take_office = !self.has_won || consensus.is_victory_withheld();
+        is_yet_to_take_office
+            && consensus.has_unsure_vote()
+            && !consensus.is_in_doubt()
+            && !self.has_checked
+            && !self.is_away
+    }
+
     pub fn hear_that_archive_is_away(&mut self) {
         self.is_away = true;
     }
@@ -142,7 +161,7 @@ impl StandIn {
         let consensus = &group.consensus;
         // Old copies may all endorse each other.
         let owes_reading = (consensus.is_in_doubt() || consensus.is_overruled()) && !consensus.has_archives_vote();
-        if owes_reading || self.ruined.is_some() {
+        if owes_reading || self.owes_check(group) || self.ruined.is_some() {
             return true;
         }
         if !consensus.is_endorsed() {
@@ -158,6 +177,7 @@ impl StandIn {
 
     fn ask(&mut self, may_store: bool, group: &mut Group, env: &mut Env) {
         let Some(office) = group.office().filter(|_| env.is_due(self.next_attempt)) else { return };
+        let owes_check = self.owes_check(group);
         let consensus = &mut group.consensus;
         match self.state {
             State::Reading | State::Writing(_) => {}
@@ -174,6 +194,10 @@ impl StandIn {
                     true => consensus.report_fork(),
                     false => consensus.renounce(mark.tip),
                 }
+            }
+            State::Known(_) if owes_check => {
+                self.has_checked = true;
+                env.wake_by(env.now);
             }
             State::Known(_) if !may_store && !consensus.has_counted_reading() => {
                 consensus.count_reading();

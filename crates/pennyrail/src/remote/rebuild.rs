@@ -14,7 +14,8 @@ pub struct Rebuild {
     /// Only the shards under this prefix, such as 01
     #[arg(default_value = "")]
     prefix: Prefix,
-    /// The nodes with the surviving replicas, by name or address. You declare that their folders are no old copies
+    /// The nodes with the surviving replicas, by name or address. You declare that their folders are no old copies,
+    /// and that you will wipe or destroy the lost replicas' disks
     #[arg(long, value_name = "NODE", value_delimiter = ',', required = true)]
     from: Vec<String>,
 }
@@ -31,6 +32,9 @@ impl Action for Rebuild {
         if shards.iter().any(is_refused) {
             lines.push(IF_REFUSED.into());
         }
+        if shards.iter().any(|it| it.answers.iter().any(|(_, answer)| matches!(answer, Ok(RebuildProgress::Done)))) {
+            lines.push(IF_DONE.into());
+        }
         let describe = |it: &Rebuilt| json!({ "prefix": it.wreck.prefix.to_string(), "done": it.is_done(), "detail": outcome(it) });
         let report = Report::new(lines.join("\n"), json!({ "shards": Vec::from_iter(shards.iter().map(describe)) }));
         let failure = (!shards.iter().all(Rebuilt::is_done)).then_some("some shards have not been rebuilt");
@@ -40,6 +44,9 @@ impl Action for Rebuild {
 
 const IF_REFUSED: &str = "A shard that was refused is as it was. Bring back another of its replicas, or else run \
                           `pennyrail salvage`, as docs/guides/salvage.md says.";
+
+const IF_DONE: &str = "Once every shard serves, wipe or destroy the lost nodes' disks, and every copy or snapshot of them. \
+                       If they ran again beside an old copy of a survivor, a balance could be spent twice.";
 
 fn outcome(Rebuilt { wreck, answers }: &Rebuilt) -> String {
     if answers.is_empty() {

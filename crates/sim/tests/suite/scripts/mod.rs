@@ -70,6 +70,18 @@ fn known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away() {
 }
 
 #[test]
+#[should_panic(expected = "it failed under")]
+fn known_bug_1103_a_rebuilt_shards_old_roster_confirms_nothing_without_the_archive() {
+    play_under(0..10, include_str!("../../../scripts/known-bugs/old-roster-returns-without-the-archive"));
+}
+
+#[test]
+#[should_panic(expected = "it failed under")]
+fn known_bug_1103_a_rebuilt_shards_old_roster_confirms_nothing_though_it_is_restored_with_its_memory() {
+    play_under(0..10, include_str!("../../../scripts/known-bugs/old-roster-returns-with-its-memory"));
+}
+
+#[test]
 fn a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
     let script = include_str!("../../../scripts/hard-cases/receiver-outlasts-its-first-members");
     let script =
