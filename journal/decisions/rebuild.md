@@ -51,3 +51,4 @@ In the simulator a small shard serves about 1.4 s after the command: a second to
 - **An old copy from after the last archived file,** as after any power cut.
 - **A survivor that was 12 ms late at that moment** is refused, though the entry that it lacks may never have been confirmed.
 - If the first key's shard is lost and every spare node is drained, no drain can be undone. A new node must be started.
+- **The whole old roster,** made of the lost disks and an old copy of the survivor, if it has no archive or is restored with its memory ([bug 1103](../bugs/1103-an-old-copy-completes-the-old-roster.md)). So the operator wipes the lost disks.

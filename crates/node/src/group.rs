@@ -90,9 +90,10 @@ impl Group {
     }
 
     /// The term in its route. A leader in doubt claims none, or the route to old copies could outrank the one to the latest
-    /// folders, at every node and caller that is still up when those are put back.
+    /// folders, at every node and caller that is still up when those are put back. Nor does a winner that has not taken office,
+    /// which may have been elected by the roster from before a rebuild.
     pub fn claimed_term(&self) -> u64 {
-        if self.consensus.is_in_doubt() { 0 } else { self.consensus.term() }
+        if self.consensus.is_in_doubt() || !self.consensus.has_entry_of_term() { 0 } else { self.consensus.term() }
     }
 
     pub fn change_roster(&mut self, roster: Roster, hints: &mut Hints, env: &mut Env) {

@@ -51,8 +51,7 @@ impl Consensus {
     pub fn has_working_leader(&self, env: &Env) -> bool {
         // A learner never gives up on its leader.
         let is_heard = |leader| self.silence(leader, env) < env.config.limits.tick * CHECK_QUORUM_TICKS;
-        let is_in_office =
-            self.leader().is_some_and(is_heard) && self.log_end().term == self.term() && !self.leads_alone();
+        let is_in_office = self.leader().is_some_and(is_heard) && self.has_entry_of_term() && !self.leads_alone();
         is_in_office || !self.is_vouched() && !self.is_stranded(env)
     }
 

@@ -247,6 +247,11 @@ impl Consensus {
         self.lacked.is_some_and(|lacked| !self.holds(lacked)) && self.last_index() == self.hard_state().commit
     }
 
+    /// Whether its log shows that the winner of its present term has taken office.
+    pub fn has_entry_of_term(&self) -> bool {
+        self.log_end().term == self.term()
+    }
+
     pub(super) fn log_end(&self) -> Position {
         Position { index: self.last_index(), term: self.raw.raft.raft_log.last_term() }
     }

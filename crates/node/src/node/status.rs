@@ -213,6 +213,8 @@ impl Replica {
             true => voter == consensus.id(),
             false => voter != consensus.id() && consensus.has_broken_log(),
         };
+        // `trust` passes over a state that was set aside too, which no roster lists.
+        let is_unlisted = |own: &wire::ReplicaId| !consensus.is_vouched() && consensus.roster().member(*own).is_none();
         // A new group has no comparison to wait for until it is activated.
         let awaits_archive = consensus.is_in_doubt() && !(shard.marker().is_none() && consensus.is_doubt_deferred())
             || self.stand_in.is_blocked(&self.group, is_archive_failing, env);
@@ -225,6 +227,7 @@ impl Replica {
             role: consensus.role(),
             missing: voters
                 .filter(|&voter| consensus.misses(voter, env) && !consensus.leads_alone() || bars_trust(voter))
+                .chain(Some(consensus.id()).filter(is_unlisted))
                 .collect(),
             vouched: consensus.is_vouched() && !(consensus.leads() && awaits_archive) && !consensus.leads_alone(),
             outdated: shard.is_outdated()

@@ -120,7 +120,7 @@ pub struct ReplicaStatus {
     pub roster: Roster,
     pub role: Role,
     /// If it leads: the voters that are far behind, or that for a second have been silent or have synced no waiting entry.
-    /// If not: itself, if `trust` passes it over, as a known old copy or because it has been replaced on its own node. Or else the
+    /// If not: itself, if `trust` passes it over, as a known old copy, or as one that was replaced or set aside on its node. Or else the
     /// other voters, if its log ended in a broken record that only they may still have, so that a plain `trust` passes it over.
     pub missing: Vec<ReplicaId>,
     /// A leader says no for as long as it has yet to compare its shard with the archive, after a reboot. That of a split's
