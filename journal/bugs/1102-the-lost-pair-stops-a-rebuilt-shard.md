@@ -24,3 +24,6 @@ The pair was not deleted, since that waits for a look-up in the shard. Its terms
 **What is left.** A member that has restarted from a snapshot has forgotten who was dropped, until it sees that replica's ballot. One heartbeat may then cost an election.
 
 **Found on the way.** The third rule changed the course of seed 62, which then stuck. A node held a voter and a state that was set aside, and status did not say that `trust` passes over the second. So the simulator's operator trusted neither. Status now says so.
+
+It changed seed 190 too, in which a failover then took 1.08 s. The new leader needed a voter that needed a snapshot, and that voter spent a second on a look-up which only this shard could answer.
+A snapshot now waits 0.3 s for that, and then sets the old state aside.

@@ -10,6 +10,8 @@
 //! A shard that can answer no look-up may need this very voter. Its old state is then *set aside* as a replica of no roster, which
 //! is checked like any that has been removed. Only a disk that has no room for that does without.
 
+use std::time::Duration;
+
 use ledger::{Bookmark, Period, PlacedEntry, Query, QueryResult, Shard, Timestamp};
 use rand::Rng;
 use routing::Target;
@@ -18,6 +20,7 @@ use wire::{Answer, Birth, Create, DataOp, Member, Op, ReplicaId, Roster, Unavail
 use super::{
     replay::{Loading, Recovered, Replay},
     snapshot::admits_snapshot,
+    timeouts::DISPLACED_LOOK_UP_TIMEOUT,
 };
 use crate::{
     CaughtUp,
@@ -70,7 +73,7 @@ impl Erasure {
         match self.check(group, net.env) {
             Check::Needless => return true,
             Check::UnderWay => {}
-            Check::Due(entry) => self.ask(entry, group, net),
+            Check::Due(entry) => self.ask(entry, RPC_TIMEOUT, group, net),
         }
         false
     }
@@ -99,7 +102,7 @@ impl Erasure {
             (None, Erasure::Unanswered | Erasure::Saving) if is_saved => return Verdict::SetAsideAndInstall,
             (None, Erasure::Unanswered) => *self = Erasure::Saving,
             (None, Erasure::Saving) => return Verdict::Install,
-            (None, _) => self.ask(entry, group, net),
+            (None, _) => self.ask(entry, DISPLACED_LOOK_UP_TIMEOUT, group, net),
         }
         Verdict::Wait
     }
@@ -119,8 +122,8 @@ impl Erasure {
         }
     }
 
-    fn ask(&mut self, entry: PlacedEntry, group: &Group, net: &mut Network) {
-        call(&entry, None, group, net);
+    fn ask(&mut self, entry: PlacedEntry, timeout: Duration, group: &Group, net: &mut Network) {
+        call(&entry, None, timeout, group, net);
         *self = Erasure::Asking { applied: group.applied.index, entry: entry.into() };
     }
 
@@ -133,7 +136,7 @@ impl Erasure {
                 Erasure::Safe { applied }
             }
             Answer::Found(QueryResult::Statement(Some(page))) if page.next.as_ref().is_some_and(may_lead_to_it) => {
-                call(entry, page.next, group, net);
+                call(entry, page.next, RPC_TIMEOUT, group, net);
                 return false;
             }
             Answer::Found(QueryResult::Statement(_)) => {
@@ -156,12 +159,12 @@ fn has_followed_to_its_end(group: &Group, env: &Env) -> bool {
     !is_needed && consensus.is_vouched() && consensus.has_working_leader(env)
 }
 
-fn call(entry: &PlacedEntry, from: Option<Bookmark>, group: &Group, net: &mut Network) {
+fn call(entry: &PlacedEntry, from: Option<Bookmark>, timeout: Duration, group: &Group, net: &mut Network) {
     let (account, at, now) = (entry.record.account(), entry.record.at, net.env.now);
     let period = Period { since: at, until: Timestamp(at.0.saturating_add(1)) };
     let op = Op::Data(DataOp::Search(Query::Statement { account, period, limit: Query::MAX_LIMIT, from }));
     let tag = RpcTag::Erasure(group.consensus.id());
-    net.calls.start(now, net.hints.routes(), op, Target::Owner, now + RPC_TIMEOUT, tag);
+    net.calls.start(now, net.hints.routes(), op, Target::Owner, now + timeout, tag);
 }
 
 /// Logs a shard that a snapshot has displaced, and its file, as a replica with a new id. No roster has that, so it takes no part.

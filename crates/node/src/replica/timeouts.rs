@@ -8,6 +8,9 @@ pub(super) const TELLING_INTERVAL: Duration = Duration::from_millis(200);
 /// A copy that has stood still for this long no longer keeps others away from its nodes.
 pub(super) const COPY_STALL: Duration = Duration::from_secs(5);
 
+/// How long a snapshot waits for the look-up of the state that it displaces. The shard may need this voter, so it is part of a failover.
+pub(super) const DISPLACED_LOOK_UP_TIMEOUT: Duration = Duration::from_millis(300);
+
 /// A survivor waits this long before it is examined. By then a leader that has lost its majority has stepped down, and a majority
 /// that is left has elected one.
 pub(super) const REBUILD_DELAY: Duration = Duration::from_secs(1);
