@@ -10,4 +10,4 @@
 | `lasting` 9003610 | A node with a hung disk stays a voter. | Not traced. |
 | `broken-logs` 9002351 | A harmed replica is taken on trust. | Not traced. In a seed of `trust` with that message, the judge seemed wrong. |
 
-**Test.** `known_bug_832_*` replays the first.
+**Test.** None replays them now. The first had a test that was expected to fail, but its seed passes at `389f6dc6` and at `f9baa29a`. `await_archive` has not changed, so the seed has most likely just taken another course, and the bug stays open. The test is now an ordinary one, `each_debit_of_a_restored_ledger_has_its_credit`.

@@ -62,7 +62,9 @@ impl World {
             let mut later = beside.map(|(_, other)| &other.roster).filter(|roster| roster.version > it.roster.version);
             is_passed_over || later.any(|roster| roster.voters.iter().all(|voter| voter.replica != it.replica))
         };
-        let waiting = || census.iter().filter(|(node, it)| !it.vouched && !is_demoted(*node, it));
+        // No node trusts a replica that its own roster lacks, such as a state that was set aside.
+        let is_member = |it: &ReplicaStatus| it.roster.member(it.replica).is_some();
+        let waiting = || census.iter().filter(|(node, it)| !it.vouched && is_member(it) && !is_demoted(*node, it));
         // A replica and its replacement may share a node. Until the first is demoted, both are trusted or neither.
         let harmed = waiting().filter(|(_, it)| self.harm().is_harmed(it));
         let harmed: Vec<_> = harmed.map(|(node, it)| (*node, it.anchor)).collect();

@@ -159,7 +159,8 @@ impl World {
             ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
             // A reverted machine draws the same names again. The real store refuses one that is taken by other contents.
             ArchiveTask::Write { files, .. }
-                if self.invariants.are_void && files.iter().any(|(file, _)| self.archive.contains_key(file)) =>
+                if (self.invariants.are_void || self.harm.was_reverted(node))
+                    && files.iter().any(|(file, _)| self.archive.contains_key(file)) =>
             {
                 ArchiveResult::Written(files[0].0, Err("the name is taken".into()))
             }

@@ -37,7 +37,6 @@ fn no_held_money_is_spent() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "the debits owe")]
-fn known_bug_832_each_debit_of_a_restored_ledger_has_its_credit() {
+fn each_debit_of_a_restored_ledger_has_its_credit() {
     assert_all_pass(&[(Faults::Disaster, 9_003_122)]);
 }

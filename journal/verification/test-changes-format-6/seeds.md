@@ -1,0 +1,9 @@
+# Changes to fault tests, after three long tests failed
+
+These have had no second reading.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| The simulated store, in `crates/sim/src/world/archive.rs` | It refuses a reverted node's file whose name is taken, where it panicked ([1082](../../bugs/1082-the-simulated-store-panics-at-a-repeated-file.md)). | The real store replaces no file either. Any other node still panics, and the history is judged as before. |
+| `replicas_to_trust`, in `crates/sim/src/operator.rs` | A replica that its own roster lacks no longer keeps the operator from its node ([1083](../../bugs/1083-the-simulated-operator-shuns-a-state-set-aside.md)). | The operator still steps in only for a group that cannot elect. `check_trust` and `check_count` fail if the node takes that replica. |
+| `known_bug_832_*`, in `failing_seeds.rs` | It is an ordinary test. | It asserts the same, but its seed has moved, and no longer shows the bug. |
