@@ -8,3 +8,5 @@ That seed fails with the fixes of bugs 621 and 717 turned off too.
 **Cause.** It has not been traced. It is probably the rival log that [log marks do not cover](../decisions/log-marks.md#what-is-not-covered). A written story with those three faults does not show it. No fix has been tried.
 
 **Test.** `known_bug_742_*`, which is that search. It fails for any other stop, and for a balance that is spent twice.
+
+**Another stop.** At `d3747eb1`, seed 1889 of that search ends with three followers in term 22, one of them unvouched and none outdated, and a payment fails 5 s after the last fault. It has not been traced, so it may have another cause, and may or may not end by itself. The seed has a test of its own that is expected to fail, and the search runs all the others.
