@@ -10,4 +10,6 @@
 | The killed cluster in `samples/5` | Written again, by a release build of `7e23de0a`. | The old one came from `4996073f`, a draft whose digests of snapshots differ. `7e23de0a` itself called it outdated in 9 starts of 9, which no test saw while 5 was the newest format. This build opens both. |
 | `scripted_node::a_request_that_a_node_cannot_read_holds_up_no_other` | It sends an operation of format 6 in place of `Resume`. | The previous release now reads `Resume`. The numbers and the timeouts are the same. |
 | `audit::it_names_the_shards_that_it_cannot_reach` | It asks twice: the nodes' secret must hear both shards, and a token only `*`. | Since the fix of bug 18, a node that is cut off tells a token no routes. |
-| `openapi/hooks.py` | One more rule that a schema cannot state. | A new token with payees or a largest amount needs a scope that pays (bug 903). |
+| `openapi/hooks.py` | One more rule that a schema cannot state. | A new token with payees, a largest amount or the scope `balance` needs a scope that pays (bug 903). |
+| `input::names_from_a_file_that_windows_saved_are_found` | It runs `pause` before `resume --only`. | That command now fails if it finds no paused payer, so its success shows that the name was read. |
+| The drill's reader of the feed | It takes an event's `key`, and compares it with the account's. | It still refuses any unknown field. |

@@ -28,6 +28,8 @@ struct Event<'a> {
     id: &'a str,
     r#type: &'a str,
     account: &'a str,
+    /// A node of the previous release leaves it out.
+    key: Option<&'a str>,
     time: &'a str,
     sequence: u64,
     transfer: &'a str,
@@ -76,6 +78,8 @@ fn key(text: &str) -> Result<TransferId> {
 }
 
 fn record(event: Event) -> Result<Record> {
+    let own_key = event.account.parse::<ledger::AccountId>()?.key();
+    ensure!(event.key.is_none_or(|key| key == own_key.to_string()), "an event has another key than its account");
     let (account, at, hold) = (event.account.parse()?, time(event.time)?, event.hold.map(key).transpose()?);
     let fees = event.fees.iter().map(|fee| Ok(Fee { to: fee.to.parse()?, amount: fee.amount }));
     let mut terms = Terms {

@@ -93,6 +93,7 @@ fn names_from_a_file_that_windows_saved_are_found() {
 
     let list = format!("\u{feff}1 {}\r\n", new_key());
     fs::write(up.path("list"), Vec::from_iter(list.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    up.says("pause");
     up.says(&format!("resume --only {}", up.path("list").display()));
 }
 

@@ -20,7 +20,8 @@ const WALKS: [&str; 4] = ["operate", "restore", "recover", "pay"];
 const LANGUAGES: [&str; 4] = ["sh\n", "console\n", "python\n", "ts\n"];
 
 /// The examples that no walk runs: a page, some words of the example, and what runs it instead.
-const RUN_ELSEWHERE: [[&str; 3]; 6] = [
+const RUN_ELSEWHERE: [[&str; 3]; 7] = [
+    ["lost-requests", "pennyrail pause", "processes::lost_requests"],
     ["rotate", "./keys", "processes::rotation"],
     ["analytics", "polars", "drills::analyst"],
     ["upgrade", "bench/rolling-upgrade", "a run by hand, since it needs the last release's program"],

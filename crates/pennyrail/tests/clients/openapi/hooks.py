@@ -34,6 +34,7 @@ def breaks_a_rule(case):
     query = case.query or {}
     times = [datetime.fromisoformat(query[end].upper()) for end in ("since", "until") if query.get(end)]
     values = [value for fields in objects for value in fields.values()] + accounts
+    needs_a_paying_scope = body.get("payees") or body.get("max_amount") or "balance" in body.get("scopes", [])
     return (
         # To JSON Schema 250.0 is an integer. To us it is a caller who may mean pounds, not pence.
         any(isinstance(value, float) for value in values)
@@ -46,7 +47,7 @@ def breaks_a_rule(case):
         or len(accounts) > 100
         or ("admin" in body.get("scopes", []) and bool(accounts or body.get("max_amount")))
         or ("feed" in body.get("scopes", []) and bool(accounts))
-        or (bool(body.get("payees") or body.get("max_amount")) and not {"pay", "reserve"} & set(body.get("scopes", [])))
+        or (needs_a_paying_scope and not {"pay", "reserve"} & set(body.get("scopes", [])))
         or ("from" in body and any(number(body["from"]) == number(leg["to"]) for leg in [body, *fees]))
         or sum(leg.get("amount", 0) for leg in [body, *fees]) >> 53
         or (case.operation.label in ("PUT /v1/accounts/{id}", CLOSING) and named(case) >> 64 == RESERVES)
