@@ -13,3 +13,4 @@
 | `openapi/hooks.py` | One more rule that a schema cannot state. | A new token with payees, a largest amount or the scope `balance` needs a scope that pays (bug 903). |
 | `input::names_from_a_file_that_windows_saved_are_found` | It runs `pause` before `resume --only`. | That command now fails if it finds no paused payer, so its success shows that the name was read. |
 | The drill's reader of the feed | It takes an event's `key`, and compares it with the account's. | It still refuses any unknown field. |
+| `salvage::an_exposed_account_pays_nothing_new_until_it_is_resumed` | It looks for the finding's new words. | The finding now names `pennyrail pause` too. |

@@ -485,7 +485,7 @@ fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
     let (payment, hasty) = ([top_up()], new.client.with_timeout(Duration::from_secs(2)));
     assert!(new.runtime.block_on(hasty.transfer_batch(&payment, Wait::Settled))[0].is_err());
     assert_eq!(new.balance(), 1);
-    let shows_pause = || String::from_utf8(new.run(["status"]).stdout).unwrap().contains("A salvage has paused");
+    let shows_pause = || String::from_utf8(new.run(["status"]).stdout).unwrap().contains("has paused accounts");
     eventually(|| shows_pause().then_some(()));
 
     let lost = [top_up()];

@@ -82,6 +82,12 @@ fn known_bug_1103_a_rebuilt_shards_old_roster_confirms_nothing_though_it_is_rest
 }
 
 #[test]
+#[should_panic(expected = "it failed under")]
+fn known_bug_1101_a_lost_pair_that_has_not_heard_of_the_rebuild_is_not_overruled() {
+    play_under(0..10, include_str!("../../../scripts/known-bugs/lost-pair-is-overruled-unawares"));
+}
+
+#[test]
 fn a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
     let script = include_str!("../../../scripts/hard-cases/receiver-outlasts-its-first-members");
     let script =
