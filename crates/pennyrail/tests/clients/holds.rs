@@ -146,3 +146,19 @@ fn a_hold_that_fell_due_while_every_node_was_paused_is_not_captured_and_gets_no_
         assert_eq!(captured.join().unwrap().body["code"], "hold_not_open");
     });
 }
+
+/// Both balances are far above the token's largest amount, so no one payment could tell them apart.
+#[test]
+#[should_panic(expected = "the holds have told the balances apart")]
+fn known_bug_1155_holds_tell_a_token_no_balance_beyond_its_largest_amount() {
+    let mut up = Up::with_accounts(1, 2);
+    up.says("pay reserve:PNY 2 50");
+    let made: Value = up.says("token create till --scopes pay --max-amount 20 --json").parse().unwrap();
+    up.token = made["token"].as_str().unwrap().into();
+    let answers = ["1", "2"].map(|account| {
+        let body = json!({"account": account, "amount": 20, "expires_in_s": 600});
+        Vec::from_iter((0..7).map(|_| post(&up, "/v1/holds", &new_key(), body.clone()).status))
+    });
+    assert!(answers.iter().all(|statuses| statuses[0] == 201), "{answers:?}");
+    assert_eq!(answers[0], answers[1], "the holds have told the balances apart");
+}

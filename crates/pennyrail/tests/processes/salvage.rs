@@ -382,6 +382,19 @@ fn a_restored_cluster_keeps_a_shard_whose_replicas_and_backups_are_all_gone() {
     said(new.run(["audit"]));
 }
 
+/// A restore by an earlier version leaves no `origin-links`.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "the range has started empty")]
+fn known_bug_420_so_does_one_that_an_earlier_version_restored() {
+    let (old, paid) = (forgetful(1), top_up());
+    old.runtime.block_on(old.client.transfer(paid, Wait::Settled)).unwrap();
+    let (bench, report) = salvaged_without_backup(&old, false);
+    let new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
+    let account = new.runtime.block_on(new.client.account(paid.to)).unwrap();
+    assert_eq!(account.map(|it| it.balance), Some(1), "the range has started empty");
+}
+
 #[test]
 #[ignore = "long"]
 fn an_undecided_key_its_look_up_and_its_refund_are_each_told_so_and_refills_go_on() {
