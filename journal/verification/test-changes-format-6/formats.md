@@ -14,3 +14,4 @@
 | `input::names_from_a_file_that_windows_saved_are_found` | It runs `pause` before `resume --only`. | That command now fails if it finds no paused payer, so its success shows that the name was read. |
 | The drill's reader of the feed | It takes an event's `key`, and compares it with the account's. | It still refuses any unknown field. |
 | `salvage::an_exposed_account_pays_nothing_new_until_it_is_resumed` | It looks for the finding's new words. | The finding now names `pennyrail pause` too. |
+| The walk `recover.sh` | Before each next fault it also waits until the roster has three members. | It twice cut the power and lost a second disk while the first one's voter was still in the roster, and then waited for ever for advice that does not fit that. Its faults and checks are the same. Status and the guide's wait call a shard well in those milliseconds, which is not mended. |

@@ -7,6 +7,13 @@ on 10.0.0.1 lose_disk
 on 10.0.0.1 guide recover 'systemctl restart'
 guide recover 'until pennyrail nodes'
 
+# A lost disk counts until its voter has left the roster, which is some milliseconds after status is well.
+repaired() {
+    healthy
+    until pennyrail shards | grep -E ' on( n[123]){3}$'; do sleep 1; done
+}
+repaired
+
 status_says() {
     until (PENNYRAIL_TOKEN=$(cat keys/node/secret) pennyrail status || true) | grep -e "$1"; do sleep 1; done
 }
@@ -21,7 +28,7 @@ for words in 'pennyrail audit' --broken-logs; do
     guide recover "$words" 's/^pennyrail status/& || true/'
     has 1001 5000
     on 10.0.0.3 start
-    healthy
+    repaired
 done
 
 guide backup 'fence --move-to'
@@ -45,7 +52,7 @@ on '10.0.0.2 10.0.0.3' start
 status_says 'pennyrail rebuild --from n1'
 guide recover 'pennyrail rebuild'
 has 1001 5000
-healthy
+repaired
 
 key=$(pennyrail key)
 pennyrail pay 1001 reserve:PNY 1000 --key "$key"
