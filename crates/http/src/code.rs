@@ -64,7 +64,7 @@ pub enum Code {
     AlreadyRefunded,
     /// The hold was never opened, or has been captured or released, or has expired.
     HoldNotOpen,
-    /// The account has as many open holds as it may.
+    /// The account has as many open holds as it may, or the token would hold more of it than its `max_amount`.
     TooManyHolds,
     /// The payer's `sequence` was not `if_sequence`.
     SequenceMismatch,

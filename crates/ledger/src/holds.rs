@@ -13,14 +13,34 @@
 use std::time::Duration;
 
 use crate::{
-    AccountId, Applied, Fact, HoldEnd, HoldStart, Lifetime, Millis, Moment, Outcome, Refusal, Terms, Transfer,
-    TransferId,
+    AccountId, Applied, Fact, HoldEnd, HoldStart, Lifetime, Millis, Moment, Outcome, Refusal, Rejection, Terms,
+    Transfer, TransferId,
     books::Books,
     store::{Found, OpenHold, Restrictions, StoredRecord},
 };
 
 /// An opening that is dated longer after its start is refused. The clocks may have stepped, and the hold would be late by that.
 const MAX_OPENING_DELAY: Duration = Duration::from_secs(3);
+
+types::extensible! {
+    /// The most that one token may hold of an account in all. Each hold lowers what is available and costs nothing, so a token
+    /// that is told no balance could otherwise work out one that is far beyond its largest amount.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct HoldLimit {
+        /// The token's short id.
+        pub holder: u32,
+        pub most: u64,
+    }
+}
+
+impl HoldLimit {
+    /// It must be judged before the funds are, or the rejection would tell of them.
+    pub(crate) fn judge(self, restrictions: &Restrictions, asked: u64) -> Result<(), Rejection> {
+        let own = restrictions.holds.iter().filter(|hold| hold.holder == Some(self.holder));
+        let total = own.map(|hold| hold.amount.get()).sum::<u64>() + asked;
+        if total <= self.most { Ok(()) } else { Err(Rejection::TooManyHolds) }
+    }
+}
 
 impl Books<'_> {
     /// Opens the hold that the transfer asks for. [`judge_spending`](crate::spending::judge_spending) must have allowed it.
@@ -39,7 +59,8 @@ impl Books<'_> {
             is_sound.then_some(Moment { count: moment.count.saturating_add(span as Millis), ..moment })
         };
         let end = self.manner.hold_start.map(|start| end_of(start).ok_or(Refusal::Untimely)).transpose()?;
-        let hold = OpenHold { id: transfer.id, amount: transfer.amount, expires, delay_ms: 0, end };
+        let holder = self.manner.hold_limit.map(|it| it.holder);
+        let hold = OpenHold { id: transfer.id, amount: transfer.amount, expires, delay_ms: 0, end, holder };
         let holds = [&current.holds[..], &[hold]].concat();
         let restrictions =
             Restrictions { holds, timers: current.timers.clone(), caps: current.caps.clone(), ..*current };

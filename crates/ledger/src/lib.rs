@@ -44,6 +44,7 @@ pub use history::{
     Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, MARKS, MarkQuery,
     PlacedEntry, Progress, Row, Rows, Search, Span, Wanted,
 };
+pub use holds::HoldLimit;
 pub use loading::{LoadPlace, LoadPlan, Loading, Portion};
 pub use orders::Orders;
 pub use outbox::Outbox;

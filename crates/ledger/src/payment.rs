@@ -40,6 +40,8 @@ types::extensible! {
         pub refunded_amount: Option<crate::Amount>,
         /// It opens a hold that is counted from this.
         pub hold_start: Option<crate::HoldStart>,
+        /// It opens a hold that counts against this.
+        pub hold_limit: Option<crate::HoldLimit>,
     }
 }
 

@@ -246,7 +246,7 @@ pub enum Rejection {
     #[error("the payer has no such open hold: it was never opened, or has been captured or released, or has expired")]
     HoldNotOpen,
     #[error(
-        "the account has {} open holds, which is the most; capture or release one, and use a new key",
+        "the account has {} open holds, which is the most, or this token would hold over its largest amount; capture or release one, and use a new key",
         Hold::MAX_OPEN
     )]
     TooManyHolds,

@@ -157,7 +157,7 @@ Stable: programs should go by this.
 | `refund_exceeds_payment` | 422 | The refund is for more than is left of its payment's amount. |
 | `already_refunded` | 422 | The payment has been refunded under another key. |
 | `hold_not_open` | 422 | The hold was never opened, or has been captured or released, or has expired. |
-| `too_many_holds` | 422 | The account has as many open holds as it may. |
+| `too_many_holds` | 422 | The account has as many open holds as it may, or the token would hold more of it than its `max_amount`. |
 | `sequence_mismatch` | 422 | The payer's `sequence` was not `if_sequence`. |
 | `cap_exceeded` | 422 | Too little is left of the cap. |
 | `cap_period_over` | 422 | The payer has paid in two higher periods under the cap's name. |

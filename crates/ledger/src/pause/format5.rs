@@ -29,7 +29,14 @@ impl Books<'_> {
                 (None, Some(Original::Paid(amount))) if terms.refund_of.is_none() => Some(amount),
                 (None, _) => None,
             };
-            let ended = amount.map(|amount| OpenHold { id, amount, expires: self.at.date(), delay_ms: 0, end: None });
+            let ended = amount.map(|amount| OpenHold {
+                id,
+                amount,
+                expires: self.at.date(),
+                delay_ms: 0,
+                end: None,
+                holder: None,
+            });
             restrictions.to_mut().holds.extend(ended);
         }
         restrictions

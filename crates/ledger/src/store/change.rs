@@ -6,11 +6,9 @@ use smallvec::SmallVec;
 use super::{
     Guess, Header, Openers, PREFETCHED, Restrictions, Sought, Store, StoredAccount, StoredRecord, Timer,
     accounts::{MAX_DATE, MAX_NUMBER},
-    restrictions::{Additions, Delay},
+    restrictions::{Additions, Delay, HoldAdditions},
 };
-use crate::{
-    AccountId, Amount, Currency, Invalid, Key, Link, Moment, Prefix, Receipt, Stream, Terms, Timestamp, TransferId,
-};
+use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Terms, Timestamp, TransferId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Change {
@@ -45,8 +43,8 @@ pub(super) enum Change {
     RuledRestrictions(AccountId, Box<Restrictions>, Box<Additions>),
     /// `Terms`, with those of the record at the second key and position. Since format 5.
     SameTerms(Key, u64, Key, u64),
-    /// `RuledRestrictions`, with the ends of the account's holds. Since format 6.
-    CountedRestrictions(AccountId, Box<Restrictions>, Box<(Additions, Vec<(TransferId, Moment)>)>),
+    /// `RuledRestrictions`, with the ends and holders of the account's holds. Since format 6.
+    CountedRestrictions(AccountId, Box<Restrictions>, Box<(Additions, Vec<(TransferId, HoldAdditions)>)>),
 }
 
 impl Change {
@@ -152,14 +150,15 @@ impl Store {
         id: AccountId,
         rest: &Restrictions,
         more: &Additions,
-        ends: &[(TransferId, Moment)],
+        holds: &[(TransferId, HoldAdditions)],
     ) -> Result<(), Invalid> {
         if !(rest.is_possible() && rest.may_have(&more.timers) && more.caps.is_possible()) {
             return Err(Invalid("an account has restrictions that no ledger makes"));
         }
         let mut rest = Restrictions { closed: more.closed, caps: more.caps.clone(), ..rest.clone() };
-        for &(hold, end) in ends {
-            rest.holds.iter_mut().find(|it| it.id == hold).ok_or(Invalid("an end belongs to no hold"))?.end = Some(end);
+        for &(id, HoldAdditions { end, holder }) in holds {
+            let hold = rest.holds.iter_mut().find(|it| it.id == id).ok_or(Invalid("an end belongs to no hold"))?;
+            (hold.end, hold.holder) = (end, holder);
         }
         self.copy_restrictions(id, &rest, &more.timers, &more.delays)
     }

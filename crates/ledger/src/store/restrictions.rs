@@ -73,6 +73,18 @@ pub struct OpenHold {
     /// When it is over. A hold of format 5 or earlier has none until a leader gives it one. It too is copied beside the rest.
     #[serde(skip)]
     pub end: Option<Moment>,
+    /// The token whose [`HoldLimit`](crate::HoldLimit) it counts against. It too is copied beside the rest.
+    #[serde(skip)]
+    pub(crate) holder: Option<u32>,
+}
+
+types::extensible! {
+    /// What a hold has had since format 6, as it is copied and digested.
+    #[derive(Clone, Copy, Debug, Default, PartialEq)]
+    pub(super) struct HoldAdditions {
+        pub end: Option<Moment>,
+        pub holder: Option<u32>,
+    }
 }
 
 /// When a hold may be closed.
@@ -132,8 +144,9 @@ impl Restrictions {
         self.holds.iter().filter(|hold| hold.delay_ms > 0).map(|hold| Delay { id: hold.id, ms: hold.delay_ms })
     }
 
-    pub(super) fn ends(&self) -> impl Iterator<Item = (TransferId, Moment)> {
-        self.holds.iter().filter_map(|hold| Some((hold.id, hold.end?)))
+    pub(super) fn hold_additions(&self) -> impl Iterator<Item = (TransferId, HoldAdditions)> {
+        let all = self.holds.iter().map(|&OpenHold { id, end, holder, .. }| (id, HoldAdditions { end, holder }));
+        all.filter(|(_, it)| *it != HoldAdditions::default())
     }
 
     /// What payments with rules have left, if anything.
@@ -154,8 +167,8 @@ impl Restrictions {
             let (timers, delays) = (self.timers.clone(), self.delays().collect());
             Additions { timers, delays, closed: self.closed, caps: self.caps.clone() }
         };
-        if self.ends().next().is_some() {
-            Change::CountedRestrictions(account, rest, Box::new((additions(), self.ends().collect())))
+        if self.hold_additions().next().is_some() {
+            Change::CountedRestrictions(account, rest, Box::new((additions(), self.hold_additions().collect())))
         } else if self.of_rules().is_some() {
             Change::RuledRestrictions(account, rest, Box::new(additions()))
         } else if self.delays().next().is_some() {

@@ -31,6 +31,8 @@ pub(crate) struct PendingRequest {
     pub rebuilt: Option<Box<Record>>,
     /// Whether a look-up has shown that the hold which it captures can never be opened again.
     pub has_found_hold: bool,
+    /// What its token may hold in all, if it opens a hold.
+    pub hold_limit: Option<ledger::HoldLimit>,
 }
 
 impl PendingRequest {
@@ -48,6 +50,7 @@ impl PendingRequest {
             findings: None,
             rebuilt: None,
             has_found_hold: false,
+            hold_limit: None,
         }
     }
 

@@ -63,14 +63,17 @@ impl Node {
     }
 
     /// What no port can judge, and what must hold when a request reaches its leader, however long it has waited. Its token may have been
-    /// revoked since. Or it may release or capture a hold that is above its token's largest amount.
-    pub(super) fn refusal_by_token(&mut self, request: &PendingRequest) -> Option<Answer> {
-        let &PendingRequest { token, ref op, absence, .. } = request;
+    /// revoked since. Or it may release or capture a hold that is above its token's largest amount. A hold that it opens gets its limit here.
+    pub(super) fn refusal_by_token(&mut self, request: &mut PendingRequest) -> Option<Answer> {
+        let PendingRequest { token, ref op, absence, .. } = *request;
+        let opening = op.payment().filter(|(_, terms)| terms.opens_hold().is_some());
         let (account, id) = match *op {
             _ if token == TokenId::NONE || !self.enrolment.has_credentials() => return None,
             _ if self.tokens.is_revoked(token) => return Some(AGAIN),
             Op::Data(DataOp::ReleaseHold { account, id }) => (account, id),
-            _ => op.payment().and_then(|(transfer, terms)| Some((transfer.from, terms.captures_hold()?)))?,
+            _ => op
+                .payment()
+                .and_then(|(it, terms)| Some((it.from, terms.captures_hold().or(opening.map(|_| it.id))?)))?,
         };
         let group = self.cx.hints.owner(account.key())?;
         self.replicas.of(group)?.leader.as_ref()?;
@@ -79,6 +82,11 @@ impl Node {
             request.rebuilt.is_some() || group.shard.remembered_outcome(account, key).is_some_and(|it| it.is_rebuilt())
         };
         let is_plain_repeat = |key| !group.shard.is_new(account, key, absence) && !is_rebuilt(key);
+        if opening.is_some() {
+            request.hold_limit = self.tokens.hold_limit(token);
+            return (self.tokens.max_amount(token).is_none() && group.shard.is_new(account, id, absence))
+                .then_some(AGAIN);
+        }
         match (group.shard.open_holds(account).iter().find(|hold| hold.id == id), self.tokens.max_amount(token)) {
             (_, Some(Amount::MAX)) => None,
             // A repeat is owed its first outcome, and closes nothing unless its debit was rebuilt. A key that must be looked up

@@ -56,6 +56,8 @@ pub struct Tokens {
     revoked_admins: BTreeSet<TokenId>,
     /// For each short id, the largest amount that any such token allows.
     max_amounts: BTreeMap<TokenId, Amount>,
+    /// The short ids of the tokens that may pay, but are told no balances.
+    concealing: BTreeSet<TokenId>,
     versions: Versions,
     /// The hash that the version's digest is made with. An admin chooses fingerprints, and without a key could give two
     /// nodes different tokens under one version. A node without credentials has no key.
@@ -109,6 +111,12 @@ impl Tokens {
         self.max_amounts.get(&id).copied()
     }
 
+    /// None for a token that is told balances anyway, or has no largest amount.
+    pub(crate) fn hold_limit(&self, id: TokenId) -> Option<ledger::HoldLimit> {
+        let most = self.max_amount(id).filter(|&most| most < Amount::MAX && self.concealing.contains(&id))?;
+        Some(ledger::HoldLimit { holder: id.0, most: most.get() })
+    }
+
     pub(crate) fn get(&self, fingerprint: Fingerprint) -> Option<&Arc<Token>> {
         self.known.get(&fingerprint)
     }
@@ -138,6 +146,7 @@ impl Tokens {
         }
         let most = self.max_amounts.entry(token.fingerprint.into()).or_insert(Amount::MIN);
         *most = token.grant.max_amount.unwrap_or(Amount::MAX).max(*most);
+        self.concealing.extend(token.grant.conceals_balances().then(|| TokenId::from(token.fingerprint)));
         self.known.insert(token.fingerprint, token.clone());
         true
     }

@@ -149,8 +149,7 @@ fn a_hold_that_fell_due_while_every_node_was_paused_is_not_captured_and_gets_no_
 
 /// Both balances are far above the token's largest amount, so no one payment could tell them apart.
 #[test]
-#[should_panic(expected = "the holds have told the balances apart")]
-fn known_bug_1155_holds_tell_a_token_no_balance_beyond_its_largest_amount() {
+fn holds_tell_a_token_no_balance_beyond_its_largest_amount() {
     let mut up = Up::with_accounts(1, 2);
     up.says("pay reserve:PNY 2 50");
     let made: Value = up.says("token create till --scopes pay --max-amount 20 --json").parse().unwrap();
@@ -161,4 +160,27 @@ fn known_bug_1155_holds_tell_a_token_no_balance_beyond_its_largest_amount() {
     });
     assert!(answers.iter().all(|statuses| statuses[0] == 201), "{answers:?}");
     assert_eq!(answers[0], answers[1], "the holds have told the balances apart");
+}
+
+#[test]
+fn only_its_own_open_holds_limit_a_token_and_only_one_that_is_told_no_balance() {
+    let mut up = Up::with_accounts(1, 1);
+    let [till, other, display] = ["pay", "pay", "pay,balance"].map(|scopes| {
+        let made = up.says(&format!("token create till --scopes {scopes} --max-amount 20 --json"));
+        made.parse::<Value>().unwrap()["token"].as_str().unwrap().to_owned()
+    });
+    let mut send = |token: &str, path, key: &str, body| {
+        up.token = token.into();
+        post(&up, path, key, body).body["code"].as_str().map(str::to_owned)
+    };
+    let (hold, first) = (|amount| json!({"account": "1", "amount": amount, "expires_in_s": 600}), new_key());
+    assert_eq!(send(&till, "/v1/holds", &first, hold(15)), None);
+    for (token, amount) in [(&other, 10), (&display, 15), (&display, 15), (&till, 5)] {
+        assert_eq!(send(token, "/v1/holds", &new_key(), hold(amount)), None);
+    }
+    assert_eq!(send(&till, "/v1/holds", &new_key(), hold(1)).unwrap(), "too_many_holds");
+    assert_eq!(send(&till, "/v1/holds", &first, hold(15)), None);
+    let capture = json!({"from": "1", "to": "reserve:PNY", "amount": 1, "hold": first});
+    assert_eq!(send(&till, "/v1/transfers", &new_key(), capture), None);
+    assert_eq!(send(&till, "/v1/holds", &new_key(), hold(15)), None);
 }

@@ -122,6 +122,7 @@ impl Leader {
                     let members = &Members { nodes: cx.hints.nodes(), records: cx.hints.node_records() };
                     let parts = &mut Parts { shard, proposals, members, env: &mut cx.env };
                     let start = self.counting.start_hold(transfer, starts, &cx.clock, parts);
+                    manner.hold_limit = request.hold_limit;
                     manner.hold_start = Some(start.ok_or(Answer::Retry(Unavailable::Crowded))?);
                 }
                 Opening::Counted(_) | Opening::Dated => {}

@@ -26,7 +26,7 @@ impl Node {
 
     pub(super) fn dispatch_data(&mut self, mut request: PendingRequest) {
         self.refunds.share_progress(&mut request);
-        if let Some(refusal) = self.refusal_by_token(&request) {
+        if let Some(refusal) = self.refusal_by_token(&mut request) {
             return self.cx.env.output.answer(request.caller, refusal);
         }
         let group = match local_owner(&request, Shard::serves, &self.replicas, &self.cx) {
