@@ -2,7 +2,7 @@
 //!
 //! Few rows have fees, and every query engine can unnest JSON, so this is simpler than a nested column.
 
-use ledger::{Amount, Breakdown, Fee, UsedKey};
+use ledger::{Amount, Breakdown, Fee, Lifetime, Traces, TransferId, UsedKey};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -21,6 +21,12 @@ struct Whole {
     refund_of: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     refunded_amount: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold_amount: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold_seconds: Option<Lifetime>,
 }
 
 fn element(fee: &Fee) -> Element {
@@ -41,15 +47,23 @@ pub fn decode(json: &str) -> Option<Vec<Fee>> {
     fees(serde_json::from_str(json).ok()?)
 }
 
-pub fn encode_breakdown(&Breakdown { ref own, ref fees, refund_of, refunded_amount }: &Breakdown) -> Vec<u8> {
+pub fn encode_breakdown(Breakdown { own, fees, refund_of, traces }: &Breakdown) -> Vec<u8> {
+    let Traces { refunded_amount, hold, opening } = *traces;
     let legs = [own].into_iter().chain(fees).map(element).collect();
-    let whole = Whole { legs, refund_of: refund_of.map(|id| id.to_string()), refunded_amount };
+    let [refund_of, hold] = [*refund_of, hold].map(|id| Some(id?.to_string()));
+    let (hold_amount, hold_seconds) = opening.unzip();
+    let whole = Whole { legs, refund_of, refunded_amount, hold, hold_amount, hold_seconds };
     serde_json::to_vec(&whole).expect("a breakdown could not be encoded")
 }
 
 pub fn decode_breakdown(json: &str) -> Option<Breakdown> {
-    let Whole { legs, refund_of, refunded_amount } = serde_json::from_str(json).ok()?;
-    let (mut legs, refund_of) =
-        (fees(legs)?.into_iter(), refund_of.map(|id| id.parse().map(|UsedKey(id)| id)).transpose().ok()?);
-    Some(Breakdown { own: legs.next()?, fees: legs.collect(), refund_of, refunded_amount })
+    let Whole { legs, refund_of, refunded_amount, hold, hold_amount, hold_seconds } =
+        serde_json::from_str(json).ok()?;
+    let traces = Traces { refunded_amount, hold: key(hold).ok()?, opening: hold_amount.zip(hold_seconds) };
+    let mut legs = fees(legs)?.into_iter();
+    Some(Breakdown { own: legs.next()?, fees: legs.collect(), refund_of: key(refund_of).ok()?, traces })
+}
+
+fn key(text: Option<String>) -> Result<Option<TransferId>, ledger::Invalid> {
+    text.map(|id| id.parse().map(|UsedKey(id)| id)).transpose()
 }

@@ -72,7 +72,11 @@ mod tests {
                     own,
                     fees: vec![own; 2],
                     refund_of: (unpaid > 0).then_some(transfer.id),
-                    refunded_amount: unpaid.try_into().ok(),
+                    traces: ledger::Traces {
+                        refunded_amount: unpaid.try_into().ok(),
+                        hold: (unpaid != 1).then_some(transfer.id),
+                        opening: (unpaid == 0).then_some((Amount::MAX, ledger::Lifetime::MAX)),
+                    },
                 }
                 .into(),
             );

@@ -33,6 +33,7 @@ mod store;
 mod supply;
 mod timeline;
 mod timers;
+mod traces;
 mod undecided;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};

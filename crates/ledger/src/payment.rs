@@ -42,6 +42,8 @@ types::extensible! {
         pub hold_start: Option<crate::HoldStart>,
         /// It opens a hold that counts against this.
         pub hold_limit: Option<crate::HoldLimit>,
+        /// The breakdown of its credits names the hold that it captures.
+        pub traces_hold: bool,
     }
 }
 

@@ -12,8 +12,8 @@ use std::{
 use anyhow::Result;
 use archive::Archive;
 use ledger::{
-    Absence, AccountId, Breakdown, Cap, Fact, Fee, HoldEnd, Outcome, Progress, Query, Record, Restored, Shard, Terms,
-    Timestamp, Transfer, TransferId, in_causal_order,
+    Absence, AccountId, Cap, Fact, HoldEnd, Outcome, Progress, Query, Record, Restored, Shard, Terms, Timestamp,
+    Transfer, TransferId, in_causal_order,
 };
 use serde::Serialize;
 use wire::BackupName;
@@ -161,10 +161,10 @@ impl Row {
             Fact::Debited(entry, _) => {
                 Row { sequence: Some(entry.sequence), ..row.with_payment(record.transfer, terms) }
             }
-            Fact::Credited(_) => match terms.breakdown.as_deref().cloned() {
-                Some(Breakdown { own: Fee { to, amount }, fees, refund_of, .. }) => {
-                    let terms = Terms { fees, refund_of, ..terms.clone() };
-                    Row { request: "credited", ..row.with_payment(Transfer { id, from, to, amount }, &terms) }
+            Fact::Credited(_) => match terms.breakdown.as_deref() {
+                Some(whole) => {
+                    let ledger::Instruction { transfer, terms } = whole.payment(record.transfer, terms);
+                    Row { request: "credited", ..row.with_payment(transfer, &terms) }
                 }
                 None => Row { request: "credited", fees: None, ..row.with_payment(record.transfer, terms) },
             },

@@ -133,9 +133,17 @@ impl Records {
                     let debit = records.outcomes.get(&(record.transfer.from, record.transfer.id));
                     let kept = &record.terms().breakdown;
                     let payment = debit.and_then(|it| records.outcomes.get(&(it.transfer.to, it.terms().refund_of?)));
-                    let refunded =
-                        kept.as_ref().and_then(|it| it.refunded_amount).and(payment).map(|it| it.transfer.amount);
-                    if kept.is_some() && *kept != debit.and_then(|it| it.terms().breakdown_of(it.transfer, refunded)) {
+                    // Earlier formats keep less. What is kept must be true.
+                    let claimed = kept.as_ref().map(|it| it.traces.clone()).unwrap_or_default();
+                    let hold = claimed.hold.and(debit).and_then(|it| it.terms().captures_hold());
+                    let opening =
+                        claimed.opening.and(hold).and_then(|id| records.outcomes.get(&(record.transfer.from, id)));
+                    let traces = ledger::Traces {
+                        refunded_amount: claimed.refunded_amount.and(payment).map(|it| it.transfer.amount),
+                        hold,
+                        opening: opening.and_then(|it| Some((it.transfer.amount, it.terms().opens_hold()?))),
+                    };
+                    if kept.is_some() && *kept != debit.and_then(|it| it.terms().breakdown_of(it.transfer, traces)) {
                         return Err(format!("{record:?} has another breakdown than {debit:?}"));
                     }
                     credited.push((record.transfer, record.clone().without_breakdown().terms().clone()))

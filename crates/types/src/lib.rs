@@ -39,7 +39,7 @@ pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
 pub use record::{Entry, Fact, HoldEnd, Record};
 pub use rules::{Cap, CapName, ClearCap, Closing, Ruled, Rules, Ruling};
 pub use stopwatch::{Millis, Reading};
-pub use terms::{Breakdown, Fee, Instruction, Reference, Terms};
+pub use terms::{Breakdown, Fee, Instruction, Reference, Terms, Traces};
 pub use terms_codec::LastTerm;
 pub use told::Told;
 pub use totals::{Sums, Tally, Total, Unacknowledged};

@@ -33,12 +33,14 @@ impl Record {
             retry.amount.get().checked_sub(paid.get()).filter(|&unpaid| unpaid == 0 || terms.may_pay_less())?;
         let is_same = credits(self.transfer, self.terms()) == credits(Transfer { amount: paid, ..retry }, terms);
         let (refundable, refunds) = if rules.partial { (number - 1, 1) } else { (0, 0) };
-        is_same.then_some(Ruling { unpaid, refundable, refunds })
+        // A credit from before format 6 names no hold.
+        let is_same_hold = self.terms().hold.is_none_or(|hold| terms.hold == Some(hold));
+        (is_same && is_same_hold).then_some(Ruling { unpaid, refundable, refunds })
     }
 }
 
 impl Terms {
-    /// Whether a debit with these terms changes its payer in a way that no credit shows.
+    /// Whether a debit with these terms changes its payer in a way that its credits may not show.
     pub fn has_hidden_effects(&self) -> bool {
         self.captures_hold().is_some() || self.rules().cap.is_some() || self.rules().closes
     }

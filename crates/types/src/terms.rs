@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, HoldTerm, Invalid, ReceiptId, Rules, Transfer, TransferId};
+use crate::{AccountId, Amount, HoldTerm, Invalid, Lifetime, ReceiptId, Rules, Transfer, TransferId};
 
 /// What a payer may add to a transfer. Terms are part of its contents: a retry with other terms is a conflict.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -24,17 +24,40 @@ pub struct Terms {
     pub breakdown: Option<Box<Breakdown>>,
 }
 
-/// What each credit of a refund, or of a payment with fees, keeps of the whole, so that a salvage can rebuild that from any one.
-/// Since format 5.
+/// What each credit of a refund, a capture or a payment with fees keeps of the whole, so that a salvage can rebuild that from any
+/// one. Since format 5.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Breakdown {
     /// The payment's own payee, and what that was paid.
     pub own: Fee,
     pub fees: Vec<Fee>,
     pub refund_of: Option<TransferId>,
-    /// The amount of the payment that it refunds. Since format 6, so it is written beside the rest.
+    /// Since format 6, so they are written beside the rest.
     #[serde(skip)]
-    pub refunded_amount: Option<Amount>,
+    pub traces: Traces,
+}
+
+crate::extensible! {
+    /// What a salvage must know in order to make a debit's other changes to its payer again. Since format 6.
+    #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+    pub struct Traces {
+        /// The amount of the payment that it refunds.
+        pub refunded_amount: Option<Amount>,
+        /// The hold that it captures.
+        pub hold: Option<TransferId>,
+        /// What that hold's opening asked for. None if its shard had forgotten that, so that the archive has it.
+        pub opening: Option<(Amount, Lifetime)>,
+    }
+}
+
+impl Breakdown {
+    /// The payment as far as its credits show it, given the transfer and the terms of any one.
+    pub fn payment(&self, leg: Transfer, terms: &Terms) -> Instruction {
+        let Breakdown { own: Fee { to, amount }, ref fees, refund_of, ref traces } = *self;
+        let (reference, hold) = (terms.reference.clone(), traces.hold.map(HoldTerm::Capture));
+        let terms = Terms { reference, fees: fees.clone(), refund_of, hold, ..Terms::default() };
+        Instruction { transfer: Transfer { to, amount, ..leg }, terms }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -97,10 +120,10 @@ impl Terms {
     }
 
     /// None if the one credit shows all.
-    pub fn breakdown_of(&self, transfer: Transfer, refunded_amount: Option<Amount>) -> Option<Box<Breakdown>> {
+    pub fn breakdown_of(&self, transfer: Transfer, traces: Traces) -> Option<Box<Breakdown>> {
         let own = Fee { to: transfer.to, amount: transfer.amount };
-        let whole = || Breakdown { own, fees: self.fees.clone(), refund_of: self.refund_of, refunded_amount };
-        (!self.fees.is_empty() || refunded_amount.is_some()).then(|| whole().into())
+        (!self.fees.is_empty() || traces != Traces::default())
+            .then(|| Breakdown { own, fees: self.fees.clone(), refund_of: self.refund_of, traces }.into())
     }
 
     /// Each payee with the receipt that carries its credit. If the first leg has one then all do, numbered in turn.

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Amount, Breakdown, HoldTerm, Lifetime, Rules, Terms, TransferId};
+use crate::{Breakdown, HoldTerm, Lifetime, Rules, Terms, Traces, TransferId};
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Terms")]
@@ -28,8 +28,8 @@ pub enum LastTerm<'a> {
     WithRules(Option<HoldTerm>, Cow<'a, Rules>),
     /// A credit has no hold and no rules. Since format 5.
     Breakdown(Cow<'a, Breakdown>),
-    /// With its `refunded_amount`. Since format 6.
-    RefundBreakdown(Cow<'a, Breakdown>, Amount),
+    /// With its `traces`. Since format 6.
+    TracedBreakdown(Cow<'a, Breakdown>, Cow<'a, Traces>),
 }
 
 impl Serialize for Terms {
@@ -37,9 +37,9 @@ impl Serialize for Terms {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Terms { ref reference, ref fees, refund_of, hold, ref rules, ref breakdown } = *self;
         let hold = match (hold, rules) {
-            (None, None) => breakdown.as_deref().map(|it| match it.refunded_amount {
-                Some(amount) => LastTerm::RefundBreakdown(Cow::Borrowed(it), amount),
-                None => LastTerm::Breakdown(Cow::Borrowed(it)),
+            (None, None) => breakdown.as_deref().map(|it| match it.traces == Traces::default() {
+                false => LastTerm::TracedBreakdown(Cow::Borrowed(it), Cow::Borrowed(&it.traces)),
+                true => LastTerm::Breakdown(Cow::Borrowed(it)),
             }),
             (Some(HoldTerm::Open(lifetime)), None) => Some(LastTerm::Open(lifetime)),
             (Some(HoldTerm::Capture(id)), None) => Some(LastTerm::Capture(id)),
@@ -60,8 +60,8 @@ impl<'de> Deserialize<'de> for Terms {
             Some(LastTerm::Capture(id)) => terms(Some(HoldTerm::Capture(id))),
             Some(LastTerm::WithRules(hold, rules)) => terms(hold).with(rules.into_owned()),
             Some(LastTerm::Breakdown(it)) => Terms { breakdown: Some(it.into_owned().into()), ..terms(None) },
-            Some(LastTerm::RefundBreakdown(it, amount)) => {
-                let breakdown = Breakdown { refunded_amount: Some(amount), ..it.into_owned() };
+            Some(LastTerm::TracedBreakdown(it, traces)) => {
+                let breakdown = Breakdown { traces: traces.into_owned(), ..it.into_owned() };
                 Terms { breakdown: Some(breakdown.into()), ..terms(None) }
             }
         })

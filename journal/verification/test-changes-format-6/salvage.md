@@ -58,3 +58,11 @@ No second reader has checked these. No existing seed's workload has changed.
 The outside check's rule that one id names one event now lets either copy lack `key`, which nodes of format 5 do not show. Two keys must still agree.
 
 `the_retry_of_a_rebuilt_capture_*` failed once in 20 runs, since the retry was answered at once. That is right if the hold had been archived, which the test did not rule out. It now looks the hold up first, and begins again if that has survived. Whenever the hold is lost, it asserts what it did. It then passed 35 runs, in none of which the hold survived, so that cause is not confirmed.
+
+## A capture's credit names its hold
+
+| test | change |
+| --- | --- |
+| `known_bug_1159_*` | Ordinary tests now, whose capture is made as a leader of format 6 makes it. The duplicate must also be a replay. |
+| `the_retry_of_a_rebuilt_capture_waits_*` | Replaced by `a_rebuilt_capture_ends_its_hold_*`. It needed a salvage that had lost the hold, which format 6 no longer gives. The new one lists nothing, and also tries a second capture. The wait that is left for credits of format 5 now has only a test of the ledger's part, and the planted bug `rebuilt-capture-overtakes-its-hold` has moved there. That is less strict: the leader's part has none. |
+| `sim/src/records.rs` | A breakdown's hold and opening are compared with the debit and the hold's record too. |

@@ -10,6 +10,7 @@
 //! No clock decides what is read or kept. The [`baseline`] bounds that, and [`window`] says from when answers may be lost.
 
 mod baseline;
+mod captures;
 mod closings;
 mod gaps;
 mod legs;
@@ -135,7 +136,7 @@ pub struct SalvageReport {
     pub replayed: u64,
     /// How many credits were made that were in flight or lost.
     pub credited: u64,
-    /// The lost debits that were made again from their credits. They have no holds, and no rule but that of a closed account's sweep.
+    /// The lost debits that were made again from their credits. They have no rule but that of a closed account's sweep.
     pub rebuilt: Vec<Instruction>,
     /// The payments to and from the loss accounts, in order.
     pub losses: Vec<Instruction>,
@@ -205,6 +206,7 @@ fn attempt<E: Evidence>(
     gaps::allow_for(&report.unreadable, &mut pieces, baseline, now, evidence).map_err(Setback::Failed)?;
     let unpaired = (archived.late, archived.payments);
     let orphans = pairing::settle(&mut pieces, unpaired, &replayed, baseline, now, evidence, &mut report)?;
+    orphans.iter().try_for_each(|orphan| pieces.end_captured_hold(orphan, now, evidence))?;
     report.exposed = pieces.all.iter().filter_map(|piece| piece.exposure).collect();
     report.unexplained = losses::unexplained(&pieces, &orphans);
     losses::book(&mut pieces, &orphans, now, evidence, &mut report)?;

@@ -14,8 +14,7 @@ use super::{
     pieces::{EntryName, PaymentKey, Pieces, Recorded},
 };
 use crate::{
-    AccountId, Amount, Breakdown, Currency, Fact, Fee, Instruction, Prefix, Record, Shard, Stream, Terms, Timestamp,
-    Transfer,
+    AccountId, Currency, Fact, Fee, Instruction, Prefix, Record, Shard, Stream, Terms, Timestamp, Traces, Transfer,
 };
 
 /// A debit that was lost, as its credits show it.
@@ -24,8 +23,8 @@ pub(super) struct Orphan {
     at: Timestamp,
     pub instruction: Instruction,
     pub currency: Currency,
-    /// The amount of the payment that it refunds, if its credits have kept that.
-    pub refunded_amount: Option<Amount>,
+    /// Credits from before format 6 have none.
+    pub traces: Traces,
 }
 
 impl Orphan {
@@ -230,10 +229,8 @@ impl Payments {
 /// so it is the least of that one's credits which covers the refunds. With no refund, the largest is taken for the payment. The others are its fees.
 fn orphan(mut legs: Vec<Leg>, at: Timestamp, refunded: Option<&Refunded>) -> Option<Orphan> {
     if let Some((leg, whole)) = legs.iter().find_map(|leg| Some((leg, leg.terms.breakdown.clone()?))) {
-        let Breakdown { own: Fee { to, amount }, fees, refund_of, refunded_amount } = *whole;
-        let terms = Terms { reference: leg.terms.reference.clone(), fees, refund_of, ..Terms::default() };
-        let instruction = Instruction { transfer: Transfer { to, amount, ..leg.transfer }, terms };
-        return Some(Orphan { at, instruction, currency: leg.currency, refunded_amount });
+        let instruction = whole.payment(leg.transfer, &leg.terms);
+        return Some(Orphan { at, instruction, currency: leg.currency, traces: whole.traces });
     }
     legs.sort_by_key(|leg| (leg.terms.refund_of.is_some(), leg.transfer.amount));
     let is_refunded = |Leg { transfer, .. }: &Leg| {
@@ -244,7 +241,7 @@ fn orphan(mut legs: Vec<Leg>, at: Timestamp, refunded: Option<&Refunded>) -> Opt
     let Leg { transfer, terms, currency, .. } = legs.remove(own.unwrap_or(guess));
     let fees = legs.iter().map(|it| Fee { to: it.transfer.to, amount: it.transfer.amount }).collect();
     let instruction = Instruction { transfer, terms: Terms { fees, ..terms } };
-    Some(Orphan { at, instruction, currency, refunded_amount: None })
+    Some(Orphan { at, instruction, currency, traces: Traces::default() })
 }
 
 fn raise(numbers: &mut BTreeMap<Stream, u64>, stream: Stream, number: u64) {

@@ -13,7 +13,7 @@ use crate::{Instruction, Mark, Original, Progress, Query, Rules, Ruling};
 /// The rules for the mark of a lost debit, if it is a refund. Its payment may be among the `orphans` too.
 pub(super) fn rules_of_mark<E: Evidence>(
     pieces: &Pieces,
-    Orphan { instruction: Instruction { transfer: refund, terms }, refunded_amount, .. }: &Orphan,
+    Orphan { instruction: Instruction { transfer: refund, terms }, traces, .. }: &Orphan,
     orphans: &[Orphan],
     evidence: &mut E,
 ) -> Result<Rules, Setback<E::Error>> {
@@ -28,7 +28,7 @@ pub(super) fn rules_of_mark<E: Evidence>(
             return Ok(uncounted);
         }
         Some(Progress::PartlyRefunded(Mark::Partial { refunds, refundable, .. })) => (refunds, refundable),
-        Some(Progress::Absent(_)) if let Some(paid) = refunded_amount => (0, paid.get()),
+        Some(Progress::Absent(_)) if let Some(paid) = traces.refunded_amount => (0, paid.get()),
         // Before format 6 the credits did not keep that, so a payment that is lost is taken to have been as large as its refund.
         Some(Progress::Absent(_)) => {
             let mut lost = orphans.iter().map(|orphan| orphan.instruction.transfer);

@@ -15,8 +15,8 @@ const RECORD_BYTES: usize = 64;
 const TERMS_BYTES: usize = 128;
 const _: () = assert!(size_of::<Terms>() + 2 * size_of::<(u64, Box<Terms>)>() <= TERMS_BYTES + size_of::<usize>());
 
-/// It leaves out the refunded amount, for the same reason.
-const BREAKDOWN_BYTES: usize = size_of::<Breakdown>() - size_of::<Option<crate::Amount>>();
+/// It leaves out the traces, for the same reason.
+const BREAKDOWN_BYTES: usize = size_of::<Breakdown>() - size_of::<crate::Traces>();
 
 #[derive(Default)]
 pub(super) struct TermsTable {
@@ -35,8 +35,9 @@ pub fn max_records_of(terms: &Terms) -> u64 {
     } else {
         let rules = terms.rules();
         let mark = u64::from(terms.refund_of.is_some()) + if rules.partial { weight(terms) } else { 0 };
-        let breakdowns = (usize::from(!terms.fees.is_empty() || terms.refund_of.is_some()) + terms.fees.len())
-            * breakdown_bytes(&terms.fees).div_ceil(RECORD_BYTES);
+        let has_breakdown = !terms.fees.is_empty() || terms.refund_of.is_some() || terms.captures_hold().is_some();
+        let breakdowns =
+            (usize::from(has_breakdown) + terms.fees.len()) * breakdown_bytes(&terms.fees).div_ceil(RECORD_BYTES);
         (2 + terms.fees.len() as u64) * (1 + weight(terms)) + mark + u64::from(rules.closes) + breakdowns as u64
     }
 }

@@ -571,12 +571,12 @@ fn a_cap_counts_a_rebuilt_payment_that_is_sent_again_after_its_shard_has_forgott
 
 #[test]
 #[ignore = "long"]
-fn the_retry_of_a_rebuilt_capture_waits_for_its_hold_and_then_ends_it() {
-    assert!((0..5).any(|_| retry_a_capture_before_its_hold()), "no salvage has lost the hold");
+fn a_rebuilt_capture_ends_its_hold_whatever_is_sent_again() {
+    assert!((0..5).any(|_| capture_again_after_a_salvage()), "no salvage has rebuilt the capture");
 }
 
-/// False if the shard happened to archive the hold before it was lost, which leaves nothing to wait for.
-fn retry_a_capture_before_its_hold() -> bool {
+/// False if the shard happened to archive the capture before it was lost.
+fn capture_again_after_a_salvage() -> bool {
     let mut bench = six_nodes_with_riders(false);
     back_up(&bench);
     let (lost, [from, to]) = two_shards_apart(&mut bench);
@@ -584,26 +584,25 @@ fn retry_a_capture_before_its_hold() -> bool {
     let hold = format!("hold {from} 1 --expires-in 1h --key {}", opening.id);
     let pay = format!("pay {from} {to} 1 --hold {} --key {}", opening.id, capture.id);
     let run = |bench: &Bench, line: &str| bench.run(line.split(' '));
-    [&hold, &pay].into_iter().for_each(|line| drop(said(run(&bench, line))));
+    // An idle shard archives its first payment at once.
+    let first = format!("pay {from} {to} 1");
+    [&first, &first, &hold, &pay].into_iter().for_each(|line| drop(said(run(&bench, line))));
     bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.kill());
 
     let report = report(&bench, salvage(&bench, &lost.join(",")));
     let mut new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
     let account = |new: &Bench| new.runtime.block_on(new.client.account(from)).unwrap().unwrap();
     let before = account(&new).balance;
-    if new.runtime.block_on(new.client.look_up(from, opening.id)).unwrap().is_some() {
-        println!("the hold has survived");
-        return false;
-    }
-    assert_fails(&run(&new, &format!("{pay} --timeout=1s")), "paused");
-    admit(&new, opening);
-    [&hold, &pay].into_iter().for_each(|line| drop(said(run(&new, line))));
+    said(new.run(["resume"]));
+    said(run(&new, &hold));
+    assert_fails(&run(&new, &format!("pay {from} {to} 1 --hold {}", opening.id)), "hold");
+    assert!(said(run(&new, &pay)).contains("already paid"));
     assert_eq!((account(&new).balance, account(&new).held), (before, 0));
 
     forget_at_once(&mut new);
     eventually(|| new.cluster.statuses().first()?.replicas.iter().all(|it| it.records == 0).then_some(()));
     assert!(said(run(&new, &pay)).contains("already paid"));
-    true
+    report["rebuilt"].to_string().contains(&capture.id.to_string())
 }
 
 /// The nodes of one shard, a rider there, and a rider in a shard that has none of those nodes.

@@ -46,7 +46,7 @@ pub fn schema() -> BTreeSet<String> {
             }
         )*};
     }
-    trace_fields!(wire::Choices, ledger::Manner, ledger::Told);
+    trace_fields!(wire::Choices, ledger::Manner, ledger::Told, ledger::Traces);
     trace_fields!(ledger::Reading, ledger::Timekeeper, ledger::Anchor, ledger::Timeline, ledger::HoldLimit);
     let text = |name: String, shape: serde_json::Value| format!("{name} {shape}").replace('"', "");
     let lines = |(name, shape)| match shape {

@@ -104,54 +104,71 @@ fn a_capture_waits_for_its_holds_opening_and_a_list_does_not_outlast_the_pause()
     assert_eq!(send(shard, capture(3)), Err(Rejection::HoldNotOpen));
 }
 
-/// A payment of 5 to the shop, whose credit outlasts the card's shard.
-fn capture_of(hold: &Instruction, id: u64) -> Command {
+/// A payment of 5 to the shop, whose credit outlasts the card's shard. In format 5 that names no hold.
+fn capture_of(hold: &Instruction, id: u64, traces_hold: bool) -> Command {
     let terms = Terms { hold: Some(HoldTerm::Capture(hold.transfer.id)), ..Terms::default() };
-    payment(&Instruction { transfer: transfer(id, under("0", 0), under("1", 0), 5), terms })
+    let capture = Instruction { transfer: transfer(id, under("0", 0), under("1", 0), 5), terms };
+    payment_as(&capture, Manner { keeps_breakdown: traces_hold, traces_hold, ..Manner::default() })
 }
 
 /// The salvage has lost the hold, and rebuilt its capture under the key 10.
-fn paused_with_rebuilt_capture(hold: &Instruction) -> Shard {
-    let shard = paused_with_rebuilt(vec![], vec![payment(hold), capture_of(hold, 10)]);
-    let debit = shard.remembered_outcome(hold.transfer.from, instruction_of(capture_of(hold, 10)).transfer.id);
+fn paused_with_rebuilt_capture(hold: &Instruction, traces_hold: bool) -> Shard {
+    let capture = capture_of(hold, 10, traces_hold);
+    let shard = paused_with_rebuilt(vec![], vec![payment(hold), capture.clone()]);
+    let debit = shard.remembered_outcome(hold.transfer.from, instruction_of(capture).transfer.id);
     assert!(debit.is_some_and(|it| it.is_rebuilt()) && shard.open_holds(hold.transfer.from).is_empty());
     shard
 }
 
 /// The hold is listed as open, since its capture's answer was lost. Gives the answer to a capture under another key.
-fn capture_again(is_first_retried: bool) -> Result<(bool, u64, u64), Rejection> {
+fn capture_again(is_first_retried: bool, traces_hold: bool) -> Result<(bool, u64, u64), Rejection> {
     let hold = opening(9, 5);
-    let shard = &mut paused_with_rebuilt_capture(&hold);
+    let shard = &mut paused_with_rebuilt_capture(&hold, traces_hold);
     send(shard, listed(&hold, Told::default())).unwrap();
     shard.run(Command::Resume(Key(0))).unwrap();
     if is_first_retried {
-        assert_eq!(complete(shard, capture_of(&hold, 10)), Ok((true, 0, 0)));
+        assert_eq!(complete(shard, capture_of(&hold, 10, traces_hold)), Ok((true, 0, 0)));
     }
-    send(shard, capture_of(&hold, 11))
+    send(shard, capture_of(&hold, 11, traces_hold))
 }
 
 #[test]
 fn a_hold_cannot_be_captured_again_after_the_retry_of_its_rebuilt_capture() {
-    assert_eq!(capture_again(true), Err(Rejection::HoldNotOpen));
+    assert_eq!([false, true].map(|traces_hold| capture_again(true, traces_hold)), [Err(Rejection::HoldNotOpen); 2]);
 }
 
 #[test]
-#[should_panic(expected = "the hold was captured twice")]
-fn known_bug_1159_nor_can_it_before_that_retry() {
-    let answer = capture_again(false);
-    assert!(answer.is_err(), "the hold was captured twice");
-    assert_eq!(answer, Err(Rejection::HoldNotOpen));
+fn nor_can_it_before_that_retry() {
+    assert_eq!(capture_again(false, true), Err(Rejection::HoldNotOpen));
 }
 
 #[test]
-#[should_panic(expected = "the captured hold is open again")]
-fn known_bug_1159_a_duplicate_opens_no_hold_after_the_pause_and_the_retry_of_its_rebuilt_capture() {
+fn the_retry_of_a_rebuilt_capture_of_format_5_waits_for_its_hold() {
+    let hold @ Instruction { transfer: Transfer { from, id, .. }, .. } = &opening(9, 5);
+    let shard = &mut paused_with_rebuilt_capture(hold, false);
+    assert!(shard.pause_defers_capture(*from, *id));
+    send(shard, listed(hold, Told::default())).unwrap();
+    assert!(!shard.pause_defers_capture(*from, *id));
+}
+
+#[test]
+fn a_duplicate_opens_no_hold_after_the_pause_and_the_retry_of_its_rebuilt_capture() {
     let hold = opening(9, 5);
-    let shard = &mut paused_with_rebuilt_capture(&hold);
+    let shard = &mut paused_with_rebuilt_capture(&hold, true);
     shard.run(Command::Resume(Key(0))).unwrap();
-    assert_eq!(complete(shard, capture_of(&hold, 10)), Ok((true, 0, 0)));
-    _ = shard.run(payment(&hold));
-    assert_eq!(shard.open_holds(hold.transfer.from), [], "the captured hold is open again");
+    assert_eq!(complete(shard, capture_of(&hold, 10, true)), Ok((true, 0, 0)));
+    assert_eq!(send(shard, payment(&hold)), Ok((true, 0, 0)));
+    assert_eq!(shard.open_holds(hold.transfer.from), []);
+}
+
+#[test]
+fn a_rebuilt_capture_spends_the_money_of_a_hold_that_has_survived_and_ends_no_other() {
+    let (hold, other) = (opening(8, 15), opening(9, 5));
+    let openings = vec![payment(&hold), payment(&other)];
+    let shard = &mut with_rebuilt(openings.clone(), [openings, vec![capture_of(&hold, 10, true)]].concat());
+    assert_eq!(complete(shard, capture_of(&other, 10, true)), Err(Rejection::IdempotencyConflict));
+    let card = shard.account(hold.transfer.from).unwrap().unwrap();
+    assert_eq!((card.balance, card.held), (15, 5));
 }
 
 #[test]

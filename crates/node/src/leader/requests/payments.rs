@@ -112,9 +112,10 @@ impl Leader {
                 Some(Original::Paid(amount)) if cx.env.format >= Format::V6 => Some(amount),
                 _ => None,
             };
-            let keeps_breakdown = manner.keeps_breakdown || refunded_amount.is_some();
+            let traces_hold = terms.captures_hold().is_some() && cx.env.format >= Format::V6;
+            let keeps_breakdown = manner.keeps_breakdown || refunded_amount.is_some() || traces_hold;
             let has_found_hold = request.has_found_hold && manner.told.is_some();
-            let mut manner = Manner { refunded_amount, keeps_breakdown, has_found_hold, ..manner };
+            let mut manner = Manner { refunded_amount, keeps_breakdown, has_found_hold, traces_hold, ..manner };
             let (shard, proposals) = (&group.shard, &mut self.proposals);
             match opening {
                 _ if terms.opens_hold().is_none() => {}
