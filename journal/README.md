@@ -132,6 +132,8 @@ Older entries also use these words:
 - [format-6.md](decisions/format-6.md): records that can gain a field, and one command that pays.
 - [reinstating.md](decisions/reinstating.md): a salvage applies what callers were told.
 - [given-up-files.md](decisions/given-up-files.md): what follows when a file of history is lost.
+- [remade-forks.md](decisions/remade-forks.md): a lost file hides no other.
+- [restoring-paused.md](decisions/restoring-paused.md): no lost key is judged before it is listed.
 - [log-mark-tree.md](decisions/log-mark-tree.md): how log marks are filed.
 - [slow-store.md](decisions/slow-store.md): testing beside a store with real delays.
 - [rebuild.md](decisions/rebuild.md): one shard from its survivor, while the others serve.

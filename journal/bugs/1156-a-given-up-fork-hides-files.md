@@ -1,11 +1,11 @@
 # 1156. A given-up file that holds a fork hides the intact files below it
 
-**Found by** independent testing. **Open.**
+**Found by** independent testing. **Fixed.**
 
 **How it showed.** A healthy shard's 64th file of 80 had 2 rows, and was lost. After the salvage the feed lacked 78 of 174 events, and 66 of 84 confirmed keys were undecided. No key paid twice, and the feed reported a gap.
 
 **Cause.** A search reaches older files only by forks. One file in 8 holds a bucket's fork, and one in 64 a fork of forks.
 
-**A fix** would have the salvage make the fork anew from a listing, and keep it beside `given-up` for the readers.
+**Fix.** The salvage remakes each lost fork from a listing, and then runs again, since the fork had hidden files from its own look-ups too. [The decision](../decisions/remade-forks.md) has the options and what is left.
 
-**The test** is `known_bug_1156_*`.
+**The tests** are `a_given_up_file_hides_no_other` and `a_file_that_a_salvage_has_given_up_hides_no_key_*`. The first was `known_bug_1156_*`.

@@ -21,3 +21,18 @@ The script is `pruned_origin.py --without-backup` in `scripts/salvage`.
 ## In format 6
 
 **Fixed.** The argument above covers only the seconds that were not archived. A restore now notes its backup's links, and `--without-backup` replays the ancestors' history from those: [the decision](../decisions/given-up-files.md). The test is `a_restored_cluster_keeps_a_shard_whose_replicas_and_backups_are_all_gone`.
+
+## A restore by an earlier version
+
+**Fixed.** Only `prune` made the missing note. Now each node of a restored cluster looks for it as it starts, so it is made when the first node is given this version, before `pennyrail upgrade`. The last release ignores it.
+
+| option | verdict |
+| --- | --- |
+| The nodes make it | **Chosen.** They have the archive's credentials, and try until it is there. An object under `probes/` lets one try in each ten minutes. That node holds one shard of a backup at a time, outside its limit on memory. |
+| `pennyrail upgrade` makes it | The command needs no archive today, so it could only warn without one. |
+| A salvage finds the cut in the ancestor's files | Those lie on both sides of it, and only the backup's name is left. |
+
+If the restored backup is gone, any of the cluster's own will do, since each bucket's inherited links come before its own. That also covers a backup that went before the upgrade.
+What is left is a shard and every backup that are lost before any node of this version has read one.
+
+**The tests** are `a_cluster_that_an_earlier_version_restored_*` and `origin_links_are_made_from_*`.

@@ -75,15 +75,28 @@ impl Archive {
         walk(links, visit, drop).await
     }
 
-    /// Like `visit`, but a lost file that has been given up leads to no other.
+    /// The same, through every file, and through the forks that have been remade for those that are lost.
+    pub(crate) async fn all_files_under(&self, links: Vec<(Key, Link)>) -> Result<HashSet<FileId>, Error> {
+        let visit = |file, _, buckets: Vec<Key>| async move {
+            match self.unless_lost(|| self.visit(file, None, buckets.clone())).await? {
+                Some(links) => Ok(links),
+                None => self.remade_links(file, &buckets).await,
+            }
+        };
+        walk(links, visit, drop).await
+    }
+
+    /// Like `visit`, but a lost file that has been given up leads on only by its remade forks.
     async fn check_file(
         &self,
         file: FileId,
         scrutiny: Option<Scrutiny>,
         buckets: Vec<Key>,
     ) -> Result<Vec<(Key, Link)>, Error> {
-        match self.visit(file, scrutiny, buckets).await {
-            Err(Error::Missing(_) | Error::Damaged(..)) if self.has_given_up(file).await? => Ok(Vec::new()),
+        match self.visit(file, scrutiny, buckets.clone()).await {
+            Err(Error::Missing(_) | Error::Damaged(..)) if self.has_given_up(file).await? => {
+                self.remade_links(file, &buckets).await
+            }
             visited => visited,
         }
     }

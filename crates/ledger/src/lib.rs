@@ -42,8 +42,8 @@ pub use cut::{Cut, InFlight};
 pub use feed::{FeedProgress, Replay};
 pub use handoff::{Giving, Taking};
 pub use history::{
-    Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, MARKS, MarkQuery,
-    PlacedEntry, Progress, Row, Rows, Search, Span, Wanted,
+    Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, LostFork, MARKS, MarkQuery,
+    PlacedEntry, PlacedLink, Progress, Row, Rows, Search, Span, Wanted,
 };
 pub use holds::HoldLimit;
 pub use loading::{LoadPlace, LoadPlan, Loading, Portion};

@@ -6,7 +6,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Applied, FeedTime, HashSecret, Marker, Refusal, Shard, snapshot::absorb_slice, state::ShardState};
+use crate::{
+    Applied, FeedTime, HashSecret, Marker, Refusal, Shard, Timestamp, snapshot::absorb_slice, state::ShardState,
+};
 
 /// What a restore tells a shard's group to load.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -63,6 +65,7 @@ impl Shard {
         &mut self,
         Portion { from, to, ends, rest }: Portion,
         separates: bool,
+        at: Timestamp,
     ) -> Result<Applied, Refusal> {
         let loading = match &mut self.state {
             ShardState::Loading(loading) if loading.next == from => loading,
@@ -73,7 +76,7 @@ impl Shard {
             let slice = joined(std::mem::take(&mut loading.unfinished), end);
             if let Some(ending) = absorb_slice(&mut self.store, &slice, plan.cut).or(Err(Refusal::Impossible))? {
                 // The group may have taken later cuts meanwhile, in which it served nothing.
-                let taken = self.cuts.number;
+                let (taken, is_paused) = (self.cuts.number, self.is_to_begin_paused());
                 self.adopt(ending).or(Err(Refusal::Impossible))?;
                 self.cuts.number = self.cuts.number.max(taken);
                 self.keep_only(plan.marker);
@@ -82,6 +85,9 @@ impl Shard {
                 self.end_feed(plan.cluster);
                 if separates && is_plain_backup {
                     self.end_inheritance(plan.cluster);
+                }
+                if is_paused {
+                    self.books(at)?.pause(at);
                 }
                 return Ok(Applied::Done);
             }

@@ -1,5 +1,5 @@
 //! A salvage may have lost freezes, closings and caps' counts in the ranges that it exposes, so it *pauses* those.
-//! After any other restore, an operator pauses every range in order to send its lost requests again.
+//! Any other restore can begin paused, or an operator pauses every range later, in order to send its lost requests again.
 //!
 //! **Invariant:** a paused account gets no new outcome but a closing's or an admitted key's, until an operator resumes it.
 //! The pause moves with its keys, as a cursor does.
@@ -37,6 +37,16 @@ impl Shard {
         is_paused(&self.cursors, payer.key())
             && !may_lack(&self.cursors, payer.key(), hold)
             && self.open_holds(payer).iter().all(|it| it.id != hold)
+    }
+
+    /// Pauses the keys of a shard that has yet to be loaded, so that it is paused from the entry in which it first serves.
+    pub fn begin_paused(&mut self) {
+        let keys = self.loading().expect("the shard has been loaded").plan.marker.prefix;
+        self.cursors.raise(PAUSES, keys, 1);
+    }
+
+    pub(crate) fn is_to_begin_paused(&self) -> bool {
+        self.loading().is_some_and(|it| is_paused(&self.cursors, it.plan.marker.prefix.first()))
     }
 
     /// Whether any key that it serves is paused.

@@ -13,7 +13,7 @@ use indicatif::{HumanCount, ProgressBar};
 use ledger::Timestamp;
 use server::restore::AuditedBackup;
 use uuid::Uuid;
-use wire::{BackupName, Origin};
+use wire::BackupName;
 
 use crate::{lost, restore};
 
@@ -190,15 +190,13 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
     note_missing_origin(archive).await.context("the object `origin-links` is missing, and cannot be made")
 }
 
-/// Makes the note that a restore by an earlier version has not, while the backup that it began with is still there.
+/// Nodes make that note too, but this command may run before any of them has this version.
 async fn note_missing_origin(archive: &Archive) -> Result<()> {
     if archive.origin_links().await?.is_none()
-        && let Some(parent) = archive.parent().await?
         && let Some((own, _)) = inspect_all(archive).await?.into_iter().rfind(|(_, state)| state.is_ok())
-        && let Origin::Replacement(name) | Origin::Rehearsal(name) = archive.manifest(own).await?.cluster_config.origin
-        && let Some(origin) = read_if_intact(&parent, name).await?
     {
-        archive.note_origin(&parent, name, &origin.links).await?;
+        let origin = archive.manifest(own).await?.cluster_config.origin;
+        server::note_missing_origin(archive, origin, async { Ok(true) }).await?;
     }
     Ok(())
 }

@@ -40,6 +40,11 @@ pub struct Args {
     /// Load the backup once this many nodes have joined, so that each loads only its share [default: once none has joined for 3 s]
     #[arg(long, requires = "restore", value_parser = clap::value_parser!(u32).range(1..))]
     nodes: Option<u32>,
+    // This keeps a lost key from being judged afresh before it is listed. It is off because a restore that follows the last release's
+    // guide never runs `resume`. Give it if you will send the lost requests again. See journal/decisions/restoring-paused.md.
+    /// Take no new payment or hold until `pennyrail resume`, so that the lost requests can be sent again first
+    #[arg(long, requires = "restore")]
+    paused: bool,
     // This fences the old cluster, so that only one ledger is live. It is off because a fence cannot be undone, and a
     // restore without one is a harmless rehearsal. Give it only when the old cluster is lost.
     // See journal/decisions/backups.md.
@@ -98,6 +103,7 @@ impl Args {
                 cluster,
                 replicas,
                 nodes: self.nodes,
+                is_paused: self.paused,
                 replaces: self.replace,
                 stopped: &self.stopped,
                 without_fence: self.without_fence,
@@ -143,6 +149,9 @@ impl Args {
                 humantime::format_duration(wait)
             ),
             None => println!("This is a rehearsal: the live ledger is untouched, and the money here is only a copy."),
+        }
+        if self.paused {
+            println!("New payments and holds wait until you run `pennyrail resume`.");
         }
         match is_salvaged {
             true => println!("What may be lost is in backups/{name}/salvage.json at {from}."),

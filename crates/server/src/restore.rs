@@ -59,6 +59,8 @@ pub struct Successor<'a> {
     pub replicas: Option<u8>,
     /// How many nodes must join before any shard is loaded. With none, a pause in their joining is waited for.
     pub nodes: Option<u32>,
+    /// Whether every account begins paused, so that no lost key is judged afresh before it has been listed.
+    pub is_paused: bool,
     /// The cluster that holds the ledger now, and is to stop. With none, this is a rehearsal.
     pub replaces: Option<ClusterId>,
     /// The clusters of which the operator has declared that no node runs, or will. Only one from before leases needs that, and it
@@ -183,7 +185,7 @@ impl Successor<'_> {
             revoke(&mut manifest.tokens, revoked);
             let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
             let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
-            startup::found_restored(disk, self.config, cluster_config, &manifest, &outlines, self.nodes)
+            startup::found_restored(disk, self.config, cluster_config, &manifest, &outlines, self.nodes, self.is_paused)
                 .with_context(|| self.folder.unusable())
         };
         found_folder.await.with_context(|| self.half_done()).map(|()| wait)

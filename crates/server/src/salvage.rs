@@ -3,7 +3,10 @@
 //! **Invariant:** nothing is changed until the loss, the archive, the fence and the latest backup have been checked. Every later step can be
 //! repeated, and none needs any one file of history. The manifest comes last, so a backup exists only of a cluster that has halted, and whose fence gives no more leases.
 
-use std::{collections::HashSet, time::UNIX_EPOCH};
+use std::{
+    collections::{BTreeSet, HashSet},
+    time::UNIX_EPOCH,
+};
 
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, Fence, Location};
@@ -113,20 +116,30 @@ impl Plan {
         let backup = latest_backup(archive, cluster_config.origin).await?;
         let own_files = archive.own_files().await?.into_iter().collect();
         let lacks_state = backup.is_none() && self.without_backup && !halted.hold_every_key();
-        let inherited = if lacks_state { archive.inherited_files().await? } else { None };
         let mut evidence = Stored {
             archive,
             copies: provenances.into_iter().zip(copies.clone()).collect(),
             backup,
             without_backup: self.without_backup,
             own_files,
-            inherited,
+            inherited: None,
             cluster_config,
             progress,
         };
         let ending = Ending { cluster: archive.cluster(), max_depth: cluster_config.max_depth, now: name.0 };
-        let Salvaged { ledger, cut, report } =
-            block_in_place(|| ledger::salvage(&mut evidence, ending, || GroupId(rand::random())))?;
+        let mut lost = BTreeSet::new();
+        // A lost fork hides files from the salvage too, so it begins again once it has remade any.
+        let Salvaged { ledger, cut, mut report } = loop {
+            evidence.inherited = if lacks_state { archive.inherited_files().await? } else { None };
+            let salvaged = block_in_place(|| ledger::salvage(&mut evidence, ending, || GroupId(rand::random())))?;
+            let links = || salvaged.ledger.shards().iter().flat_map(Shard::links).collect();
+            let has_lost_more = !salvaged.report.unreadable.is_subset(&lost);
+            lost.extend(&salvaged.report.unreadable);
+            if !has_lost_more || !archive.remake_forks(links(), &lost, ending.max_depth).await? {
+                break salvaged;
+            }
+        };
+        report.unreadable = lost;
 
         // A survivor's log may end with an order that no node has applied.
         let logged = ledger.shards()[0].orders().get(&wire::Subject::Settings(cluster_config.cluster).bytes());
@@ -200,7 +213,7 @@ async fn is_intact(place: &Archive, backup: BackupName) -> Result<bool, Error> {
 }
 
 /// None if the backup is missing, incomplete or damaged.
-fn usable<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+pub(crate) fn usable<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
         Err(Error::BadBackup(..) | Error::NoBackup(..)) => Ok(None),
         result => result.map(Some),
@@ -276,10 +289,15 @@ impl Evidence for Stored<'_> {
     }
 
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>> {
-        let read = async |part @ (file, _)| match self.archive.unless_lost(|| self.archive.read_all(vec![part])).await {
-            // No ancestor was tried before the halt, so none may keep the salvage from finishing.
-            Err(_) if !self.own_files.contains(&file) => Ok(Err(file)),
-            result => result.map(|read| read.map(|mut it| it.remove(0)).ok_or(file)),
+        let read = async |part @ (file, wanted)| {
+            let read = match self.archive.unless_lost(|| self.archive.read_all(vec![part])).await {
+                // No ancestor was tried before the halt, so none may keep the salvage from finishing.
+                Err(_) if !self.own_files.contains(&file) => None,
+                result => result?,
+            };
+            let excerpt =
+                if let Some(it) = read { it } else { self.archive.in_place_of(file, &[wanted]).await? }.remove(0);
+            Ok::<_, Error>(Some(excerpt).filter(|it| *it != Excerpt::GivenUp).ok_or(file))
         };
         Ok(Handle::current().block_on(try_join_all(parts.into_iter().map(read)))?)
     }

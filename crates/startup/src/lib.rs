@@ -39,13 +39,18 @@ pub fn found_restored<F: Folder>(
     manifest: &Manifest,
     outlines: &[Outline],
     nodes: Option<u32>,
+    is_paused: bool,
 ) -> Result<(), Error> {
     let groups = Vec::from_iter(outlines.iter().map(|it| (it.marker.group, SnapshotId(it.marker.group.0))));
     let (cluster, cut) = (manifest.cluster_config.cluster.0, manifest.cut);
     let shards = outlines.iter().zip(&manifest.shards).map(|(&Outline { marker, size, .. }, shard)| {
         let StoredCopy { id: copy, parts, .. } = manifest.copy(shard);
         let plan = LoadPlan { marker, size, cluster, cut, copy, parts, nodes };
-        Shard::unloaded(plan, cluster_config.max_depth, config.hash_secret)
+        let mut shard = Shard::unloaded(plan, cluster_config.max_depth, config.hash_secret);
+        if is_paused {
+            shard.begin_paused();
+        }
+        shard
     });
     let files = groups.iter().map(|&(_, file)| file).collect();
     disk.found_with_snapshots(config.entropy, files, |identity, mut snapshots| {

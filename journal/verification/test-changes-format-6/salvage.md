@@ -64,5 +64,12 @@ The outside check's rule that one id names one event now lets either copy lack `
 | test | change |
 | --- | --- |
 | `known_bug_1159_*` | Ordinary tests now, whose capture is made as a leader of format 6 makes it. The duplicate must also be a replay. |
-| `the_retry_of_a_rebuilt_capture_waits_*` | Replaced by `a_rebuilt_capture_ends_its_hold_*`. It needed a salvage that had lost the hold, which format 6 no longer gives. The new one lists nothing, and also tries a second capture. The wait that is left for credits of format 5 now has only a test of the ledger's part, and the planted bug `rebuilt-capture-overtakes-its-hold` has moved there. That is less strict: the leader's part has none. |
+| `the_retry_of_a_rebuilt_capture_waits_*` | It now runs in a cluster of format 5, and asserts the same. It needs a salvage that has lost the hold, which format 6 no longer gives. `a_rebuilt_capture_ends_its_hold_*` is new for format 6. |
 | `sim/src/records.rs` | A breakdown's hold and opening are compared with the debit and the hold's record too. |
+
+## Lost forks, and `origin-links`
+
+| test | change |
+| --- | --- |
+| `known_bug_1156_*` | Now `a_given_up_file_hides_no_other`. Its model of the archive remakes forks with the ledger's code, as a salvage does. It has 80 files for 20, so a fork of forks, and also loses two at once. A fork that is called whole must equal the lost one. |
+| `known_bug_420_*` | Now `a_cluster_that_an_earlier_version_restored_*`. It removed the note after the loss, which no version that had run before could have mended. It now removes it before, restarts a node as an upgrade does, and waits for the note. The assertion is the same. |

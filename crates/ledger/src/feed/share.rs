@@ -42,7 +42,7 @@ impl Lead {
     }
 
     pub fn records(&self) -> u64 {
-        self.end - self.link.start
+        self.end.saturating_sub(self.link.start)
     }
 
     /// A fork counts as one, since only a little of it may be wanted.

@@ -16,6 +16,7 @@ mod file;
 mod last_entry;
 mod look_up;
 mod marks;
+mod remake;
 mod search;
 mod seek;
 mod walks;
@@ -30,6 +31,7 @@ pub use self::{
     last_entry::PlacedEntry,
     look_up::Absence,
     marks::{ArchiveMark, MARKS, MarkQuery},
+    remake::{LostFork, PlacedLink},
     search::{Progress, Search},
     walks::{Collecting, Forgetting},
 };

@@ -166,6 +166,10 @@ impl Node {
         self.cx.env.cluster_config.map(|cluster_config| cluster_config.cluster)
     }
 
+    pub fn cluster_config(&self) -> Option<wire::ClusterConfig> {
+        self.cx.env.cluster_config
+    }
+
     /// Whether its cluster was founded from a backup.
     pub fn is_restored(&self) -> bool {
         self.cx.env.cluster_config.is_some_and(|cluster_config| cluster_config.origin != wire::Origin::Empty)

@@ -145,3 +145,40 @@ fn rows_do_what_they_first_did_though_a_balance_and_a_sequence_differ_and_a_hold
     let balances = |bench| Vec::from_iter(accounts(bench).iter().map(|it| it["balance"].clone()));
     assert_eq!(balances(&new), balances(&old));
 }
+
+#[test]
+fn a_restore_that_begins_paused_judges_no_lost_key_before_it_is_listed() {
+    let mut bench = Bench::start_with_a_short_lease(1, false);
+    let run = |bench: &Bench, line: &str| bench.run(line.split(' '));
+    for line in ["open 11 PNY", "open 12 PNY", "pay reserve:PNY 11 10"] {
+        said(run(&bench, line));
+    }
+    let name = back_up(&bench);
+    let fare = format!("pay 11 12 50 --up-to --key {}", new_transfer_id());
+    for line in ["pay reserve:PNY 11 5", &fare] {
+        said(run(&bench, line));
+    }
+    wait_until_archived(&bench);
+    let (from, list) = (archive(&bench), said(backups(&archive(&bench), &["lost", &name])));
+
+    bench.cluster.nodes[0].kill();
+    let (id, folder) = (crate::backups::cluster_of(&from), tempfile::tempdir().unwrap());
+    let (output, command) = crate::backups::replace_from(&from, &bench, &name, &id, &folder, &["--paused"]);
+    said(output);
+    bench.cluster.nodes[0].command = command;
+    bench.cluster.nodes[0].start().unwrap();
+    let balance = |bench: &Bench| {
+        let read = bench.runtime.block_on(bench.client_with(&bench.cluster.admin).account(12.into()));
+        read.ok().map(|account| account.unwrap().balance)
+    };
+    assert_eq!(crate::harness::eventually(|| balance(&bench)), 0);
+    assert_fails(&run(&bench, &format!("{fare} --timeout=1s")), "paused");
+
+    let file = folder.path().join("lost.csv");
+    std::fs::write(&file, &list).unwrap();
+    said(bench.run(["resume", "--only", file.to_str().unwrap()]));
+    rows_of(&list).iter().for_each(|row| drop(said(bench.run(self::command(row)))));
+    said(run(&bench, "resume"));
+    said(run(&bench, "pay reserve:PNY 12 1"));
+    assert_eq!(balance(&bench), Some(16));
+}

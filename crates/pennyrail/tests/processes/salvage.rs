@@ -52,7 +52,10 @@ pub fn rider(number: u64) -> AccountId {
 }
 
 pub fn six_nodes_with_riders(is_secure: bool) -> Bench {
-    let mut bench = Bench::start_with_a_short_lease(6, is_secure);
+    with_riders(Bench::start_with_a_short_lease(6, is_secure))
+}
+
+fn with_riders(mut bench: Bench) -> Bench {
     let bulk = Bulk { accounts: 2000..2000 + RIDERS, currency: currency(), balance: Some(FUNDS.try_into().unwrap()) };
     bench.runtime.block_on(bench.client.load(bulk, |_| {})).unwrap();
     bench.cluster.set_policy(PolicyEdit { min_nodes: Some(6), ..PolicyEdit::default() }, TEST_TIMEOUT).unwrap();
@@ -328,12 +331,22 @@ fn over_http(bench: &Bench, Transfer { id, from, to, .. }: Transfer, fields: &st
 
 /// A cluster that was restored from one of `old`, and has lost its only shard's replicas and that backup. Gives its salvage's report too.
 fn salvaged_without_backup(old: &Bench, has_origin_links: bool) -> (Bench, Value) {
+    salvaged_without_backup_after(old, |_| (), has_origin_links)
+}
+
+/// `meanwhile` is given the restored cluster, which still has its shard.
+fn salvaged_without_backup_after(
+    old: &Bench,
+    meanwhile: impl FnOnce(&mut Bench),
+    has_origin_links: bool,
+) -> (Bench, Value) {
     // Otherwise the restored cluster might archive the last records, and the salvage would take them from there.
     wait_until_archived(old);
     let name = back_up(old);
     old.runtime.block_on(old.client.transfer(top_up(), Wait::Settled)).unwrap();
     wait_until_archived(old);
     let mut bench = rehearse(old, &name, 4);
+    meanwhile(&mut bench);
     let voters = eventually(|| {
         // The first node has a replica until it has handed the shard on.
         let holders = bench.cluster.statuses().iter().filter(|node| !node.replicas.is_empty()).count();
@@ -382,14 +395,23 @@ fn a_restored_cluster_keeps_a_shard_whose_replicas_and_backups_are_all_gone() {
     said(new.run(["audit"]));
 }
 
-/// A restore by an earlier version leaves no `origin-links`.
+/// A restore by an earlier version leaves no `origin-links`. An upgrade begins with the restart of a node. Gives what was there.
+fn upgrade_without_origin_links(bench: &mut Bench) -> Vec<u8> {
+    let path = archive(bench).join("origin-links");
+    let links = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    bench.cluster.nodes[0].kill();
+    bench.cluster.nodes[0].start().unwrap();
+    eventually(|| path.exists().then_some(()));
+    links
+}
+
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "the range has started empty")]
-fn known_bug_420_so_does_one_that_an_earlier_version_restored() {
+fn a_cluster_that_an_earlier_version_restored_keeps_such_a_shard_too() {
     let (old, paid) = (forgetful(1), top_up());
     old.runtime.block_on(old.client.transfer(paid, Wait::Settled)).unwrap();
-    let (bench, report) = salvaged_without_backup(&old, false);
+    let (bench, report) = salvaged_without_backup_after(&old, |it| drop(upgrade_without_origin_links(it)), true);
     let new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
     let account = new.runtime.block_on(new.client.account(paid.to)).unwrap();
     assert_eq!(account.map(|it| it.balance), Some(1), "the range has started empty");
@@ -605,6 +627,43 @@ fn capture_again_after_a_salvage() -> bool {
     report["rebuilt"].to_string().contains(&capture.id.to_string())
 }
 
+#[test]
+#[ignore = "long"]
+fn the_retry_of_a_rebuilt_capture_of_format_5_waits_for_its_hold_and_then_ends_it() {
+    assert!((0..5).any(|_| retry_a_capture_before_its_hold()), "no salvage has lost the hold");
+}
+
+/// False if the shard happened to archive the hold before it was lost, which leaves nothing to wait for.
+fn retry_a_capture_before_its_hold() -> bool {
+    let mut bench = with_riders(Bench::start_before_the_upgrade(6));
+    back_up(&bench);
+    let (lost, [from, to]) = two_shards_apart(&mut bench);
+    let [opening, capture] = [(); 2].map(|()| Transfer { from, to, ..top_up() });
+    let hold = format!("hold {from} 1 --expires-in 1h --key {}", opening.id);
+    let pay = format!("pay {from} {to} 1 --hold {} --key {}", opening.id, capture.id);
+    let run = |bench: &Bench, line: &str| bench.run(line.split(' '));
+    [&hold, &pay].into_iter().for_each(|line| drop(said(run(&bench, line))));
+    bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.kill());
+
+    let report = report(&bench, salvage(&bench, &lost.join(",")));
+    let mut new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
+    let account = |new: &Bench| new.runtime.block_on(new.client.account(from)).unwrap().unwrap();
+    let before = account(&new).balance;
+    if new.runtime.block_on(new.client.look_up(from, opening.id)).unwrap().is_some() {
+        println!("the hold has survived");
+        return false;
+    }
+    assert_fails(&run(&new, &format!("{pay} --timeout=1s")), "paused");
+    admit(&new, opening);
+    [&hold, &pay].into_iter().for_each(|line| drop(said(run(&new, line))));
+    assert_eq!((account(&new).balance, account(&new).held), (before, 0));
+
+    forget_at_once(&mut new);
+    eventually(|| new.cluster.statuses().first()?.replicas.iter().all(|it| it.records == 0).then_some(()));
+    assert!(said(run(&new, &pay)).contains("already paid"));
+    true
+}
+
 /// The nodes of one shard, a rider there, and a rider in a shard that has none of those nodes.
 fn two_shards_apart(bench: &mut Bench) -> (Vec<String>, [AccountId; 2]) {
     let routes = eventually(|| {
@@ -739,4 +798,64 @@ fn a_key_in_a_file_that_a_salvage_has_given_up_is_undecided_unless_the_file_is_b
     }
     assert!(eventually(|| new.runtime.block_on(new.client.transfer(paid, Wait::Settled)).ok()).replayed);
     assert_eq!(new.balance(), 1);
+}
+
+#[test]
+#[ignore = "long"]
+fn origin_links_are_made_from_a_clusters_own_backup_if_the_restored_one_is_gone() {
+    let old = forgetful(1);
+    pay_in_files(&old, 3);
+    let mut new = rehearse(&old, &back_up(&old), 1);
+    forget_at_once(&mut new);
+    pay_in_files(&new, 10);
+    back_up(&new);
+    fs::remove_dir_all(archive(&old).join("backups")).unwrap();
+    let links = upgrade_without_origin_links(&mut new);
+    assert_eq!(fs::read(archive(&new).join("origin-links")).unwrap(), links);
+}
+
+/// Makes each payment once the last is in the archive. Gives them, each with the files that came with it.
+fn pay_in_files(bench: &Bench, count: usize) -> Vec<(Transfer, Vec<std::path::PathBuf>)> {
+    let files = || {
+        wait_until_archived(bench);
+        let list = |folder| fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+        let all = list(archive(bench).join("history")).flat_map(list);
+        Vec::from_iter(all.filter(|path| path.extension().is_some_and(|it| it == "parquet")))
+    };
+    let pay = |_| {
+        let (before, payment) = (files(), top_up());
+        bench.runtime.block_on(bench.client.transfer(payment, Wait::Settled)).unwrap();
+        (payment, files().into_iter().filter(|it| !before.contains(it)).collect())
+    };
+    (0..count).map(pay).collect()
+}
+
+/// Some of the lost files hold forks, in the cluster's own archive and in its ancestor's.
+#[test]
+#[ignore = "long"]
+fn a_file_that_a_salvage_has_given_up_hides_no_key_of_an_intact_one() {
+    let first = forgetful(1);
+    let mut payments = pay_in_files(&first, 11);
+    let name = back_up(&first);
+    let undone = pay_in_files(&first, 1)[0].0;
+    let mut old = rehearse(&first, &name, 3);
+    forget_at_once(&mut old);
+    payments.extend(pay_in_files(&old, 8));
+    old.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    // The first two of each cluster's payments are below a fork.
+    let kept = [0, 1, 11, 12];
+    let lost = payments.iter().enumerate().filter(|(place, _)| !kept.contains(place));
+    lost.flat_map(|(_, (_, files))| files).for_each(|file| fs::remove_file(file).unwrap());
+    fs::remove_dir_all(archive(&first).join("backups")).unwrap();
+    let output = old.run_as_nodes(words(&old, "n2,n3").into_iter().chain(["--without-backup".into()]));
+    let new = crate::backups::rehearse_with(&old, report(&old, output)["name"].as_str().unwrap(), 1, true);
+
+    let look_up = |it: Transfer| new.runtime.block_on(new.client.look_up(it.from, it.id));
+    for (place, &(payment, _)) in payments.iter().enumerate() {
+        match look_up(payment) {
+            Ok(found) => assert!(found.is_some(), "the key of payment {place} is called unused"),
+            Err(error) => assert!(!kept.contains(&place), "payment {place}: {error}"),
+        }
+    }
+    assert!(!matches!(look_up(undone), Ok(Some(_))), "a payment that the restore had lost is back");
 }

@@ -26,7 +26,7 @@ use tokio::{
     sync::{Notify, OnceCell, watch},
     time::{sleep, timeout},
 };
-use wire::{BackupName, ClusterId, Format};
+use wire::{BackupName, ClusterConfig, ClusterId, Format, Origin};
 
 use super::lost_files::LostFiles;
 use crate::{
@@ -46,6 +46,8 @@ const MAX_LINEAGE_PAUSE: Duration = Duration::from_secs(60);
 const TASK_TIMEOUT: Duration = Duration::from_secs(300);
 /// A copy's first part takes three requests: a check of the owner, and the two of any write.
 const PART_TIMEOUT: Duration = Duration::from_secs(WRITE_TIMEOUT.as_secs() * 3 / 2);
+/// Making `origin-links` reads a whole backup, so only one node tries in each such span of time.
+const ORIGIN_TURN: Duration = Duration::from_secs(600);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
@@ -104,6 +106,7 @@ pub struct Archiver {
     /// It shares the searches' threads, but has its own cache and its own limit on requests, which a replay of the feed fills.
     replaying: WorkerPool,
     watching: Once,
+    noting: Once,
 }
 
 /// Threads with their own connections to the archive.
@@ -163,7 +166,13 @@ impl Archiver {
         let [writing, searching, replaying] = [writing, searching, searching]
             .map(|runtime| WorkerPool::new(runtime, place.clone(), lost.clone(), to_loop.clone()));
         let marking = WorkerPool { runtime: spawn(marking)?, store: writing.store.clone() };
-        Ok(Archiver { writing, marking, searching, replaying, watching: Once::new() })
+        Ok(Archiver { writing, marking, searching, replaying, watching: Once::new(), noting: Once::new() })
+    }
+
+    /// Sees to it, once, that a restored cluster's archive has `origin-links`.
+    pub fn note_origin(&self, ClusterConfig { cluster, origin, .. }: ClusterConfig) {
+        self.noting
+            .call_once(|| _ = self.writing.runtime.spawn(self.writing.store.clone().note_origin(cluster, origin)));
     }
 
     pub fn start(&self, cluster: ClusterId, format: Format, task: ArchiveTask) {
@@ -321,6 +330,20 @@ impl Store {
                 return;
             }
             sleep(MAX_LINEAGE_PAUSE).await;
+        }
+    }
+
+    async fn note_origin(self: Arc<Store>, cluster: ClusterId, origin: Origin) {
+        let caller = rand::random();
+        let attempt = async || {
+            let (archive, turn) =
+                (self.patient(cluster)?, crate::clock::since_1970().as_secs() / ORIGIN_TURN.as_secs());
+            crate::note_missing_origin(archive, origin, archive.take_origin_turn(turn, caller)).await
+        };
+        let mut pause = WATCH_INTERVAL;
+        while origin != Origin::Empty && !attempt().await.unwrap_or(false) {
+            sleep(pause).await;
+            pause = ORIGIN_TURN.min(2 * pause);
         }
     }
 

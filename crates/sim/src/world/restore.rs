@@ -56,7 +56,8 @@ impl World {
         for fails_after in [Some(rng.random_range(0..40)), None] {
             let config = world.config(0);
             world.hosts[0].folder.fail_after(fails_after);
-            let founded = startup::found_restored(world.disk(0), &config, cluster_config, manifest, &outlines, nodes);
+            let founded =
+                startup::found_restored(world.disk(0), &config, cluster_config, manifest, &outlines, nodes, false);
             world.hosts[0].mend();
             match founded {
                 Ok(()) => break,

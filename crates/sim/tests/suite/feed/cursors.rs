@@ -26,6 +26,8 @@ struct Ledger {
     files: Vec<Contents>,
     /// The places of the files that a salvage has given up.
     given_up: BTreeSet<usize>,
+    /// Their forks, as the salvage has made them again.
+    remade: BTreeMap<(FileId, Key), Vec<ledger::Link>>,
     now: Timestamp,
     rng: SmallRng,
     rows_read: usize,
@@ -46,6 +48,7 @@ impl Ledger {
             down,
             files,
             given_up,
+            remade: BTreeMap::new(),
             now,
             rng,
             rows_read: 0,
@@ -134,6 +137,11 @@ impl Ledger {
             FeedProgress::Done(answer) => answer,
             FeedProgress::Unfinished(mut replay) => loop {
                 let read = |(file, wanted): (FileId, _)| match file.0.get() as usize - 1 {
+                    _ if let ledger::Wanted::Fork(bucket) = wanted
+                        && let Some(fork) = self.remade.get(&(file, bucket)) =>
+                    {
+                        Excerpt::Fork(fork.clone())
+                    }
                     place if self.given_up.contains(&place) => Excerpt::GivenUp,
                     place => self.files[place].excerpt(wanted),
                 };
@@ -367,18 +375,55 @@ fn a_consumer_is_told_of_a_given_up_file_once_in_each_cluster_and_then_gets_ever
     }
 }
 
-/// Some files hold a fork, which is the only way to the older files below it.
+impl Ledger {
+    /// Gives up these files, and remakes their forks as a salvage does.
+    fn give_up(&mut self, places: BTreeSet<usize>) {
+        let links = Vec::from_iter(self.shards.values().flat_map(Shard::links));
+        let mut pending = Vec::new();
+        for catalogue in links.chunk_by(|one, next| one.0 == next.0) {
+            pending.extend(ledger::PlacedLink::all(
+                catalogue[0].0,
+                &Vec::from_iter(catalogue.iter().map(|it| it.1)),
+                None,
+            ));
+        }
+        self.remade.clear();
+        while let Some(place @ ledger::PlacedLink { bucket, link, .. }) = pending.pop() {
+            let at = link.file.0.get() as usize - 1;
+            if link.level > 0 && places.contains(&at) {
+                let (mut fork, keys) = (ledger::LostFork::new(place, Vec::new()), Prefix::of(bucket, self.depth));
+                for (at, file) in self.files.iter().enumerate().filter(|(at, _)| !places.contains(at)) {
+                    let rows =
+                        Vec::from_iter(file.rows().filter(|it| keys.contains(it.record.account().key())).cloned());
+                    fork.see(FileId((at as u64 + 1).try_into().unwrap()), file.era, &rows);
+                }
+                self.remade.insert((link.file, bucket), fork.remake());
+            } else if link.level > 0 {
+                pending.extend(ledger::PlacedLink::all(bucket, &self.files[at].forks[&bucket], Some(place)));
+            }
+        }
+        self.given_up = places;
+    }
+}
+
+/// Some files hold a fork, which leads to the older files below it.
 #[test]
-#[should_panic(expected = "events of intact files are missing")]
-fn known_bug_1156_a_given_up_file_hides_no_other() {
+fn a_given_up_file_hides_no_other() {
     let mut ledger = Ledger::new(4, true);
-    for _ in 0..20 {
+    for _ in 0..80 {
         ledger.pay_some(30);
         ledger.archive(true);
     }
-    let truth = ledger.truth();
-    for place in 0..ledger.files.len() {
-        ledger.given_up = [place].into();
+    let (truth, mut whole_forks) = (ledger.truth(), 0);
+    for (place, other) in (0..ledger.files.len()).flat_map(|place| [(place, place), (place, place.saturating_sub(3))]) {
+        ledger.give_up([place, other].into());
+        for (&(file, bucket), fork) in &ledger.remade {
+            let first = &ledger.files[file.0.get() as usize - 1].forks[&bucket];
+            if first[0].level == 0 && fork.iter().all(|link| link.file != file) {
+                assert_eq!(fork, first);
+                whole_forks += 1;
+            }
+        }
         let (mut cursor, mut given) = (FeedCursor::beginning(Prefix::ROOT), BTreeSet::new());
         loop {
             match ledger.page(&cursor, 1000) {
@@ -393,9 +438,10 @@ fn known_bug_1156_a_given_up_file_hides_no_other() {
                 }
             }
         }
-        given.extend(ledger.files[place].rows().map(|row| row.record.event_id()));
+        given.extend([place, other].iter().flat_map(|&it| ledger.files[it].rows()).map(|row| row.record.event_id()));
         assert!(truth.iter().all(|it| given.contains(&it.event_id())), "events of intact files are missing: {place}");
     }
+    assert!(whole_forks > 100, "{whole_forks}");
 }
 
 #[test]
