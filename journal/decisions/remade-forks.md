@@ -21,6 +21,8 @@ Only the chosen one was built.
 - **An ancestor's later files** hold payments that a restore has lost. So the walk changes archive where it meets a link of `origin-links`, and takes only that archive's files within the fork's times.
 - **Repeated files** are left out of a whole fork, and are harmless in any other.
 
+At first the salvage's search for missing files did not go through remade forks. An inherited link below one led to a lost file that was not given up, so its look-ups got 503 for good. The test passed, slowly, until it asked for the undecided answer.
+
 ## What is left
 
 - A fork that is not proved whole leaves the unused keys of its dates undecided, and fails a statement that seeks by period into it. Its intact keys and events are all found. A fork across a restore is never proved.

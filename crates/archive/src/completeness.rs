@@ -75,13 +75,20 @@ impl Archive {
         walk(links, visit, drop).await
     }
 
-    /// The same, through every file, and through the forks that have been remade for those that are lost.
-    pub(crate) async fn all_files_under(&self, links: Vec<(Key, Link)>) -> Result<HashSet<FileId>, Error> {
+    /// The same, but it goes on through the forks that have been remade.
+    pub(crate) async fn all_files_under(
+        &self,
+        links: impl IntoIterator<Item = (Key, Link)>,
+        opens: impl Fn(FileId) -> bool,
+    ) -> Result<HashSet<FileId>, Error> {
+        let opens = &opens;
         let visit = |file, _, buckets: Vec<Key>| async move {
-            match self.unless_lost(|| self.visit(file, None, buckets.clone())).await? {
-                Some(links) => Ok(links),
-                None => self.remade_links(file, &buckets).await,
+            if opens(file)
+                && let Some(links) = self.unless_lost(|| self.visit(file, None, buckets.clone())).await?
+            {
+                return Ok(links);
             }
+            self.remade_links(file, &buckets).await
         };
         walk(links, visit, drop).await
     }

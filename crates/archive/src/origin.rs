@@ -38,7 +38,7 @@ impl Archive {
     /// The ancestors' files that hold the history from before this cluster began. None if no sound note says which those are.
     pub async fn inherited_files(&self) -> Result<Option<Vec<FileId>>, Error> {
         let Some(links) = self.origin_links().await? else { return Ok(None) };
-        Ok(Some(Vec::from_iter(BTreeSet::from_iter(self.all_files_under(links).await?))))
+        Ok(Some(Vec::from_iter(BTreeSet::from_iter(self.all_files_under(links, |_| true).await?))))
     }
 
     /// The links that this cluster began with, given those of any of its own backups. In each bucket they come before the first

@@ -37,7 +37,7 @@ impl Archive {
         let own = HashSet::<_>::from_iter(self.own_files().await?);
         let is_own = |file| own.contains(&file);
         let (known, mut missing) = (self.files_under(known.iter().copied(), is_own).await?, Vec::new());
-        for file in self.files_under(linked.iter().copied(), is_own).await? {
+        for file in self.all_files_under(linked.iter().copied(), is_own).await? {
             if !own.contains(&file) && !known.contains(&file) && self.reader.index(file).await.is_err() {
                 missing.push(file);
             }

@@ -854,7 +854,10 @@ fn a_file_that_a_salvage_has_given_up_hides_no_key_of_an_intact_one() {
     for (place, &(payment, _)) in payments.iter().enumerate() {
         match look_up(payment) {
             Ok(found) => assert!(found.is_some(), "the key of payment {place} is called unused"),
-            Err(error) => assert!(!kept.contains(&place), "payment {place}: {error}"),
+            Err(error) => {
+                let is_undecided = error.to_string().contains(Transfer::UNDECIDED);
+                assert!(is_undecided && !kept.contains(&place), "payment {place}: {error}")
+            }
         }
     }
     assert!(!matches!(look_up(undone), Ok(Some(_))), "a payment that the restore had lost is back");
