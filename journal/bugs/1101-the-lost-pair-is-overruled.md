@@ -15,3 +15,8 @@ Giving up the lost disks would not change that, since a pair that is cut off hea
 **Cost.** A sound winner that has not yet learnt of a roster's commit is passed over too, until it has.
 
 **Test.** `rebuild::the_pair_that_a_rebuild_has_done_without_*` fails without the fix.
+
+## The fence records the rebuild
+
+A pair that has heard of [the record](../decisions/rebuild.md#the-old-roster) has no leader to overrule, and the command's node asks for it first. The script of `known_bug_1101_*` passes unchanged.
+What is left needs the fence to be out of reach too, ends with the lease, and takes a false word.

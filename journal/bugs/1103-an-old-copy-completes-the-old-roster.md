@@ -1,6 +1,6 @@
 # 1103. After a rebuild, one old copy of the survivor completes the old roster
 
-**Found by** a tester, on real processes, on `e49d634c`. No release had it. **Fixed in part.**
+**Found by** a tester, on real processes, on `e49d634c`. No release had it. **Fixed,** but for case 8 of the fault model.
 
 **How it showed.** A shard was rebuilt, and an account paid all that it had. The survivor's folder was put back, the lost pair started, and the three were cut off from the other nodes. They elected a leader unanimously, and paid the same money again. The store was up.
 
@@ -21,3 +21,11 @@ For the second, every winner could read the mark. That puts the store into each 
 The simulator did not fork in that last story, so it is only argued.
 
 Each needs the lost disks to run again. So `rebuild` has the operator declare that they will be wiped or destroyed, and says so when it ends. Two `known_bug_1103_*` tests assert the promise.
+
+## The fence records the rebuild
+
+The table above was too wide. In its first row the store may fail only once, or the fence may be elsewhere and answer. In its second the store may be up. And neither had an end in time.
+
+**Fix.** [The design](../decisions/rebuild.md#the-old-roster). The scripts of both `known_bug_1103_*` tests pass unchanged, and `scripts/old_rosters.rs` has the variants.
+
+**What is left.** The three reach neither the archive, nor the fence, nor a node that knows, and their lease is from before the rebuild. `beyond-the-fault-model/old-roster-returns-with-no-store` shows that fork.

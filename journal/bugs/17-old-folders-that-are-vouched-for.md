@@ -176,3 +176,18 @@ which fail if the old cluster answers a payment that was made after the wait.
 
 Their first form is in the commits `69ea7374..072506cd`. A rolling upgrade and four checked records passed on it. Independent testing on real processes found four bugs, which were mended before it was taken:
 [610](610-a-stale-waiver-spends-twice.md), [611](611-a-returning-voter-never-gets-its-snapshot.md), [612](612-a-provisional-laggard-outdates-the-shard.md) and [613](613-a-damaged-mark-stops-a-majority.md).
+
+## Every kind of record is kept
+
+**What was left** is listed under "The evidence is kept": no room, no change of balance, a tie of times, and an entry behind 64 other records.
+
+**Fix.** A replica looks for the last record of each bucket that changed in its last millisecond, by its position, with the new `Query::Placed`. The owner reads that position from memory, or follows the bucket's catalogue to a file.
+Nothing there knows a kind of record. A snapshot that can be neither checked nor set aside waits, and the look-up is repeated. With over eight records to look up, the old state is set aside at once.
+
+**What lost, on paper.** The change feed lacks rejections and refunds' marks. A digest of the record in the query would save the answer's bytes, but a later version that hashes another field would then stop a sound shard for good.
+
+**Price.** A shard that needs this voter, with its archive away and that disk full, waits. Until the upgrade the old look-up is used (`erasure/format5.rs`).
+
+**Not looked for.** A change that writes no record of history: a cleared cap, an order or a token. It is noticed only if a record follows it.
+
+**Tests.** The two that were `known_bug_17_*`, which failed before. No test has a fork within one millisecond.

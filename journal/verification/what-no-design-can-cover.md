@@ -210,3 +210,14 @@ A store that answers in 300 ms tells the histories apart, and no promise forbids
 | A key before the pause | Let a restore begin paused, as a salvage does. |
 | 1159 | Let a capture's credit name its hold, as a refund's names its payment. |
 | 420 | Write `origin-links` at the upgrade. |
+
+## A rebuild is undone, out of reach of every store
+
+A model that wrote none of the code read case 8, the remainder of bugs 1103 and 1101. Its verdict is model-labelled, and nothing was run. The case **stands**.
+
+| design | why it fails |
+| --- | --- |
+| Ask the lost nodes | They are out of reach, by the premise. |
+| Have the rebuild wait for less than a lease | The harmless history must be served for the whole lease. |
+| Read a store for each commit | It only moves the limit. |
+| Refuse after any reboot without a store | It breaks promise 16. |

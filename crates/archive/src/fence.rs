@@ -42,6 +42,9 @@ pub struct FenceState {
     /// Whether a salvage has ended the cluster, so that a node which reads this halts.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_halted: bool,
+    /// The latest [rebuild](wire::Rebuilt) of each group that has had one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) rebuilt: Vec<(ledger::GroupId, wire::Tip)>,
     /// The cluster that has replaced this one, and the address of its archive. No link follows one that has this.
     pub successor: Option<(u64, String)>,
 }
@@ -69,6 +72,7 @@ impl FenceState {
             awaited,
             began_late: false,
             is_halted: false,
+            rebuilt: Vec::new(),
             successor: None,
         }
     }
@@ -328,6 +332,12 @@ impl Fence {
     pub async fn halt(&mut self) -> Result<(), Error> {
         self.refresh().await?;
         self.append(FenceState { is_halted: true, ..self.state.clone() }).await
+    }
+
+    /// It fails if the state is no longer the last link.
+    pub(crate) async fn add_rebuild(&mut self, rebuilt: wire::Rebuilt, archive: &Archive) -> Result<(), Error> {
+        self.append(self.state.clone().with_rebuild(rebuilt)).await?;
+        archive.keep_link(&self.state).await
     }
 
     /// Ends the chain, so that no node gets another lease. It fails if the state is no longer the last link.

@@ -33,6 +33,7 @@ mod object;
 mod origin;
 mod pages;
 mod reader;
+mod rebuilds;
 mod remade;
 mod revocations;
 mod rules;

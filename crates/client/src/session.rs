@@ -171,7 +171,7 @@ impl Ask {
             Ask::Settle { .. } => Kind::Settled,
             Ask::Read(_) | Ask::SetFrozen(_) => Kind::Read,
             Ask::Search(Query::Statement { .. }) => Kind::Statement,
-            Ask::Search(Query::Outcome { .. } | Query::RefundMark { .. }) => Kind::LookedUp,
+            Ask::Search(Query::Outcome { .. } | Query::RefundMark { .. } | Query::Placed { .. }) => Kind::LookedUp,
             Ask::Open(..) | Ask::EnsureOpen(..) | Ask::Issue(..) => Kind::Opened,
             Ask::Feed(_) | Ask::RehearsalFeed(_) => Kind::Feed,
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,

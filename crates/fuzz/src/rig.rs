@@ -97,6 +97,9 @@ impl Rig {
             Effect::Archive(_, ArchiveTask::LookAtFence { since, .. }) => {
                 node.handle(self.now, Event::Archive(ArchiveResult::Lease(Ok(Lease::new(since, wire::DEFAULT_LEASE)))))
             }
+            Effect::Archive(_, ArchiveTask::FindRebuilds { since }) => {
+                node.handle(self.now, Event::Archive(ArchiveResult::Rebuilds { since, found: Some(Vec::new()) }))
+            }
             Effect::Stop(reason) => panic!("the node stopped: {reason}"),
             _ => {}
         }

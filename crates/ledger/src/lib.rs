@@ -43,7 +43,7 @@ pub use feed::{FeedProgress, Replay};
 pub use handoff::{Giving, Taking};
 pub use history::{
     Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, LostFork, MARKS, MarkQuery,
-    PlacedEntry, PlacedLink, Progress, Row, Rows, Search, Span, Wanted,
+    PlacedLink, PlacedRecord, Progress, Row, Rows, Search, Span, Wanted,
 };
 pub use holds::HoldLimit;
 pub use loading::{LoadPlace, LoadPlan, Loading, Portion};

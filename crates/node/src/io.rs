@@ -178,6 +178,12 @@ pub enum ArchiveTask {
     WriteRevocations(Vec<Fingerprint>),
     /// Stores these revocations at the fence's place, lists that, and then finds the fence open.
     KeepAtFence(Vec<Fingerprint>),
+    /// Stores it at the fence and in the archive.
+    RecordRebuild(wire::Rebuilt),
+    /// Reads those that the archive has. `since` is the node's monotonic time.
+    FindRebuilds {
+        since: Duration,
+    },
     /// Reads parts of files, for the search with this query.
     Read {
         query: Query,
@@ -234,6 +240,12 @@ pub enum ArchiveResult {
     RevocationsWritten(Result<BTreeSet<Fingerprint>, String>),
     /// All the revocations that were listed there. None if the fence is away, or closed.
     KeptAtFence(Option<BTreeSet<Fingerprint>>),
+    RebuildRecorded(Result<wire::Rebuilt, String>),
+    /// All that had been recorded by `since`, or None if they could not be read. It also comes before the lease that a look gives.
+    Rebuilds {
+        since: Duration,
+        found: Option<Vec<wire::Rebuilt>>,
+    },
     /// Whether the latest write to the fence's place has succeeded. This is the result of no task.
     FenceTakesWrites(bool),
     /// An excerpt for each part, in order. None if any of them could not be read.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Prefix;
 
 /// One consensus group. Drawn at random, and never used again.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default, Serialize, Deserialize)]
 pub struct GroupId(pub u64);
 
 impl fmt::Debug for GroupId {

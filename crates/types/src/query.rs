@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Day, Invalid, Period, Record, TransferId, mix};
+use crate::{AccountId, Day, Invalid, Period, Record, Timestamp, TransferId, mix};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Query {
@@ -18,6 +18,9 @@ pub enum Query {
     Outcome { payer: AccountId, id: TransferId },
     /// The newest mark that `refunder` has if it has refunded this payer's payment. Only a shard's own leader asks this.
     RefundMark { refunder: AccountId, payer: AccountId, id: TransferId },
+    /// The account's records, of any kind, that have this id and time and may be at this position of its bucket's history.
+    /// Only a node that is about to erase a replica asks this. Since format 6.
+    Placed { account: AccountId, id: TransferId, at: Timestamp, position: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +29,7 @@ pub enum QueryResult {
     Statement(Option<Page>),
     /// The debit, the rejection, the opening of a hold or the refund's mark, if there has been one.
     Outcome(Option<Box<Record>>),
+    Placed(Vec<Record>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,7 +121,7 @@ impl Query {
     pub fn account(&self) -> AccountId {
         match *self {
             Query::Statement { account, .. } | Query::Outcome { payer: account, .. } => account,
-            Query::RefundMark { refunder, .. } => refunder,
+            Query::RefundMark { refunder: account, .. } | Query::Placed { account, .. } => account,
         }
     }
 }

@@ -81,7 +81,7 @@ impl Grant {
             DataOp::Feed(_) | DataOp::RehearsalFeed(_) => self.has_for_all(Scope::Feed),
             DataOp::ClearCap(_) => self.has(Scope::Admin),
             DataOp::Issue { .. } | DataOp::ProbeIssue { .. } | DataOp::IssueAs { .. } => self.has(Scope::Admin),
-            DataOp::Search(Query::RefundMark { .. }) => false,
+            DataOp::Search(Query::RefundMark { .. } | Query::Placed { .. }) => false,
         }
     }
 }

@@ -349,3 +349,28 @@ async fn a_bucket_tells_the_time() {
     let server = s3::Server::start(root.path(), &port);
     assert_tells_the_time(&on_s3(&server, "ledger", CLUSTER)).await;
 }
+
+#[tokio::test]
+async fn rebuilds_are_recorded_at_the_fence_and_in_the_archive_and_outlast_either() {
+    let dir = tempfile::tempdir().unwrap();
+    let [first, third, away] = ["archive", "third", "away"].map(|name| dir.path().join(name));
+    let archive = in_folder(&first, CLUSTER);
+    let rebuilt = |group, index| wire::Rebuilt {
+        group: ledger::GroupId(group),
+        tip: wire::Tip { term: 3, index, digest: Some(7) },
+    };
+    let mut fence = found(&archive).await;
+    archive.record_rebuild(rebuilt(1, 20)).await.unwrap();
+    fence.refresh().await.unwrap();
+    fence.change(&moving(Location::Folder(third.clone()))).await.unwrap();
+    let [late, second, together] = [rebuilt(1, 10), rebuilt(2, 5), rebuilt(3, 5)].map(|it| archive.record_rebuild(it));
+    tokio::try_join!(late, second, together).unwrap();
+    let all = [rebuilt(1, 20), rebuilt(2, 5), rebuilt(3, 5)];
+    fence.refresh().await.unwrap();
+    assert_eq!(fence.state().rebuilds(), all);
+
+    fs::rename(&third, away).unwrap();
+    assert!(archive.record_rebuild(rebuilt(4, 5)).await.is_err());
+    assert_eq!(archive.rebuilds().await.unwrap(), all);
+    assert_eq!(Fence::recreate(&archive, &FenceChange::default(), LEASE).await.unwrap().state().rebuilds(), all);
+}

@@ -13,7 +13,7 @@
 
 mod catalogue;
 mod file;
-mod last_entry;
+mod last_records;
 mod look_up;
 mod marks;
 mod remake;
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     catalogue::{Fold, Link},
     file::{Contents, Excerpt, Row, Rows, Wanted},
-    last_entry::PlacedEntry,
+    last_records::PlacedRecord,
     look_up::Absence,
     marks::{ArchiveMark, MARKS, MarkQuery},
     remake::{LostFork, PlacedLink},

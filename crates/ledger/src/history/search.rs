@@ -10,8 +10,8 @@ use super::{
     seek::{Seek, Start},
 };
 use crate::{
-    AccountId, Bookmark, FileId, Invalid, Key, Mark, Page, Period, Place, Query, QueryResult, Record, Refusal, Shard,
-    Stamp, Timestamp, TransferId, Unused, undecided::Certainty,
+    AccountId, Bookmark, FileId, Invalid, Key, KeyRange, Mark, Page, Period, Place, Query, QueryResult, Record,
+    Refusal, Shard, Stamp, Timestamp, TransferId, Unused, undecided::Certainty,
 };
 
 /// Files of rows that a page may read. Each but the first gives it an entry at least, so only a long page ends short.
@@ -58,6 +58,8 @@ enum Goal {
     /// A page, while it looks in the catalogue for an entry with that one's time and this sequence number.
     CursorsEntry(Draft, u64, Box<Seek>),
     Outcome(LookUp, Certainty),
+    /// The link that leads to the position of a [`Query::Placed`].
+    Placed(Link),
 }
 
 /// A page that is being filled.
@@ -104,7 +106,18 @@ impl Shard {
             Query::RefundMark { refunder, payer, id } => {
                 Ok(self.look_up(query, self.store.refund_mark(refunder, payer, id), id, known))
             }
+            Query::Placed { position, .. } => self.placed(query, position),
         })
+    }
+
+    fn placed(&self, query: Query, position: u64) -> Result<Progress, Invalid> {
+        let key = query.account().key();
+        let Some(bucket) = self.store.bucket(key) else { return Ok(found_placed(query, None)) };
+        if position >= bucket.history.positions().start {
+            return Ok(found_placed(query, bucket.history.near(position as u32).map(|(_, stored)| stored.record())));
+        }
+        let link = catalogue::towards(&bucket.catalogue, position).ok_or(BROKEN)?;
+        Ok(pursue(query, self.store.prefix_of(key).first(), Goal::Placed(link)))
     }
 
     fn statement(
@@ -243,7 +256,11 @@ impl Search {
                 seek.round().iter().map(|link| (link.file, part(link.level))).collect()
             }
             Goal::Cursor(draft, file) => vec![(*file, rows(Rows::Entries(draft.sequence, draft.sequence + 1)))],
-            Goal::Position(_, _, link) => vec![(link.file, fork)],
+            Goal::Placed(Link { file, level: 0, .. }) if let Query::Placed { account, at, .. } = self.query => {
+                let moment = Period { since: at, until: Timestamp(at.0.saturating_add(1)) };
+                vec![(*file, Wanted::Keys(KeyRange { first: account.key(), last: account.key() }, moment))]
+            }
+            Goal::Position(_, _, link) | Goal::Placed(link) => vec![(link.file, fork)],
             // The entry after the next is asked for too: it may be all that the file has, and it names the file before.
             Goal::Entries(Draft { found, sequence, limit, .. }, file) => {
                 let after = sequence + 1;
@@ -285,6 +302,12 @@ impl Search {
                 seek_cursors_entry(draft, sequence, seek)?
             }
             (Goal::Position(draft, position, _), [Excerpt::Fork(fork)]) => draft.towards(position, fork)?,
+            (Goal::Placed(_), [Excerpt::Fork(fork)]) if let Query::Placed { position, .. } = query => {
+                Goal::Placed(catalogue::towards(fork, position).ok_or(BROKEN)?)
+            }
+            (Goal::Placed(_), [Excerpt::Rows(rows)]) => {
+                return Ok(found_placed(query, rows.iter().map(|row| row.record.clone())));
+            }
             (Goal::Entries(mut draft, file), [Excerpt::Rows(rows)]) => {
                 if let Some(stamp) = draft.unproven.take()
                     && !rows.last().is_some_and(|row| Stamp::of(&row.record) == stamp)
@@ -311,6 +334,11 @@ impl Search {
         };
         Ok(pursue(query, bucket, goal))
     }
+}
+
+fn found_placed(query: Query, records: impl IntoIterator<Item = Record>) -> Progress {
+    let is_sought = |it: &Record| matches!(query, Query::Placed { account, id, at, .. } if (account, id, at) == (it.account(), it.transfer.id, it.at));
+    Progress::Found(QueryResult::Placed(records.into_iter().filter(is_sought).collect()))
 }
 
 fn seek_cursors_entry(draft: Draft, sequence: u64, seek: Box<Seek>) -> Result<Goal, Invalid> {

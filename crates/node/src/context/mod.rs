@@ -6,6 +6,7 @@ pub(crate) mod network;
 mod peer_clocks;
 mod pending;
 mod placing;
+pub(crate) mod rebuilds;
 mod stopwatches;
 mod timeouts;
 
@@ -52,6 +53,7 @@ pub(crate) struct Context {
     pub overlay: Overlay,
     pub archive: Archive,
     pub lease: lease::Leaseholder,
+    pub rebuilds: rebuilds::Rebuilds,
     pub load: NodeLoad,
     pub quotas: MemoryQuotas,
     pub batch_timer: BatchTimer,

@@ -35,3 +35,13 @@ const _: () = {
     // A request that another node holds is answered before its caller gives up.
     assert!(PENDING_TIMEOUT.as_millis() < RPC_TIMEOUT.as_millis());
 };
+
+/// A peer's clock has leapt if it has moved by this much more, or less, than the node's own.
+pub(super) const MIN_LEAP: Duration = Duration::from_secs(1);
+
+/// How long anything waits for a search for rebuilds. A failover may include it, and must take under a second.
+pub(super) const SEARCH_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// The pause before such a search is repeated while anything waits for it, and the least between any two.
+pub(super) const SEARCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(10);

@@ -82,6 +82,8 @@ pub(crate) enum Record {
     Stopwatch(super::logged_time::LoggedReading),
     /// Since [`Format::V6`].
     Settings(wire::Settings),
+    /// Since [`Format::V6`].
+    Rebuilt(wire::Rebuilt),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

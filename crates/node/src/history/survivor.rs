@@ -8,9 +8,13 @@
 //! Any new way to commit without a voter must leave a trace that is checked here.
 
 use ledger::{ArchiveMark, Command};
-use wire::{Incomplete, LogMark, Roster};
+use wire::{Incomplete, LogMark, Rebuilt, Roster};
 
-use crate::group::{Change, Group};
+use crate::{
+    context::rebuilds::Rebuilds,
+    env::Env,
+    group::{Change, Group},
+};
 
 /// What the replica knows against itself. `gossiped` is the latest roster of its group that its node has heard of.
 pub(crate) fn check_alone(group: &Group, gossiped: Option<&Roster>) -> Result<(), Incomplete> {
@@ -58,4 +62,12 @@ pub(crate) fn check_archive_marks(group: &Group, marks: &[ArchiveMark]) -> Resul
     let is_behind = marks.iter().any(|&mark| group.shard.is_behind(mark))
         && !group.consensus.iter_after(group.applied.index).map(|entry| Change::of(&entry)).any(may_catch_up);
     if is_behind { Err(Incomplete::OldCopy) } else { Ok(()) }
+}
+
+/// A survivor leaves a joint roster, and so gets a majority without the lost voters, only once that roster's tip has been recorded.
+/// An earlier tip would not do, since a copy of the survivor might hold that and still have the old voters.
+pub(crate) fn awaits_record(group: &Group, rebuilds: &mut Rebuilds, env: &mut Env) -> bool {
+    let consensus = &group.consensus;
+    let is_due = consensus.leads_alone() && consensus.roster().joint.is_some() && consensus.can_change_roster();
+    is_due && !rebuilds.record(Rebuilt { group: group.id, tip: consensus.tip_at(group.applied.index) }, env)
 }

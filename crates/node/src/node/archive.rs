@@ -101,6 +101,13 @@ impl Node {
                 self.backups.not_found(self.cx.archive.is_reached(), &self.cx.clock, network!(self.cx))
             }
             ArchiveResult::RevocationsWritten(result) => self.tokens.archived(result.ok(), &mut self.cx.env),
+            ArchiveResult::RebuildRecorded(Ok(rebuilt)) => self.cx.rebuilds.recorded(rebuilt, &mut self.cx.env),
+            ArchiveResult::RebuildRecorded(Err(reason)) => self.cx.archive.write_failed(reason, &self.cx.env),
+            ArchiveResult::Rebuilds { found: None, .. } => {}
+            ArchiveResult::Rebuilds { since, found: Some(found) } => {
+                self.hear_of_rebuilds(found);
+                self.cx.rebuilds.searched(since)
+            }
             ArchiveResult::KeptAtFence(kept) => self.tokens.hear_fence(kept, &mut self.cx.env),
             ArchiveResult::Revoked(revoked) => self.tokens.revoke_listed(revoked, &mut self.cx.env),
             ArchiveResult::Lost(files) => self.cx.archive.lost_files = files,

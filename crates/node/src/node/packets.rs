@@ -7,7 +7,7 @@ use crate::{
     backup::fence::Fence,
     env::output::Caller,
     membership::upgrade::follow_format,
-    replica::{Replica, snapshot::SliceKind, tell_givers_voters},
+    replica::{Replica, rebuild, snapshot::SliceKind, tell_givers_voters},
 };
 
 impl Node {
@@ -25,13 +25,16 @@ impl Node {
             self.cx.peers.hear(from, &packet, self.cx.env.now);
             self.cx.clock.hear(from, packet.clock, packet.trusted_time);
             self.cx.lease.hear_clock(from, &packet, self.cx.clock.vouched());
+            self.cx.rebuilds.hear_clock(from, &packet, &self.cx.env);
             self.cx.cut = self.cx.cut.max(packet.cut);
             self.enrolment.hear(from, packet.tokens);
             self.token_checks.hear(from, packet.tokens);
             self.tokens.compare(from, packet.tokens, &mut self.cx.env);
         }
         for message in packet.messages {
-            if is_ours || matches!(message, PeerMessage::Join | PeerMessage::Welcome(_)) {
+            if (is_ours || matches!(message, PeerMessage::Join | PeerMessage::Welcome(_)))
+                && let Some(message) = self.cx.rebuilds.hold(from, message, &self.cx.env)
+            {
                 self.receive(from, message);
             }
         }
@@ -133,10 +136,17 @@ impl Node {
             PeerMessage::LinkProbe(counts) => cx.load.health.hear_probe(from, counts, cx.env.now),
             PeerMessage::WhichTokens(theirs) => self.tokens.note_request(from, theirs, &mut cx.hints, &mut cx.env),
             PeerMessage::Tokens { tokens, .. } => tokens.into_iter().for_each(|it| self.tokens.learn(it, &mut cx.env)),
+            PeerMessage::Rebuilds(rebuilds) => self.hear_of_rebuilds(rebuilds),
             PeerMessage::DiskFates(fates) => fates.into_iter().for_each(|it| self.lost_disks.learn(it, &mut cx.env)),
             PeerMessage::Settings(settings) => cx.hints.adopt_settings(*settings, &mut cx.env),
             PeerMessage::Gossip(gossip) => cx.hints.hear_gossip(from, *gossip, &mut cx.env),
         }
+    }
+
+    /// An acknowledgement commits as it is received, so a leader cannot wait for its turn to heed them.
+    pub(super) fn hear_of_rebuilds(&mut self, rebuilds: Vec<wire::Rebuilt>) {
+        rebuilds.into_iter().for_each(|it| self.cx.rebuilds.learn(it, &mut self.cx.env));
+        self.replicas.values_mut().for_each(|it| rebuild::shut_out(&mut it.group, &self.cx.rebuilds));
     }
 
     fn create_replica(&mut self, from: &Addr, create: Create, accounts: u64) {

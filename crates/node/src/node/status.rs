@@ -192,7 +192,17 @@ impl Node {
         led.map(|Group { id, consensus, .. }| Victory {
             group: *id,
             term: consensus.term(),
-            is_alone: consensus.leads_alone(),
+            replica: consensus.id(),
+            fellows: match consensus.leads_alone() {
+                true => consensus
+                    .last_roster()
+                    .voters
+                    .iter()
+                    .map(|it| it.replica)
+                    .filter(|&it| it != consensus.id())
+                    .collect(),
+                false => Vec::new(),
+            },
             is_withheld: consensus.is_victory_withheld(),
         })
     }
@@ -201,8 +211,9 @@ impl Node {
 pub struct Victory {
     pub group: GroupId,
     pub term: u64,
-    /// Whether a survivor has taken the term without votes, to rebuild its shard.
-    pub is_alone: bool,
+    pub replica: wire::ReplicaId,
+    /// The other voters, if a survivor has taken the term without their votes, to rebuild its shard. Otherwise it is empty.
+    pub fellows: Vec<wire::ReplicaId>,
     /// Whether it may write nothing yet.
     pub is_withheld: bool,
 }

@@ -85,7 +85,7 @@ impl Checkpoint {
         cx.env.wal.append(&Record::Format(cx.env.format));
         let time = cx.clock.restate(cx.env.format);
         let joined = cx.env.cluster_config.map(Record::Joined).into_iter();
-        let joined = joined.chain(cx.quotas.restate());
+        let joined = joined.chain(cx.quotas.restate()).chain(cx.rebuilds.all().map(Record::Rebuilt));
         let tokens = tokens.all().cloned().map(Record::Token);
         let tombstones = replicas.tombstones().map(Record::Dropped).chain(lost_disks.restate());
         let states = replicas.values().flat_map(|replica| replica.restate(cx.env.identity.boot));

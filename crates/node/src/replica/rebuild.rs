@@ -13,7 +13,7 @@ use wire::{Incomplete, LogMark, Member, RebuildProgress, ReplicaId};
 use super::timeouts::{REBUILD_DELAY, REBUILD_RESULT_TTL, REBUILD_RETRY_INTERVAL};
 use crate::{
     ArchiveTask, Office,
-    context::Network,
+    context::{Network, rebuilds::Rebuilds},
     env::Env,
     group::Group,
     history::{rollback, survivor},
@@ -48,6 +48,14 @@ pub(crate) enum Rebuild {
     },
 }
 
+/// Deposes a leader of a roster that a rebuild has left behind. Call it before a winner can write or send anything.
+pub(crate) fn shut_out(group: &mut Group, rebuilds: &Rebuilds) {
+    let consensus = &mut group.consensus;
+    if let Some(tip) = rebuilds.tip(group.id).filter(|&tip| consensus.leads() && !consensus.holds(tip)) {
+        consensus.renounce(tip);
+    }
+}
+
 impl Rebuild {
     /// The first request begins a rebuild, and repeats ask after it. One that follows its end, or a lost lead, begins another.
     pub fn ask(&mut self, group: &Group, is_archive_failing: bool, env: &Env) -> RebuildProgress {
@@ -63,7 +71,7 @@ impl Rebuild {
             }
             Rebuild::Leading { ref lost } if consensus.can_change_roster() && !is_archive_failing => {
                 let is_alive = |it: &Member| !lost.contains(&it.replica) || group.is_responsive(it, env);
-                let has_place = consensus.roster().learners.iter().any(is_alive);
+                let has_place = consensus.roster().joint.is_some() || consensus.roster().learners.iter().any(is_alive);
                 if has_place { RebuildProgress::Copying } else { RebuildProgress::AwaitsPlace }
             }
             Rebuild::Due { has_failed: true, .. } => RebuildProgress::AwaitsArchive,

@@ -35,6 +35,7 @@ pub struct Recovery {
     pub(crate) quotas: BTreeMap<Addr, MemoryQuota>,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
     pub(crate) lost_disks: LostDisks,
+    pub(crate) rebuilds: crate::context::rebuilds::Rebuilds,
     pub(crate) tombstones: BTreeSet<ReplicaId>,
     pub(crate) log_bytes: u64,
     /// Each sync of the log takes whole blocks of this size.
@@ -101,6 +102,7 @@ impl Recovery {
             Record::MemoryQuota(node, quota) => _ = self.quotas.insert(node, quota),
             Record::Fenced => self.is_fenced = true,
             Record::Halted(format) => self.halted = Some(format),
+            Record::Rebuilt(rebuilt) => _ = self.rebuilds.merge(rebuilt),
             Record::DiskFate(fate) => _ = self.lost_disks.merge(fate),
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));

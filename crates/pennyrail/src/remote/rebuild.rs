@@ -15,7 +15,7 @@ pub struct Rebuild {
     #[arg(default_value = "")]
     prefix: Prefix,
     /// The nodes with the surviving replicas, by name or address. You declare that their folders are no old copies,
-    /// and that you will wipe or destroy the lost replicas' disks
+    /// and that the lost nodes will stay stopped for one lease
     #[arg(long, value_name = "NODE", value_delimiter = ',', required = true)]
     from: Vec<String>,
 }
@@ -45,8 +45,8 @@ impl Action for Rebuild {
 const IF_REFUSED: &str = "A shard that was refused is as it was. Bring back another of its replicas, or else run \
                           `pennyrail salvage`, as docs/guides/salvage.md says.";
 
-const IF_DONE: &str = "Once every shard serves, wipe or destroy the lost nodes' disks, and every copy or snapshot of them. \
-                       If they ran again beside an old copy of a survivor, a balance could be spent twice.";
+const IF_DONE: &str = "Make sure that the lost nodes are stopped. Until their leases end, and while they reach neither the \
+                       archive nor the fence, an old copy of a survivor would let them spend a balance twice.";
 
 fn outcome(Rebuilt { wreck, answers }: &Rebuilt) -> String {
     if answers.is_empty() {
@@ -65,7 +65,9 @@ fn describe(node: &str, answer: &Result<RebuildProgress, Error>) -> String {
             "{node} has found no node for another replica, and goes on looking. Start an empty one on another machine, and \
              in another zone if there are zones"
         ),
-        Ok(RebuildProgress::AwaitsArchive) => format!("{node} cannot reach the archive, and goes on trying"),
+        Ok(RebuildProgress::AwaitsArchive) => {
+            format!("{node} cannot reach the archive or the fence, and goes on trying")
+        }
         Ok(RebuildProgress::Examining | RebuildProgress::Copying) => {
             format!("{node} is still waiting for the archive or its own disk; run this again")
         }

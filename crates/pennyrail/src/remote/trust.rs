@@ -21,7 +21,7 @@ pub struct Trust {
     // it saves is the rest of the archive's outage, which has not been measured. See
     // journal/bugs/52-a-power-cut-needs-the-archive.md.
     /// Vouch for no disk, but let the shards that wait for the archive serve without it. If their folders are old copies,
-    /// or the shard has been rebuilt without them on nodes that do not answer now, balances can then be spent twice
+    /// or the shard was rebuilt without them less than a lease ago and they cannot reach the fence, balances can then be spent twice
     #[arg(long)]
     without_archive: bool,
     // This lets a shard serve again whose logs were torn, and whose other disk is gone. It is off because nothing can

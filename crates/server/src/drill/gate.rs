@@ -82,6 +82,8 @@ impl Gate {
                     ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut.map(|()| true)),
                     ArchiveResult::BackupFound(_) => ArchiveResult::BackupFound(cut.map(|()| None)),
                     ArchiveResult::RevocationsWritten(had) => ArchiveResult::RevocationsWritten(cut.and(had)),
+                    ArchiveResult::RebuildRecorded(rebuilt) => ArchiveResult::RebuildRecorded(cut.and(rebuilt)),
+                    ArchiveResult::Rebuilds { since, .. } => ArchiveResult::Rebuilds { since, found: None },
                     ArchiveResult::KeptAtFence(_) => ArchiveResult::KeptAtFence(None),
                     ArchiveResult::Revoked(_) | ArchiveResult::FenceTakesWrites(_) => return None,
                     lost @ ArchiveResult::Lost(_) => lost,

@@ -385,6 +385,17 @@ impl Store {
             ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) => {
                 unreachable!("a task at the fence was given to the archive's threads")
             }
+            ArchiveTask::RecordRebuild(rebuilt) => {
+                let record = async {
+                    self.check_whereabouts(cluster).await?;
+                    self.archive(cluster)?.record_rebuild(rebuilt).await.map(|()| rebuilt)
+                };
+                ArchiveResult::RebuildRecorded(self.within(TASK_TIMEOUT, record).await)
+            }
+            ArchiveTask::FindRebuilds { since } => {
+                let find = async { self.archive(cluster)?.rebuilds().await };
+                ArchiveResult::Rebuilds { since, found: self.within(TASK_TIMEOUT, find).await.ok() }
+            }
             ArchiveTask::FindOwner => {
                 let find = async { self.welcoming(cluster)?.owner().await };
                 ArchiveResult::Owner(self.report(find.await).ok().map(ClusterId))

@@ -160,6 +160,8 @@ pub fn spawn(
             });
             let has_read = matches!(result, ArchiveResult::Lease(Ok(_)));
             lookout.fence.iter().for_each(|fence| follower.follow(fence, has_read));
+            let found = lookout.fence.as_ref().filter(|_| has_read).map(|fence| fence.state().rebuilds());
+            tell(ArchiveResult::Rebuilds { since: since.elapsed, found });
             tell(ArchiveResult::StoreTime { since, shown: runtime.block_on(lookout.read_clock(since, has_read)) });
             if let Some(revoked) = lookout.inherited.as_mut().filter(|it| !it.is_empty()) {
                 tell(ArchiveResult::Revoked(std::mem::take(revoked)));
@@ -218,6 +220,8 @@ impl Lookout {
     }
 
     async fn look(&mut self, look: Look) -> ArchiveResult {
+        let rebuilds = |it: &Lookout| it.seen.0.as_ref().map(FenceState::rebuilds).unwrap_or_default();
+        let told = rebuilds(self);
         let read = self.read(&look).await;
         if read.is_ok() {
             self.copy_link(&look);
@@ -228,7 +232,8 @@ impl Lookout {
             }
             Ok(Ok(length)) => {
                 self.lease = Lease::new(look.since, length);
-                if let Some((file, boot)) = &self.witness {
+                // A lease must not outlast a crash that the news of a rebuild does not.
+                if let Some((file, boot)) = self.witness.as_ref().filter(|_| rebuilds(self) == told) {
                     // Without it a restart only loses the lease.
                     _ = KeptLease::new(look.cluster, *boot).write(file, self.lease);
                 }

@@ -146,6 +146,8 @@ impl World {
         if let ArchiveTask::LookAtFence { since } = task {
             let shown = result.is_ok().then(|| self.read_store_clock());
             self.hosts[node].tell(self.now, Event::Archive(ArchiveResult::StoreTime { since, shown }));
+            let found = result.is_ok().then(|| self.leases.rebuilds());
+            self.hosts[node].tell(self.now, Event::Archive(ArchiveResult::Rebuilds { since: since.elapsed, found }));
         }
         if let Some(refusal) = refusal(&task).filter(|_| result.is_ok() && self.fence.is_some()) {
             return self.hosts[node].tell(self.now, Event::Archive(refusal));
@@ -155,6 +157,15 @@ impl World {
             ArchiveTask::LookAtFence { .. } if result.is_ok() && self.leases.is_halted => ArchiveResult::Halted,
             ArchiveTask::LookAtFence { since, .. } => {
                 ArchiveResult::Lease(result.map(|()| self.grant_lease(node, since)))
+            }
+            ArchiveTask::RecordRebuild(rebuilt) => {
+                if result.is_ok() || self.rng.random() {
+                    rebuilt.add_to(&mut self.leases.rebuilt);
+                }
+                ArchiveResult::RebuildRecorded(result.map(|()| rebuilt))
+            }
+            ArchiveTask::FindRebuilds { since } => {
+                ArchiveResult::Rebuilds { since, found: result.is_ok().then(|| self.leases.rebuilds()) }
             }
             ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
             // A reverted machine draws the same names again. The real store refuses one that is taken by other contents.
@@ -316,6 +327,8 @@ impl World {
             | ArchiveTask::WriteManifest(_)
             | ArchiveTask::WriteRevocations(_)
             | ArchiveTask::KeepAtFence(_)
+            | ArchiveTask::RecordRebuild(_)
+            | ArchiveTask::FindRebuilds { .. }
             | ArchiveTask::FindBackup(_) => 0,
             ArchiveTask::Replay { .. } => self.archived_rows().take(GROUP_ROWS).count(),
             ArchiveTask::ReadPart(part) => {
@@ -330,7 +343,10 @@ impl World {
     }
 
     fn rng_for(&mut self, task: &ArchiveTask) -> &mut SmallRng {
-        if matches!(task, ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_)) {
+        if matches!(
+            task,
+            ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) | ArchiveTask::FindRebuilds { .. }
+        ) {
             &mut self.leases.rng
         } else {
             &mut self.rng
@@ -366,7 +382,9 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
         ArchiveTask::KeepAtFence(_) => ArchiveResult::KeptAtFence(None),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
+        ArchiveTask::RecordRebuild(_) => ArchiveResult::RebuildRecorded(Err(fenced())),
         ArchiveTask::FindOwner
+        | ArchiveTask::FindRebuilds { .. }
         | ArchiveTask::ReadMarks(..)
         | ArchiveTask::ReadLogMark(_)
         | ArchiveTask::WriteLogMark(..)

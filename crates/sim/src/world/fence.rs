@@ -34,11 +34,16 @@ pub struct Leases {
     pub is_coarse: bool,
     /// The sum of the leaps that it has followed.
     pub leapt_ms: i64,
+    pub rebuilt: std::collections::BTreeMap<ledger::GroupId, wire::Tip>,
     /// Looks draw from a stream of their own, as the network does, so that they leave the course of other faults alone.
     pub rng: SmallRng,
 }
 
 impl Leases {
+    pub fn rebuilds(&self) -> Vec<wire::Rebuilt> {
+        self.rebuilt.iter().map(|(&group, &tip)| wire::Rebuilt { group, tip }).collect()
+    }
+
     pub fn new(seed: u64) -> Leases {
         Leases {
             length: wire::DEFAULT_LEASE,
@@ -46,6 +51,7 @@ impl Leases {
             is_halted: false,
             is_coarse: seed % 2 == 1,
             leapt_ms: 0,
+            rebuilt: Default::default(),
             rng: SmallRng::seed_from_u64(!seed),
         }
     }

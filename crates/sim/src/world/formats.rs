@@ -13,6 +13,8 @@ fn since(message: &PeerMessage) -> Format {
     match message {
         PeerMessage::ThisReading(..)
         | PeerMessage::Settings(_)
+        | PeerMessage::Rebuilds(_)
+        | PeerMessage::Request(Request { op: Op::Data(wire::DataOp::Search(ledger::Query::Placed { .. })), .. })
         | PeerMessage::Request(Request {
             op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_)), ..
         })

@@ -3,10 +3,7 @@
 //! Whatever any replica has applied is committed, so a group *is* the most advanced state that any of its replicas
 //! has ever reached, even if that replica has since crashed.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use check::{Time, TimedHandoff};
 use ledger::{GroupId, Handoff, Marker, Shard};
@@ -42,7 +39,8 @@ pub struct Invariants {
     winners: FxHashMap<(GroupId, u64), u64>,
     /// The same, of the winners that have taken office.
     office_holders: FxHashMap<(GroupId, u64), u64>,
-    rebuilt: BTreeSet<GroupId>,
+    /// The voters of each roster in which a survivor has begun to lead alone.
+    old_rosters: BTreeMap<(GroupId, u64), Vec<wire::ReplicaId>>,
     /// Whether every disk has been put back. Logs may then differ, and only the archive bounds what the nodes may do.
     pub are_void: bool,
     /// Whether a voter has been reverted with its memory, and so may vote twice in a term. Only one winner can commit.
@@ -91,12 +89,16 @@ impl Invariants {
     }
 
     /// Not even the same replica may win a term again: it may have forgotten what it wrote in it.
-    /// After a rebuild the lost voters may still elect each other, so a term then need only have one winner that takes office.
+    /// After a rebuild the lost voters may still elect each other, or a copy of the survivor. Those count only once they take office.
     pub fn observe_victory(&mut self, victory: Victory, run: u64) -> Result<(), Failure> {
-        let Victory { group, term, is_alone, is_withheld } = victory;
-        self.rebuilt.extend(is_alone.then_some(group));
+        let Victory { group, term, replica, fellows, is_withheld } = victory;
+        // The voters that a survivor goes on to add are held to the rule.
+        if !fellows.is_empty() {
+            self.old_rosters.entry((group, term)).or_insert_with(|| [fellows, vec![replica]].concat());
+        }
+        let is_exempt = self.old_rosters.values().flatten().any(|&voter| voter == replica);
         let has_rival = |runs: &mut FxHashMap<_, _>| *runs.entry((group, term)).or_insert(run) != run;
-        let is_second = !self.rebuilt.contains(&group) && !self.are_votes_forgotten && has_rival(&mut self.winners)
+        let is_second = !is_exempt && !self.are_votes_forgotten && has_rival(&mut self.winners)
             || !is_withheld && has_rival(&mut self.office_holders);
         if is_second && !self.are_void {
             return Err(Failure::TwoLeaders { group, term });

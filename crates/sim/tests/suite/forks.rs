@@ -190,21 +190,22 @@ fn a_replica_whose_lost_records_changed_no_balance_is_kept_if_it_returns_at_once
 }
 
 #[test]
-#[should_panic(expected = "the only replica with the lost freeze is erased")]
-fn known_bug_17_a_replica_whose_lost_records_changed_no_balance_is_kept_though_it_was_replaced() {
+fn a_replica_whose_lost_records_changed_no_balance_is_kept_though_it_was_replaced() {
     assert_kept_with_a_freeze(60 * SECOND);
 }
 
 #[test]
-#[should_panic(expected = "the only replica with the lost payment is erased")]
-fn known_bug_17_a_replica_that_cannot_be_checked_is_kept_though_its_disk_has_no_room_to_set_it_aside() {
+fn a_replica_that_cannot_be_checked_is_kept_though_its_disk_has_no_room_to_set_it_aside() {
+    let mut outage = None;
     let (mut world, holder, replica) = fork_among(forgetful(), Formats::OF_THIS_BUILD, 0, |world| {
         (0..20).for_each(|_| assert!(pays_within(SECOND, world)));
-        world.run_for(120 * SECOND).and_then(|()| world.inject(cut(Parties::NODES))).unwrap();
+        outage = Some(world.run_for(120 * SECOND).and_then(|()| world.inject(cut(Parties::NODES))).unwrap());
         let absent = world.nodes().min_by_key(|&node| world.replicas(node)[0].commands).unwrap();
         world.measure_disk(absent, 0);
     });
     world.run_for(10 * SECOND).unwrap();
     let is_kept = world.replicas(holder).iter().any(|it| it.commands == replica.commands);
     assert!(is_kept, "the only replica with the lost payment is erased");
+    world.heal(outage.unwrap()).and_then(|()| world.run_for(10 * SECOND)).unwrap();
+    assert_kept_and_stopped(&mut world, holder, &replica);
 }

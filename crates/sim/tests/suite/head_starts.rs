@@ -46,11 +46,19 @@ fn cut_power(world: &mut World, node: usize, damage: Option<Damage>) -> FaultId 
 
 /// Ends the outage. Gives whether each head start matched, and the bytes of the slices of the shard that were sent.
 fn bring_back(world: &mut World, outage: FaultId) -> (Vec<bool>, u64) {
+    bring_back_keeping(None, world, outage)
+}
+
+/// That replica must be left beside the voters, as the evidence of a fork.
+fn bring_back_keeping(kept: Option<wire::ReplicaId>, world: &mut World, outage: FaultId) -> (Vec<bool>, u64) {
     world.take_notes();
     world.count_traffic();
     world.heal(outage).unwrap();
     world.run_for(5 * SECOND).unwrap();
-    let is_sound = |node| matches!(&world.replicas(node)[..], [only] if only.vouched && only.role != Role::Learner);
+    let is_kept = |it: &wire::ReplicaStatus| Some(it.replica) == kept;
+    assert_eq!((0..3).flat_map(|node| world.replicas(node)).any(|it| is_kept(&it) && it.outdated), kept.is_some());
+    let others = |node| Vec::from_iter(world.replicas(node).into_iter().filter(|it| !is_kept(it)));
+    let is_sound = |node| matches!(&others(node)[..], [only] if only.vouched && only.role != Role::Learner);
     assert!((0..3).all(is_sound), "the shard has not got its voters back");
     let verdict = |(_, note)| if let Note::HeadStart { matches, .. } = note { Some(matches) } else { None };
     let bytes = (0..3).filter_map(|node| Some(world.traffic(node)?.get("snapshot")?.bytes)).sum();
@@ -138,10 +146,11 @@ fn return_from_another_history(seed: u64) -> Vec<bool> {
     world.run_for(3 * SECOND).unwrap();
 
     let follower = world.nodes().find(|&node| world.replicas(node)[0].role == Role::Follower).unwrap();
+    let with_lost_openings = world.replicas(follower)[0].replica;
     let outage = cut_power(&mut world, follower, None);
     (3_000..3_020).for_each(|account| open(&mut world, account));
     world.exchange_folders(&[follower]);
-    bring_back(&mut world, outage).0
+    bring_back_keeping(Some(with_lost_openings), &mut world, outage).0
 }
 
 #[test]

@@ -130,6 +130,8 @@ pub enum PeerMessage {
     /// Gossip of the settings. Since [`Format::V6`].
     #[strum(serialize = "gossip")]
     Settings(Box<crate::Settings>),
+    /// All that the sender knows of. It comes before any Raft message or lease in its packet. Since [`Format::V6`].
+    Rebuilds(Vec<crate::Rebuilt>),
 }
 
 /// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.

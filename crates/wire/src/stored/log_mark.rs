@@ -1,6 +1,9 @@
 //! What the archive keeps when it stands in for a voter.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use types::GroupId;
 
 use super::member::ReplicaId;
 
@@ -21,4 +24,23 @@ pub struct LogMark {
     pub leader: ReplicaId,
     /// It covers every entry that was committed with the archive's help.
     pub tip: Tip,
+}
+
+types::extensible! {
+    /// The record of a rebuild. The tip is committed, and its roster has a voter that joined after the survivor began to lead alone.
+    /// So a log that lacks it must never lead again, however many voters it has.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Rebuilt {
+        pub group: GroupId,
+        pub tip: Tip,
+    }
+}
+
+impl Rebuilt {
+    /// Keeps each group's latest tip. Returns whether that is this one, and is new.
+    pub fn add_to(self, tips: &mut BTreeMap<GroupId, Tip>) -> bool {
+        let is_news = tips.get(&self.group).is_none_or(|known| known.index < self.tip.index);
+        tips.extend(is_news.then_some((self.group, self.tip)));
+        is_news
+    }
 }

@@ -49,7 +49,7 @@ impl Node {
             }
             AdminOp::TrustWithoutArchive(_) if self.cx.lease.is_denied() => Answer::Conflict(NO_LEASE.into()),
             AdminOp::TrustWithoutArchive(prefix) => {
-                return self.overrulings.begin(sender.caller, prefix, &mut self.replicas, &mut self.cx);
+                return self.overrulings.take(sender.caller, prefix, &mut self.cx);
             }
             op => return self.admit_as_member(sender, op),
         };

@@ -2,6 +2,8 @@
 //!
 //! **Invariant:** the operator is told so only once a quorum, and every other voter that answers, has synced the overruling. A bare
 //! quorum would not outlast its leader, since the next one is in doubt unless a quorum of its votes has it.
+//!
+//! It first searches for [rebuilds](crate::context::rebuilds), since the fence may answer though the archive does not.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +12,7 @@ use wire::{Answer, Member, ReplicaId};
 
 use super::Replicas;
 use crate::{
-    context::Context,
+    context::{Context, rebuilds::Suspicion},
     env::{Env, output::Caller, wal::Caveat},
     group::Group,
     replica::Replica,
@@ -20,6 +22,8 @@ const LEAD_LOST: &str = "a shard lost its leader before the other replicas had h
 
 #[derive(Default)]
 pub(crate) struct Overrulings {
+    /// The orders that wait for that search.
+    orders: Vec<(Suspicion, Caller, Prefix)>,
     unconfirmed: BTreeMap<ReplicaId, Overruling>,
     /// Each caller, and the leaders that its answer counts.
     callers: Vec<(Caller, Vec<ReplicaId>)>,
@@ -32,8 +36,12 @@ struct Overruling {
 }
 
 impl Overrulings {
+    pub fn take(&mut self, caller: Caller, prefix: Prefix, cx: &mut Context) {
+        self.orders.push((cx.rebuilds.suspect(&cx.env), caller, prefix));
+    }
+
     /// Overrules the leaders under `prefix` that are in doubt, or wait for the archive to stand in for a voter.
-    pub fn begin(&mut self, caller: Caller, prefix: Prefix, replicas: &mut Replicas, cx: &mut Context) {
+    fn begin(&mut self, caller: Caller, prefix: Prefix, replicas: &mut Replicas, cx: &mut Context) {
         let (mut counted, env) = (Vec::new(), &mut cx.env);
         let is_meant = |it: &Group| {
             it.consensus.leads()
@@ -56,8 +64,16 @@ impl Overrulings {
     }
 
     /// Sends each overruling to the voters with an empty entry, and answers the callers that need wait no longer.
-    pub fn advance(&mut self, replicas: &mut Replicas, env: &mut Env) {
-        let mut lost = Vec::new();
+    pub fn advance(&mut self, replicas: &mut Replicas, cx: &mut Context) {
+        for (suspicion, caller, prefix) in std::mem::take(&mut self.orders) {
+            if cx.rebuilds.is_settled(suspicion, &cx.env) {
+                self.begin(caller, prefix, replicas, cx);
+            } else {
+                cx.env.wake_by(suspicion.deadline());
+                self.orders.push((suspicion, caller, prefix));
+            }
+        }
+        let (mut lost, env) = (Vec::new(), &mut cx.env);
         self.unconfirmed.retain(|id, overruling| {
             let leads = |it: &&mut Group| it.consensus.leads() && it.consensus.term() == overruling.term;
             let Some(group) = replicas.get_mut(id).map(|it| &mut it.group).filter(leads) else {

@@ -253,6 +253,8 @@ pub enum Command {
     HideMoves(String),
     /// The archive takes every log mark, even while it is cut, and keeps none.
     DiscardLogMarks,
+    /// The faults of the archive then touch the fence too.
+    KeepFenceInTheArchive,
     /// Heals the faults that this command made, or all; or only the `oldest` of them.
     Heal(Option<String>, #[arg(key = "oldest", optional)] bool),
 

@@ -5,6 +5,7 @@ mod cluster;
 mod command;
 mod faults;
 mod many_seeds;
+mod old_rosters;
 mod story;
 mod theatre;
 
@@ -67,24 +68,6 @@ fn assert_forks(path: &Path) {
 fn known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away() {
     let script = include_str!("../../../scripts/known-bugs/power-cut-without-the-archive");
     assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
-}
-
-#[test]
-#[should_panic(expected = "it failed under")]
-fn known_bug_1103_a_rebuilt_shards_old_roster_confirms_nothing_without_the_archive() {
-    play_under(0..10, include_str!("../../../scripts/known-bugs/old-roster-returns-without-the-archive"));
-}
-
-#[test]
-#[should_panic(expected = "it failed under")]
-fn known_bug_1103_a_rebuilt_shards_old_roster_confirms_nothing_though_it_is_restored_with_its_memory() {
-    play_under(0..10, include_str!("../../../scripts/known-bugs/old-roster-returns-with-its-memory"));
-}
-
-#[test]
-#[should_panic(expected = "it failed under")]
-fn known_bug_1101_a_lost_pair_that_has_not_heard_of_the_rebuild_is_not_overruled() {
-    play_under(0..10, include_str!("../../../scripts/known-bugs/lost-pair-is-overruled-unawares"));
 }
 
 #[test]

@@ -1,0 +1,220 @@
+//! Keeps the roster that a rebuild has left behind from serving again.
+//!
+//! A rebuild changes the roster on the survivor's disk alone. So the lost voters are a majority of the old roster for ever, and with an
+//! old copy of the survivor they are all of it. Log marks stop them unless they have every voter, or are overruled. So the fence records
+//! each rebuild, as a [`Rebuilt`].
+//!
+//! **Invariant:** a rebuilt shard confirms nothing before the fence and the archive have that record, and no replica leads without the
+//! tip of one that its node knows. Every look at the fence brings the records, and every packet begins with them. So no lease that is
+//! younger than a rebuild ever serves its old roster, even on an operator's word.
+//!
+//! An older lease may still run. But a machine that has gone back has just started, or finds that its peers' clocks have leapt, as they
+//! find that its own has. So a node then *searches* for rebuilds, and holds their Raft messages meanwhile. A failure proves
+//! nothing, and is retried. The hold has a limit only because a shard with all its replicas must serve while both stores are away.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledger::{GroupId, Timestamp};
+use wire::{Addr, Format, Packet, PeerMessage, Rebuilt, Tip};
+
+use super::{
+    lease::Leaseholder,
+    timeouts::{LEASE_RETRY_INTERVAL, MIN_LEAP, MIN_SEARCH_INTERVAL, SEARCH_RETRY_INTERVAL, SEARCH_TIMEOUT},
+};
+use crate::{
+    ArchiveTask, Now,
+    env::{Env, wal::Record},
+    time::{MAX_SKEW, lead},
+};
+
+#[derive(Default)]
+pub(crate) struct Rebuilds {
+    tips: BTreeMap<GroupId, Tip>,
+    /// Those of this node's own survivors.
+    recordings: BTreeMap<GroupId, Recording>,
+    peers: BTreeMap<Addr, Peer>,
+    /// What a peer counts as until it is heard: this node itself, as it started.
+    stranger: Option<Peer>,
+    /// When a search was last called for.
+    suspected: Option<Suspicion>,
+    /// When the last search began, and the latest of those that have succeeded.
+    asked: Option<Duration>,
+    answered: Option<Duration>,
+    held: Vec<(Suspicion, Addr, PeerMessage)>,
+}
+
+/// A moment from which on a search must have begun.
+#[derive(Clone, Copy)]
+pub(crate) struct Suspicion(Duration);
+
+impl Suspicion {
+    pub fn deadline(self) -> Duration {
+        self.0 + SEARCH_TIMEOUT
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Peer {
+    clocks: Clocks,
+    suspected: Suspicion,
+}
+
+/// A machine's wall clock, and the same without its steps, as this node has heard them at its own monotonic time.
+#[derive(Clone, Copy)]
+struct Clocks {
+    heard: Duration,
+    wall: Timestamp,
+    unstepped: Option<Timestamp>,
+}
+
+impl Clocks {
+    /// A machine that has gone back sees both of a peer's clocks leap, which no mere step does. Its peers may see only the second
+    /// leap, and that one alone is coarse: packets leave out small steps, and uptimes drift.
+    fn have_leapt_since(self, earlier: Clocks) -> bool {
+        let passed = self.heard.saturating_sub(earlier.heard);
+        let leap = |later: Timestamp, earlier: Timestamp| {
+            lead(later, earlier.plus(passed)).max(lead(earlier.plus(passed), later))
+        };
+        let unstepped = self.unstepped.zip(earlier.unstepped).map(|(later, earlier)| leap(later, earlier));
+        leap(self.wall, earlier.wall) >= MIN_LEAP && unstepped.is_none_or(|it| it >= MIN_LEAP / 2)
+            || unstepped.is_some_and(|it| it >= MIN_LEAP + MAX_SKEW + passed / 8)
+    }
+}
+
+#[derive(Default)]
+struct Recording {
+    next_attempt: Duration,
+    /// The tip that both stores have, and since when.
+    stored: Option<(Tip, Duration)>,
+}
+
+impl Rebuilds {
+    /// What every leader of this group must hold.
+    pub fn tip(&self, group: GroupId) -> Option<Tip> {
+        self.tips.get(&group).copied()
+    }
+
+    /// Returns whether it is news.
+    pub fn merge(&mut self, rebuilt: Rebuilt) -> bool {
+        rebuilt.add_to(&mut self.tips)
+    }
+
+    pub fn learn(&mut self, rebuilt: Rebuilt, env: &mut Env) {
+        if self.merge(rebuilt) {
+            // Only a cluster of that format has one, though this folder may be from before the upgrade.
+            env.raise_format(Format::V6);
+            env.wal.append(&Record::Rebuilt(rebuilt));
+        }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = Rebuilt> {
+        self.tips.iter().map(|(&group, &tip)| Rebuilt { group, tip })
+    }
+
+    /// Puts the records before a packet's other messages.
+    pub fn preface(&self, mut messages: Vec<PeerMessage>) -> Vec<PeerMessage> {
+        if !self.tips.is_empty() {
+            messages.insert(0, PeerMessage::Rebuilds(self.all().collect()));
+        }
+        messages
+    }
+
+    /// Has a survivor's rebuild recorded, and returns whether it may go on. It waits for so long that a return to any earlier moment is a leap.
+    pub fn record(&mut self, rebuilt: Rebuilt, env: &mut Env) -> bool {
+        let recording = self.recordings.entry(rebuilt.group).or_default();
+        if let Some((_, since)) = recording.stored.filter(|(tip, _)| *tip == rebuilt.tip) {
+            return env.is_due(since + MIN_LEAP);
+        }
+        if env.now >= recording.next_attempt {
+            recording.next_attempt = env.now + LEASE_RETRY_INTERVAL;
+            env.use_archive(ArchiveTask::RecordRebuild(rebuilt));
+        }
+        false
+    }
+
+    pub fn recorded(&mut self, rebuilt: Rebuilt, env: &mut Env) {
+        self.learn(rebuilt, env);
+        let stored = &mut self.recordings.entry(rebuilt.group).or_default().stored;
+        *stored = stored.filter(|(tip, _)| tip.index >= rebuilt.tip.index).or(Some((rebuilt.tip, env.now)));
+    }
+
+    /// Call it before each event and each turn.
+    pub fn read_clocks(&mut self, now: Now, env: &Env) {
+        if self.stranger.is_none() && env.cluster_config.is_some() {
+            let clocks = Clocks { heard: env.now, wall: now.wall, unstepped: None };
+            self.stranger = Some(Peer { clocks, suspected: self.suspect(env) });
+        }
+    }
+
+    pub fn hear_clock(&mut self, from: &Addr, packet: &Packet, env: &Env) {
+        let Some(stranger) = self.stranger else { return };
+        let clocks = Clocks { heard: env.now, wall: packet.clock, unstepped: Some(packet.unstepped_clock()) };
+        let peer = match self.peers.get_mut(from) {
+            Some(peer) => peer,
+            None => self.peers.entry(from.clone()).or_insert(stranger),
+        };
+        if clocks.have_leapt_since(std::mem::replace(&mut peer.clocks, clocks)) {
+            peer.suspected = *self.suspected.insert(Suspicion(env.now));
+        }
+    }
+
+    /// Calls for a search.
+    pub fn suspect(&mut self, env: &Env) -> Suspicion {
+        *self.suspected.insert(Suspicion(env.now))
+    }
+
+    /// Whether the search has succeeded, or has taken as long as a shard may wait.
+    pub fn is_settled(&self, suspicion: Suspicion, env: &Env) -> bool {
+        self.is_cleared(suspicion, env) || env.now >= suspicion.deadline()
+    }
+
+    /// Nothing is rebuilt before format 6.
+    fn is_cleared(&self, Suspicion(since): Suspicion, env: &Env) -> bool {
+        self.answered >= Some(since) || env.format < Format::V6
+    }
+
+    /// Gives the message back, unless it must wait for a search.
+    pub fn hold(&mut self, from: &Addr, message: PeerMessage, env: &Env) -> Option<PeerMessage> {
+        let is_quiet = self.held.is_empty() && self.suspected.is_none_or(|it| self.is_settled(it, env));
+        if is_quiet || message.raft().is_none() {
+            return Some(message);
+        }
+        // It must not overtake those that are about to be released.
+        let waits = |it: &Suspicion| !self.is_settled(*it, env) || self.held.iter().any(|(_, other, _)| other == from);
+        let Some(suspected) = self.peers.get(from).map(|peer| peer.suspected).filter(waits) else {
+            return Some(message);
+        };
+        self.held.push((suspected, from.clone(), message));
+        None
+    }
+
+    /// The messages that need wait no longer.
+    pub fn release(&mut self, env: &mut Env) -> Vec<(Addr, PeerMessage)> {
+        let mut held = std::mem::take(&mut self.held);
+        let released = held.extract_if(.., |(suspected, ..)| self.is_settled(*suspected, env));
+        let released = released.map(|(_, from, message)| (from, message)).collect();
+        held.iter().for_each(|(suspected, ..)| env.wake_by(suspected.deadline()));
+        self.held = held;
+        released
+    }
+
+    /// Asks both the archive and the fence, and takes the first answer. It goes on asking after the hold has ended.
+    pub fn search(&mut self, lease: &mut Leaseholder, env: &mut Env) {
+        let Some(Suspicion(since)) = self.suspected.filter(|&it| !self.is_cleared(it, env)) else { return };
+        let pause = match self.asked {
+            Some(asked) if asked >= since + SEARCH_TIMEOUT => LEASE_RETRY_INTERVAL,
+            Some(asked) if asked >= since => SEARCH_RETRY_INTERVAL,
+            _ => MIN_SEARCH_INTERVAL,
+        };
+        if self.asked.is_none_or(|asked| env.is_due(asked + pause)) {
+            self.asked = Some(env.now);
+            lease.look_soon(env);
+            env.use_archive(ArchiveTask::FindRebuilds { since: env.now });
+            env.wake_by(env.now + SEARCH_RETRY_INTERVAL);
+        }
+    }
+
+    pub fn searched(&mut self, since: Duration) {
+        self.answered = self.answered.max(Some(since));
+    }
+}
