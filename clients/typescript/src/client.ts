@@ -1,7 +1,7 @@
 /** The calls that a wallet makes. */
 
 import type { Lane } from "./connections.js";
-import { TOKEN_FIELDS, withOwnFields } from "./encoding.js";
+import { HOLD_FIELDS, TOKEN_FIELDS, withOwnFields } from "./encoding.js";
 import { NoAnswer, Refused } from "./errors.js";
 import { Gatherer } from "./gathering.js";
 import type { Answer, Form } from "./judging.js";
@@ -21,10 +21,12 @@ const LASTING: models.Code[] = ["invalid_request", "body_too_large", "forbidden"
 
 // The fields by which each success is told from a proxy's own JSON.
 const ACCOUNT = ["id", "currency", "key"];
+const CAP_TOTALS = ["sequence", "caps"];
 const CHANGES = ["events", "cursor", "caught_up"];
 const CURRENCY = ["code", "supply", "reserve"];
 const HOLD = ["id", "account", "amount", "expires_at"];
 const PAST_TRANSFER = ["id", "status", "from", "to", "amount", "time"];
+const POCKET = ["account", "name"];
 const STATEMENT = ["entries"];
 const SWEEP = ["id", "swept"];
 const TOKEN_CHANGE = ["id", "revoked", "unconfirmed"];
@@ -71,7 +73,7 @@ export class Client {
 
   /** Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it. */
   hold(key: string, hold: models.NewHold): Promise<Outcome<models.Hold>> {
-    return this.#once(this.#transport.send("POST", "/v1/holds", HOLD, hold, key, { about: key }));
+    return this.#once(this.#transport.send("POST", "/v1/holds", HOLD, withOwnFields(hold, HOLD_FIELDS), key, { about: key }));
   }
 
   /** Pays out the whole balance and closes the account, at most once for this key. A new key sweeps again. */
@@ -97,6 +99,16 @@ export class Client {
   /** Opens an empty account, unless it exists with this currency. */
   openAccount(id: string, currency: string): Promise<models.Account> {
     return this.#create(path("accounts", id), ACCOUNT, { currency });
+  }
+
+  /** Gives the account an empty pocket, unless it has one of this name. `into` credits it, and `draw` spends it. */
+  makePocket(account: string, name: string): Promise<models.Pocket> {
+    return this.#create(path("accounts", account, "pockets", name), POCKET, {});
+  }
+
+  /** What the account has paid under its caps. Null if there is no such account. */
+  caps(account: string): Promise<models.CapTotals | null> {
+    return this.#find(path("accounts", account, "caps"), CAP_TOTALS, "account_not_found");
   }
 
   /** Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing. */

@@ -6,17 +6,19 @@
  */
 
 import { Refused } from "./errors.js";
-import type { NewToken, NewTransfer } from "./models.js";
+import type { NewHold, NewToken, NewTransfer } from "./models.js";
 
 /** The compiler sees to it that none is missing. */
 type Fields<T> = Record<keyof T, 0>;
 
 // Every field of the other requests is required, so a node misses any that is not sent.
+export const HOLD_FIELDS: Fields<NewHold> = { account: 0, amount: 0, draw: 0, expires_in_s: 0, reference: 0, replaces: 0 };
 export const TOKEN_FIELDS: Fields<NewToken> = { connections: 0, max_amount: 0, name: 0, payees: 0, payers: 0, rate: 0, scopes: 0 };
 export const TRANSFER_FIELDS: Fields<NewTransfer> = {
   amount: 0, from: 0, to: 0, wait: 0,
   fees: 0, hold: 0, reference: 0, refund_of: 0,
   cap: 0, if_sequence: 0, partial: 0, up_to: 0,
+  caps: 0, draw: 0, into: 0, keep_rest: 0,
 };
 
 /** A getter or an inherited field satisfies a type, though neither `JSON.stringify` nor a spread sees it. This makes them see it. */

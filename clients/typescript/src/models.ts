@@ -10,6 +10,10 @@ export interface components {
         Account: {
             /** @description The part of the balance that no open hold reserves. */
             available?: number;
+            /** @description The part of each pocket's balance that no open hold reserves. It comes with `pockets`. */
+            available_in?: {
+                [key: string]: number;
+            };
             /** @description Left out, with all that follows but `key`, when a token without the `read` scope opens the account. */
             balance?: number;
             /** @description True once it has been closed, and left out until then. A closed account pays nothing, and is still credited. */
@@ -20,6 +24,10 @@ export interface components {
             id: string;
             /** @description The hash of the id, in 16 hex digits. The shard whose prefix it starts with owns the account. */
             key: string;
+            /** @description The balance of each pocket, `main` included. Left out until one has been made, and from the answer to a freeze or a thaw. */
+            pockets?: {
+                [key: string]: number;
+            };
             /** @description How many times the balance has changed. */
             sequence?: number;
             /** @description How many times it has been frozen or thawed. The next such change must name this number. */
@@ -65,6 +73,18 @@ export interface components {
              */
             period: number;
         };
+        CapTotal: {
+            name: string;
+            /** @description With the fees. */
+            paid: number;
+            period: number;
+        };
+        /** @description What an account had paid under its caps, at this `sequence`. */
+        CapTotals: {
+            /** @description For each name, the two highest periods in which it has paid, the lower first. */
+            caps: components["schemas"]["CapTotal"][];
+            sequence: number;
+        };
         /** @description One change of one account. The fields that its type does not have are left out. */
         ChangeEvent: components["schemas"]["Terms"] & {
             account: string;
@@ -82,6 +102,8 @@ export interface components {
             id: string;
             /** @description The account's key, by which a rewind withdraws events. */
             key: string;
+            /** @description Of `pocket_made`: its name. */
+            pocket?: string;
             reason?: components["schemas"]["HoldEnding"];
             /** @description Of an `entry`: how many times the balance has changed. */
             sequence?: number;
@@ -97,7 +119,7 @@ export interface components {
          * @description Later versions will add types. Pass over any that you do not know.
          * @enum {string}
          */
-        ChangeType: "entry" | "opened" | "frozen" | "thawed" | "closed" | "held" | "hold_closed";
+        ChangeType: "entry" | "opened" | "frozen" | "thawed" | "closed" | "held" | "hold_closed" | "pocket_made";
         /** @description One page of the change feed. */
         Changes: {
             /** @description Whether the cursor has passed every event that was committed before the request was sent. */
@@ -132,7 +154,7 @@ export interface components {
          *     | `cursor_lost` | 410 | The change feed's cursor is from beyond a restore's cut, or from another ledger. |
          *     | `events_lost` | 410 | A salvage has lost some of the change feed's next events. The problem's `cursor` gives all the others. |
          *     | `body_too_large` | 413 | The body is over the limit. |
-         *     | `insufficient_funds` | 422 | The payer has too little money that is not held. |
+         *     | `insufficient_funds` | 422 | The payer has too little money that is not held, in the pockets that are drawn on. |
          *     | `unknown_account` | 422 | The payer or a payee does not exist. |
          *     | `currency_mismatch` | 422 | The accounts hold different currencies. |
          *     | `account_frozen` | 422 | The payer is frozen. |
@@ -148,6 +170,7 @@ export interface components {
          *     | `too_many_refunds` | 422 | The payment has had as many partial refunds as it may. |
          *     | `account_closed` | 422 | The payer is closed. |
          *     | `holds_open` | 422 | The account cannot be closed while it has open holds. |
+         *     | `unknown_pocket` | 422 | The payee lacks a pocket that was to be credited. |
          *     | `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
          *     | `unknown_currency` | 422 | There is no such currency. |
          *     | `version_required` | 428 | An order or a refill names no version, and has changed nothing. |
@@ -157,7 +180,7 @@ export interface components {
          *     | `out_of_memory` | 507 | A node has no memory for another account. |
          * @enum {string}
          */
-        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "cursor_lost" | "events_lost" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open" | "idempotency_conflict" | "unknown_currency" | "version_required" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
+        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "cursor_lost" | "events_lost" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open" | "unknown_pocket" | "idempotency_conflict" | "unknown_currency" | "version_required" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
         Currency: {
             code: string;
             /** @description The account in which the supply starts. A top-up is a transfer from it. */
@@ -200,20 +223,31 @@ export interface components {
         Hold: {
             account: string;
             amount: number;
+            draw?: string[];
+            /** @description With `draw`: what it reserves in each pocket. Left out if the token is told no balances. */
+            drawn?: {
+                [key: string]: number;
+            };
             /** @description By the cluster's clocks, in RFC 3339. It is closed soon after. */
             expires_at: string;
             /** @description The idempotency key, by which it is captured or released. */
             id: string;
+            reference?: string;
+            replaces?: string;
         };
         /**
          * @description Why a hold was closed.
          * @enum {string}
          */
-        HoldEnding: "captured" | "released" | "expired";
+        HoldEnding: "captured" | "released" | "expired" | "replaced";
         NewHold: {
             account: components["schemas"]["AccountId"];
             amount: components["schemas"]["Amount"];
+            /** @description The pockets to reserve the amount in, in order. One that the account lacks gives nothing. The default is `main` alone. */
+            draw?: components["schemas"]["PocketName"][] | null;
             expires_in_s: components["schemas"]["Lifetime"];
+            reference?: null | components["schemas"]["Reference"];
+            replaces?: null | components["schemas"]["UsedKey"];
         };
         /**
          * @description A UUIDv7: new for each payment, and the same for its retries. It belongs to the paying account.
@@ -262,6 +296,16 @@ export interface components {
          * @example 1001
          */
         Payer: string;
+        /** @description A pocket that exists. */
+        Pocket: {
+            account: string;
+            name: string;
+        };
+        /**
+         * @description One of an account's pockets. Every account has `main`.
+         * @example promo
+         */
+        PocketName: string;
         /**
          * @description The bits that a shard's keys start with. The empty one is every key.
          * @example 01
@@ -297,7 +341,7 @@ export interface components {
          * @description The codes after which a key has not moved money, and never will.
          * @enum {string}
          */
-        RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open";
+        RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open" | "unknown_pocket";
         /** @description What a consumer of the change feed must undo after a restore, and where it goes on. */
         Rewind: {
             by_range: components["schemas"]["RewindByRange"];
@@ -312,17 +356,36 @@ export interface components {
             cursor: string;
             ranges: components["schemas"]["WithdrawnRange"][];
         };
-        /** @description The rules that a transfer had, and what they made of it. A payee's entry does not show them. */
+        /** @description The rules that a transfer had, and what they made of it. A payee's entry shows only `credited`. */
         Rules: {
             /** @description With `up_to`: the `amount` of the request. */
             asked?: number;
             cap?: components["schemas"]["Cap"];
+            /** @description If there were several. A lone one is shown as `cap`. */
+            caps?: components["schemas"]["Cap"][];
             /** @description The key is that of a closing of the paying account. */
             closes?: boolean;
+            /** @description What each of the payee's pockets got. Left out if `main` got all, or the token is told no balances. */
+            credited?: {
+                [key: string]: number;
+            };
+            draw?: string[];
+            /** @description What each of the payer's pockets gave, with the fees. Left out if no pocket took part, or the token is told no balances. */
+            drawn?: {
+                [key: string]: number;
+            };
             if_sequence?: number;
+            into?: string;
+            keep_rest?: boolean;
+            /** @description With `up_to` and a cap: what the caps allowed beyond `amount`, and the payer's funds did not. Left out if that is 0. */
+            owed?: number;
             partial?: boolean;
             /** @description Just after a partial refund: how much of its payment could still be refunded. */
             refundable?: number;
+            /** @description The key of the hold that this one replaces. */
+            replaces?: string;
+            /** @description With `keep_rest`: what the hold reserved just afterwards. At 0 it had ended. */
+            still_held?: number;
             up_to?: boolean;
         };
         /**
@@ -424,12 +487,19 @@ export interface components {
         NewTransfer: {
             amount: components["schemas"]["Amount"];
             cap?: null | components["schemas"]["Cap"];
+            /** @description In place of `cap`: several that all apply, such as a day's and a week's. Each has a name of its own. */
+            caps?: components["schemas"]["Cap"][] | null;
+            /** @description The payer's pockets to take from, in order. One that it lacks gives nothing. The default is `main` alone. */
+            draw?: components["schemas"]["PocketName"][] | null;
             /** @description Further payees. The payer is debited for `amount` and every fee, or for nothing. */
             fees?: components["schemas"]["NewFee"][] | null;
             from: components["schemas"]["Payer"];
             hold?: null | components["schemas"]["UsedKey"];
             /** @description Pay only if this is the payer's `sequence`. */
             if_sequence?: number | null;
+            into?: null | components["schemas"]["PocketName"];
+            /** @description With `hold`: the hold stays open for whatever this transfer leaves of it. */
+            keep_rest?: boolean | null;
             /** @description With `refund_of`: the payment may have many such refunds, up to its amount in all. */
             partial?: boolean | null;
             reference?: null | components["schemas"]["Reference"];
@@ -475,6 +545,8 @@ export type NewAccount = components['schemas']['NewAccount'];
 export type NewAccounts = components['schemas']['NewAccounts'];
 export type Amount = components['schemas']['Amount'];
 export type Cap = components['schemas']['Cap'];
+export type CapTotal = components['schemas']['CapTotal'];
+export type CapTotals = components['schemas']['CapTotals'];
 export type ChangeEvent = components['schemas']['ChangeEvent'];
 export type ChangeType = components['schemas']['ChangeType'];
 export type Changes = components['schemas']['Changes'];
@@ -496,6 +568,8 @@ export type OpeningFailure = components['schemas']['OpeningFailure'];
 export type PastStatus = components['schemas']['PastStatus'];
 export type PastTransfer = components['schemas']['PastTransfer'];
 export type Payer = components['schemas']['Payer'];
+export type Pocket = components['schemas']['Pocket'];
+export type PocketName = components['schemas']['PocketName'];
 export type Prefix = components['schemas']['Prefix'];
 export type Problem = components['schemas']['Problem'];
 export type Reference = components['schemas']['Reference'];
@@ -555,6 +629,7 @@ export const STATUSES: Record<Code, number> = {
     "too_many_refunds": 422,
     "account_closed": 422,
     "holds_open": 422,
+    "unknown_pocket": 422,
     "idempotency_conflict": 422,
     "unknown_currency": 422,
     "version_required": 428,
@@ -579,5 +654,6 @@ export const REJECTIONS: readonly RejectionCode[] = [
     "too_many_caps",
     "too_many_refunds",
     "account_closed",
-    "holds_open"
+    "holds_open",
+    "unknown_pocket"
 ];

@@ -1,7 +1,7 @@
 //! Rows as Parquet columns. Analysts read these names, so they can be added to but never changed.
 //!
 //! A record that has rules takes two rows of one row group: its own, and next a `rules` row with the same accounts, key and time.
-//! A credit's breakdown is such an *annex* too.
+//! A credit's breakdown is such an *annex* too, and comes after any rules.
 
 use std::{
     borrow::Cow,
@@ -105,6 +105,9 @@ fn kind(fact: Fact) -> &'static str {
         Fact::Rejected(Rejection::TooManyRefunds) => "too_many_refunds",
         Fact::Rejected(Rejection::AccountClosed) => "account_closed",
         Fact::Rejected(Rejection::HoldsOpen) => "holds_open",
+        Fact::Rejected(Rejection::UnknownPocket) => "unknown_pocket",
+        Fact::PocketMade => "pocket_made",
+        Fact::HoldClosed(HoldEnd::Replaced) => "hold_replaced",
         Fact::Held => "hold",
         Fact::NothingSwept { .. } => "nothing_swept",
         Fact::Closed => "closed",
@@ -122,6 +125,7 @@ fn sign(fact: Fact, terms: &Terms) -> i64 {
     match fact {
         Fact::Issued(_) | Fact::Credited(_) | Fact::HoldClosed(_) => 1,
         Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::Closed | Fact::NothingSwept { .. } => 0,
+        Fact::PocketMade => 0,
         Fact::Rejected(_) if terms.rules().closes => 0,
         Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held => -1,
     }
@@ -140,8 +144,8 @@ fn state(record: &Record) -> Option<(u64, u64)> {
 
 pub fn write(mut group: SerializedRowGroupWriter<Vec<u8>>, zstd: &mut Compressor, rows: &[&Row]) -> Result<Layout> {
     // Most groups have no annex, and counting them first would fetch every row twice.
-    let has_annex = |terms: &Terms| terms.rules.is_some() || terms.breakdown.is_some();
-    let with_annexes = || encode(rows, rows.len() + rows.iter().filter(|row| has_annex(row.record.terms())).count());
+    let annexes = |terms: &Terms| usize::from(terms.rules.is_some()) + usize::from(terms.breakdown.is_some());
+    let with_annexes = || encode(rows, rows.len() + rows.iter().map(|row| annexes(row.record.terms())).sum::<usize>());
     let columns = encode(rows, rows.len()).or_else(with_annexes).expect("the annexes were miscounted");
     for (at, column) in columns.into_iter().enumerate() {
         column.append_to(&mut group, SCHEMA.column(at), IDS.contains(&at).then_some(zstd))?;
@@ -194,15 +198,16 @@ fn encode(records: &[&Row], rows: usize) -> Option<[Encoded; COLUMNS]> {
             holds.set(at, terms.captures_hold().map(id_cell));
             lifetimes.set(at, terms.opens_hold().map(|lifetime| lifetime.seconds().cast_signed()));
             let breakdown = terms.breakdown.as_ref().map(|it| (BREAKDOWN_KIND, fees::encode_breakdown(it)));
-            if let Some((kind, text)) = terms.rules.as_ref().map(|it| (RULES_KIND, rules::encode(it))).or(breakdown) {
+            for (kind, text) in terms.rules.iter().map(|it| (RULES_KIND, rules::encode(it))).chain(breakdown) {
                 added = Some(added + 1).filter(|added| records.len() + added <= rows)?;
-                accounts.set(at + 1, id_cell(record.account()));
-                transfers.set(at + 1, id_cell(record.transfer.id));
-                counterparties.set(at + 1, id_cell(record.counterparty()));
-                kinds.set(at + 1, kind);
-                amounts.set(at + 1, 0);
-                times.set(at + 1, record.at.0.cast_signed());
-                references.set(at + 1, Cow::from(text));
+                let at = place + added;
+                accounts.set(at, id_cell(record.account()));
+                transfers.set(at, id_cell(record.transfer.id));
+                counterparties.set(at, id_cell(record.counterparty()));
+                kinds.set(at, kind);
+                amounts.set(at, 0);
+                times.set(at, record.at.0.cast_signed());
+                references.set(at, Cow::from(text));
             }
         }
     }
@@ -323,9 +328,9 @@ pub fn read_all(group: &RowGroup) -> Result<Vec<Row>> {
 }
 
 fn decode(mut reader: Reader) -> Result<Vec<Row>> {
-    // The row after the last may be its annex.
+    // The two rows after the last may be its annexes.
     let wanted = reader.rows.len();
-    reader.rows.end = reader.group.rows.min(reader.rows.end + 1);
+    reader.rows.end = reader.group.rows.min(reader.rows.end + 2);
     let accounts = reader.ids()?;
     let kinds = reader.column::<ByteArrayType>()?;
     let sequences = reader.numbers()?;
@@ -374,6 +379,9 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
             b"too_many_refunds" => Fact::Rejected(Rejection::TooManyRefunds),
             b"account_closed" => Fact::Rejected(Rejection::AccountClosed),
             b"holds_open" => Fact::Rejected(Rejection::HoldsOpen),
+            b"unknown_pocket" => Fact::Rejected(Rejection::UnknownPocket),
+            b"pocket_made" => Fact::PocketMade,
+            b"hold_replaced" => Fact::HoldClosed(HoldEnd::Replaced),
             b"hold" => Fact::Held,
             b"nothing_swept" => Fact::NothingSwept { sequence: sequence? },
             b"closed" => Fact::Closed,
@@ -387,6 +395,7 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
         };
         let (account, other, amount) = (accounts[at].into(), counterparties[at].into(), amounts[at]?);
         let (from, to) = if amount <= 0 { (account, other) } else { (other, account) };
+        let rules = annex(at + 1, RULES_KIND);
         let terms = Terms {
             reference: parsed(&references[at], |text| text.parse().ok())?,
             fees: parsed(&fee_lists[at], fees::decode)?.unwrap_or_default(),
@@ -395,8 +404,9 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
                 Some(seconds) => Some(HoldTerm::Open(seconds.try_into().ok()?)),
                 None => holds[at].as_ref().map(id_in).map(HoldTerm::Capture),
             },
-            rules: parsed(annex(at + 1, RULES_KIND), rules::decode)?.map(Box::new),
-            breakdown: parsed(annex(at + 1, BREAKDOWN_KIND), fees::decode_breakdown)?.map(Box::new),
+            rules: parsed(rules, rules::decode)?.map(Box::new),
+            breakdown: parsed(annex(at + 1 + usize::from(rules.is_some()), BREAKDOWN_KIND), fees::decode_breakdown)?
+                .map(Box::new),
         };
         // The column has all that the payer paid, so that an account's entries add up to its balance.
         let amount =

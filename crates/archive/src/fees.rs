@@ -2,9 +2,11 @@
 //!
 //! Few rows have fees, and every query engine can unnest JSON, so this is simpler than a nested column.
 
-use ledger::{Amount, Breakdown, Fee, Lifetime, Traces, TransferId, UsedKey};
+use ledger::{Amount, Breakdown, Extras, Fee, Lifetime, Reference, Traces, TransferId, UsedKey};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
+
+use crate::rules::Members;
 
 #[derive(Serialize, Deserialize)]
 struct Element {
@@ -27,6 +29,13 @@ struct Whole {
     hold_amount: Option<Amount>,
     #[serde(skip_serializing_if = "Option::is_none")]
     hold_seconds: Option<Lifetime>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold_reference: Option<Reference>,
+    /// These two have the members of a `rules` row.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold_rules: Option<Members>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    effects: Option<Members>,
 }
 
 fn element(fee: &Fee) -> Element {
@@ -48,22 +57,52 @@ pub fn decode(json: &str) -> Option<Vec<Fee>> {
 }
 
 pub fn encode_breakdown(Breakdown { own, fees, refund_of, traces }: &Breakdown) -> Vec<u8> {
-    let Traces { refunded_amount, hold, opening } = *traces;
+    let Traces { refunded_amount, hold, opening, opening_reference: hold_reference, opening_extras, effects } =
+        traces.clone();
+    let hold_rules = opening_extras.map(|it| Members::of_extras(*it));
+    let effects = effects.map(|it| Members::of_extras(Extras { effects: *it, ..Extras::default() }));
     let legs = [own].into_iter().chain(fees).map(element).collect();
     let [refund_of, hold] = [*refund_of, hold].map(|id| Some(id?.to_string()));
     let (hold_amount, hold_seconds) = opening.unzip();
-    let whole = Whole { legs, refund_of, refunded_amount, hold, hold_amount, hold_seconds };
+    let whole = Whole {
+        legs,
+        refund_of,
+        refunded_amount,
+        hold,
+        hold_amount,
+        hold_seconds,
+        hold_reference,
+        hold_rules,
+        effects,
+    };
     serde_json::to_vec(&whole).expect("a breakdown could not be encoded")
 }
 
 pub fn decode_breakdown(json: &str) -> Option<Breakdown> {
-    let Whole { legs, refund_of, refunded_amount, hold, hold_amount, hold_seconds } =
-        serde_json::from_str(json).ok()?;
-    let traces = Traces { refunded_amount, hold: key(hold).ok()?, opening: hold_amount.zip(hold_seconds) };
+    let Whole {
+        legs,
+        refund_of,
+        refunded_amount,
+        hold,
+        hold_amount,
+        hold_seconds,
+        hold_reference,
+        hold_rules,
+        effects,
+    } = serde_json::from_str(json).ok()?;
+    let [opening_extras, own] = [hold_rules, effects].map(|it| it.map_or(Some(None), |it| it.extras().map(Some)));
+    let traces = Traces {
+        refunded_amount,
+        hold: key(hold).ok()?,
+        opening: hold_amount.zip(hold_seconds),
+        opening_reference: hold_reference,
+        opening_extras: opening_extras?.map(Box::new),
+        effects: own?.map(|it| it.effects.into()),
+    };
     let mut legs = fees(legs)?.into_iter();
     Some(Breakdown { own: legs.next()?, fees: legs.collect(), refund_of: key(refund_of).ok()?, traces })
 }
 
-fn key(text: Option<String>) -> Result<Option<TransferId>, ledger::Invalid> {
+pub fn key(text: Option<String>) -> Result<Option<TransferId>, ledger::Invalid> {
     text.map(|id| id.parse().map(|UsedKey(id)| id)).transpose()
 }

@@ -2,12 +2,12 @@
 //!
 //! A column would be plainer. But then an archive's files would have two schemas, which queries over all of them do not expect.
 
-use ledger::{Cap, Rules, Ruling};
+use ledger::{Cap, Effects, Extras, PocketName, Rules, Ruling, Shares};
 use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Members {
+pub(crate) struct Members {
     #[serde(skip_serializing_if = "is_default")]
     if_sequence: Option<u64>,
     #[serde(skip_serializing_if = "is_default")]
@@ -24,25 +24,81 @@ struct Members {
     refundable: Option<u64>,
     #[serde(skip_serializing_if = "is_default")]
     refunds: u16,
+    #[serde(skip_serializing_if = "is_default")]
+    draw: Vec<PocketName>,
+    #[serde(skip_serializing_if = "is_default")]
+    into: Option<PocketName>,
+    #[serde(skip_serializing_if = "is_default")]
+    caps: Vec<Cap>,
+    #[serde(skip_serializing_if = "is_default")]
+    keep_rest: bool,
+    #[serde(skip_serializing_if = "is_default")]
+    replaces: Option<String>,
+    #[serde(skip_serializing_if = "is_default")]
+    drawn: Shares,
+    #[serde(skip_serializing_if = "is_default")]
+    credited: Shares,
+    #[serde(skip_serializing_if = "is_default")]
+    owed: u64,
+    #[serde(skip_serializing_if = "is_default")]
+    still_held: u64,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
+impl Members {
+    pub fn of(rules: &Rules) -> Members {
+        let Rules { if_sequence, up_to, cap, partial, closes, ruling, extras } = rules.clone();
+        let Extras { draw, into, caps, keep_rest, replaces, effects } = *extras.unwrap_or_default();
+        let (Ruling { unpaid, refundable, refunds }, Effects { drawn, credited, owed, still_held }) = (ruling, effects);
+        let (refundable, replaces) = ((refunds > 0).then_some(refundable), replaces.map(|id| id.to_string()));
+        Members {
+            if_sequence,
+            up_to,
+            cap,
+            partial,
+            closes,
+            unpaid,
+            refundable,
+            refunds,
+            draw,
+            into,
+            caps,
+            keep_rest,
+            replaces,
+            drawn,
+            credited,
+            owed,
+            still_held,
+        }
+    }
+
+    pub fn of_extras(extras: Extras) -> Members {
+        Members::of(&Rules { extras: Some(extras.into()), ..Rules::default() })
+    }
+
+    pub fn rules(self) -> Option<Rules> {
+        let Members { if_sequence, up_to, cap, partial, closes, unpaid, refundable, refunds, .. } = self;
+        let Members { draw, into, caps, keep_rest, replaces, drawn, credited, owed, still_held, .. } = self;
+        let ruling = Ruling { unpaid, refundable: refundable.unwrap_or(0), refunds };
+        let (replaces, effects) = (crate::fees::key(replaces).ok()?, Effects { drawn, credited, owed, still_held });
+        let extras = Some(Extras { draw, into, caps, keep_rest, replaces, effects }).filter(|it| !is_default(it));
+        Some(Rules { if_sequence, up_to, cap, partial, closes, ruling, extras: extras.map(Box::new) })
+    }
+
+    pub fn extras(self) -> Option<Extras> {
+        Some(*self.rules()?.extras.unwrap_or_default())
+    }
+}
+
 pub fn encode(rules: &Rules) -> Vec<u8> {
-    let Rules { if_sequence, up_to, cap, partial, closes, ruling: Ruling { unpaid, refundable, refunds } } =
-        rules.clone();
-    let refundable = (refunds > 0).then_some(refundable);
-    let members = Members { if_sequence, up_to, cap, partial, closes, unpaid, refundable, refunds };
-    serde_json::to_vec(&members).expect("rules could not be encoded")
+    serde_json::to_vec(&Members::of(rules)).expect("rules could not be encoded")
 }
 
 pub fn decode(json: &str) -> Option<Rules> {
-    let Members { if_sequence, up_to, cap, partial, closes, unpaid, refundable, refunds } =
-        serde_json::from_str(json).ok()?;
-    let ruling = Ruling { unpaid, refundable: refundable.unwrap_or(0), refunds };
-    Some(Rules { if_sequence, up_to, cap, partial, closes, ruling })
+    serde_json::from_str::<Members>(json).ok()?.rules()
 }
 
 #[cfg(test)]
@@ -65,6 +121,18 @@ mod tests {
                 ruling: Ruling { unpaid, ..Ruling::NONE },
                 ..Rules::default()
             });
+            let [drawn, credited] = ["promo=2 main=1", "gift=1"].map(|it| it.parse().unwrap());
+            let cap = Cap { name: "day".parse().unwrap(), period: 1, max: Amount::MAX };
+            let extras = Extras {
+                draw: vec![PocketName::MAIN],
+                into: Some(PocketName::MAIN),
+                caps: vec![cap; 2],
+                keep_rest: true,
+                replaces: Some(transfer.id),
+                effects: Effects { drawn, credited, owed: 3, still_held: 4 },
+            };
+            let sometimes = if sequence.is_multiple_of(5) { extras.clone() } else { Extras::default() };
+            let terms = terms.with_extras(sometimes.clone());
             let record = Record { at: Timestamp(1), transfer, fact: Fact::Debited(entry, None), terms: terms.boxed() };
             let own = Fee { to: 1.into(), amount: Amount::MIN };
             let breakdown = Some(
@@ -76,12 +144,17 @@ mod tests {
                         refunded_amount: unpaid.try_into().ok(),
                         hold: (unpaid != 1).then_some(transfer.id),
                         opening: (unpaid == 0).then_some((Amount::MAX, ledger::Lifetime::MAX)),
+                        opening_reference: (unpaid == 0).then(|| "trip".parse().unwrap()),
+                        opening_extras: (unpaid == 0).then(|| extras.clone().into()),
+                        effects: (unpaid != 1).then(|| extras.effects.clone().into()),
                     },
                 }
                 .into(),
             );
-            let (transfer, terms) =
-                (Transfer { from: 2.into(), to: own.to, ..transfer }, Terms { breakdown, ..Terms::default() });
+            let (transfer, terms) = (
+                Transfer { from: 2.into(), to: own.to, ..transfer },
+                Terms { breakdown, ..Terms::default() }.with_extras(sometimes),
+            );
             let credit = Record { transfer, fact: Fact::Credited(entry), terms: terms.boxed(), ..record };
             Row { record: if sequence >= 20_000 { credit } else { record }, previous: None }
         };

@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use types::{Account, AccountId, Currency, Outcome, Ruling, SetFrozen, Terms, Transfer, TransferId};
+use types::{Account, AccountId, Currency, Effects, Outcome, Ruling, SetFrozen, Terms, Transfer, TransferId};
 
 /// Microseconds since a moment that every client of the run agrees on.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,6 +103,13 @@ impl Payment {
         }
     }
 
+    /// Notes what its answer said of pockets, caps and its hold.
+    pub fn note(&mut self, effects: &Effects) {
+        if !effects.is_empty() {
+            self.terms = self.terms().clone().with_effects(effects.clone()).boxed();
+        }
+    }
+
     /// Its payee, and that of each fee.
     pub(crate) fn payees(&self) -> impl Iterator<Item = AccountId> + Clone {
         self.terms().legs(self.transfer).map(|leg| leg.to)
@@ -125,7 +132,7 @@ impl Payment {
     /// Whether the two are attempts at the very same transfer.
     pub(crate) fn has_contents_of(&self, other: &Payment) -> bool {
         self.is_ruled_like(other)
-            || self.terms().rules.is_some()
+            || (self.terms().rules.is_some() || other.terms().rules.is_some())
                 && self.terms().request(self.transfer) == other.terms().request(other.transfer)
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use types::{AccountId, Hold, Query, TransferId};
+use types::{AccountId, Hold, HoldOptions, Query, TransferId};
 
 use crate::{
     Ask, Client, Error, Held, PayError, Reply,
@@ -13,6 +13,11 @@ impl Client {
     /// Reserves money for one later payment, at most once for this account and id, however often it is called.
     pub async fn hold(&self, hold: Hold) -> Result<Held, PayError> {
         ask!(self, Ask::Hold(hold), Reply::Held)
+    }
+
+    /// [`Client::hold`], for one that has a reference, draws on pockets, or replaces another.
+    pub async fn hold_with(&self, hold: Hold, options: HoldOptions) -> Result<Held, PayError> {
+        ask!(self, Ask::hold(hold, options), Reply::Held)
     }
 
     /// Closes a hold, if it is open. After `true`, it is not open and never will be again.

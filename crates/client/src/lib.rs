@@ -38,6 +38,7 @@ mod holds;
 mod ids;
 mod link;
 mod nodes;
+mod pockets;
 mod policy;
 mod rebuild;
 mod reply;
@@ -59,16 +60,19 @@ pub use ids::{new_transfer_id, transfer_id_for};
 pub use nodes::{Node, NodeState};
 pub use policy::Ordered;
 pub use rebuild::{Rebuilt, Survivor, Wreck};
-pub use reply::{Closed, Commit, Concealment, Error, Found, Held, Opened, PayError, Reply, Unknown, is_of_salvage};
+pub use reply::{
+    Caps, Closed, Commit, Concealment, Error, Found, Held, Opened, PayError, Reply, Unknown, is_of_salvage,
+};
 pub use routing::{Dialling, Routes};
 pub use salvage::{LatestReplica, Survivors};
 pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
 pub use trust::{Revival, Trusted};
 pub use types::{
-    Account, AccountId, Amount, Bookmark, Cap, CapName, ClearCap, Closing, Currency, Entry, EventId, Fact, Fee,
-    Handoff, Hold, HoldEnd, HoldTerm, Instruction, Invalid, Key, Lifetime, Page, Period, Prefix, Query, ReceiptId,
-    Record, Reference, Rejection, Rules, Ruling, SetFrozen, Terms, Timestamp, Total, Transfer, TransferId,
+    Account, AccountId, Amount, Bookmark, Cap, CapName, CapTotal, ClearCap, Closing, Currency, Effects, Entry, EventId,
+    Extras, Fact, Fee, Handoff, Hold, HoldEnd, HoldOptions, HoldTerm, Instruction, Invalid, Key, Lifetime, Page,
+    Period, Pocket, PocketName, Prefix, Query, ReceiptId, Record, Reference, Rejection, Rules, Ruling, SetFrozen,
+    Shares, Terms, Timestamp, Total, Transfer, TransferId, Wallet,
 };
 pub use wire::{
     Addr, BackupName, BackupProgress, Basis, Denial, Format, Formats, Grant, Intent, NodeRecord, NodeStatus, Policy,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use types::{
-    Account, Amount, FeedAnswer, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Ruling,
-    Timestamp, Total, Transfer,
+    Account, Amount, CapTotal, Detailed, Effects, Extras, FeedAnswer, Handoff, Outcome, Page, Prefix, QueryResult,
+    ReceiptId, Record, Rejection, Ruled, Ruling, Shares, Timestamp, Total, Transfer, Wallet,
 };
 use wire::{
     Addr, Answer, BackupProgress, Denial, Grant, NodeRecord, NodeStatus, Roster, Route, Scope, Token, Unavailable,
@@ -23,6 +23,12 @@ pub enum Reply {
     Settled(Result<(), Error>),
     /// The account, or `None` if it does not exist.
     Read(Result<Option<Account>, Error>),
+    /// Likewise, with its pockets.
+    Wallet(Result<Option<Wallet>, Error>),
+    /// What the account has paid under its caps, or `None` if it does not exist.
+    Caps(Result<Option<Caps>, Error>),
+    /// Whether this very attempt made the pocket, or `None` if the account does not exist.
+    PocketMade(Result<Option<bool>, Error>),
     /// A page of entries, or `None` if the account does not exist.
     Statement(Result<Option<Page>, Error>),
     /// The payer's record of a transfer, or `None` if it has none yet.
@@ -71,7 +77,14 @@ impl Reply {
         let is_total = concealment == Concealment::All;
         match self {
             _ if concealment == Concealment::None => {}
-            Reply::Paid(Ok(commit)) if is_total => commit.balance = None,
+            Reply::Paid(Ok(commit)) if is_total => {
+                commit.balance = None;
+                commit.effects.take_if(|effects| {
+                    effects.conceal();
+                    effects.is_empty()
+                });
+            }
+            Reply::Held(Ok(held)) if is_total => held.drawn = Shares::NONE,
             Reply::Paid(Err(PayError::Rejected { reason, .. }))
             | Reply::Held(Err(PayError::Rejected { reason, .. })) => reason.conceal_balance(),
             Reply::LookedUp(Ok(Some(found))) => {
@@ -122,7 +135,7 @@ impl std::ops::Deref for Found {
 }
 
 /// The payer has been debited, for good, and the payee has been or will be credited.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Commit {
     /// The payer's sequence number just after the debit.
     pub sequence: u64,
@@ -138,9 +151,16 @@ pub struct Commit {
     pub unpaid: u64,
     /// After a [partial](crate::Rules::partial) refund, how much of its payment may still be refunded. Otherwise 0.
     pub refundable: u64,
+    /// [`Commit::effects()`] reads them.
+    pub effects: Option<Box<Effects>>,
 }
 
 impl Commit {
+    /// What it drew from each pocket, what is still owed of a capped fare, and what its hold still reserves.
+    pub fn effects(&self) -> &Effects {
+        self.effects.as_deref().unwrap_or(&Extras::NONE.effects)
+    }
+
     /// What the payee gets of the amount that the transfer `asked` for.
     pub fn paid(&self, asked: Amount) -> u64 {
         asked.get().saturating_sub(self.unpaid)
@@ -148,7 +168,7 @@ impl Commit {
 
     /// What the ledger has recorded, with 0 for a concealed balance. Only the closing of an empty account is committed with nothing paid.
     pub fn outcome(&self) -> Outcome {
-        let (Commit { sequence, receipt, .. }, balance) = (*self, self.balance.unwrap_or(0));
+        let (&Commit { sequence, receipt, .. }, balance) = (self, self.balance.unwrap_or(0));
         match self.paid(Amount::MAX) {
             0 => Outcome::NothingSwept { sequence },
             _ => Outcome::Committed { sequence, balance, receipt },
@@ -171,6 +191,7 @@ impl Commit {
             replayed,
             unpaid,
             refundable,
+            effects: None,
         })
     }
 }
@@ -187,12 +208,33 @@ pub struct Closed {
 }
 
 /// A hold has been opened. A retry is told the same, even once the hold has been closed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Held {
     /// By the cluster's clocks. The hold is closed soon after.
     pub expires: Timestamp,
     /// An earlier attempt had opened it.
     pub replayed: bool,
+    /// What it reserves in each pocket. See [`Effects::drawn`].
+    pub drawn: Shares,
+}
+
+impl Held {
+    fn of(outcome: Outcome, replayed: bool, drawn: Shares) -> Result<Held, PayError> {
+        match outcome {
+            Outcome::Held { expires } => Ok(Held { expires, replayed, drawn }),
+            Outcome::Rejected(reason) => Err(PayError::rejected(reason, replayed)),
+            Outcome::Committed { .. } | Outcome::NothingSwept { .. } => Err(PayError::Unknown(Unknown::Misunderstood)),
+        }
+    }
+}
+
+/// What an account has paid under its caps.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Caps {
+    /// The account's sequence number at that instant.
+    pub sequence: u64,
+    /// For each name, the two highest periods in which it has paid, the lower first.
+    pub totals: Vec<CapTotal>,
 }
 
 /// The account or currency now exists as requested.
@@ -342,6 +384,9 @@ pub(crate) enum Kind {
     Released,
     Settled,
     Read,
+    Wallet,
+    Caps,
+    PocketMade,
     Statement,
     LookedUp,
     Feed,
@@ -374,13 +419,25 @@ impl Kind {
             (Kind::Paid, Answer::PaidConcealed(it)) => {
                 Reply::Paid(Commit::of(it.outcome, it.replayed, it.ruling).map(|it| Commit { balance: None, ..it }))
             }
-            (Kind::Held, Answer::Paid { outcome, replayed }) => Reply::Held(match outcome {
-                Outcome::Held { expires } => Ok(Held { expires, replayed }),
-                Outcome::Rejected(reason) => Err(PayError::rejected(reason, replayed)),
-                Outcome::Committed { .. } | Outcome::NothingSwept { .. } => {
-                    Err(PayError::Unknown(Unknown::Misunderstood))
-                }
-            }),
+            (Kind::Held, Answer::Paid { outcome, replayed }) => Reply::Held(Held::of(outcome, replayed, Shares::NONE)),
+            (Kind::Held, Answer::Detailed(it)) => {
+                Reply::Held(Held::of(it.ruled.outcome, it.ruled.replayed, it.effects.drawn))
+            }
+            (Kind::Paid, Answer::Detailed(it)) => {
+                let Detailed { ruled: Ruled { outcome, replayed, ruling }, effects, is_concealed } = *it;
+                let effects = (!effects.is_empty()).then(|| effects.into());
+                let detailed = |it: Commit| Commit { balance: it.balance.filter(|_| !is_concealed), effects, ..it };
+                Reply::Paid(Commit::of(outcome, replayed, ruling).map(detailed))
+            }
+            (Kind::Wallet, Answer::Account(account)) => Reply::Wallet(Ok(account.map(Wallet::from))),
+            (Kind::Wallet, Answer::ClosedAccount(account)) => Reply::Wallet(Ok(Some(account.into()))),
+            (Kind::Wallet, Answer::Wallet(wallet)) => Reply::Wallet(Ok(Some(*wallet))),
+            (Kind::Read, Answer::Wallet(wallet)) => Reply::Read(Ok(Some(wallet.account))),
+            (Kind::Caps, Answer::Caps(caps)) => {
+                Reply::Caps(Ok(caps.map(|(sequence, totals)| Caps { sequence, totals })))
+            }
+            (Kind::PocketMade, Answer::Opened { created }) => Reply::PocketMade(Ok(Some(created))),
+            (Kind::PocketMade, Answer::Account(None)) => Reply::PocketMade(Ok(None)),
             (Kind::Released, Answer::Released { was_open }) => Reply::Released(Ok(was_open)),
             (Kind::Settled, Answer::Done) => Reply::Settled(Ok(())),
             (Kind::Read, Answer::Account(account)) => Reply::Read(Ok(account)),
@@ -437,6 +494,9 @@ impl Kind {
             Kind::Released => Reply::Released(Err(error)),
             Kind::Settled => Reply::Settled(Err(error)),
             Kind::Read => Reply::Read(Err(error)),
+            Kind::Wallet => Reply::Wallet(Err(error)),
+            Kind::Caps => Reply::Caps(Err(error)),
+            Kind::PocketMade => Reply::PocketMade(Err(error)),
             Kind::Statement => Reply::Statement(Err(error)),
             Kind::LookedUp => Reply::LookedUp(Err(error)),
             Kind::Feed => Reply::Feed(Err(error)),

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tokio::time::sleep;
-use types::{AccountId, GroupId, Key, Prefix, Told, TransferId};
+use types::{Admission, GroupId, Key, Prefix};
 use wire::{
     Addr, BackupName, ClusterId, LogEnd, NodeRecord, ReplicaId, ReplicaStatus, Roster, Route, SalvageAnswer,
     SalvageStep, Stage, StoredCopy, Survivor, Token,
@@ -279,10 +279,10 @@ impl Client {
 
     /// Lets these payers' requests with these keys through a pause, to be reinstated as they were told. A shard forgets
     /// them if its leader changes. Returns how many are for shards that have paused accounts. The others are judged as usual.
-    pub async fn admit(&self, requests: &[(AccountId, TransferId, Told)]) -> Result<usize, Error> {
+    pub async fn admit(&self, requests: &[Admission]) -> Result<usize, Error> {
         let mut admitted = 0;
         for requests in requests.chunks(MAX_ADMISSIONS) {
-            let asks = requests.iter().map(|&line| Ask::Admit(line.into()));
+            let asks = requests.iter().map(|line| Ask::Admit(line.clone().into()));
             for answer in ask_all!(self, asks, Reply::Salvage) {
                 admitted += usize::from(answer? == SalvageAnswer::Admitted);
             }

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use routing::{Calls, Dialling, Routes, Target, Work};
 use types::{
-    AccountId, Amount, Currency, FeedQuery, Handoff, Hold, Instruction, Opener, Prefix, Query, ReceiptId, SetFrozen,
-    Terms, Transfer, TransferId,
+    AccountId, Amount, Currency, FeedQuery, Handoff, Hold, HoldOptions, Instruction, Opener, Prefix, Query, ReceiptId,
+    SetFrozen, Terms, Transfer, TransferId,
 };
 use wire::{
     Addr, AdminOp, Answer, DataOp, Denial, Fingerprint, Format, Intent, NodesDigest, Op, Policy, PolicyEdit, Request,
@@ -47,6 +47,14 @@ pub enum Ask {
     SetFrozen(SetFrozen),
     /// Ends in [`Reply::Held`].
     Hold(Hold),
+    /// `Hold`, for one that has options.
+    HoldWith(Hold, Box<HoldOptions>),
+    /// Ends in [`Reply::Wallet`].
+    ReadWallet(AccountId),
+    /// Ends in [`Reply::Caps`].
+    ReadCaps(AccountId),
+    /// Ends in [`Reply::PocketMade`].
+    MakePocket(AccountId, types::PocketName),
     /// Ends in [`Reply::Released`]. The hold is read first, and released only if it is open. So however late a copy of either request
     /// arrives, it cannot close a hold that is opened after the reply.
     ReleaseHold(AccountId, TransferId),
@@ -125,7 +133,7 @@ pub enum Ask {
     /// Ends in [`Reply::Salvage`], once this key's shard is not paused.
     Resume(types::Key),
     /// `Salvage`: lets this payer's key through the pause.
-    Admit(Box<(AccountId, types::TransferId, types::Told)>),
+    Admit(Box<types::Admission>),
     /// `Salvage`: the paused shards that this node leads.
     Paused(Addr),
     /// Ends in [`Reply::Salvage`], from that node, or from any.
@@ -149,6 +157,20 @@ impl Ask {
         }
     }
 
+    /// The smaller of the two calls that can open it.
+    pub fn hold(hold: Hold, options: HoldOptions) -> Ask {
+        if options == HoldOptions::default() { Ask::Hold(hold) } else { Ask::HoldWith(hold, options.into()) }
+    }
+
+    /// The transfer that stands for the hold which it opens.
+    pub fn opening_of_hold(&self) -> Option<Instruction> {
+        match self {
+            Ask::Hold(hold) => Some((*hold).into()),
+            Ask::HoldWith(hold, options) => Some(hold.with(HoldOptions::clone(options))),
+            _ => None,
+        }
+    }
+
     /// The transfer that it asks for, its terms, and how far it must get.
     pub fn payment(&self) -> Option<(Transfer, &Terms, Wait)> {
         match self {
@@ -160,13 +182,19 @@ impl Ask {
 
     /// Whether a node of the previous release would hang up on it.
     pub(crate) fn is_new(&self) -> bool {
-        self.payment().is_none() && self.clone().into_call().0.is_new()
+        match self.payment() {
+            Some((_, terms, _)) => terms.needs_format_6(),
+            None => self.clone().into_call().0.is_new(),
+        }
     }
 
     pub(crate) fn kind(&self) -> Kind {
         match self {
             Ask::Pay(..) | Ask::PayWith(..) => Kind::Paid,
-            Ask::Hold(_) => Kind::Held,
+            Ask::Hold(_) | Ask::HoldWith(..) => Kind::Held,
+            Ask::ReadWallet(_) => Kind::Wallet,
+            Ask::ReadCaps(_) => Kind::Caps,
+            Ask::MakePocket(..) => Kind::PocketMade,
             Ask::ReleaseHold(..) => Kind::Released,
             Ask::Settle { .. } => Kind::Settled,
             Ask::Read(_) | Ask::SetFrozen(_) => Kind::Read,
@@ -205,9 +233,12 @@ impl Ask {
             Ask::Pay(transfer, _) => (Op::Data(DataOp::Pay(transfer)), None),
             Ask::PayWith(instruction, _) => (Op::Data(DataOp::PayWith(instruction)), None),
             Ask::Settle { payee, receipt } => (Op::Data(DataOp::AwaitCredit { payee, receipt }), None),
-            Ask::Read(account) => (Op::Data(DataOp::Read(account)), None),
+            Ask::Read(account) | Ask::ReadWallet(account) => (Op::Data(DataOp::Read(account)), None),
             Ask::SetFrozen(change) => (Op::Data(DataOp::ProbeFrozen(change.probe())), None),
             Ask::Hold(hold) => (Op::pay(hold.into()), None),
+            Ask::HoldWith(hold, options) => (Op::pay(hold.with(*options)), None),
+            Ask::ReadCaps(account) => (Op::Data(DataOp::ReadCaps(account)), None),
+            Ask::MakePocket(account, name) => (Op::Data(DataOp::MakePocket { account, name }), None),
             Ask::ClearCap(order) => (Op::Data(DataOp::ClearCap(order)), None),
             Ask::ReleaseHold(account, id) => (Op::Data(DataOp::ReadHold { account, id }), None),
             Ask::Search(query) => (Op::Data(DataOp::Search(query)), None),
@@ -279,6 +310,8 @@ pub struct Session<T> {
     /// When any other node last answered.
     last_answered: Duration,
     fails_fast: bool,
+    /// See [`Session::keep_new_payments_at`].
+    new_payments_node: Option<Addr>,
 }
 
 struct Pending<T> {
@@ -319,7 +352,10 @@ impl<T> Pending<T> {
     fn is_change(&self) -> bool {
         match self.follow_up.as_deref() {
             Some(follow_up) => matches!(follow_up, FollowUp::Changing(_) | FollowUp::Order(..)),
-            None => matches!(self.kind, Kind::Released | Kind::Opened | Kind::Begun | Kind::Done | Kind::Trusted),
+            None => matches!(
+                self.kind,
+                Kind::PocketMade | Kind::Released | Kind::Opened | Kind::Begun | Kind::Done | Kind::Trusted
+            ),
         }
     }
 }
@@ -338,6 +374,7 @@ impl<T: Clone> Session<T> {
             incompatible: BTreeMap::new(),
             last_answered: Duration::ZERO,
             fails_fast: false,
+            new_payments_node: None,
         }
     }
 
@@ -345,6 +382,12 @@ impl<T: Clone> Session<T> {
     pub fn fail_fast(&mut self) {
         self.calls.fail_fast();
         self.fails_fast = true;
+    }
+
+    /// Sends the payments and holds that need format 6 to this node of this version, which refuses them until the upgrade. A node of
+    /// the release before would hang up, and so delay every other call. With None they go to their leaders.
+    pub fn keep_new_payments_at(&mut self, node: Option<&Addr>) {
+        self.new_payments_node = node.cloned();
     }
 
     /// For the simulator: the keys that it takes for down, each with the time from the first failure to the last.
@@ -393,6 +436,8 @@ impl<T: Clone> Session<T> {
         } else if let Op::Data(DataOp::ProbeOpen { .. } | DataOp::ProbeIssue { .. }) = op {
             follow_up = Some(Box::new(FollowUp::Open(Work { op: op.clone(), token }, deadline)));
         }
+        let is_new = |_: &&Addr| op.payment().is_some_and(|(_, terms)| terms.needs_format_6());
+        let node = node.or_else(|| self.new_payments_node.as_ref().filter(is_new).cloned());
         let target = node.clone().map_or(Target::Owner, Target::Node);
         self.calls.start(
             now,

@@ -1,7 +1,7 @@
 //! The rules on a payment, as the HTTP API writes them in an answer or an event.
 
 use anyhow::{Context, Result};
-use ledger::{Amount, Cap, Rules, Ruling};
+use ledger::{Amount, Cap, Effects, Extras, Rules, Ruling};
 
 /// The members of a JSON object that concern rules. A flattened struct would slow the reading of every plain transfer.
 pub struct RuleMembers {
@@ -12,16 +12,19 @@ pub struct RuleMembers {
     pub partial: bool,
     pub refundable: Option<u64>,
     pub closes: bool,
+    pub owed: u64,
 }
 
 impl RuleMembers {
     /// The rules of a transfer that has `paid` this amount, with their ruling.
     #[inline]
     pub fn into_rules(self, paid: Amount) -> Result<Rules> {
-        let RuleMembers { if_sequence, up_to, asked, cap, partial, refundable, closes } = self;
+        let RuleMembers { if_sequence, up_to, asked, cap, partial, refundable, closes, owed } = self;
         let asked = asked.unwrap_or(if closes { Amount::MAX } else { paid }.get());
         let unpaid = asked.checked_sub(paid.get()).context("more was paid than was asked")?;
         let ruling = Ruling { unpaid, refundable: refundable.unwrap_or(0), refunds: 0 };
-        Ok(Rules { if_sequence, up_to, cap: cap.map(|cap| *cap), partial, closes, ruling })
+        let extras =
+            (owed > 0).then(|| Extras { effects: Effects { owed, ..Effects::NONE }, ..Extras::default() }.into());
+        Ok(Rules { if_sequence, up_to, cap: cap.map(|cap| *cap), partial, closes, ruling, extras })
     }
 }

@@ -129,6 +129,10 @@ pub struct ChangeEvent {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     reason: Option<HoldEnding>,
+    /// Of `pocket_made`: its name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pocket: Option<String>,
 }
 
 /// Later versions will add types. Pass over any that you do not know.
@@ -142,6 +146,7 @@ enum ChangeType {
     Closed,
     Held,
     HoldClosed,
+    PocketMade,
 }
 
 /// Why a hold was closed.
@@ -151,6 +156,7 @@ enum HoldEnding {
     Captured,
     Released,
     Expired,
+    Replaced,
 }
 
 impl ChangeEvent {
@@ -165,14 +171,17 @@ impl ChangeEvent {
             Fact::HoldClosed(HoldEnd::Captured) => (ChangeType::HoldClosed, Some(HoldEnding::Captured)),
             Fact::HoldClosed(HoldEnd::Released) => (ChangeType::HoldClosed, Some(HoldEnding::Released)),
             Fact::HoldClosed(HoldEnd::Expired) => (ChangeType::HoldClosed, Some(HoldEnding::Expired)),
+            Fact::HoldClosed(HoldEnd::Replaced) => (ChangeType::HoldClosed, Some(HoldEnding::Replaced)),
+            Fact::PocketMade => (ChangeType::PocketMade, None),
             Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } => return None,
         };
         let (entry, transfer) = (record.entry(), record.transfer);
         let (amount, terms) = match r#type {
             ChangeType::Held | ChangeType::HoldClosed => {
                 let hold = Some(transfer.id.to_string());
-                (Some(transfer.amount.get() as i64), view::Terms { hold, ..Default::default() })
+                (Some(transfer.amount.get() as i64), view::Terms { hold, expires_in_s: None, ..record.into() })
             }
+            ChangeType::PocketMade => (None, view::Terms::default()),
             _ => (entry.map(|_| record.signed_amount()), record.into()),
         };
         Some(ChangeEvent {
@@ -194,6 +203,7 @@ impl ChangeEvent {
                 _ => None,
             },
             reason,
+            pocket: record.terms().extras().into.filter(|_| record.fact == Fact::PocketMade).map(String::from),
         })
     }
 }

@@ -48,7 +48,7 @@ pub enum Code {
     EventsLost,
     /// The body is over the limit.
     BodyTooLarge,
-    /// The payer has too little money that is not held.
+    /// The payer has too little money that is not held, in the pockets that are drawn on.
     InsufficientFunds,
     /// The payer or a payee does not exist.
     UnknownAccount,
@@ -80,6 +80,8 @@ pub enum Code {
     AccountClosed,
     /// The account cannot be closed while it has open holds.
     HoldsOpen,
+    /// The payee lacks a pocket that was to be credited.
+    UnknownPocket,
     /// The key was used with other contents, and may have paid with those.
     IdempotencyConflict,
     /// There is no such currency.
@@ -115,7 +117,7 @@ impl Code {
             IdempotencyConflict | UnknownCurrency => StatusCode::UNPROCESSABLE_ENTITY,
             AccountFrozen | HoldNotOpen | TooManyHolds => StatusCode::UNPROCESSABLE_ENTITY,
             SequenceMismatch | CapExceeded | CapPeriodOver | TooManyCaps => StatusCode::UNPROCESSABLE_ENTITY,
-            TooManyRefunds | AccountClosed | HoldsOpen => StatusCode::UNPROCESSABLE_ENTITY,
+            TooManyRefunds | AccountClosed | HoldsOpen | UnknownPocket => StatusCode::UNPROCESSABLE_ENTITY,
             VersionRequired => StatusCode::PRECONDITION_REQUIRED,
             OverLimit => StatusCode::TOO_MANY_REQUESTS,
             OutcomeUnknown | Unavailable => StatusCode::SERVICE_UNAVAILABLE,

@@ -189,7 +189,7 @@ impl Job {
         reply.conceal(self.concealment);
         if let Reply::Paid(Err(PayError::Unknown(why)))
         | Reply::Held(Err(PayError::Unknown(why)))
-        | Reply::Read(Err(Error::Unknown(why))) = reply
+        | Reply::Wallet(Err(Error::Unknown(why))) = reply
             && matches!(why, Unknown::Unavailable(reason) if reason.is_outage())
         {
             self.caller.refund();
@@ -200,7 +200,7 @@ impl Job {
             (Work::Openings(openings), Reply::Opened(opened)) => openings.hear(place, opened),
             (Work::Hold(holding), Reply::Held(outcome)) => holding.outcome = Some(outcome),
             (Work::Release(releasing), reply) => releasing.hear(reply, call),
-            (Work::Read(reading), Reply::Read(found)) => reading.found = Some(found),
+            (Work::Read(reading), Reply::Wallet(found)) => reading.found = Some(found),
             (Work::Open(opening), reply) => opening.hear(reply, call),
             (Work::Statement(listing), Reply::Statement(found)) => listing.hear(found, call),
             (_, other) => unreachable!("each ask has its own kind of reply, but got {other:?}"),

@@ -9,7 +9,7 @@ use axum::{
     response::IntoResponse,
 };
 use client::{Ask, Error, Held, PayError, Release, Reply, Unknown};
-use types::{AccountId, Hold, TransferId, UsedKey};
+use types::{AccountId, Hold, HoldOptions, TransferId, UsedKey};
 use wire::{DataOp, Op};
 
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
 
 /// Open a hold
 ///
-/// It reserves money until a transfer with `hold` captures it, or it is released, or it expires.
+/// It reserves money until a transfer with `hold` captures it, or it is released or replaced, or it expires.
 /// The key works as a transfer's does: only a 201 or a 422 is final, and after anything else, send the same key again.
 #[utoipa::path(
     post, path = "/v1/holds",
@@ -45,15 +45,16 @@ pub(crate) fn post_hold(
     load: &mut Load,
     mut call: impl Calls,
 ) -> Result<Holding, Problem> {
-    let hold = parse::keyed_hold(key, body)?;
-    caller.permit(&Op::pay(hold.into()))?;
-    let refusal = load.check_room_for_one().map(|()| call(0, Ask::Hold(hold))).err();
-    Ok(Holding { hold, outcome: refusal.map(|why| Err(PayError::Unknown(why))) })
+    let (hold, options) = parse::keyed_hold(key, body)?;
+    caller.permit(&Op::pay(hold.with(options.clone())))?;
+    let refusal = load.check_room_for_one().map(|()| call(0, Ask::hold(hold, options.clone()))).err();
+    Ok(Holding { hold, options, outcome: refusal.map(|why| Err(PayError::Unknown(why))) })
 }
 
 /// The opening of a hold, on its way to an outcome.
 pub(crate) struct Holding {
     hold: Hold,
+    options: HoldOptions,
     pub outcome: Option<Result<Held, PayError>>,
 }
 
@@ -62,7 +63,7 @@ impl Holding {
         let outcome = self.outcome.clone().unwrap_or(Err(PayError::Unknown(Unknown::Silence)));
         let is_replayed =
             matches!(outcome, Ok(Held { replayed: true, .. }) | Err(PayError::Rejected { replayed: true, .. }));
-        let view = outcome.map(|held| view::Hold::new(self.hold, held)).map_err(Problem::from);
+        let view = outcome.map(|held| view::Hold::new(self.hold, &self.options, held)).map_err(Problem::from);
         Answer::new(StatusCode::CREATED, view, json).keyed(self.hold.id, is_replayed)
     }
 }

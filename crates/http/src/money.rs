@@ -6,7 +6,7 @@ use axum::{
     http::{HeaderMap, HeaderValue, StatusCode},
 };
 use client::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait};
-use types::{Account, AccountId, Currency, Instruction, TransferId};
+use types::{Account, AccountId, Currency, Instruction, TransferId, Wallet};
 use wire::{DataOp, Op};
 
 use crate::{
@@ -62,7 +62,7 @@ pub async fn put_account(
 ) -> Result<(StatusCode, Json<view::Account>), Problem> {
     let mut opening = Opening::permit(&caller, parse::text("id", &id?)?, &body?)?;
     if opening.hear_opened(client.open(opening.account, opening.currency).await) {
-        opening.hear_read(client.account(opening.account).await);
+        opening.hear_read(client.wallet(opening.account).await);
     }
     opening.take_outcome().map(|(status, view)| (status, Json(view)))
 }
@@ -97,10 +97,10 @@ impl Opening {
         match reply {
             Reply::Opened(opened) => {
                 if self.hear_opened(opened) {
-                    call(0, Ask::Read(self.account));
+                    call(0, Ask::ReadWallet(self.account));
                 }
             }
-            Reply::Read(found) => self.hear_read(found),
+            Reply::Wallet(found) => self.hear_read(found),
             other => unreachable!("each ask has its own kind of reply, but got {other:?}"),
         }
     }
@@ -117,7 +117,7 @@ impl Opening {
         false
     }
 
-    fn hear_read(&mut self, found: Result<Option<Account>, Error>) {
+    fn hear_read(&mut self, found: Result<Option<Wallet>, Error>) {
         self.outcome = Some(view_of(self.account, found).map(|view| (StatusCode::OK, view)));
     }
 
@@ -152,17 +152,17 @@ pub async fn get_account(
 ) -> Result<Json<view::Account>, Problem> {
     let id = parse::text("id", &id?)?;
     caller.permit(&Op::Data(DataOp::Read(id)))?;
-    view_of(id, client.account(id).await).map(Json)
+    view_of(id, client.wallet(id).await).map(Json)
 }
 
-fn view_of(id: AccountId, found: Result<Option<Account>, Error>) -> Result<view::Account, Problem> {
+fn view_of(id: AccountId, found: Result<Option<Wallet>, Error>) -> Result<view::Account, Problem> {
     Ok(found?.ok_or_else(|| Problem::no_such_account(id))?.into())
 }
 
 /// [`get_account`] on the fast path.
 pub(crate) struct Reading {
     id: AccountId,
-    pub found: Option<Result<Option<Account>, Error>>,
+    pub found: Option<Result<Option<Wallet>, Error>>,
 }
 
 impl Reading {
@@ -174,7 +174,7 @@ impl Reading {
     ) -> Result<Reading, Problem> {
         caller.permit(&Op::Data(DataOp::Read(id)))?;
         load.check_room_for_one().map_err(Error::Unknown)?;
-        call(0, Ask::Read(id));
+        call(0, Ask::ReadWallet(id));
         Ok(Reading { id, found: None })
     }
 

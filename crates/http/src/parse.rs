@@ -10,8 +10,8 @@ use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use types::{
-    AccountId, Amount, Bookmark, Cap, Currency, Fee, Hold, HoldTerm, Instruction, Invalid, Lifetime, Period, Prefix,
-    Query, Rules, Terms, Timestamp, Transfer, TransferId, UsedKey,
+    AccountId, Amount, Bookmark, Cap, Currency, Extras, Fee, Hold, HoldOptions, HoldTerm, Instruction, Invalid,
+    Lifetime, Period, PocketName, Prefix, Query, Rules, Terms, Timestamp, Transfer, TransferId, UsedKey,
 };
 use utoipa::ToSchema;
 
@@ -87,6 +87,18 @@ macro_rules! with_transfer_fields {
             /// With `refund_of`: the payment may have many such refunds, up to its amount in all.
             #[schema(value_type = Option<bool>)]
             partial: Option<Box<Field<'a>>>,
+            /// In place of `cap`: several that all apply, such as a day's and a week's. Each has a name of its own.
+            #[schema(value_type = Option<Vec<crate::view::Cap>>, min_items = 1, max_items = 4)]
+            caps: Option<Box<RawValue>>,
+            /// The payer's pockets to take from, in order. One that it lacks gives nothing. The default is `main` alone.
+            #[schema(value_type = Option<Vec<schema::PocketName>>, min_items = 1, max_items = 9)]
+            draw: Option<Box<RawValue>>,
+            /// The payee's pocket to credit, which must exist. The default is `main`.
+            #[schema(value_type = Option<schema::PocketName>)]
+            into: Option<Box<Field<'a>>>,
+            /// With `hold`: the hold stays open for whatever this transfer leaves of it.
+            #[schema(value_type = Option<bool>)]
+            keep_rest: Option<Box<Field<'a>>>,
             $($after)*
         }
 
@@ -101,14 +113,26 @@ macro_rules! with_transfer_fields {
                     ..Terms::default()
                 };
                 let has_rules = self.if_sequence.is_some() || self.up_to.is_some() || self.cap.is_some() || self.partial.is_some();
-                Ok(Instruction { transfer, terms: if has_rules { terms.with(self.rules()?) } else { terms } })
+                let terms = if has_rules { terms.with(self.rules()?) } else { terms };
+                let has_extras = self.caps.is_some() || self.draw.is_some() || self.into.is_some() || self.keep_rest.is_some();
+                Ok(Instruction { transfer, terms: if has_extras { terms.with_extras(self.extras()?) } else { terms } })
+            }
+
+            fn extras(&self) -> Result<Extras, Problem> {
+                Ok(Extras {
+                    caps: list("caps", self.caps.as_deref(), CAP, cap)?,
+                    draw: draw(self.draw.as_deref())?,
+                    into: self.into.as_deref().map(|it| string("into", it)).transpose()?,
+                    keep_rest: flag("keep_rest", self.keep_rest.as_deref())?,
+                    ..Extras::default()
+                })
             }
 
             fn rules(&self) -> Result<Rules, Problem> {
                 Ok(Rules {
                     if_sequence: self.if_sequence.as_deref().map(|it| whole("if_sequence", it)).transpose()?,
                     up_to: flag("up_to", self.up_to.as_deref())?,
-                    cap: self.cap.as_deref().map(cap).transpose()?,
+                    cap: self.cap.as_deref().map(|it| cap("cap", it)).transpose()?,
                     partial: flag("partial", self.partial.as_deref())?,
                     ..Rules::default()
                 })
@@ -165,6 +189,14 @@ pub(crate) struct NewHold<'a> {
     #[schema(value_type = schema::Lifetime)]
     #[serde(borrow)]
     expires_in_s: Field<'a>,
+    #[schema(value_type = Option<schema::Reference>)]
+    reference: Option<Field<'a>>,
+    /// The pockets to reserve the amount in, in order. One that the account lacks gives nothing. The default is `main` alone.
+    #[schema(value_type = Option<Vec<schema::PocketName>>, min_items = 1, max_items = 9)]
+    draw: Option<Box<RawValue>>,
+    /// The key of an open hold that ends as this one opens. This one may use its money, and if it is rejected, that one stays.
+    #[schema(value_type = Option<schema::UsedKey>)]
+    replaces: Option<Field<'a>>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -200,22 +232,29 @@ pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Prob
 }
 
 /// The `Idempotency-Key` headers and the body of `POST /v1/holds`.
-pub fn hold(keys: &[&[u8]], body: &[u8]) -> Result<Hold, Problem> {
+pub fn hold(keys: &[&[u8]], body: &[u8]) -> Result<(Hold, HoldOptions), Problem> {
     keyed_hold(key(keys.iter().copied())?, body)
 }
 
-pub(crate) fn keyed_hold(id: TransferId, body: &[u8]) -> Result<Hold, Problem> {
+pub(crate) fn keyed_hold(id: TransferId, body: &[u8]) -> Result<(Hold, HoldOptions), Problem> {
     let read = || {
         let fields: NewHold = object(body, r#"{"account": "1001", "amount": 900, "expires_in_s": 7200}"#)?;
         // Whatever is not a whole number is out of range, as 0 is.
         let expires_in = Lifetime::try_from(fields.expires_in_s.as_u64().unwrap_or(0))
             .map_err(|invalid| Problem::invalid(format!("expires_in_s: {invalid}")))?;
-        Ok(Hold {
+        let hold = Hold {
             id,
             account: string("account", &fields.account)?,
             amount: amount("amount", fields.amount.as_u64())?,
             expires_in,
-        })
+        };
+        let options = HoldOptions {
+            reference: optional_string("reference", &fields.reference)?,
+            draw: draw(fields.draw.as_deref())?,
+            replaces: optional_string("replaces", &fields.replaces)?.map(|UsedKey(id)| id),
+        };
+        let Instruction { transfer, terms } = hold.with(options.clone());
+        terms.validate(transfer).map(|()| (hold, options)).map_err(Problem::invalid)
     };
     read().map_err(Problem::of_transfer)
 }
@@ -397,7 +436,29 @@ fn fees(list: &RawValue) -> Result<Vec<Fee>, Problem> {
     list.into_iter().enumerate().map(|(place, json)| fee(json).map_err(|problem| placed(place, problem))).collect()
 }
 
-fn cap(json: &RawValue) -> Result<Cap, Problem> {
+/// An array that is not empty, or else nothing. `read` is given the name of each item, such as `caps[1]`.
+fn list<T>(
+    name: &str,
+    json: Option<&RawValue>,
+    example: &str,
+    read: impl Fn(&str, &RawValue) -> Result<T, Problem>,
+) -> Result<Vec<T>, Problem> {
+    let Some(json) = json else { return Ok(Vec::new()) };
+    let items = serde_json::from_str::<Vec<&RawValue>>(json.get()).ok().filter(|items| !items.is_empty());
+    let items =
+        items.ok_or_else(|| Problem::invalid(format!("{name}: send an array like [{example}], or leave it out")))?;
+    items.into_iter().enumerate().map(|(place, json)| read(&format!("{name}[{place}]"), json)).collect()
+}
+
+fn draw(json: Option<&RawValue>) -> Result<Vec<PocketName>, Problem> {
+    list("draw", json, r#""promo", "main""#, |name, json| {
+        string(name, &serde_json::from_str(json.get()).unwrap_or(Field::Other))
+    })
+}
+
+const CAP: &str = r#"{"name": "fares", "period": 20270108, "max": 700}"#;
+
+fn cap(field: &str, json: &RawValue) -> Result<Cap, Problem> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Fields<'a> {
@@ -407,11 +468,10 @@ fn cap(json: &RawValue) -> Result<Cap, Problem> {
         max: Field<'a>,
     }
     let read = || {
-        let Fields { name, period, max } =
-            object(json.get().as_bytes(), r#"{"name": "fares", "period": 20270108, "max": 700}"#)?;
+        let Fields { name, period, max } = object(json.get().as_bytes(), CAP)?;
         Ok(Cap { name: string("name", &name)?, period: whole("period", &period)?, max: amount("max", max.as_u64())? })
     };
-    read().map_err(|problem: Problem| Problem::invalid(format!("cap: {}", problem.detail)))
+    read().map_err(|problem: Problem| Problem::invalid(format!("{field}: {}", problem.detail)))
 }
 
 fn whole(name: &str, value: &Field) -> Result<u64, Problem> {
@@ -506,6 +566,23 @@ mod tests {
             (r#""fees": [{"to": "1", "amount": 1}]"#, "a fee to itself"),
             (r#""fees": [{"to": "3", "amount": 9007199254740991}]"#, "add up to less than 2^53"),
             (&eight, "at most 7 fees"),
+            (r#""draw": "promo""#, "draw: send an array"),
+            (r#""draw": []"#, "draw: send an array"),
+            (r#""draw": ["main", 7]"#, "draw[1]: write it as a string"),
+            (r#""draw": ["Promo"]"#, "draw[0]: a pocket's name is"),
+            (r#""draw": ["promo", "promo"]"#, "each pocket once"),
+            (r#""into": "", "draw": null"#, "into: a pocket's name is"),
+            (r#""into": "a", "refund_of": "01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917""#, "takes no into"),
+            (r#""keep_rest": true"#, "give hold too"),
+            (r#""caps": [{"name": "a", "period": 1, "max": 0}]"#, "caps[0]: max: "),
+            (
+                r#""caps": [{"name": "a", "period": 1, "max": 1}, {"name": "a", "period": 2, "max": 1}]"#,
+                "a name of its own",
+            ),
+            (
+                r#""cap": {"name": "a", "period": 1, "max": 1}, "caps": [{"name": "b", "period": 1, "max": 1}]"#,
+                "either cap or caps",
+            ),
         ] {
             let detail = refusal(&[KEY], &format!(r#"{{"from": "1", "to": "2", "amount": 5, {term}}}"#));
             assert!(detail.contains(hint), "{detail}");

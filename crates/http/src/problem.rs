@@ -249,7 +249,7 @@ impl From<PayError> for Problem {
             Rejection::HoldNotOpen | Rejection::TooManyHolds => problem,
             Rejection::SequenceMismatch | Rejection::TooManyRefunds => problem,
             Rejection::CapExceeded | Rejection::CapPeriodOver | Rejection::TooManyCaps => problem,
-            Rejection::AccountClosed | Rejection::HoldsOpen => problem,
+            Rejection::AccountClosed | Rejection::HoldsOpen | Rejection::UnknownPocket => problem,
         }
     }
 }
@@ -275,6 +275,7 @@ pub(crate) fn code_of(reason: Rejection) -> Code {
         Rejection::TooManyRefunds => Code::TooManyRefunds,
         Rejection::AccountClosed => Code::AccountClosed,
         Rejection::HoldsOpen => Code::HoldsOpen,
+        Rejection::UnknownPocket => Code::UnknownPocket,
     }
 }
 

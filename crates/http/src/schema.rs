@@ -38,6 +38,11 @@ pub struct IdempotencyKey(pub String);
 )]
 pub struct UsedKey(pub String);
 
+/// One of an account's pockets. Every account has `main`.
+#[derive(ToSchema)]
+#[schema(pattern = "^[a-z][a-z0-9_-]{0,15}$", example = "promo")]
+pub struct PocketName(pub String);
+
 /// A schema can bound only the characters, and the ledger counts bytes.
 pub struct Reference;
 

@@ -1,13 +1,13 @@
 //! The JSON that the API answers with. The command line prints the same.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     time::{Duration, UNIX_EPOCH},
 };
 
 use client::{Closed, Commit, Held, Routes, Wait};
 use serde::Serialize;
-use types::{AccountId, Fact, Instruction, Page, Record, Timestamp, TransferId};
+use types::{AccountId, Effects, Fact, HoldOptions, Instruction, Page, Record, Shares, Timestamp, TransferId};
 use utoipa::ToSchema;
 use wire::{Member, NodeRecord};
 
@@ -59,6 +59,14 @@ pub struct Account {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub closed: Option<bool>,
+    /// The balance of each pocket, `main` included. Left out until one has been made, and from the answer to a freeze or a thaw.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub pockets: Option<BTreeMap<String, u64>>,
+    /// The part of each pocket's balance that no open hold reserves. It comes with `pockets`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub available_in: Option<BTreeMap<String, u64>>,
     /// The hash of the id, in 16 hex digits. The shard whose prefix it starts with owns the account.
     pub key: String,
 }
@@ -76,6 +84,8 @@ impl Account {
             frozen: None,
             version: None,
             closed: None,
+            pockets: None,
+            available_in: None,
             key,
         }
     }
@@ -92,6 +102,51 @@ impl From<types::Account> for Account {
             closed: account.closed.then_some(true),
             ..Account::without_balance(account.id, account.currency)
         }
+    }
+}
+
+impl From<types::Wallet> for Account {
+    fn from(types::Wallet { account, pockets }: types::Wallet) -> Account {
+        let each = |amount: fn(&types::Pocket) -> u64| {
+            (!pockets.is_empty()).then(|| pockets.iter().map(|it| (it.name.to_string(), amount(it))).collect())
+        };
+        Account { pockets: each(|it| it.balance), available_in: each(|it| it.available), ..account.into() }
+    }
+}
+
+/// A pocket that exists.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Pocket {
+    pub account: String,
+    pub name: String,
+}
+
+impl Pocket {
+    pub fn new(account: AccountId, name: types::PocketName) -> Pocket {
+        Pocket { account: account.to_string(), name: name.to_string() }
+    }
+}
+
+/// What an account had paid under its caps, at this `sequence`.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct CapTotals {
+    pub sequence: u64,
+    /// For each name, the two highest periods in which it has paid, the lower first.
+    pub caps: Vec<CapTotal>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct CapTotal {
+    pub name: String,
+    pub period: u64,
+    /// With the fees.
+    pub paid: u64,
+}
+
+impl From<client::Caps> for CapTotals {
+    fn from(client::Caps { sequence, totals }: client::Caps) -> CapTotals {
+        let total = |types::CapTotal { name, period, paid }| CapTotal { name: name.to_string(), period, paid };
+        CapTotals { sequence, caps: totals.into_iter().map(total).collect() }
     }
 }
 
@@ -148,7 +203,7 @@ pub struct Terms {
     pub rules: Option<Box<Rules>>,
 }
 
-/// The rules that a transfer had, and what they made of it. A payee's entry does not show them.
+/// The rules that a transfer had, and what they made of it. A payee's entry shows only `credited`.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Rules {
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -175,6 +230,39 @@ pub struct Rules {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub closes: Option<bool>,
+    /// If there were several. A lone one is shown as `cap`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub caps: Option<Vec<Cap>>,
+    /// With `up_to` and a cap: what the caps allowed beyond `amount`, and the payer's funds did not. Left out if that is 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub owed: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub draw: Option<Vec<String>>,
+    /// What each of the payer's pockets gave, with the fees. Left out if no pocket took part, or the token is told no balances.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = BTreeMap<String, u64>, required = false)]
+    pub drawn: Option<Shares>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub into: Option<String>,
+    /// What each of the payee's pockets got. Left out if `main` got all, or the token is told no balances.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = BTreeMap<String, u64>, required = false)]
+    pub credited: Option<Shares>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub keep_rest: Option<bool>,
+    /// With `keep_rest`: what the hold reserved just afterwards. At 0 it had ended.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub still_held: Option<u64>,
+    /// The key of the hold that this one replaces.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub replaces: Option<String>,
 }
 
 /// The payer's payments under this name and period add up to `max` at most, with their fees.
@@ -192,7 +280,9 @@ pub struct Cap {
 }
 
 impl Rules {
-    fn new(rules: &types::Rules, asked: u64, refundable: Option<u64>) -> Box<Rules> {
+    /// `refundable` is None unless it was paid.
+    fn new(terms: &types::Terms, effects: &Effects, asked: u64, refundable: Option<u64>) -> Box<Rules> {
+        let (rules, extras) = (terms.rules(), terms.extras());
         let cap = |cap: &types::Cap| Cap { name: cap.name.to_string(), period: cap.period, max: cap.max.get() };
         Box::new(Rules {
             if_sequence: rules.if_sequence,
@@ -202,8 +292,26 @@ impl Rules {
             partial: rules.partial.then_some(true),
             refundable: refundable.filter(|_| rules.partial),
             closes: rules.closes.then_some(true),
+            caps: (!extras.caps.is_empty()).then(|| extras.caps.iter().map(cap).collect()),
+            owed: (effects.owed > 0).then_some(effects.owed),
+            draw: names(&extras.draw),
+            drawn: if_any(&effects.drawn),
+            into: extras.into.map(String::from),
+            credited: if_any(&effects.credited),
+            keep_rest: extras.keep_rest.then_some(true),
+            still_held: (effects.still_held > 0 || extras.keep_rest && refundable.is_some())
+                .then_some(effects.still_held),
+            replaces: extras.replaces.map(|id| id.to_string()),
         })
     }
+}
+
+fn names(pockets: &[types::PocketName]) -> Option<Vec<String>> {
+    (!pockets.is_empty()).then(|| pockets.iter().map(ToString::to_string).collect())
+}
+
+fn if_any(shares: &Shares) -> Option<Shares> {
+    (!shares.is_empty()).then(|| shares.clone())
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -217,6 +325,7 @@ impl From<&Record> for Terms {
         let ruling = record.ruling();
         Terms::new(
             record.terms(),
+            record.effects(),
             record.transfer.amount.get() + ruling.unpaid,
             record.entry().map(|_| ruling.refundable),
         )
@@ -224,7 +333,7 @@ impl From<&Record> for Terms {
 }
 
 impl Terms {
-    fn new(terms: &types::Terms, asked: u64, refundable: Option<u64>) -> Terms {
+    fn new(terms: &types::Terms, effects: &Effects, asked: u64, refundable: Option<u64>) -> Terms {
         let types::Terms { reference, fees, refund_of, rules, .. } = terms;
         Terms {
             reference: reference.as_ref().map(ToString::to_string),
@@ -232,7 +341,7 @@ impl Terms {
             refund_of: refund_of.map(|id| id.to_string()),
             hold: terms.captures_hold().map(|id| id.to_string()),
             expires_in_s: terms.opens_hold().map(u64::from),
-            rules: rules.as_ref().map(|rules| Rules::new(rules, asked, refundable)),
+            rules: (rules.is_some() || !effects.is_empty()).then(|| Rules::new(terms, effects, asked, refundable)),
         }
     }
 }
@@ -245,7 +354,7 @@ impl Transfer {
             from: transfer.from,
             to: transfer.to,
             amount: commit.paid(transfer.amount),
-            terms: Terms::new(&terms, transfer.amount.get(), Some(commit.refundable)),
+            terms: Terms::new(&terms, commit.effects(), transfer.amount.get(), Some(commit.refundable)),
             balance: commit.balance,
             sequence: commit.sequence,
         }
@@ -278,15 +387,32 @@ pub struct Hold {
     pub amount: u64,
     /// By the cluster's clocks, in RFC 3339. It is closed soon after.
     pub expires_at: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub draw: Option<Vec<String>>,
+    /// With `draw`: what it reserves in each pocket. Left out if the token is told no balances.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = BTreeMap<String, u64>, required = false)]
+    pub drawn: Option<Shares>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub replaces: Option<String>,
 }
 
 impl Hold {
-    pub fn new(types::Hold { id, account, amount, .. }: types::Hold, held: Held) -> Hold {
+    pub fn new(types::Hold { id, account, amount, .. }: types::Hold, options: &HoldOptions, held: Held) -> Hold {
         Hold {
             id: id.to_string(),
             account: account.to_string(),
             amount: amount.get(),
             expires_at: rfc3339(held.expires),
+            reference: options.reference.as_ref().map(ToString::to_string),
+            draw: names(&options.draw),
+            drawn: if_any(&held.drawn),
+            replaces: options.replaces.map(|id| id.to_string()),
         }
     }
 }

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, Details, FileId, Handoff,
-    Instruction, Key, Manner, Mark, Marker, Opener, Original, Outcome, Parcel, Payment, Portion, Prefix, Record,
-    Rejection, Ruled, Ruling, SetFrozen, Span, Stream, Timestamp, Transfer, TransferId, Watermark,
+    Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, Detailed, Details, Effects,
+    FileId, Handoff, Instruction, Key, Manner, Mark, Marker, Opener, Original, Outcome, Parcel, Payment, Portion,
+    Prefix, Record, Rejection, Ruled, Ruling, SetFrozen, Span, Stream, Timestamp, Transfer, TransferId, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -75,6 +75,8 @@ pub enum Command {
     Time(Box<crate::TimeStep>),
     /// Gives each of these subjects of the [standing orders](crate::Orders) its text. Since format 6.
     Order(BTreeMap<Bytes, Bytes>),
+    /// It does nothing if the account has that pocket. Since format 6.
+    MakePocket { account: AccountId, name: crate::PocketName },
 }
 
 /// What a leader has found out about the time of one hold.
@@ -179,10 +181,14 @@ pub struct Findings {
     /// The payment that a refund names, once that has been looked up. Format 5 also put an admitted capture's hold here.
     pub original: Option<Original>,
     pub mark: Mark,
+    /// Since format 6, so they are written beside the rest.
+    #[serde(skip)]
+    pub pockets: Option<Box<crate::PocketFindings>>,
 }
 
 impl Findings {
-    pub const NONE: &Findings = &Findings { fee_payees: Vec::new(), original: None, mark: Mark::Absent(Absence::NONE) };
+    pub const NONE: &Findings =
+        &Findings { fee_payees: Vec::new(), original: None, mark: Mark::Absent(Absence::NONE), pockets: None };
 }
 
 impl Default for Findings {
@@ -228,7 +234,7 @@ impl From<Step> for Command {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Applied {
-    /// The account or reserve exists.
+    /// The account, the reserve or the pocket exists.
     Opened {
         created: bool,
     },
@@ -238,6 +244,8 @@ pub enum Applied {
     },
     /// `Paid`, with a ruling.
     Ruled(Box<Ruled>),
+    /// `Ruled`, with effects.
+    Detailed(Box<Detailed>),
     /// The account has been frozen or thawed, and is now like this. None if it does not exist.
     Frozen(Option<Box<Account>>),
     /// The hold is not open now.
@@ -259,8 +267,11 @@ pub enum Applied {
 
 impl Applied {
     #[inline]
-    pub(crate) fn paid(outcome: Outcome, replayed: bool, ruling: Ruling) -> Applied {
-        Ruled::new(outcome, replayed, ruling).map_or(Applied::Paid { outcome, replayed }, Applied::Ruled)
+    pub(crate) fn paid(outcome: Outcome, replayed: bool, ruling: Ruling, effects: &Effects) -> Applied {
+        match Detailed::new(Ruled { outcome, replayed, ruling }, effects) {
+            Some(detailed) => Applied::Detailed(detailed),
+            None => Ruled::new(outcome, replayed, ruling).map_or(Applied::Paid { outcome, replayed }, Applied::Ruled),
+        }
     }
 
     /// A transfer's outcome, and whether it was a replay.
@@ -269,6 +280,7 @@ impl Applied {
         match *self {
             Applied::Paid { outcome, replayed } => Some((outcome, replayed)),
             Applied::Ruled(ref ruled) => Some((ruled.outcome, ruled.replayed)),
+            Applied::Detailed(ref it) => Some((it.ruled.outcome, it.ruled.replayed)),
             _ => None,
         }
     }
@@ -320,6 +332,15 @@ pub enum Refusal {
     AmountUntold,
     #[error("an overdue hold would decide the payment, or a new hold's start is out of date")]
     Untimely,
+    #[error("there is no such account")]
+    NoAccount,
+    #[error("the account has been closed")]
+    Closed,
+    #[error(
+        "the account has {} pockets besides main, which is the most; use one of those",
+        crate::PocketName::MAX_POCKETS
+    )]
+    TooManyPockets,
 }
 
 /// What is in an admitted key's way. It names no balance, since any token may hear it.
@@ -327,9 +348,10 @@ fn obstacle(rejection: Rejection) -> &'static str {
     use Rejection::*;
     match rejection {
         InsufficientFunds { .. } | FundsHeld { .. } | InsufficientFundsConcealed => {
-            "the payer has too little beside its holds"
+            "the payer has too little beside its holds, in the pockets that it draws on"
         }
         UnknownPayer | UnknownPayee | UnknownFeePayee | CurrencyMismatch => "an account is not open in this currency",
+        UnknownPocket => "the payee lacks a pocket",
         UnknownPayment => "the payment that it refunds is missing",
         RefundExceedsPayment | AlreadyRefunded | TooManyRefunds => "other refunds leave no room for it",
         AccountFrozen | AccountClosed => "the payer is frozen or closed",

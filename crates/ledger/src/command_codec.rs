@@ -2,8 +2,8 @@
 //!
 //! **Invariant:** a row of the table never changes, and a new one goes at the end. The samples of each format pin the rows.
 //!
-//! Six rows pay, and only this file knows them apart. A payment takes the shortest that can hold it, so it needs format 6 only if its
-//! [`Manner`] does.
+//! Seven rows pay, and only this file knows them apart. A payment takes the shortest that can hold it, so it needs format 6 only if its
+//! [`Manner`], its terms or its findings do.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -12,8 +12,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     Absence, AccountId, Amount, ArchiveMark, ClearCap, Collected, Command, Currency, Delivery, Details, FileId,
-    Findings, Instruction, Key, Manner, Opener, Payee, Payment, Portion, Record, SetFrozen, Span, Step, Stream, Terms,
-    Timing, Transfer, TransferId, Watermark,
+    Findings, Instruction, Key, Manner, Opener, Payee, Payment, PocketFindings, Portion, Record, SetFrozen, Span, Step,
+    Stream, Terms, Timing, Transfer, TransferId, Watermark,
 };
 
 /// Names a variant, as a pattern or as a value.
@@ -56,8 +56,17 @@ types::table! {
         30 Time(step: Box<crate::TimeStep>) in Command,
         31 Order(texts: BTreeMap<Bytes, Bytes>) in Command,
         32 Pause(key: Key) in Command,
+        33 MakePocket { account: AccountId, name: crate::PocketName } in Command,
+        34 PayWithPockets {
+            instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Manner, pockets: Box<PocketFindings>
+        },
     }
     write {
+        Command::Pay(it @ Payment { payee, .. }) if it.findings().pockets.is_some() =>
+            Flat::PayWithPockets {
+                instruction: &instruction(it), payee, absence: &it.absence(), findings: it.findings(), manner: &it.manner(),
+                pockets: &it.findings().pockets().clone().into()
+            },
         Command::Pay(it @ Payment { transfer, payee, .. }) if has_no_terms(it) =>
             Flat::Pay { transfer, payee, absence: &it.absence() },
         Command::Pay(it @ Payment { transfer, payee, .. }) if it.manner() == funding() =>
@@ -86,6 +95,9 @@ types::table! {
         },
         Flat::PayInManner { instruction, payee, absence, findings, manner } => {
             Command::pay_with(*instruction, payee, absence, findings, manner)
+        },
+        Flat::PayWithPockets { instruction, payee, absence, findings, manner, pockets } => {
+            Command::pay_with(*instruction, payee, absence, Findings { pockets: Some(pockets), ..findings }, manner)
         },
     }
 }

@@ -1,7 +1,7 @@
 //! Opens and closes holds, and says what an account may spend.
 //!
 //! **Invariant:** an account's open holds never add up to more than its balance, and each is closed once: by the debit that
-//! captures it, by a release, or by its expiry. All three are commands in the account's own log, so the log orders them and
+//! captures its last unit or frees its rest, by the hold that replaces it, by a release, or by its expiry. All are commands in the account's own log, so the log orders them and
 //! no clock decides a race. A hold moves no money, so no other shard and no audit needs to know of it.
 //!
 //! A closed hold leaves no trace but its records. That is enough: a duplicate of the opening finds its
@@ -13,9 +13,11 @@
 use std::time::Duration;
 
 use crate::{
-    AccountId, Applied, Fact, HoldEnd, HoldStart, Lifetime, Millis, Moment, Outcome, Refusal, Rejection, Terms,
-    Transfer, TransferId,
+    AccountId, Applied, Effects, Fact, HoldEnd, HoldStart, Lifetime, Millis, Moment, Outcome, Refusal, Rejection,
+    Ruling, Terms, Transfer, TransferId,
     books::Books,
+    pockets,
+    spending::judge_spending,
     store::{Found, OpenHold, Restrictions, StoredRecord},
 };
 
@@ -51,7 +53,7 @@ impl Books<'_> {
         terms: &Terms,
         lifetime: Lifetime,
     ) -> Result<Outcome, Refusal> {
-        let (current, expires) = (self.store.restrictions(payer), lifetime.end(self.at.date()));
+        let expires = lifetime.end(self.at.date());
         let end_of = |HoldStart { moment, date }| {
             let is_sound =
                 self.timelines.covers(transfer.from, moment.timeline) && self.at.date() <= date.plus(MAX_OPENING_DELAY);
@@ -61,13 +63,66 @@ impl Books<'_> {
         let end = self.manner.hold_start.map(|start| end_of(start).ok_or(Refusal::Untimely)).transpose()?;
         let holder = self.manner.hold_limit.map(|it| it.holder);
         let hold = OpenHold { id: transfer.id, amount: transfer.amount, expires, delay_ms: 0, end, holder };
-        let holds = [&current.holds[..], &[hold]].concat();
-        let restrictions =
-            Restrictions { holds, timers: current.timers.clone(), caps: current.caps.clone(), ..*current };
+        if let Some(replaced) = terms.extras().replaces {
+            self.close_holds(transfer.from, HoldEnd::Replaced, |hold| hold.id == replaced);
+        }
+        terms.effects().drawn.named().for_each(|(name, _)| self.ensure_pocket(payer, name));
+        let current = self.store.restrictions(payer);
+        let mut restrictions = Restrictions { holds: [&current.holds[..], &[hold]].concat(), ..current.clone() };
+        restrictions.pockets.reserve(hold.id, terms.effects().drawn.clone());
         let mut editor = self.store.edit(payer.key);
         editor.restrict(payer, restrictions);
         editor.append_with(&StoredRecord::new(self.at, transfer, Fact::Held, 0), terms);
         Ok(Outcome::Held { expires })
+    }
+
+    /// Judges and opens a hold that draws on pockets, or replaces another. It is judged as if that one had been released.
+    pub(crate) fn hold_by_rules(
+        &mut self,
+        payer: &Found,
+        transfer: Transfer,
+        terms: &Terms,
+        lifetime: Lifetime,
+    ) -> Result<Applied, Refusal> {
+        let (total, extras) = (transfer.amount.get(), terms.extras());
+        let judge = |restrictions: &Restrictions| {
+            let mut restrictions = restrictions.clone();
+            if let Some(replaced) = extras.replaces.filter(|_| !restrictions.closed) {
+                restrictions.holds.extract_if(.., |hold| hold.id == replaced).next().ok_or(Rejection::HoldNotOpen)?;
+            }
+            self.manner.hold_limit.map_or(Ok(()), |limit| limit.judge(&restrictions, total))?;
+            judge_spending(&payer.account, &restrictions, total, terms.hold, &extras.draw)?;
+            Ok(pockets::take(payer.account.balance, &restrictions, total, terms, &extras.draw))
+        };
+        match self.judge_unless_overdue(self.store.restrictions(payer), judge)? {
+            Err(rejection) => Ok(Applied::Paid { outcome: self.reject(transfer, terms, rejection)?, replayed: false }),
+            Ok(drawn) => {
+                let terms = terms.clone().with_effects(Effects { drawn, ..Effects::NONE });
+                Ok(Applied::paid(
+                    self.open_hold(payer, transfer, &terms, lifetime)?,
+                    false,
+                    Ruling::NONE,
+                    terms.effects(),
+                ))
+            }
+        }
+    }
+
+    /// Ends the hold that a debit captures, or leaves what that has kept of it, given the terms of the debit's record.
+    #[inline(always)]
+    pub(crate) fn follow_capture(&mut self, account: AccountId, terms: &Terms) {
+        if let Some(id) = terms.captures_hold() {
+            self.draw_down(account, id, terms.effects().still_held, HoldEnd::Captured);
+        }
+    }
+
+    /// Leaves at most this much of a hold, so a repeat changes nothing. With 0 it has this `end`.
+    pub(crate) fn draw_down(&mut self, account: AccountId, id: TransferId, still_held: u64, end: HoldEnd) {
+        if still_held == 0 {
+            self.close_holds(account, end, |hold| hold.id == id);
+        } else {
+            self.change_restrictions(account, end, |restrictions| restrictions.draw_down(id, still_held));
+        }
     }
 
     /// Gives the judge's verdict, unless that would differ without the holds that are overdue.
@@ -120,6 +175,7 @@ impl Books<'_> {
         let Some(account) = self.store.find(account) else { return };
         let mut restrictions = self.store.restrictions(&account).clone();
         change(&mut restrictions);
+        restrictions.pockets.forget_closed(&restrictions.holds);
         let before = self.store.restrictions(&account);
         if restrictions != *before {
             let closed = Vec::from_iter(before.holds.iter().copied().filter(|it| restrictions.hold(it.id).is_none()));

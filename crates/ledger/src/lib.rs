@@ -20,6 +20,7 @@ mod orders;
 mod outbox;
 mod pause;
 mod payment;
+mod pockets;
 mod refund;
 mod reinstate;
 mod rules;
@@ -50,6 +51,7 @@ pub use loading::{LoadPlace, LoadPlan, Loading, Portion};
 pub use orders::Orders;
 pub use outbox::Outbox;
 pub use payment::{Details, Manner, Payment};
+pub use pockets::PocketFindings;
 pub use refund::{Mark, Original};
 pub use salvage::{
     Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, WholeFile,

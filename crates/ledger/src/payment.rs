@@ -44,6 +44,8 @@ types::extensible! {
         pub hold_limit: Option<crate::HoldLimit>,
         /// The breakdown of its credits names the hold that it captures.
         pub traces_hold: bool,
+        /// It has `up_to` and a cap, and its effects say what is [owed](crate::Effects::owed).
+        pub tells_owed: bool,
     }
 }
 

@@ -4,12 +4,15 @@
 //! number bears on it, so the order in which such requests come changes no amount.
 //!
 //! It waits only where the books would not hold otherwise: for its money, its accounts, the payment that it refunds, and the opening of
-//! the hold that it captures. Its key then stays unused.
+//! the hold that it captures or replaces. Its key then stays unused.
 
 use crate::{
-    Amount, Applied, Fact, Findings, Hold, HoldEnd, Lifetime, Refusal, Rejection, Terms, Told, Transfer, TransferId,
+    Amount, Applied, Effects, Fact, Findings, Hold, HoldEnd, Lifetime, PocketName, Refusal, Rejection, Ruling, Shares,
+    Terms, Told, Transfer, TransferId,
     books::Books,
-    store::{Found, OpenHold},
+    pockets,
+    rules::still_held,
+    store::{Found, Restrictions},
 };
 
 impl Books<'_> {
@@ -25,7 +28,7 @@ impl Books<'_> {
         told: Told,
     ) -> Result<Applied, Refusal> {
         if let Some(lifetime) = terms.opens_hold() {
-            return self.reinstate_hold(payer, transfer, terms, lifetime, told);
+            return self.reinstate_hold(payer, transfer, terms, findings, lifetime, told);
         }
         let (paid, closes) = (amount_paid(transfer.amount, terms, told)?, terms.rules().closes);
         let refund = Transfer { amount: paid.unwrap_or(transfer.amount), ..transfer };
@@ -34,10 +37,25 @@ impl Books<'_> {
             return Err(Refusal::OutOfTurn(Rejection::HoldNotOpen));
         }
         // A closing has succeeded only once every hold had ended.
-        let ends = |hold: &OpenHold| closes || Some(hold.id) == terms.captures_hold();
-        self.check_funds(payer, paid.map_or(0, |amount| terms.total(amount)), ends)?;
+        let mut restrictions = self.store.restrictions(payer).clone();
+        restrictions.holds.retain(|_| !closes);
+        let (known, total) = (&findings.pockets().told, paid.map_or(0, |amount| terms.total(amount)));
+        let drawn = self.shares_of(payer, &restrictions, total, terms, findings)?;
+        let still_held = match paid {
+            Some(_) if terms.extras().keep_rest && known.still_held > 0 => known.still_held,
+            paid => paid.map_or(0, |paid| still_held(&restrictions, terms, paid)),
+        };
+        terms.captures_hold().into_iter().for_each(|hold| restrictions.draw_down(hold, still_held));
+        check_funds(payer, &restrictions, &drawn.or_main(total))?;
+        let effects = paid.map(|paid| {
+            let credited = match &known.credited {
+                shares if terms.refund_of.is_some() && shares.total() == paid.get() => shares.clone().unless_main(),
+                _ => pockets::landing(terms, findings, &drawn, paid.get(), refunded.refundable),
+            };
+            Effects { drawn, credited, owed: known.owed.min(transfer.amount.get() - paid.get()), still_held }
+        });
         self.close_holds(transfer.from, HoldEnd::Released, |_| closes);
-        self.pay_as_ruled(payer, payee, transfer, terms, refunded, paid)
+        self.pay_as_ruled(payer, payee, transfer, terms, refunded, paid.zip(effects))
     }
 
     /// A hold that has ended takes no money, but leaves its key used.
@@ -46,21 +64,32 @@ impl Books<'_> {
         payer: &Found,
         transfer: Transfer,
         terms: &Terms,
+        findings: &Findings,
         lifetime: Lifetime,
         told: Told,
     ) -> Result<Applied, Refusal> {
-        let restrictions = self.store.restrictions(payer);
+        if terms.extras().replaces.is_some_and(|hold| self.may_open_later(payer, hold)) {
+            return Err(Refusal::OutOfTurn(Rejection::HoldNotOpen));
+        }
+        let mut restrictions = self.store.restrictions(payer).clone();
+        restrictions.holds.retain(|hold| Some(hold.id) != terms.extras().replaces);
         let expired = told.expires.filter(|&it| it <= self.at.date()).map(|_| HoldEnd::Expired);
         let ended = told.ended.or(expired).or(restrictions.closed.then_some(HoldEnd::Released));
+        let (total, draw) = (transfer.amount.get(), &terms.extras().draw);
+        let drawn = match self.shares_of(payer, &restrictions, total, terms, findings) {
+            Err(Refusal::OutOfTurn(_)) if ended.is_some() => draw.iter().take(1).map(|&first| (first, total)).collect(),
+            drawn => drawn?,
+        };
         if ended.is_none() {
             if restrictions.holds.len() >= Hold::MAX_OPEN {
                 return Err(Refusal::OutOfTurn(Rejection::TooManyHolds));
             }
-            self.check_funds(payer, transfer.amount.get(), |_| false)?;
+            check_funds(payer, &restrictions, &drawn.or_main(total))?;
         }
+        let terms = &terms.clone().with_effects(Effects { drawn, ..Effects::NONE });
         let outcome = self.open_hold(payer, transfer, terms, lifetime)?;
         ended.into_iter().for_each(|end| _ = self.close_holds(transfer.from, end, |hold| hold.id == transfer.id));
-        Ok(Applied::Paid { outcome, replayed: false })
+        Ok(Applied::paid(outcome, false, Ruling::NONE, terms.effects()))
     }
 
     /// Whether a duplicate could still open this hold, which would then be captured a second time.
@@ -70,12 +99,39 @@ impl Books<'_> {
         !(was_opened || self.manner.has_found_hold || self.may_lack(payer.key, hold))
     }
 
-    /// Refuses unless the payer has this much beside the holds that do not end.
-    fn check_funds(&self, payer: &Found, total: u64, ends: impl Fn(&OpenHold) -> bool) -> Result<(), Refusal> {
-        let kept = self.store.restrictions(payer).holds.iter().filter(|hold| !ends(hold));
-        let has_enough = kept.map(|hold| hold.amount.get()).sum::<u64>() + total <= payer.account.balance;
-        has_enough.then_some(()).ok_or(Refusal::OutOfTurn(Rejection::InsufficientFundsConcealed))
+    /// What each pocket gives of this `total`: as the caller was told, or else as it would now.
+    fn shares_of(
+        &self,
+        payer: &Found,
+        restrictions: &Restrictions,
+        total: u64,
+        terms: &Terms,
+        findings: &Findings,
+    ) -> Result<Shares, Refusal> {
+        let (told, mut draw) = (&findings.pockets().told.drawn, pockets::draw_of(terms, findings));
+        let is_named = !draw.is_empty();
+        let shown = |shares: Shares| if is_named { shares } else { shares.unless_main() };
+        if !told.is_empty() {
+            return (told.total() == total).then(|| shown(told.clone())).ok_or(Refusal::AmountUntold);
+        }
+        // A hold that has ended has left its money in the pockets that its opening names.
+        let ended = terms.captures_hold().filter(|&hold| restrictions.hold(hold).is_none());
+        if let Some(opening) = ended.and_then(|hold| self.store.outcome(payer.account.id, hold)) {
+            let rest = if is_named { draw } else { vec![PocketName::MAIN] };
+            draw =
+                Shares::from_iter(opening.effects().drawn.names().chain(rest).map(|name| (name, 1))).names().collect();
+        }
+        let drawn = pockets::take(payer.account.balance, restrictions, total, terms, &draw);
+        (drawn.total() == total || drawn.is_empty() && draw.is_empty()).then(|| shown(drawn)).ok_or(TOO_LITTLE)
     }
+}
+
+const TOO_LITTLE: Refusal = Refusal::OutOfTurn(Rejection::InsufficientFundsConcealed);
+
+/// Refuses unless each pocket has its share beside the holds that stay.
+fn check_funds(payer: &Found, restrictions: &Restrictions, shares: &Shares) -> Result<(), Refusal> {
+    let has_share = |(name, share)| share <= restrictions.pocket(name, payer.account.balance).available;
+    shares.iter().all(has_share).then_some(()).ok_or(TOO_LITTLE)
 }
 
 /// None for the closing of an empty account. It is never guessed, and must be one that the request could have paid.

@@ -5,9 +5,10 @@
 //! credit, so no receipt is ever refused.
 
 use crate::{
-    Amount, Applied, ClearCap, Fact, Findings, HoldEnd, Instruction, Outcome, Record, Refusal, Rejection, Rules,
-    Ruling, Terms, Transfer, TransferId,
+    Amount, Applied, ClearCap, Effects, Fact, Findings, HoldEnd, Instruction, Outcome, PocketName, Record, Refusal,
+    Rejection, Rules, Ruling, Terms, Transfer, TransferId,
     books::Books,
+    pockets::{self, draw_of},
     spending::{judge_spending, spendable},
     store::{Caps, Found, Restrictions, StoredRecord},
 };
@@ -23,11 +24,26 @@ impl Books<'_> {
         terms: &Terms,
         findings: &Findings,
     ) -> Result<Applied, Refusal> {
-        let refunded = self.judge_refund(payer, transfer, terms, findings)?;
-        let judge = |restrictions: &_| self.amount_to_pay(payer, restrictions, transfer.amount, terms);
+        if let Some(lifetime) = terms.opens_hold() {
+            return self.hold_by_rules(payer, transfer, terms, lifetime);
+        }
+        let refunded = match self.lacking_pocket(payer, payee, terms, findings)? {
+            Some(rejection) => Err(rejection),
+            None => self.judge_refund(payer, transfer, terms, findings)?,
+        };
         let judged = match refunded {
             Ok(before) => {
-                self.judge_unless_overdue(&self.standing(payer, terms, findings), judge)?.map(|it| (before, it))
+                let (draw, balance) = (draw_of(terms, findings), payer.account.balance);
+                let judge = |restrictions: &_| {
+                    let (amount, owed) = self.amount_to_pay(payer, restrictions, transfer.amount, terms, &draw)?;
+                    let effects = amount.map(|paid| {
+                        let drawn = pockets::take(balance, restrictions, terms.total(paid), terms, &draw);
+                        let credited = pockets::landing(terms, findings, &drawn, paid.get(), before.refundable);
+                        Effects { drawn, credited, owed, still_held: still_held(restrictions, terms, paid) }
+                    });
+                    Ok((before, amount.zip(effects)))
+                };
+                self.judge_unless_overdue(&self.standing(payer, terms, findings), judge)?
             }
             Err(rejection) => Err(rejection),
         };
@@ -37,7 +53,7 @@ impl Books<'_> {
         }
     }
 
-    /// Pays this `amount` of the transfer's. `before` is how the refunds of its payment stood, if it is a refund.
+    /// Pays this `amount` of the transfer's, with those effects. `before` is how the refunds of its payment stood, if it is a refund.
     pub(crate) fn pay_as_ruled(
         &mut self,
         payer: &Found,
@@ -45,32 +61,34 @@ impl Books<'_> {
         transfer: Transfer,
         terms: &Terms,
         before: Ruling,
-        amount: Option<Amount>,
+        amount: Option<(Amount, Effects)>,
     ) -> Result<Applied, Refusal> {
-        let Some(amount) = amount else {
+        let Some((amount, effects)) = amount else {
             return Ok(Applied::Paid { outcome: self.sweep_nothing(payer, transfer, terms), replayed: false });
         };
         let mut ruling = Ruling { unpaid: transfer.amount.get() - amount.get(), ..Ruling::NONE };
         if terms.rules().partial {
             (ruling.refundable, ruling.refunds) = (before.refundable - amount.get(), before.refunds + 1);
         }
-        let outcome = self.debit(payer, payee, Transfer { amount, ..transfer }, &terms.ruled(ruling))?;
-        Ok(Applied::paid(outcome, false, ruling))
+        let terms = terms.ruled(ruling).with_effects(effects);
+        let outcome = self.debit(payer, payee, Transfer { amount, ..transfer }, &terms)?;
+        Ok(Applied::paid(outcome, false, ruling, terms.effects()))
     }
 
-    /// None for the closing of an empty account.
+    /// None for the closing of an empty account. With it comes what is [owed](Effects::owed).
     fn amount_to_pay(
         &self,
         found: &Found,
         restrictions: &Restrictions,
         asked: Amount,
         terms: &Terms,
-    ) -> Result<Option<Amount>, Rejection> {
+        draw: &[PocketName],
+    ) -> Result<(Option<Amount>, u64), Rejection> {
         let payer = &found.account;
-        let Rules { if_sequence, ref cap, closes, .. } = *terms.rules();
+        let Rules { if_sequence, closes, .. } = *terms.rules();
         if closes {
             return if restrictions.holds.is_empty() {
-                Ok(payer.balance.try_into().ok())
+                Ok((payer.balance.try_into().ok(), 0))
             } else {
                 Err(Rejection::HoldsOpen)
             };
@@ -83,18 +101,21 @@ impl Books<'_> {
         }
         let least = terms.least_total(asked);
         // A gate may take `CapExceeded` for a free ride. That is due to a rider with no money, but not to a frozen card.
-        let funds = match judge_spending(payer, restrictions, least, terms.hold) {
+        let funds = match judge_spending(payer, restrictions, least, terms.hold, draw) {
             Err(rejection @ (Rejection::AccountFrozen | Rejection::HoldNotOpen)) => return Err(rejection),
             funds => funds,
         };
-        let room = cap.as_ref().map_or(Ok(u64::MAX), |cap| restrictions.caps.room(cap))?;
+        let room = restrictions.caps.least_room(terms.caps())?;
         if room < least {
             return Err(Rejection::CapExceeded);
         }
         funds?;
         let fees = terms.total(asked) - asked.get();
-        let total = terms.total(asked).min(room).min(spendable(payer, restrictions, terms.captures_hold()));
-        Ok(Some((total - fees).try_into().expect("the funds and the cap allow the least amount, but not this one")))
+        let due = terms.total(asked).min(room);
+        let total = due.min(spendable(payer, restrictions, terms.captures_hold(), draw));
+        let amount =
+            (total - fees).try_into().expect("the funds and the caps allow the least amount, but not this one");
+        Ok((Some(amount), if self.manner.tells_owed { due - total } else { 0 }))
     }
 
     /// No balance changes, so there is no entry. The key is remembered all the same, or its retry would sweep a later credit.
@@ -112,8 +133,10 @@ impl Books<'_> {
             self.mark_refunded(transfer, payment, terms.rules());
         }
         // A reinstated payment may come after its account's closing.
-        if let Some(cap) = terms.rules().cap.as_ref().filter(|_| !self.store.restrictions(payer).closed) {
-            self.change_caps(payer, |caps| caps.add(cap, terms.total(transfer.amount)));
+        if !terms.caps().is_empty() && !self.store.restrictions(payer).closed {
+            self.change_caps(payer, |caps| {
+                terms.caps().iter().for_each(|cap| caps.add(cap, terms.total(transfer.amount)))
+            });
         }
         if terms.rules().closes {
             self.close_account(payer);
@@ -155,17 +178,20 @@ impl Books<'_> {
         else {
             return Ok(Applied::Paid { outcome: Outcome::Rejected(Rejection::IdempotencyConflict), replayed: false });
         };
-        let Rules { cap, closes, .. } = terms.rules();
+        let Rules { closes, .. } = terms.rules();
         // A closing succeeds only once every hold has ended.
-        self.close_holds(transfer.from, HoldEnd::Released, |hold| *closes || Some(hold.id) == captured);
+        self.close_holds(transfer.from, HoldEnd::Released, |_| *closes);
+        captured
+            .into_iter()
+            .for_each(|hold| self.draw_down(transfer.from, hold, debit.effects().still_held, HoldEnd::Released));
         if *closes {
             self.close_account(&payer);
         }
-        if let Some(cap) = cap.as_ref().filter(|_| !self.store.restrictions(&payer).closed) {
+        if !terms.caps().is_empty() && !self.store.restrictions(&payer).closed {
             let paid = debit.terms().total(debit.transfer.amount);
-            self.change_caps(&payer, |caps| caps.add_once(cap, paid, sequence));
+            self.change_caps(&payer, |caps| caps.add_once(terms.caps(), paid, sequence));
         }
-        Ok(Applied::paid(outcome, true, ruling))
+        Ok(Applied::paid(outcome, true, ruling, debit.effects()))
     }
 
     /// It does nothing to an account that is closed already. One that never pays again needs no caps.
@@ -177,4 +203,10 @@ impl Books<'_> {
             self.record_change(account, Fact::Closed, TransferId::from(0), Amount::MIN);
         }
     }
+}
+
+/// What a capture that pays this amount leaves of its hold.
+pub(crate) fn still_held(restrictions: &Restrictions, terms: &Terms, paid: Amount) -> u64 {
+    let kept = terms.captures_hold().filter(|_| terms.extras().keep_rest).and_then(|id| restrictions.hold(id));
+    kept.map_or(0, |hold| hold.amount.get().saturating_sub(terms.total(paid)))
 }

@@ -6,12 +6,22 @@ impl Books<'_> {
     /// It must come before the debit has changed anything.
     #[inline(never)]
     pub(crate) fn breakdown(&self, transfer: Transfer, terms: &Terms) -> Option<Box<Breakdown>> {
-        if !self.manner.keeps_breakdown {
+        let effects = terms.effects();
+        // Its own payee's credit shows what that was credited.
+        if !self.manner.keeps_breakdown && effects.drawn.is_empty() && effects.owed == 0 {
             return None;
         }
         let hold = terms.captures_hold().filter(|_| self.manner.traces_hold);
         let opening = hold.and_then(|id| self.store.outcome(transfer.from, id));
-        let opening = opening.and_then(|it| Some((it.transfer.amount, it.terms().opens_hold()?)));
-        terms.breakdown_of(transfer, Traces { refunded_amount: self.manner.refunded_amount, hold, opening })
+        let opening_terms = opening.as_ref().map_or(Terms::NONE, |it| it.terms());
+        let traces = Traces {
+            refunded_amount: self.manner.refunded_amount,
+            hold,
+            opening: opening.as_ref().and_then(|it| Some((it.transfer.amount, it.terms().opens_hold()?))),
+            opening_reference: opening_terms.reference.clone(),
+            opening_extras: opening_terms.rules().extras.clone(),
+            effects: (!effects.is_empty()).then(|| effects.clone().into()),
+        };
+        terms.breakdown_of(transfer, traces)
     }
 }

@@ -22,7 +22,7 @@ use crate::restore;
 
 /// The fields of a [`Row`], which are printed even if there is none.
 const HEADER: &str = "time,key,from,to,amount,fees,currency,sequence,request,reference,fee,refund_of,partial,hold,up_to,cap,\
-                      if_sequence,expires_in,paid,ended,expires_at";
+                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held";
 
 /// One request. Where a column has the name of an option, it has that option's value.
 #[derive(Default, Serialize)]
@@ -56,6 +56,17 @@ struct Row {
     paid: Option<u64>,
     ended: Option<&'static str>,
     expires_at: Option<String>,
+    /// A JSON array, with each `--cap` if there were several.
+    caps: Option<String>,
+    draw: Option<String>,
+    into: Option<String>,
+    keep_rest: Option<bool>,
+    replaces: Option<String>,
+    /// These four are for `resume --only` too.
+    drawn: Option<String>,
+    credited: Option<String>,
+    owed: Option<u64>,
+    still_held: Option<u64>,
 }
 
 pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
@@ -66,7 +77,9 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
     }
     let mut records = in_causal_order(files);
     // A payment needs its payee's opening, which only their dates would put before it.
-    records.sort_by_key(|it| (!matches!(it.fact, Fact::Issued(_)), !matches!(it.fact, Fact::Opened(_))));
+    records.sort_by_key(|it| {
+        (!matches!(it.fact, Fact::Issued(_)), !matches!(it.fact, Fact::Opened(_)), it.fact != Fact::PocketMade)
+    });
 
     let ends = BTreeMap::from_iter(records.iter().filter_map(|it| match it.fact {
         Fact::HoldClosed(end) => Some(((it.transfer.from, it.transfer.id), end)),
@@ -114,6 +127,7 @@ impl Backup<'_> {
             Fact::Credited(_) if record.terms().breakdown.is_some() => self.accounted_for.insert(key),
             Fact::Credited(_) => !self.accounted_for.contains(&key),
             Fact::Opened(_) => account.is_none() && !id.is_reserve(),
+            Fact::PocketMade => record.terms().extras().into.is_some_and(|name| !shard.has_pocket(id, name)),
             Fact::Frozen | Fact::Thawed => record.version() > account.map(|it| it.version),
             Fact::Held => !self.has_outcome(key).await? && self.lost_holds.insert(key),
             Fact::NothingSwept { .. } => !self.has_outcome(key).await?,
@@ -142,6 +156,7 @@ impl Row {
         Some(match record.fact {
             Fact::Issued(_) => Row { request: "currency", amount, ..row },
             Fact::Opened(_) => Row { request: "open", ..row },
+            Fact::PocketMade => Row { request: "pocket", ..row.with_terms(terms) },
             Fact::Frozen => Row { request: "freeze", ..row },
             Fact::Thawed => Row { request: "thaw", ..row },
             Fact::Held => {
@@ -151,8 +166,9 @@ impl Row {
                     HoldEnd::Captured => "captured",
                     HoldEnd::Released => "released",
                     HoldEnd::Expired => "expired",
+                    HoldEnd::Replaced => "replaced",
                 });
-                Row { request: "hold", key, amount, expires_in, expires_at, ended, ..row }
+                Row { request: "hold", key, amount, expires_in, expires_at, ended, ..row.with_terms(terms) }
             }
             Fact::HoldClosed(HoldEnd::Released | HoldEnd::Expired) => Row { request: "release-hold", key, ..row },
             Fact::NothingSwept { .. } => {
@@ -168,7 +184,10 @@ impl Row {
                 }
                 None => Row { request: "credited", fees: None, ..row.with_payment(record.transfer, terms) },
             },
-            Fact::HoldClosed(HoldEnd::Captured) | Fact::Rejected(_) | Fact::Refunded | Fact::Closed => return None,
+            Fact::HoldClosed(HoldEnd::Captured | HoldEnd::Replaced)
+            | Fact::Rejected(_)
+            | Fact::Refunded
+            | Fact::Closed => return None,
         })
     }
 
@@ -181,17 +200,39 @@ impl Row {
             amount: Some(paid.amount.get()),
             paid: Some(paid.amount.get()),
             fees: Some(terms.total(paid.amount) - paid.amount.get()),
-            reference: terms.reference.as_ref().map(|it| as_text(it.to_string())),
             fee: Some(Vec::from_iter(fees).join(" ")),
             refund_of: terms.refund_of.map(|it| it.to_string()),
             partial: rules.partial.then_some(true),
             hold: terms.captures_hold().map(|it| it.to_string()),
             up_to: rules.up_to.then(|| terms.request(paid).transfer.amount.get()),
-            cap: rules.cap.as_ref().map(|Cap { name, period, max }| as_text(format!("{name}:{period}:{}", max.get()))),
+            cap: rules.cap.as_ref().map(|it| as_text(cap_text(it))),
             if_sequence: rules.if_sequence,
+            // A refund that went to `main` alone says so, since an empty cell would leave that to the order of the refunds.
+            credited: terms.refund_of.map(|_| terms.effects().credited.or_main(paid.amount.get()).to_string()),
+            ..self.with_terms(terms)
+        }
+    }
+
+    /// Those that a hold can have too.
+    fn with_terms(self, terms: &Terms) -> Row {
+        let ledger::Extras { draw, into, caps, keep_rest, replaces, effects } = terms.extras();
+        Row {
+            reference: terms.reference.as_ref().map(|it| as_text(it.to_string())),
+            caps: (!caps.is_empty()).then(|| serde_json::Value::from_iter(caps.iter().map(cap_text)).to_string()),
+            draw: Some(Vec::from_iter(draw.iter().map(|it| it.as_str())).join(",")),
+            into: into.map(String::from),
+            keep_rest: keep_rest.then_some(true),
+            replaces: replaces.map(|it| it.to_string()),
+            drawn: Some(effects.drawn.to_string()),
+            owed: Some(effects.owed).filter(|&it| it > 0),
+            still_held: Some(effects.still_held).filter(|&it| it > 0),
             ..self
         }
     }
+}
+
+fn cap_text(Cap { name, period, max }: &Cap) -> String {
+    format!("{name}:{period}:{}", max.get())
 }
 
 fn rfc3339(time: Timestamp) -> String {

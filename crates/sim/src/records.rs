@@ -142,6 +142,9 @@ impl Records {
                         refunded_amount: claimed.refunded_amount.and(payment).map(|it| it.transfer.amount),
                         hold,
                         opening: opening.and_then(|it| Some((it.transfer.amount, it.terms().opens_hold()?))),
+                        opening_reference: opening.and_then(|it| it.terms().reference.clone()),
+                        opening_extras: opening.and_then(|it| it.terms().rules().extras.clone()),
+                        effects: debit.map(Record::effects).filter(|it| !it.is_empty()).map(|it| it.clone().into()),
                     };
                     if kept.is_some() && *kept != debit.and_then(|it| it.terms().breakdown_of(it.transfer, traces)) {
                         return Err(format!("{record:?} has another breakdown than {debit:?}"));

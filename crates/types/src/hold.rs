@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, Instruction, Invalid, Terms, Timestamp, Transfer, TransferId};
+use crate::{
+    AccountId, Amount, Extras, Instruction, Invalid, PocketName, Reference, Terms, Timestamp, Transfer, TransferId,
+};
 
 /// A request to open a hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -22,6 +24,23 @@ pub struct Hold {
 impl Hold {
     /// The most that one account may have open. They are all read for each of its payments, and cannot be spread over shards.
     pub const MAX_OPEN: usize = 8;
+
+    /// The request for this hold with these terms.
+    pub fn with(self, HoldOptions { reference, draw, replaces }: HoldOptions) -> Instruction {
+        let Instruction { transfer, terms } = self.into();
+        let extras = Extras { draw, replaces, ..Extras::default() };
+        Instruction { transfer, terms: Terms { reference, ..terms }.with_extras(extras) }
+    }
+}
+
+/// The optional parts of a [`Hold`]. They are part of its contents. Since format 6.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct HoldOptions {
+    pub reference: Option<Reference>,
+    /// See [`Extras::draw`].
+    pub draw: Vec<PocketName>,
+    /// See [`Extras::replaces`].
+    pub replaces: Option<TransferId>,
 }
 
 impl From<Hold> for Instruction {
@@ -38,7 +57,7 @@ impl From<Hold> for Instruction {
 pub enum HoldTerm {
     /// It pays nobody, and opens a hold. A [`Hold`] makes such a transfer.
     Open(Lifetime),
-    /// It pays from the payer's open hold with this key, and frees the rest of that.
+    /// It pays from the payer's open hold with this key, and frees the rest of that unless it [keeps](Extras::keep_rest) it.
     Capture(TransferId),
 }
 
@@ -53,10 +72,23 @@ impl Terms {
         if let Some(HoldTerm::Capture(id)) = self.hold { Some(id) } else { None }
     }
 
-    /// Checks that a transfer which opens a hold pays nobody, and has no other terms.
-    pub(crate) fn validate_opening(&self, transfer: Transfer) -> Result<(), Invalid> {
-        let is_bare = transfer.from == transfer.to && *self == Terms { hold: self.hold, ..Terms::default() };
-        is_bare.then_some(()).ok_or(Invalid("a hold has no payee and no other terms; give those when it is captured"))
+    /// Those that a hold can have.
+    pub fn hold_options(&self) -> HoldOptions {
+        let Extras { ref draw, replaces, .. } = *self.extras();
+        HoldOptions { reference: self.reference.clone(), draw: draw.clone(), replaces }
+    }
+
+    /// Checks that a transfer which opens a hold pays nobody, and has no terms but a hold's.
+    pub(crate) fn validate_opening(&self, transfer: Transfer, expires_in: Lifetime) -> Result<(), Invalid> {
+        let Transfer { id, from: account, amount, .. } = transfer;
+        let bare = Hold { id, account, amount, expires_in }.with(self.hold_options());
+        if (bare.transfer, &bare.terms) != (transfer, self) {
+            Err(Invalid("a hold has no payee, no fees and no rules; give those when it is captured"))
+        } else if self.extras().replaces == Some(id) {
+            Err(Invalid("a hold cannot replace itself; give the new one a key of its own"))
+        } else {
+            Ok(())
+        }
     }
 }
 

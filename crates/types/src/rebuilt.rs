@@ -1,7 +1,7 @@
 //! A debit that a salvage has rebuilt from its credits. It has only the terms that those show, so a retry is compared with the
 //! credits alone, and supplies the rest.
 
-use crate::{Amount, Fact, Key, ReceiptId, Record, Ruling, Stream, Terms, Transfer};
+use crate::{Amount, Effects, Fact, Key, PocketName, ReceiptId, Record, Ruling, Shares, Stream, Terms, Transfer};
 
 /// It carries no receipts. A rebuilt debit is known by a receipt of this stream, which every format can store, and every caller read.
 const REBUILT: Stream = Stream(Key(u64::MAX - 4));
@@ -31,7 +31,9 @@ impl Record {
         let paid = Amount::try_from(self.terms().total(self.transfer.amount).checked_sub(fees)?).ok()?;
         let unpaid =
             retry.amount.get().checked_sub(paid.get()).filter(|&unpaid| unpaid == 0 || terms.may_pay_less())?;
-        let is_same = credits(self.transfer, self.terms()) == credits(Transfer { amount: paid, ..retry }, terms);
+        let is_same = credits(self.transfer, self.terms())
+            == credits(Transfer { amount: paid, ..retry }, &terms.clone().with_effects(self.effects().clone()))
+            && terms.could_have(self.effects(), paid);
         let (refundable, refunds) = if rules.partial { (number - 1, 1) } else { (0, 0) };
         // A credit from before format 6 names no hold.
         let is_same_hold = self.terms().hold.is_none_or(|hold| terms.hold == Some(hold));
@@ -40,9 +42,19 @@ impl Record {
 }
 
 impl Terms {
+    /// Whether a request with these terms could have had these effects, if it `paid` this.
+    fn could_have(&self, effects: &Effects, paid: Amount) -> bool {
+        let (extras, is_chosen) = (self.extras(), self.refund_of.is_none() && !self.rules().closes);
+        let into = Shares::from_iter(extras.into.map(|pocket| (pocket, paid.get()))).unless_main();
+        let draw = if extras.draw.is_empty() { &[PocketName::MAIN] } else { &extras.draw[..] };
+        let may_draw = effects.drawn.or_main(paid.get()).names().all(|name| draw.contains(&name));
+        (!is_chosen || into == effects.credited && (may_draw || self.hold.is_some()))
+            && (extras.keep_rest || effects.still_held == 0)
+    }
+
     /// Whether a debit with these terms changes its payer in a way that its credits may not show.
     pub fn has_hidden_effects(&self) -> bool {
-        self.captures_hold().is_some() || self.rules().cap.is_some() || self.rules().closes
+        self.captures_hold().is_some() || !self.caps().is_empty() || self.rules().closes
     }
 }
 

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Currency, Instruction, Outcome, ReceiptId, Rejection, Ruling, Terms, Timestamp, Transfer};
+use crate::{
+    AccountId, Currency, Effects, Instruction, Outcome, ReceiptId, Rejection, Ruling, Terms, Timestamp, Transfer,
+};
 
 /// What happened to one account. A record never changes, and is the same on every replica.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -43,6 +45,9 @@ pub enum Fact {
     NothingSwept {
         sequence: u64,
     },
+    /// The pocket that its terms have as `into` was made. Its transfer is like that of an opening, but the id is a digest of that
+    /// name. Since format 6.
+    PocketMade,
 }
 
 /// Why a hold was closed.
@@ -51,6 +56,8 @@ pub enum HoldEnd {
     Captured,
     Released,
     Expired,
+    /// Another hold has taken its place. Since format 6.
+    Replaced,
 }
 
 /// An account as one change of its balance left it. The account and the sequence number name an entry for ever.
@@ -136,6 +143,7 @@ impl Record {
             Fact::NothingSwept { sequence } => Some(Outcome::NothingSwept { sequence }),
             Fact::Issued(_) | Fact::Credited(_) | Fact::Refunded => None,
             Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) | Fact::Closed => None,
+            Fact::PocketMade => None,
         }
     }
 
@@ -149,13 +157,22 @@ impl Record {
     pub fn conceal_balance(&mut self) {
         if let Fact::Rejected(reason) = &mut self.fact {
             reason.conceal_balance();
+        } else if self.fact == Fact::Held {
+            self.conceal_shares();
         }
     }
 
-    /// Puts 0 in place of a debit's balance, and says whether the record is one.
+    fn conceal_shares(&mut self) {
+        let mut effects = self.effects().clone();
+        effects.conceal();
+        self.terms = self.terms.take().and_then(|terms| terms.with_effects(effects).boxed());
+    }
+
+    /// Puts 0 in place of a debit's balance, leaves out its pockets' shares, and says whether the record is one.
     pub fn erase_balance(&mut self) -> bool {
         let Fact::Debited(entry, _) = &mut self.fact else { return false };
         entry.balance = 0;
+        self.conceal_shares();
         true
     }
 
@@ -173,13 +190,18 @@ impl Record {
         self.terms().rules().ruling
     }
 
+    #[inline]
+    pub fn effects(&self) -> &Effects {
+        self.terms().effects()
+    }
+
     /// The contents that the payer sent, if this is the payer's record.
     pub fn request(&self) -> Instruction {
         self.terms().request(self.transfer)
     }
 
     fn has_contents(&self, transfer: &Transfer, terms: &Terms) -> bool {
-        if self.ruling() == Ruling::NONE {
+        if self.ruling() == Ruling::NONE && self.effects().is_empty() {
             return self.transfer == *transfer && self.terms() == terms;
         }
         let request = self.request();

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, Instruction, Invalid, Outcome, Terms, Transfer, TransferId};
+use crate::{AccountId, Amount, Effects, Extras, Instruction, Invalid, Outcome, Terms, Transfer, TransferId};
 
 /// They are among a transfer's [terms](Terms::with), and so part of its contents. Since format 4.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct Rules {
     pub closes: bool,
     /// The ledger fills this in for the transfer's record. A request leaves it at the default.
     pub ruling: Ruling,
+    /// [`Terms::with_extras`] sets them. Since format 6, so they are written beside the rest.
+    #[serde(skip)]
+    pub extras: Option<Box<Extras>>,
 }
 
 /// A limit on what one payer's payments under a name and a period add up to, with their fees.
@@ -31,6 +34,14 @@ pub struct Cap {
     pub max: Amount,
 }
 
+/// What an account has paid under one cap's name in one period, with the fees.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CapTotal {
+    pub name: CapName,
+    pub period: u64,
+    pub paid: u64,
+}
+
 /// An admin's order to forget all that an account has paid under a cap's name, which frees that name. Since format 5.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClearCap {
@@ -39,8 +50,6 @@ pub struct ClearCap {
     /// The account must be at this sequence number, so a late copy of the order forgets no later payment.
     pub sequence: u64,
 }
-
-impl ClearCap {}
 
 /// Tells one of a payer's caps from the others.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,8 +93,15 @@ impl From<Closing> for Instruction {
 }
 
 impl Rules {
-    pub const NONE: &Rules =
-        &Rules { if_sequence: None, up_to: false, cap: None, partial: false, closes: false, ruling: Ruling::NONE };
+    pub const NONE: &Rules = &Rules {
+        if_sequence: None,
+        up_to: false,
+        cap: None,
+        partial: false,
+        closes: false,
+        ruling: Ruling::NONE,
+        extras: None,
+    };
 
     /// The most partial refunds of one payment. A look-up in the archive reads the mark of each.
     pub const MAX_REFUNDS: u16 = 1000;
@@ -94,13 +110,14 @@ impl Rules {
         let Transfer { id, from: account, to: sweep_to, .. } = transfer;
         let is_bare_closing =
             || Instruction::from(Closing { id, account, sweep_to }) == Instruction { transfer, terms: terms.clone() };
+        terms.extras().validate(terms)?;
         Err(Invalid(if self.ruling != Ruling::NONE {
             "only the ledger fills in a ruling"
         } else if self.partial && terms.refund_of.is_none() {
             "only a refund can be partial, so give refund_of too"
         } else if self.if_sequence > Some(Amount::MAX.get()) {
             "if_sequence is a whole number from 0 to 2^53 - 1"
-        } else if self.cap.as_ref().is_some_and(|cap| cap.period > Amount::MAX.get()) {
+        } else if terms.caps().iter().any(|cap| cap.period > Amount::MAX.get()) {
             "a cap's period is a whole number from 0 to 2^53 - 1"
         } else if self.closes && account.serves_reserve() {
             "a reserve cannot be closed, nor can a cashier or any other account of the ledger's own"
@@ -159,7 +176,10 @@ impl Terms {
     /// What was asked for, if these terms have their ruling and the transfer has the amount that was `paid`.
     pub fn request(&self, paid: Transfer) -> Instruction {
         let amount = paid.amount.get().saturating_add(self.rules().ruling.unpaid).try_into().unwrap_or(Amount::MAX);
-        Instruction { transfer: Transfer { amount, ..paid }, terms: self.ruled(Ruling::NONE) }
+        Instruction {
+            transfer: Transfer { amount, ..paid },
+            terms: self.ruled(Ruling::NONE).with_effects(Effects::NONE),
+        }
     }
 
     /// The same terms, with this ruling.

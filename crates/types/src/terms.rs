@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, HoldTerm, Invalid, Lifetime, ReceiptId, Rules, Transfer, TransferId};
+use crate::{AccountId, Amount, Effects, Extras, HoldTerm, Invalid, Lifetime, ReceiptId, Rules, Transfer, TransferId};
 
 /// What a payer may add to a transfer. Terms are part of its contents: a retry with other terms is a conflict.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -17,7 +17,7 @@ pub struct Terms {
     /// The id of the payment that this transfer refunds. That payment's payer is this transfer's payee.
     pub refund_of: Option<TransferId>,
     pub hold: Option<HoldTerm>,
-    /// [`Terms::with`] sets them, and [`Terms::rules()`] reads them. No payee is shown them.
+    /// [`Terms::with`] sets them, and [`Terms::rules()`] reads them. No payee is shown them, but for what its own pockets got.
     pub rules: Option<Box<Rules>>,
     /// Only the ledger sets it, and no caller is shown it.
     #[doc(hidden)]
@@ -47,6 +47,11 @@ crate::extensible! {
         pub hold: Option<TransferId>,
         /// What that hold's opening asked for. None if its shard had forgotten that, so that the archive has it.
         pub opening: Option<(Amount, Lifetime)>,
+        /// The other terms of that opening's record.
+        pub opening_reference: Option<Reference>,
+        pub opening_extras: Option<Box<Extras>>,
+        /// The debit's own.
+        pub effects: Option<Box<Effects>>,
     }
 }
 
@@ -56,7 +61,8 @@ impl Breakdown {
         let Breakdown { own: Fee { to, amount }, ref fees, refund_of, ref traces } = *self;
         let (reference, hold) = (terms.reference.clone(), traces.hold.map(HoldTerm::Capture));
         let terms = Terms { reference, fees: fees.clone(), refund_of, hold, ..Terms::default() };
-        Instruction { transfer: Transfer { to, amount, ..leg }, terms }
+        let effects = traces.effects.as_deref().cloned().unwrap_or_default();
+        Instruction { transfer: Transfer { to, amount, ..leg }, terms: terms.with_effects(effects) }
     }
 }
 
@@ -115,7 +121,9 @@ impl Terms {
     pub fn credits(&self, transfer: Transfer) -> impl Iterator<Item = (Transfer, Terms)> {
         self.legs(transfer).enumerate().map(|(place, leg)| {
             let refund_of = self.refund_of.filter(|_| place == 0);
-            (leg, Terms { reference: self.reference.clone(), refund_of, ..Terms::default() })
+            let credited = if place == 0 { self.effects().credited.clone() } else { crate::Shares::NONE };
+            let terms = Terms { reference: self.reference.clone(), refund_of, ..Terms::default() };
+            (leg, terms.with_effects(Effects { credited, ..Effects::NONE }))
         })
     }
 
@@ -138,8 +146,8 @@ impl Terms {
         }
         if self.breakdown.is_some() {
             Err(Invalid("only the ledger fills in a breakdown"))
-        } else if self.opens_hold().is_some() {
-            self.validate_opening(transfer)
+        } else if let Some(lifetime) = self.opens_hold() {
+            self.validate_opening(transfer, lifetime)
         } else if self.fees.len() > Terms::MAX_FEES {
             Err(Invalid("a transfer has at most 7 fees, which makes 8 payees"))
         } else if self.fees.iter().any(|fee| fee.to == transfer.from) {

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Breakdown, HoldTerm, Lifetime, Rules, Terms, Traces, TransferId};
+use crate::{Breakdown, Extras, HoldTerm, Lifetime, Rules, Terms, Traces, TransferId};
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Terms")]
@@ -30,6 +30,8 @@ pub enum LastTerm<'a> {
     Breakdown(Cow<'a, Breakdown>),
     /// With its `traces`. Since format 6.
     TracedBreakdown(Cow<'a, Breakdown>, Cow<'a, Traces>),
+    /// `WithRules`, with their extras. A credit to a pocket may have a breakdown too. Since format 6.
+    WithExtras(Option<HoldTerm>, Cow<'a, Rules>, Cow<'a, Extras>, Option<Box<(Cow<'a, Breakdown>, Cow<'a, Traces>)>>),
 }
 
 impl Serialize for Terms {
@@ -43,6 +45,10 @@ impl Serialize for Terms {
             }),
             (Some(HoldTerm::Open(lifetime)), None) => Some(LastTerm::Open(lifetime)),
             (Some(HoldTerm::Capture(id)), None) => Some(LastTerm::Capture(id)),
+            (hold, Some(rules)) if let Some(extras) = &rules.extras => {
+                let breakdown = breakdown.as_deref().map(|it| (Cow::Borrowed(it), Cow::Borrowed(&it.traces)).into());
+                Some(LastTerm::WithExtras(hold, Cow::Borrowed(rules), Cow::Borrowed(extras), breakdown))
+            }
             (hold, Some(rules)) => Some(LastTerm::WithRules(hold, Cow::Borrowed(rules))),
         };
         Fields { reference, fees, refund_of, hold }.serialize(serializer)
@@ -61,9 +67,16 @@ impl<'de> Deserialize<'de> for Terms {
             Some(LastTerm::WithRules(hold, rules)) => terms(hold).with(rules.into_owned()),
             Some(LastTerm::Breakdown(it)) => Terms { breakdown: Some(it.into_owned().into()), ..terms(None) },
             Some(LastTerm::TracedBreakdown(it, traces)) => {
-                let breakdown = Breakdown { traces: traces.into_owned(), ..it.into_owned() };
-                Terms { breakdown: Some(breakdown.into()), ..terms(None) }
+                Terms { breakdown: Some(traced((it, traces))), ..terms(None) }
+            }
+            Some(LastTerm::WithExtras(hold, rules, extras, breakdown)) => {
+                let terms = Terms { breakdown: breakdown.map(|it| traced(*it)), ..terms(hold) };
+                terms.with(rules.into_owned()).with_extras(extras.into_owned())
             }
         })
     }
+}
+
+fn traced((breakdown, traces): (Cow<Breakdown>, Cow<Traces>)) -> Box<Breakdown> {
+    Breakdown { traces: traces.into_owned(), ..breakdown.into_owned() }.into()
 }

@@ -1,6 +1,6 @@
 //! What the caller of a request that a restore or a salvage has lost was told, as an operator lists it.
 
-use crate::{HoldEnd, Timestamp};
+use crate::{AccountId, Effects, HoldEnd, Timestamp, TransferId};
 
 crate::extensible! {
     /// The request was confirmed. These are the parts of its answer that it does not say itself. Since format 6.
@@ -14,3 +14,6 @@ crate::extensible! {
         pub expires: Option<Timestamp>,
     }
 }
+
+/// A payer, its key, and what the caller was told. The effects are empty where the operator does not know them.
+pub type Admission = (AccountId, TransferId, Told, Effects);

@@ -238,9 +238,9 @@ pub enum Rejection {
     IdempotencyConflict,
     #[error("the paying account is frozen; once it has been thawed, pay with a new key")]
     AccountFrozen,
-    /// The payer had this balance, at this sequence number. It would have been enough without the holds.
+    /// The payer had this balance, at this sequence number. It would have been enough, but for holds or other pockets.
     #[error(
-        "the payer's balance was {balance}, but too much of it is held; top it up or release a hold, and use a new key"
+        "the payer's balance was {balance}, but too much of it is held, or is in other pockets; top it up or release a hold, and use a new key"
     )]
     FundsHeld { sequence: u64, balance: u64 },
     #[error("the payer has no such open hold: it was never opened, or has been captured or released, or has expired")]
@@ -274,6 +274,9 @@ pub enum Rejection {
     AccountClosed,
     #[error("the account has open holds; capture or release them, and close it with a new key")]
     HoldsOpen,
+    /// Since format 6.
+    #[error("the receiving account lacks a pocket that was to be credited; make that, and pay with a new key")]
+    UnknownPocket,
 }
 
 impl Rejection {

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use types::{
-    Account, AccountId, Currency, Cursors, FeedAnswer, Handoff, Marker, Outcome, Prefix, QueryResult, Record, Ruled,
-    Ruling, Stream, Sums, Total,
+    Account, AccountId, CapTotal, Currency, Cursors, Detailed, Effects, FeedAnswer, Handoff, Marker, Outcome, Prefix,
+    QueryResult, Record, Ruled, Ruling, Stream, Sums, Total, Wallet,
 };
 
 use crate::{
@@ -154,11 +154,28 @@ pub enum Answer {
     Logged(Prefix),
     /// With the number of replicas of each shard. Since format 6.
     Policy(Box<crate::Policy>, u8),
+    /// `Ruled`, with effects. Since format 6.
+    Detailed(Box<Detailed>),
+    /// `Account`, for one that has pockets. Since format 6.
+    Wallet(Box<Wallet>),
+    /// The account's sequence number, and what it had paid under its caps by then. None if it does not exist. Since format 6.
+    Caps(Option<(u64, Vec<CapTotal>)>),
 }
 
 impl Answer {
-    pub fn paid(outcome: Outcome, replayed: bool, ruling: Ruling) -> Answer {
-        Ruled::new(outcome, replayed, ruling).map_or(Answer::Paid { outcome, replayed }, Answer::Ruled)
+    pub fn paid(outcome: Outcome, replayed: bool, ruling: Ruling, effects: &Effects) -> Answer {
+        match Detailed::new(Ruled { outcome, replayed, ruling }, effects) {
+            Some(detailed) => Answer::Detailed(detailed),
+            None => Ruled::new(outcome, replayed, ruling).map_or(Answer::Paid { outcome, replayed }, Answer::Ruled),
+        }
+    }
+
+    #[inline]
+    pub fn wallet(wallet: Option<Wallet>) -> Answer {
+        match wallet {
+            Some(wallet) if !wallet.pockets.is_empty() => Answer::Wallet(wallet.into()),
+            wallet => Answer::account(wallet.map(|it| it.account)),
+        }
     }
 
     #[inline]

@@ -93,7 +93,7 @@ table! {
         47 Paused in AdminOp,
         48 RehearsalFeed(query: Box<FeedQuery>) in DataOp,
         49 Rebuild(survivor: crate::ReplicaId) in AdminOp,
-        50 AdmitAsTold(line: Box<(AccountId, TransferId, Told)>),
+        50 AdmitAsTold(line: Box<types::Admission>),
         51 Policy in AdminOp,
         52 ProbeOpen { account: AccountId, currency: Currency },
         53 ProbeIssue { currency: Currency, supply: Amount },
@@ -104,9 +104,11 @@ table! {
         58 MayTrust,
         59 StatusAndFacts,
         60 Pause(key: Key) in AdminOp,
+        61 MakePocket { account: AccountId, name: types::PocketName } in DataOp,
+        62 ReadCaps(account: AccountId) in DataOp,
     }
     write {
-        Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() => Flat::Admit(&(line.0, line.1).into()),
+        Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() && line.3.is_empty() => Flat::Admit(&(line.0, line.1).into()),
         Op::Admin(AdminOp::Admit(line)) => Flat::AdmitAsTold(line),
         Op::Peer(op) => Flat::Peer(op),
         Op::Data(DataOp::SetFrozen(change)) => Flat::SetFrozen(change),
@@ -126,7 +128,7 @@ table! {
     }
     read {
         Flat::Peer(op) => Op::Peer(op),
-        Flat::Admit(request) => Op::Admin(AdminOp::Admit((request.0, request.1, Told::default()).into())),
+        Flat::Admit(request) => Op::Admin(AdminOp::Admit((request.0, request.1, Told::default(), types::Effects::NONE).into())),
         Flat::AdmitAsTold(line) => Op::Admin(AdminOp::Admit(line)),
         Flat::ProbeOpen { account, currency } => Op::Data(DataOp::ProbeOpen { account, currency }),
         Flat::ProbeIssue { currency, supply } => Op::Data(DataOp::ProbeIssue { currency, supply }),
@@ -189,6 +191,7 @@ impl Op {
     pub fn is_new(&self) -> bool {
         let row = postcard::to_stdvec(self).and_then(|bytes| postcard::from_bytes::<u32>(&bytes));
         row.expect("an operation could not be encoded") >= FIRST_NEW_OP
+            || self.payment().is_some_and(|(_, terms)| terms.needs_format_6())
     }
 
     /// The id of a request for this operation, from the caller's own number for the call. The response repeats the id.

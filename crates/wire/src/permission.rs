@@ -30,6 +30,7 @@ impl Grant {
     fn may_make(&self, transfer: Transfer, terms: &Terms) -> bool {
         // Every term is named here, so nobody can add one without saying how a token's limits bear on it.
         // A refund is limited like any other payment, and so is a capture. A hold is opened by a transfer to its own payer.
+        // A token that may pay from an account may draw on all of its pockets.
         let Terms { reference: _, fees: _, refund_of: _, hold: _, rules: _, breakdown: _ } = terms;
         // A closing stops an account as a freeze does, and moves money that a freeze has stopped.
         let may_close = || self.may_freeze(transfer.from);
@@ -79,6 +80,8 @@ impl Grant {
             DataOp::Search(Query::Outcome { payer, .. }) => self.may_read(*payer) || self.may_pay_from(*payer),
             DataOp::Read(account) | DataOp::Search(Query::Statement { account, .. }) => self.may_read(*account),
             DataOp::Feed(_) | DataOp::RehearsalFeed(_) => self.has_for_all(Scope::Feed),
+            DataOp::MakePocket { account, .. } => self.may_use(*account, Scope::Open),
+            DataOp::ReadCaps(account) => self.may_read(*account),
             DataOp::ClearCap(_) => self.has(Scope::Admin),
             DataOp::Issue { .. } | DataOp::ProbeIssue { .. } | DataOp::IssueAs { .. } => self.has(Scope::Admin),
             DataOp::Search(Query::RefundMark { .. } | Query::Placed { .. }) => false,
@@ -130,6 +133,7 @@ impl Answer {
             Answer::Ruled(paid) if grant.conceals_balances() && matches!(paid.outcome, Outcome::Committed { .. }) => {
                 *self = concealed(Ruled::clone(paid))
             }
+            Answer::Detailed(paid) if grant.conceals_balances() => paid.conceal(),
             Answer::Ruled(ruled) => {
                 if let Outcome::Rejected(reason) = &mut ruled.outcome {
                     reason.conceal_balance()

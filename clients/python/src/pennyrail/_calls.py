@@ -29,10 +29,12 @@ _LASTING: tuple[models.Code, ...] = ("invalid_request", "body_too_large", "forbi
 
 # The fields by which each success is told from a proxy's own JSON.
 _ACCOUNT = {"id", "currency", "key"}
+_CAP_TOTALS = {"sequence", "caps"}
 _CHANGES = {"events", "cursor", "caught_up"}
 _CURRENCY = {"code", "supply", "reserve"}
 _HOLD = {"id", "account", "amount", "expires_at"}
 _PAST_TRANSFER = {"id", "status", "from", "to", "amount", "time"}
+_POCKET = {"account", "name"}
 _STATEMENT = {"entries"}
 _SWEEP = {"id", "swept"}
 _TOKEN_CHANGE = {"id", "revoked", "unconfirmed"}
@@ -99,6 +101,15 @@ class Calls:
     async def open_account(self, id: str, currency: str) -> models.Account:
         """Opens an empty account, unless it exists with this currency."""
         return cast(models.Account, await self._create(_path("accounts", id), _ACCOUNT, {"currency": currency}))
+
+    async def make_pocket(self, account: str, name: str) -> models.Pocket:
+        """Gives the account an empty pocket, unless it has one of this name. `into` credits it, and `draw` spends it."""
+        return cast(models.Pocket, await self._create(_path("accounts", account, "pockets", name), _POCKET, {}))
+
+    async def caps(self, account: str) -> models.CapTotals | None:
+        """What the account has paid under its caps. None if there is no such account."""
+        path = _path("accounts", account, "caps")
+        return cast(models.CapTotals | None, await self._find(path, _CAP_TOTALS, "account_not_found"))
 
     async def set_frozen(self, id: str, frozen: bool, version: int) -> models.Account:
         """Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing."""

@@ -92,6 +92,14 @@ class Client:
         """Opens an empty account, unless it exists with this currency."""
         return run_blocking(self._calls.open_account(id, currency))
 
+    def make_pocket(self, account: str, name: str) -> models.Pocket:
+        """Gives the account an empty pocket, unless it has one of this name. `into` credits it, and `draw` spends it."""
+        return run_blocking(self._calls.make_pocket(account, name))
+
+    def caps(self, account: str) -> models.CapTotals | None:
+        """What the account has paid under its caps. None if there is no such account."""
+        return run_blocking(self._calls.caps(account))
+
     def set_frozen(self, id: str, frozen: bool, version: int) -> models.Account:
         """Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing."""
         return run_blocking(self._calls.set_frozen(id, frozen, version))

@@ -10,6 +10,10 @@ class Account(TypedDict):
     """
     The part of the balance that no open hold reserves.
     """
+    available_in: NotRequired[dict[str, int]]
+    """
+    The part of each pocket's balance that no open hold reserves. It comes with `pockets`.
+    """
     balance: NotRequired[int]
     """
     Left out, with all that follows but `key`, when a token without the `read` scope opens the account.
@@ -27,6 +31,10 @@ class Account(TypedDict):
     key: str
     """
     The hash of the id, in 16 hex digits. The shard whose prefix it starts with owns the account.
+    """
+    pockets: NotRequired[dict[str, int]]
+    """
+    The balance of each pocket, `main` included. Left out until one has been made, and from the answer to a freeze or a thaw.
     """
     sequence: NotRequired[int]
     """
@@ -75,8 +83,36 @@ class Cap(TypedDict):
     """
 
 
+class CapTotal(TypedDict):
+    name: str
+    paid: int
+    """
+    With the fees.
+    """
+    period: int
+
+
+class CapTotals(TypedDict):
+    """
+    What an account had paid under its caps, at this `sequence`.
+    """
+
+    caps: list[CapTotal]
+    """
+    For each name, the two highest periods in which it has paid, the lower first.
+    """
+    sequence: int
+
+
 ChangeType: TypeAlias = Literal[
-    "entry", "opened", "frozen", "thawed", "closed", "held", "hold_closed"
+    "entry",
+    "opened",
+    "frozen",
+    "thawed",
+    "closed",
+    "held",
+    "hold_closed",
+    "pocket_made",
 ]
 """
 Later versions will add types. Pass over any that you do not know.
@@ -118,6 +154,7 @@ Code: TypeAlias = Literal[
     "too_many_refunds",
     "account_closed",
     "holds_open",
+    "unknown_pocket",
     "idempotency_conflict",
     "unknown_currency",
     "version_required",
@@ -149,7 +186,7 @@ Stable: programs should go by this.
 | `cursor_lost` | 410 | The change feed's cursor is from beyond a restore's cut, or from another ledger. |
 | `events_lost` | 410 | A salvage has lost some of the change feed's next events. The problem's `cursor` gives all the others. |
 | `body_too_large` | 413 | The body is over the limit. |
-| `insufficient_funds` | 422 | The payer has too little money that is not held. |
+| `insufficient_funds` | 422 | The payer has too little money that is not held, in the pockets that are drawn on. |
 | `unknown_account` | 422 | The payer or a payee does not exist. |
 | `currency_mismatch` | 422 | The accounts hold different currencies. |
 | `account_frozen` | 422 | The payer is frozen. |
@@ -165,6 +202,7 @@ Stable: programs should go by this.
 | `too_many_refunds` | 422 | The payment has had as many partial refunds as it may. |
 | `account_closed` | 422 | The payer is closed. |
 | `holds_open` | 422 | The account cannot be closed while it has open holds. |
+| `unknown_pocket` | 422 | The payee lacks a pocket that was to be credited. |
 | `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
 | `unknown_currency` | 422 | There is no such currency. |
 | `version_required` | 428 | An order or a refill names no version, and has changed nothing. |
@@ -214,6 +252,11 @@ class Hold(TypedDict):
 
     account: str
     amount: int
+    draw: NotRequired[list[str]]
+    drawn: NotRequired[dict[str, int]]
+    """
+    With `draw`: what it reserves in each pocket. Left out if the token is told no balances.
+    """
     expires_at: str
     """
     By the cluster's clocks, in RFC 3339. It is closed soon after.
@@ -222,9 +265,11 @@ class Hold(TypedDict):
     """
     The idempotency key, by which it is captured or released.
     """
+    reference: NotRequired[str]
+    replaces: NotRequired[str]
 
 
-HoldEnding: TypeAlias = Literal["captured", "released", "expired"]
+HoldEnding: TypeAlias = Literal["captured", "released", "expired", "replaced"]
 """
 Why a hold was closed.
 """
@@ -257,6 +302,21 @@ An account's id, or `cashier:` and a currency's code for the cashier that tops u
 """
 
 
+class Pocket(TypedDict):
+    """
+    A pocket that exists.
+    """
+
+    account: str
+    name: str
+
+
+PocketName: TypeAlias = str
+"""
+One of an account's pockets. Every account has `main`.
+"""
+
+
 Prefix: TypeAlias = str
 """
 The bits that a shard's keys start with. The empty one is every key.
@@ -286,6 +346,7 @@ RejectionCode: TypeAlias = Literal[
     "too_many_refunds",
     "account_closed",
     "holds_open",
+    "unknown_pocket",
 ]
 """
 The codes after which a key has not moved money, and never will.
@@ -294,7 +355,7 @@ The codes after which a key has not moved money, and never will.
 
 class Rules(TypedDict):
     """
-    The rules that a transfer had, and what they made of it. A payee's entry does not show them.
+    The rules that a transfer had, and what they made of it. A payee's entry shows only `credited`.
     """
 
     asked: NotRequired[int]
@@ -302,15 +363,42 @@ class Rules(TypedDict):
     With `up_to`: the `amount` of the request.
     """
     cap: NotRequired[Cap]
+    caps: NotRequired[list[Cap]]
+    """
+    If there were several. A lone one is shown as `cap`.
+    """
     closes: NotRequired[bool]
     """
     The key is that of a closing of the paying account.
     """
+    credited: NotRequired[dict[str, int]]
+    """
+    What each of the payee's pockets got. Left out if `main` got all, or the token is told no balances.
+    """
+    draw: NotRequired[list[str]]
+    drawn: NotRequired[dict[str, int]]
+    """
+    What each of the payer's pockets gave, with the fees. Left out if no pocket took part, or the token is told no balances.
+    """
     if_sequence: NotRequired[int]
+    into: NotRequired[str]
+    keep_rest: NotRequired[bool]
+    owed: NotRequired[int]
+    """
+    With `up_to` and a cap: what the caps allowed beyond `amount`, and the payer's funds did not. Left out if that is 0.
+    """
     partial: NotRequired[bool]
     refundable: NotRequired[int]
     """
     Just after a partial refund: how much of its payment could still be refunded.
+    """
+    replaces: NotRequired[str]
+    """
+    The key of the hold that this one replaces.
+    """
+    still_held: NotRequired[int]
+    """
+    With `keep_rest`: what the hold reserved just afterwards. At 0 it had ended.
     """
     up_to: NotRequired[bool]
 
@@ -480,6 +568,10 @@ class ChangeEvent(Terms):
     """
     The account's key, by which a rewind withdraws events.
     """
+    pocket: NotRequired[str]
+    """
+    Of `pocket_made`: its name.
+    """
     reason: NotRequired[HoldEnding]
     sequence: NotRequired[int]
     """
@@ -555,7 +647,13 @@ class Entry(Terms):
 class NewHold(TypedDict):
     account: AccountId
     amount: Amount
+    draw: NotRequired[list[PocketName] | None]
+    """
+    The pockets to reserve the amount in, in order. One that the account lacks gives nothing. The default is `main` alone.
+    """
     expires_in_s: Lifetime
+    reference: NotRequired[Reference | None]
+    replaces: NotRequired[UsedKey | None]
 
 
 PastTransfer = TypedDict(
@@ -563,10 +661,19 @@ PastTransfer = TypedDict(
     {
         "asked": NotRequired[int],
         "cap": NotRequired[Cap],
+        "caps": NotRequired[list[Cap]],
         "closes": NotRequired[bool],
+        "credited": NotRequired[dict[str, int]],
+        "draw": NotRequired[list[str]],
+        "drawn": NotRequired[dict[str, int]],
         "if_sequence": NotRequired[int],
+        "into": NotRequired[str],
+        "keep_rest": NotRequired[bool],
+        "owed": NotRequired[int],
         "partial": NotRequired[bool],
         "refundable": NotRequired[int],
+        "replaces": NotRequired[str],
+        "still_held": NotRequired[int],
         "up_to": NotRequired[bool],
         "expires_in_s": NotRequired[int],
         "fees": NotRequired[list[Fee]],
@@ -630,10 +737,19 @@ Transfer = TypedDict(
     {
         "asked": NotRequired[int],
         "cap": NotRequired[Cap],
+        "caps": NotRequired[list[Cap]],
         "closes": NotRequired[bool],
+        "credited": NotRequired[dict[str, int]],
+        "draw": NotRequired[list[str]],
+        "drawn": NotRequired[dict[str, int]],
         "if_sequence": NotRequired[int],
+        "into": NotRequired[str],
+        "keep_rest": NotRequired[bool],
+        "owed": NotRequired[int],
         "partial": NotRequired[bool],
         "refundable": NotRequired[int],
+        "replaces": NotRequired[str],
+        "still_held": NotRequired[int],
         "up_to": NotRequired[bool],
         "expires_in_s": NotRequired[int],
         "fees": NotRequired[list[Fee]],
@@ -656,10 +772,14 @@ NewTransfer = TypedDict(
     {
         "amount": Amount,
         "cap": NotRequired[Cap | None],
+        "caps": NotRequired[list[Cap] | None],
+        "draw": NotRequired[list[PocketName] | None],
         "fees": NotRequired[list[NewFee] | None],
         "from": Payer,
         "hold": NotRequired[UsedKey | None],
         "if_sequence": NotRequired[int | None],
+        "into": NotRequired[PocketName | None],
+        "keep_rest": NotRequired[bool | None],
         "partial": NotRequired[bool | None],
         "reference": NotRequired[Reference | None],
         "refund_of": NotRequired[UsedKey | None],
@@ -779,6 +899,7 @@ STATUSES: dict[Code, int] = {
     "too_many_refunds": 422,
     "account_closed": 422,
     "holds_open": 422,
+    "unknown_pocket": 422,
     "idempotency_conflict": 422,
     "unknown_currency": 422,
     "version_required": 428,
@@ -804,5 +925,6 @@ REJECTIONS: list[RejectionCode] = [
     "too_many_caps",
     "too_many_refunds",
     "account_closed",
-    "holds_open"
+    "holds_open",
+    "unknown_pocket"
 ]

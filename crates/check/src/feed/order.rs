@@ -103,7 +103,12 @@ impl State {
             Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } => {
                 return Err("a record that changes nothing came as an event");
             }
-            Fact::Issued(_) | Fact::Debited(..) | Fact::Credited(_) | Fact::Frozen | Fact::Thawed => {}
+            Fact::Issued(_)
+            | Fact::Debited(..)
+            | Fact::Credited(_)
+            | Fact::Frozen
+            | Fact::Thawed
+            | Fact::PocketMade => {}
         }
         let captures = event.terms().captures_hold();
         require(

@@ -215,10 +215,10 @@ async fn keep_paying(client: Client, number: u32, traffic: Arc<Traffic>, until: 
 
 /// Retries get their first outcomes, the audit balances, and the answers fit the accounts as they are now.
 fn check(operator: &Operator, book: &Book, logs: Vec<Log>) -> Result<()> {
-    let (again, firsts): (Vec<_>, Vec<_>) = logs.iter().filter_map(|log| log.sample).unzip();
+    let (again, firsts): (Vec<_>, Vec<_>) = logs.iter().filter_map(|log| log.sample.clone()).unzip();
     let outcomes = operator.block_on(operator.client.transfer_batch(&again, Wait::Committed));
     for (outcome, first) in outcomes.into_iter().zip(firsts) {
-        ensure!(outcome == Ok(Commit { replayed: true, ..first }), "a retry of {first:?} got {outcome:?}");
+        ensure!(outcome == Ok(Commit { replayed: true, ..first.clone() }), "a retry of {first:?} got {outcome:?}");
     }
 
     let totals = operator.block_on(operator.client.audit()).context("cannot audit")?;

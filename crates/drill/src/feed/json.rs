@@ -48,6 +48,7 @@ struct Event<'a> {
     partial: bool,
     refundable: Option<u64>,
     closes: bool,
+    owed: u64,
     version: u64,
     expires_at: &'a str,
     reason: &'a str,
@@ -97,8 +98,8 @@ fn record(event: Event) -> Result<Record> {
             (transfer.id, terms.hold) = (key(event.transfer)?, hold.map(HoldTerm::Capture));
             if event.amount < 0 {
                 transfer.to = event.counterparty.parse()?;
-                let Event { if_sequence, up_to, asked, cap, partial, refundable, closes, .. } = event;
-                let members = RuleMembers { if_sequence, up_to, asked, cap, partial, refundable, closes };
+                let Event { if_sequence, up_to, asked, cap, partial, refundable, closes, owed, .. } = event;
+                let members = RuleMembers { if_sequence, up_to, asked, cap, partial, refundable, closes, owed };
                 terms = terms.with(members.into_rules(transfer.amount)?);
                 Fact::Debited(entry, None)
             } else {

@@ -43,6 +43,7 @@ impl Model {
         let rejected = PayError::Rejected { reason: Rejection::InsufficientFunds { sequence, balance }, replayed };
         is_paid
             .then_some(Commit {
+                effects: None,
                 sequence,
                 balance: Some(balance),
                 receipt: None,

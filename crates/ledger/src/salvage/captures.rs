@@ -1,6 +1,6 @@
-//! Ends the hold of a rebuilt capture.
+//! Ends the hold of a rebuilt capture, or leaves what that had kept of it.
 //!
-//! **Invariant:** a hold that a surviving credit names is not open afterwards, and no duplicate can open it: its key has an outcome,
+//! **Invariant:** a hold that a surviving credit names reserves no more afterwards than its capture left, and no duplicate can open it: its key has an outcome,
 //! or is undecided.
 
 use super::{
@@ -8,7 +8,7 @@ use super::{
     pairing::Orphan,
     pieces::{Pieces, Recorded},
 };
-use crate::{Hold, HoldEnd, Instruction, Timestamp};
+use crate::{Hold, HoldEnd, Instruction, Terms, Timestamp};
 
 impl Pieces {
     /// It must come before the lost debit is funded, which may then spend what was held.
@@ -23,14 +23,26 @@ impl Pieces {
             (Recorded::Yes(_), _) => {}
             (Recorded::No, Some((amount, expires_in))) => {
                 let Instruction { transfer, terms } = Hold { id, account, amount, expires_in }.into();
+                let extras = traces.opening_extras.as_deref().cloned().unwrap_or_default();
+                let terms = Terms { reference: traces.opening_reference.clone(), ..terms }.with_extras(extras);
+                // No duplicate may open the hold that this one has replaced.
+                if let Some(replaced) = terms.extras().replaces
+                    && !matches!(self.look_up((account, replaced), evidence)?, Recorded::Yes(_))
+                {
+                    self.leave_undecided((account, replaced));
+                }
                 let payer = self.open(account, *currency, now)?;
                 let opened = self.books(payer.key, now).open_hold(&payer, transfer, &terms, expires_in);
                 opened.expect("a hold with no start was refused");
+                self.books(payer.key, now).give_timer(account, id, expires_in);
             }
             // Its opening is, or may be, in a file that is lost.
             (Recorded::No | Recorded::Unknown, _) => self.leave_undecided((account, id)),
         }
-        self.books(account.key(), now).close_holds(account, HoldEnd::Captured, |hold| hold.id == id);
+        self.books(account.key(), now).follow_capture(account, &instruction.terms);
+        // The lost ends of other holds may have left no place for this one.
+        let is_extra = self.of(account.key()).shard.open_holds(account).len() > Hold::MAX_OPEN;
+        self.books(account.key(), now).close_holds(account, HoldEnd::Released, |hold| is_extra && hold.id == id);
         Ok(())
     }
 }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use super::{Evidence, SalvageReport, Setback, legs::Leg, pairing::Orphan, pieces::Pieces, refunds};
 use crate::{
-    Account, AccountId, Amount, Currency, Fact, Instruction, Invalid, ReceiptId, Rules, Terms, Timestamp, Transfer,
-    TransferId,
+    Account, AccountId, Amount, Currency, Effects, Fact, Instruction, Invalid, ReceiptId, Rules, Shares, Terms,
+    Timestamp, Transfer, TransferId,
 };
 
 /// For each currency whose money will not add up once the orphans are debited: how much is missing.
@@ -42,7 +42,11 @@ pub(super) fn book<E: Evidence>(
         losses.pieces.credit(found.transfer, &found.terms, currency, now)?;
     }
     for id in std::mem::take(&mut losses.pieces.overheld) {
-        losses.pieces.account(id).into_iter().try_for_each(|account| losses.fund(id, account.currency, 0))?;
+        losses
+            .pieces
+            .account(id)
+            .into_iter()
+            .try_for_each(|account| losses.fund(id, account.currency, &Shares::NONE))?;
     }
     for piece in losses.pieces.all.iter_mut().filter(|_| !orphans.is_empty()) {
         let ReceiptId { stream, number } = ReceiptId::LAST_REBUILT;
@@ -51,14 +55,18 @@ pub(super) fn book<E: Evidence>(
     for orphan @ &Orphan { ref instruction, currency, .. } in orphans {
         let instruction = &losses.pieces.as_sweep_if_closed(instruction)?;
         let mark = refunds::rules_of_mark(losses.pieces, orphan, orphans, evidence)?;
-        losses.fund(instruction.transfer.from, currency, total(instruction))?;
+        losses.fund(
+            instruction.transfer.from,
+            currency,
+            &instruction.terms.effects().drawn.or_main(total(instruction)),
+        )?;
         losses.pieces.debit(instruction, Some(&mark), currency, now)?;
         losses.report.rebuilt.push(instruction.clone());
     }
     losses.pieces.close_postponed(now);
     for (&currency, &missing) in unexplained.iter().filter(|(_, missing)| **missing < 0) {
         let (loss, excess) = (AccountId::loss(currency), missing.unsigned_abs() as u64);
-        losses.fund(loss, currency, excess)?;
+        losses.fund(loss, currency, &Shares::NONE.or_main(excess))?;
         let written_off = losses.instruction(loss, loss, excess)?;
         losses.pieces.debit(&written_off, None, currency, now)?;
     }
@@ -87,15 +95,18 @@ struct Losses<'a> {
 }
 
 impl Losses<'_> {
-    /// Sees that the account has this much beside its holds, at the loss account's cost.
-    fn fund(&mut self, account: AccountId, currency: Currency, needed: u64) -> Result<(), Invalid> {
-        let (balance, held) = self.pieces.account(account).map_or((0, 0), |it| (it.balance, it.held));
-        let (amount, loss) = ((needed + held).saturating_sub(balance), AccountId::loss(currency));
+    /// Sees that the account has these shares in its pockets beside its holds, at the loss account's cost.
+    fn fund(&mut self, account: AccountId, currency: Currency, needed: &Shares) -> Result<(), Invalid> {
+        let balance = self.pieces.account(account).map_or(0, |it| it.balance);
+        let lacking = self.pieces.of(account.key()).shard.store.restrictions_of(account).shortfalls(balance, needed);
+        let (amount, loss) = (lacking.total(), AccountId::loss(currency));
         if account == loss {
             self.draw(currency, amount, loss)
         } else if amount > 0 {
             self.draw(currency, amount.saturating_sub(self.pieces.available(loss)), account)?;
-            self.pay(loss, account, currency, amount)
+            let Instruction { transfer, terms } = self.instruction(loss, account, amount)?;
+            let terms = terms.with_effects(Effects { credited: lacking.unless_main(), ..Effects::NONE });
+            self.make(Instruction { transfer, terms }, currency)
         } else {
             Ok(())
         }
@@ -128,6 +139,10 @@ impl Losses<'_> {
 
     fn pay(&mut self, from: AccountId, to: AccountId, currency: Currency, amount: u64) -> Result<(), Invalid> {
         let instruction = self.instruction(from, to, amount)?;
+        self.make(instruction, currency)
+    }
+
+    fn make(&mut self, instruction: Instruction, currency: Currency) -> Result<(), Invalid> {
         self.pieces.debit(&instruction, None, currency, self.now)?;
         self.pieces.credit(instruction.transfer, &instruction.terms, currency, self.now)?;
         self.report.losses.push(instruction);

@@ -16,7 +16,8 @@ use super::{
     pieces::{EntryName, Piece, Pieces},
 };
 use crate::{
-    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Prefix, Record, Row, Timestamp, TransferId,
+    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Prefix, Record, Row, Shares, Timestamp,
+    TransferId,
     books::Books,
     store::{Found, StoredRecord},
 };
@@ -122,7 +123,9 @@ fn fit_holds<E>(
     let balance = pieces.find(id).map_or(0, |found| found.account.balance);
     let holds = |pieces: &Pieces| pieces.of(id.key()).shard.open_holds(id).to_vec();
     let (piece, open) = (pieces.of(id.key()), holds(pieces));
-    if open.len() <= Hold::MAX_OPEN && open.iter().map(|hold| hold.amount.get()).sum::<u64>() <= balance {
+    if open.len() <= Hold::MAX_OPEN
+        && piece.shard.store.restrictions_of(id).shortfalls(balance, &Shares::NONE).is_empty()
+    {
         return Ok(());
     }
     let source = piece.source;
@@ -169,7 +172,8 @@ pub(super) fn replay<E: Evidence>(
                     pieces.books(id.key(), at).post_again(account, entry.balance, record)?;
                     pieces.widen_window(id.key(), record.at);
                     replayed.insert((id, entry.sequence));
-                    captured.extend(record.terms().captures_hold().map(|hold| (id, hold)));
+                    let ended = record.terms().captures_hold().filter(|_| record.effects().still_held == 0);
+                    captured.extend(ended.map(|hold| (id, hold)));
                     fit_holds(pieces, id, at, &opened)?;
                 }
             }
@@ -197,6 +201,10 @@ pub(super) fn replay<E: Evidence>(
             Fact::Opened(currency) if pieces.find(id).is_none() => _ = pieces.open(id, currency, at)?,
             // Its sweep has closed the account already, unless entries are missing.
             Fact::Closed => _ = pieces.postponed_closings.insert(id),
+            Fact::PocketMade => {
+                let made = pieces.find(id).zip(record.terms().extras().into);
+                made.into_iter().for_each(|(account, name)| pieces.books(id.key(), at).ensure_pocket(&account, name));
+            }
             // A refund's mark, and the end of a captured hold, are made with their debit.
             Fact::Opened(_) | Fact::HoldClosed(HoldEnd::Captured) | Fact::Refunded => {}
             Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) => pieces.books(id.key(), at).restrict_again(record),
@@ -208,7 +216,7 @@ pub(super) fn replay<E: Evidence>(
 impl Books<'_> {
     fn post_again(&mut self, account: Found, balance: u64, record: &Record) -> Result<(), Invalid> {
         let (id, terms) = (record.account(), record.terms());
-        self.close_holds(id, HoldEnd::Captured, |hold| Some(hold.id) == terms.captures_hold());
+        self.follow_capture(id, terms);
         self.post(account, balance, record.transfer, terms, |_| record.fact);
         match record.fact {
             Fact::Issued(entry) => {

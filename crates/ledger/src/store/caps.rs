@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Amount, Cap, CapName, Rejection};
+use crate::{Amount, Cap, CapName, CapTotal, Rejection};
 
 /// No caller can give a period this high. A count from here on is a bit set of the rebuilt debits that have been counted, by their
 /// sequence numbers. Its name is no cap's.
@@ -56,8 +56,23 @@ impl Caps {
         self.of_caps().any(|counts| counts.name == *name)
     }
 
+    pub fn totals(&self) -> impl Iterator<Item = CapTotal> {
+        self.of_caps().flat_map(|Counts { name, periods }| {
+            let used = periods.iter().filter(|count| count.paid > 0);
+            used.map(|&Count { period, paid }| CapTotal { name: name.clone(), period, paid })
+        })
+    }
+
+    /// How much more all of these caps allow, each of which has a name of its own.
+    pub fn least_room(&self, caps: &[Cap]) -> Result<u64, Rejection> {
+        if self.of_caps().count() + caps.iter().filter(|cap| !self.has(&cap.name)).count() > Cap::MAX_NAMES {
+            return Err(Rejection::TooManyCaps);
+        }
+        caps.iter().try_fold(u64::MAX, |least, cap| Ok(least.min(self.room(cap)?)))
+    }
+
     /// How much more the cap allows.
-    pub fn room(&self, cap: &Cap) -> Result<u64, Rejection> {
+    fn room(&self, cap: &Cap) -> Result<u64, Rejection> {
         let periods = match self.of_caps().find(|counts| counts.name == cap.name) {
             Some(counts) => counts.periods,
             None if self.of_caps().count() >= Cap::MAX_NAMES => return Err(Rejection::TooManyCaps),
@@ -95,10 +110,8 @@ impl Caps {
     }
 
     /// Counts the rebuilt debit with this sequence number, unless it has been counted.
-    pub fn add_once(&mut self, cap: &Cap, paid: u64, sequence: u64) {
-        if self.room(cap).is_err() {
-            return;
-        }
+    pub fn add_once(&mut self, caps: &[Cap], paid: u64, sequence: u64) {
+        let Some(cap) = caps.iter().find(|cap| self.room(cap).is_ok()) else { return };
         let (period, bit) = (FIRST_BIT_SET + sequence / MARKS, 1 << (sequence % MARKS));
         let all = self.0.get_or_insert_default();
         match all.iter_mut().map(|counts| &mut counts.periods[1]).find(|set| set.period == period) {
@@ -108,7 +121,7 @@ impl Caps {
                 all.push(Counts { name: cap.name.clone(), periods: [Count::default(), Count { period, paid: bit }] })
             }
         }
-        self.add(cap, paid);
+        caps.iter().for_each(|cap| self.add(cap, paid));
     }
 
     /// Whether a ledger could have made it.

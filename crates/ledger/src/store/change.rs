@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    Guess, Header, Openers, PREFETCHED, Restrictions, Sought, Store, StoredAccount, StoredRecord, Timer,
+    Guess, Header, Openers, PREFETCHED, Pockets, Restrictions, Sought, Store, StoredAccount, StoredRecord, Timer,
     accounts::{MAX_DATE, MAX_NUMBER},
     restrictions::{Additions, Delay, HoldAdditions},
 };
@@ -43,9 +43,11 @@ pub(super) enum Change {
     RuledRestrictions(AccountId, Box<Restrictions>, Box<Additions>),
     /// `Terms`, with those of the record at the second key and position. Since format 5.
     SameTerms(Key, u64, Key, u64),
-    /// `RuledRestrictions`, with the ends and holders of the account's holds. Since format 6.
-    CountedRestrictions(AccountId, Box<Restrictions>, Box<(Additions, Vec<(TransferId, HoldAdditions)>)>),
+    /// `RuledRestrictions`, with the ends and holders of the account's holds, and its pockets. Since format 6.
+    CountedRestrictions(AccountId, Box<Restrictions>, Box<LaterAdditions>),
 }
+
+type LaterAdditions = (Additions, Vec<(TransferId, HoldAdditions)>, Pockets);
 
 impl Change {
     /// The account whose row or history it changes.
@@ -133,8 +135,12 @@ impl Store {
             Change::DelayedRestrictions(id, ref restrictions, ref times) => {
                 self.copy_restrictions(id, restrictions, &times.0, &times.1)?
             }
-            Change::RuledRestrictions(id, ref rest, ref more) => self.copy_additions(id, rest, more, &[])?,
-            Change::CountedRestrictions(id, ref rest, ref more) => self.copy_additions(id, rest, &more.0, &more.1)?,
+            Change::RuledRestrictions(id, ref rest, ref more) => {
+                self.copy_additions(id, rest, more, &[], &Pockets::NONE)?
+            }
+            Change::CountedRestrictions(id, ref rest, ref more) => {
+                self.copy_additions(id, rest, &more.0, &more.1, &more.2)?
+            }
             Change::Stream(_, last) => self.edit(key).set_last(last),
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
             Change::Acknowledged(_, number) => self.edit(key).acknowledge([number]),
@@ -151,11 +157,17 @@ impl Store {
         rest: &Restrictions,
         more: &Additions,
         holds: &[(TransferId, HoldAdditions)],
+        pockets: &Pockets,
     ) -> Result<(), Invalid> {
-        if !(rest.is_possible() && rest.may_have(&more.timers) && more.caps.is_possible()) {
+        if !(rest.is_possible()
+            && rest.may_have(&more.timers)
+            && more.caps.is_possible()
+            && pockets.is_possible(&rest.holds))
+        {
             return Err(Invalid("an account has restrictions that no ledger makes"));
         }
-        let mut rest = Restrictions { closed: more.closed, caps: more.caps.clone(), ..rest.clone() };
+        let mut rest =
+            Restrictions { closed: more.closed, caps: more.caps.clone(), pockets: pockets.clone(), ..rest.clone() };
         for &(id, HoldAdditions { end, holder }) in holds {
             let hold = rest.holds.iter_mut().find(|it| it.id == id).ok_or(Invalid("an end belongs to no hold"))?;
             (hold.end, hold.holder) = (end, holder);

@@ -194,12 +194,14 @@ impl Editor<'_> {
         new.iter().flat_map(Restrictions::delays).for_each(|delay| replace(self.digest, None, Some((id, delay))));
         new.iter().flat_map(Restrictions::hold_additions).for_each(|it| replace(self.digest, None, Some((id, it))));
         replace(self.digest, None, new.as_ref().and_then(Restrictions::of_rules).map(|it| (id, it)));
+        replace(self.digest, None, new.as_ref().and_then(|new| new.pockets.if_any()).map(|it| (id, it)));
         self.counts.restrictions -= restricted.weight;
         let old = restricted.replace(account, new);
         old.iter().flat_map(|old| &old.timers).for_each(|timer| replace(self.digest, Some((id, timer)), None));
         old.iter().flat_map(Restrictions::delays).for_each(|delay| replace(self.digest, Some((id, delay)), None));
         old.iter().flat_map(Restrictions::hold_additions).for_each(|it| replace(self.digest, Some((id, it)), None));
         replace(self.digest, old.as_ref().and_then(Restrictions::of_rules).map(|it| (id, it)), None);
+        replace(self.digest, old.as_ref().and_then(|old| old.pockets.if_any()).map(|it| (id, it)), None);
         replace(self.digest, old.map(|old| (id, old)), None);
         self.counts.restrictions += restricted.weight;
         self.expiries.extend(restricted.firsts_due().map(|due| (due, number)));

@@ -19,6 +19,7 @@ mod garbage;
 mod history;
 mod index;
 mod openers;
+mod pockets;
 mod prefetch;
 mod record;
 mod restrictions;
@@ -37,6 +38,7 @@ pub(crate) use self::{
     cache::fetch_all,
     caps::Caps,
     copier::{Batch, Copier},
+    pockets::Pockets,
     prefetch::{PREFETCHED, PREFETCHED_BUCKETS},
     record::StoredRecord,
     restrictions::{Due, Restrictions, Timer},

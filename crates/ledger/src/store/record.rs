@@ -34,6 +34,8 @@ const HOLD_CAPTURED: u64 = 3;
 const HOLD_RELEASED: u64 = 4;
 const HOLD_EXPIRED: u64 = 5;
 const CLOSED: u64 = 6;
+const HOLD_REPLACED: u64 = 7;
+const POCKET_MADE: u64 = 8;
 
 /// The detail with which `HELD` stands for the other outcome that is neither an entry nor a rejection.
 const NOTHING_SWEPT: u64 = 1;
@@ -58,6 +60,7 @@ const TOO_MANY_CAPS: u64 = 15;
 const TOO_MANY_REFUNDS: u64 = 16;
 const ACCOUNT_CLOSED: u64 = 17;
 const HOLDS_OPEN: u64 = 18;
+const UNKNOWN_POCKET: u64 = 19;
 
 impl StoredRecord {
     /// `previous` is the low bits of the position of the account's entry before this one.
@@ -79,6 +82,8 @@ impl StoredRecord {
             Fact::HoldClosed(HoldEnd::Captured) => (CHANGED, (HOLD_CAPTURED, 0, 0), None),
             Fact::HoldClosed(HoldEnd::Released) => (CHANGED, (HOLD_RELEASED, 0, 0), None),
             Fact::HoldClosed(HoldEnd::Expired) => (CHANGED, (HOLD_EXPIRED, 0, 0), None),
+            Fact::HoldClosed(HoldEnd::Replaced) => (CHANGED, (HOLD_REPLACED, 0, 0), None),
+            Fact::PocketMade => (CHANGED, (POCKET_MADE, 0, 0), None),
         };
         let Transfer { id, from, to, amount } = transfer;
         let (own, other) = match kind {
@@ -145,6 +150,8 @@ impl StoredRecord {
                 HOLD_CAPTURED => Fact::HoldClosed(HoldEnd::Captured),
                 HOLD_RELEASED => Fact::HoldClosed(HoldEnd::Released),
                 HOLD_EXPIRED => Fact::HoldClosed(HoldEnd::Expired),
+                HOLD_REPLACED => Fact::HoldClosed(HoldEnd::Replaced),
+                POCKET_MADE => Fact::PocketMade,
                 _ => return None,
             },
             _ => return None,
@@ -250,6 +257,7 @@ fn pack_rejection(rejection: Rejection) -> (u64, u64, u64) {
         Rejection::TooManyRefunds => (TOO_MANY_REFUNDS, 0, 0),
         Rejection::AccountClosed => (ACCOUNT_CLOSED, 0, 0),
         Rejection::HoldsOpen => (HOLDS_OPEN, 0, 0),
+        Rejection::UnknownPocket => (UNKNOWN_POCKET, 0, 0),
         Rejection::IdempotencyConflict | Rejection::InsufficientFundsConcealed => {
             unreachable!("a rejection that is derived from the history was stored")
         }
@@ -277,6 +285,7 @@ fn unpack_rejection(reason: u64, sequence: u64, balance: u64) -> Option<Rejectio
         TOO_MANY_REFUNDS => Rejection::TooManyRefunds,
         ACCOUNT_CLOSED => Rejection::AccountClosed,
         HOLDS_OPEN => Rejection::HoldsOpen,
+        UNKNOWN_POCKET => Rejection::UnknownPocket,
         _ => return None,
     })
 }

@@ -1,4 +1,4 @@
-//! What limits an account's spending, besides its balance: its freeze, its open holds, its caps, and its closure.
+//! What limits an account's spending, besides its balance: its freeze, its open holds, its caps, its pockets, and its closure.
 //!
 //! Few accounts have any, so they are kept in a map beside the bucket's accounts, and the others pay no memory for them.
 //! A bitmap says which accounts are in that map, so the others do not pay for a search of it either.
@@ -15,7 +15,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Caps, Change, Found, Store, StoredAccount, accounts::MAX_NUMBER, cache::fetch};
+use super::{Caps, Change, Found, Pockets, Store, StoredAccount, accounts::MAX_NUMBER, cache::fetch};
 use crate::{Account, AccountId, Amount, Hold, Lifetime, Millis, Moment, Prefix, TimedHold, Timestamp, TransferId};
 
 /// The default restricts nothing, and is not stored.
@@ -34,6 +34,9 @@ pub(crate) struct Restrictions {
     pub closed: bool,
     #[serde(skip)]
     pub caps: Caps,
+    /// Since format 6, so they too are beside the rest.
+    #[serde(skip)]
+    pub pockets: Pockets,
 }
 
 /// See [`TimedHold`].
@@ -123,6 +126,7 @@ static NONE: Restrictions = Restrictions {
     timers: Vec::new(),
     closed: false,
     caps: Caps::NONE,
+    pockets: Pockets::NONE,
 };
 
 impl Restrictions {
@@ -161,14 +165,19 @@ impl Restrictions {
             timers: Vec::new(),
             closed: false,
             caps: Caps::NONE,
+            pockets: Pockets::NONE,
             ..*self
         });
         let additions = || {
             let (timers, delays) = (self.timers.clone(), self.delays().collect());
             Additions { timers, delays, closed: self.closed, caps: self.caps.clone() }
         };
-        if self.hold_additions().next().is_some() {
-            Change::CountedRestrictions(account, rest, Box::new((additions(), self.hold_additions().collect())))
+        if self.hold_additions().next().is_some() || self.pockets.if_any().is_some() {
+            Change::CountedRestrictions(
+                account,
+                rest,
+                Box::new((additions(), self.hold_additions().collect(), self.pockets.clone())),
+            )
         } else if self.of_rules().is_some() {
             Change::RuledRestrictions(account, rest, Box::new(additions()))
         } else if self.delays().next().is_some() {
@@ -195,8 +204,10 @@ impl Restrictions {
     /// and so does a first hold with its place among the expiries. Each further hold takes less, and a timer under twice as much.
     /// Every hold has a timer for its first moments, so one counts only once an age has been logged for it. Each cap's name counts as one.
     fn weight(&self) -> u64 {
-        (1 + self.holds.len() + self.caps.names() + 2 * self.timers.iter().filter(|timer| !timer.age.is_zero()).count())
-            as u64
+        (1 + self.holds.len()
+            + self.caps.names()
+            + self.pockets.weight()
+            + 2 * self.timers.iter().filter(|timer| !timer.age.is_zero()).count()) as u64
     }
 
     /// When the first hold of each scale is due.

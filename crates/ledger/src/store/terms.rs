@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
-use crate::{Breakdown, CapName, Fee, Rules, Terms};
+use crate::{Breakdown, CapName, Extras, Fee, Rules, Terms};
 
 /// The memory that a record takes, with its share of the index.
 const RECORD_BYTES: usize = 64;
@@ -17,6 +17,9 @@ const _: () = assert!(size_of::<Terms>() + 2 * size_of::<(u64, Box<Terms>)>() <=
 
 /// It leaves out the traces, for the same reason.
 const BREAKDOWN_BYTES: usize = size_of::<Breakdown>() - size_of::<crate::Traces>();
+
+/// It leaves out the word for the extras, likewise.
+const RULES_BYTES: usize = size_of::<Rules>() - size_of::<usize>() + CapName::MAX_BYTES;
 
 #[derive(Default)]
 pub(super) struct TermsTable {
@@ -35,7 +38,10 @@ pub fn max_records_of(terms: &Terms) -> u64 {
     } else {
         let rules = terms.rules();
         let mark = u64::from(terms.refund_of.is_some()) + if rules.partial { weight(terms) } else { 0 };
-        let has_breakdown = !terms.fees.is_empty() || terms.refund_of.is_some() || terms.captures_hold().is_some();
+        let has_breakdown = !terms.fees.is_empty()
+            || terms.refund_of.is_some()
+            || terms.captures_hold().is_some()
+            || rules.extras.is_some();
         let breakdowns =
             (usize::from(has_breakdown) + terms.fees.len()) * breakdown_bytes(&terms.fees).div_ceil(RECORD_BYTES);
         (2 + terms.fees.len() as u64) * (1 + weight(terms)) + mark + u64::from(rules.closes) + breakdowns as u64
@@ -48,9 +54,13 @@ fn breakdown_bytes(fees: &[Fee]) -> usize {
 
 fn weight(terms: &Terms) -> u64 {
     let reference = terms.reference.as_ref().map_or(0, |reference| reference.as_str().len());
-    let rules = terms.rules.as_ref().map_or(0, |_| size_of::<Rules>() + CapName::MAX_BYTES);
+    let rules = terms.rules.as_ref().map_or(0, |it| RULES_BYTES + it.extras.as_deref().map_or(0, Extras::bytes));
+    let traces = terms.breakdown.as_ref().map_or(0, |it| {
+        let effects = it.traces.effects.as_deref().map_or(0, |it| size_of_val(it) + it.share_bytes());
+        effects + it.traces.opening_extras.as_deref().map_or(0, Extras::bytes)
+    });
     let fees = terms.fees.len() * size_of::<Fee>() + terms.breakdown.as_ref().map_or(0, |it| breakdown_bytes(&it.fees));
-    (TERMS_BYTES + reference + rules + fees).div_ceil(RECORD_BYTES) as u64
+    (TERMS_BYTES + reference + rules + fees + traces).div_ceil(RECORD_BYTES) as u64
 }
 
 impl TermsTable {

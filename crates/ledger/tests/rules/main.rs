@@ -2,6 +2,7 @@
 
 mod audits;
 mod backups;
+mod fares;
 mod floods;
 mod freezing;
 mod handoffs;
@@ -12,6 +13,7 @@ mod marks;
 mod opening;
 mod payment_rules;
 mod payments;
+mod pockets;
 mod receipts;
 mod refunds;
 mod salvage;

@@ -68,10 +68,10 @@ impl PendingRequest {
         self.op.payment().and_then(|(transfer, terms)| Some((transfer, terms.refund_of?)))
     }
 
-    /// The look-up of the hold that it captures, unless that has been found.
+    /// The look-up of the hold that it captures or replaces, unless that has been found.
     pub fn unchecked_hold(&self) -> Option<Query> {
         let (transfer, terms) = self.op.payment().filter(|_| !self.has_found_hold)?;
-        let id = terms.captures_hold().filter(|&id| id != transfer.id)?;
+        let id = terms.uses_hold().filter(|&id| id != transfer.id)?;
         Some(Query::Outcome { payer: transfer.from, id })
     }
 
@@ -178,6 +178,8 @@ pub(crate) enum RpcTag {
     Reserve(AccountId),
     /// A look-up of the payment that this refund names.
     Original(Box<(Transfer, PendingRequest)>, Wait),
+    /// A read of this payee's pockets.
+    Pockets(Box<Check>, Wait),
     /// The answer is dropped unless the replica still leads in this term.
     Leader {
         replica: ReplicaId,

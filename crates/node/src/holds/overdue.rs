@@ -38,21 +38,24 @@ pub(crate) fn awaits_expiry(
     }
     let Ok(Some(payer)) = shard.account(transfer.from) else { return false };
     let mut needed = terms.total(transfer.amount);
-    if let Some(id) = terms.captures_hold() {
+    if let Some(id) = terms.uses_hold() {
         let Some(hold) = holds.iter().find(|hold| hold.id == id) else { return false };
         if clock.latest().is_none_or(|time| time >= hold.expires) {
             return true;
-        } else if needed <= hold.amount.get() {
+        } else if needed <= hold.amount.get() && terms.opens_hold().is_none() {
             return false;
         }
-        needed -= hold.amount.get();
+        needed = needed.saturating_sub(hold.amount.get());
     }
     // What the whole balance cannot cover is rejected with or without the holds.
     let ahead = proposals.unapplied(transfer.from);
     if i128::from(terms.least_total(transfer.amount)) > i128::from(payer.balance) + ahead.credits {
         return false;
     }
-    // The payer's other requests that are ahead of this one may all succeed.
-    i128::from(needed) + ahead.debits > i128::from(payer.balance - payer.held)
+    // The holds decide how much each pocket gives, and the payer's other requests that are ahead of this one may all succeed.
+    let pockets = shard.pockets(&payer);
+    !pockets.is_empty()
+        && (!terms.extras().draw.is_empty() || terms.refund_of.is_some() || terms.extras().replaces.is_some())
+        || i128::from(needed) + ahead.debits > pockets.first().map_or(payer.available(), |main| main.available).into()
         || terms.opens_hold().is_some() && holds.len() as i128 + ahead.new_holds >= Hold::MAX_OPEN as i128
 }

@@ -63,7 +63,7 @@ impl Node {
     }
 
     /// What no port can judge, and what must hold when a request reaches its leader, however long it has waited. Its token may have been
-    /// revoked since. Or it may release or capture a hold that is above its token's largest amount. A hold that it opens gets its limit here.
+    /// revoked since. Or it may release, capture or replace a hold that is above its token's largest amount. A hold that it opens gets its limit here.
     pub(super) fn refusal_by_token(&mut self, request: &mut PendingRequest) -> Option<Answer> {
         let PendingRequest { token, ref op, absence, .. } = *request;
         let opening = op.payment().filter(|(_, terms)| terms.opens_hold().is_some());
@@ -71,9 +71,7 @@ impl Node {
             _ if token == TokenId::NONE || !self.enrolment.has_credentials() => return None,
             _ if self.tokens.is_revoked(token) => return Some(AGAIN),
             Op::Data(DataOp::ReleaseHold { account, id }) => (account, id),
-            _ => op
-                .payment()
-                .and_then(|(it, terms)| Some((it.from, terms.captures_hold().or(opening.map(|_| it.id))?)))?,
+            _ => op.payment().and_then(|(it, terms)| Some((it.from, terms.uses_hold().or(opening.map(|_| it.id))?)))?,
         };
         let group = self.cx.hints.owner(account.key())?;
         self.replicas.of(group)?.leader.as_ref()?;
@@ -82,8 +80,8 @@ impl Node {
             request.rebuilt.is_some() || group.shard.remembered_outcome(account, key).is_some_and(|it| it.is_rebuilt())
         };
         let is_plain_repeat = |key| !group.shard.is_new(account, key, absence) && !is_rebuilt(key);
-        if opening.is_some() {
-            request.hold_limit = self.tokens.hold_limit(token);
+        request.hold_limit = opening.and_then(|_| self.tokens.hold_limit(token));
+        if opening.is_some_and(|(_, terms)| terms.uses_hold().is_none()) {
             return (self.tokens.max_amount(token).is_none() && group.shard.is_new(account, id, absence))
                 .then_some(AGAIN);
         }

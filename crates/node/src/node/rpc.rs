@@ -80,6 +80,12 @@ impl Node {
                     self.dispatch(request)
                 }
             }
+            RpcTag::Pockets(check, wait) => {
+                drop(wait);
+                if let Some(request) = self.refunds.heard_of_pockets(check.1, answer, &mut self.cx.env) {
+                    self.dispatch(request)
+                }
+            }
             RpcTag::Leader { replica, term, rpc } => {
                 let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.get_mut(&replica) else { return };
                 if leader.term() == term {

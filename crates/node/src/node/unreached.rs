@@ -33,7 +33,7 @@ impl Unreached {
 /// The key whose owner was called on a payment's behalf.
 fn key(call: &RpcTag) -> Option<Key> {
     match call {
-        RpcTag::Check(check, _) => Some(check.0.key()),
+        RpcTag::Check(check, _) | RpcTag::Pockets(check, _) => Some(check.0.key()),
         RpcTag::Checks(checks, _) => checks.first().map(|(account, _)| account.key()),
         RpcTag::Original(refund, _) => Some(refund.0.to.key()),
         RpcTag::Leader { rpc: LeaderRpc::Deliver(delivery), .. } => Some(delivery.prefix.first()),

@@ -1,6 +1,6 @@
-//! Looks up the payment that a refund names, at its payer's shard.
+//! Looks up the payment that a refund names, at its payer's shard, and the pockets of a payee that is served elsewhere.
 //!
-//! **Invariant:** `Original::Missing` comes only from a confirmed look-up that began after the refund arrived. All that
+//! **Invariant:** a payment or a pocket is missing only by a confirmed look-up that began after the request arrived. All that
 //! is kept from one attempt for the next stays true for ever.
 //!
 //! A refund can need three searches of the archive: for its own id, for its payment, and for that payment's mark. Each may
@@ -9,14 +9,14 @@
 
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
-use ledger::{Absence, AccountId, Mark, Original, Query, QueryResult, Transfer, TransferId};
+use ledger::{Absence, AccountId, Effects, Mark, Original, Payee, Query, QueryResult, Transfer, TransferId};
 use routing::{Target, Work};
 use wire::{Answer, DataOp, Op, Unavailable};
 
 use crate::{
     context::{Network, PENDING_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
     env::Env,
-    flow::waits::Waits,
+    flow::waits::{Wait, Waits},
 };
 
 /// The most refunds whose progress is kept, which takes under 1 MB. One that is dropped only has to search again.
@@ -27,7 +27,7 @@ type RefundId = [(AccountId, TransferId); 2];
 
 #[derive(Default)]
 pub(crate) struct Refunds {
-    /// How many refunds wait for another shard's answer.
+    /// How many requests wait for another shard's answer.
     asked: usize,
     progress: BTreeMap<RefundId, Progress>,
     /// The keys of `progress`, the oldest first.
@@ -36,7 +36,7 @@ pub(crate) struct Refunds {
 
 struct Progress {
     absence: Absence,
-    paid: Option<Original>,
+    paid: Option<(Original, Effects)>,
     mark: Mark,
 }
 
@@ -56,6 +56,7 @@ impl Refunds {
         }
         let findings = request.findings.get_or_insert_default();
         let paid = findings.original.filter(|original| matches!(original, Original::Paid(_)));
+        let paid = paid.map(|original| (original, findings.pockets().refunded.clone()));
         match self.progress.entry([(refund.from, refund.id), (refund.to, payment)]) {
             Entry::Vacant(entry) => {
                 self.by_age.push_back(*entry.key());
@@ -64,9 +65,12 @@ impl Refunds {
             Entry::Occupied(entry) => {
                 let known = entry.into_mut();
                 let (absence, mark) = (known.absence.max(request.absence), known.mark.max(findings.mark));
-                *known = Progress { absence, paid: known.paid.or(paid), mark };
+                *known = Progress { absence, paid: known.paid.take().or(paid), mark };
                 (request.absence, findings.mark) = (absence, mark);
-                findings.original = known.paid.or(findings.original);
+                if let Some((original, effects)) = &known.paid {
+                    findings.original = Some(*original);
+                    findings.learn_pockets(|it| it.refunded = effects.clone());
+                }
             }
         }
     }
@@ -79,17 +83,53 @@ impl Refunds {
         waits: &mut Waits,
         net: &mut Network,
     ) {
-        let Some(wait) = waits.admit(net.hints.owner(refund.to.key()), net.env.config.limits.open_requests) else {
+        let op = DataOp::Search(Query::Outcome { payer: refund.to, id: payment });
+        self.ask(op, request, |request, wait| RpcTag::Original(Box::new((refund, request)), wait), waits, net)
+    }
+
+    pub fn look_up_pockets(&mut self, payee: AccountId, request: PendingRequest, waits: &mut Waits, net: &mut Network) {
+        let tag = |request, wait| RpcTag::Pockets(Box::new((payee, request)), wait);
+        self.ask(DataOp::Read(payee), request, tag, waits, net)
+    }
+
+    fn ask(
+        &mut self,
+        op: DataOp,
+        request: PendingRequest,
+        tag: impl FnOnce(PendingRequest, Wait) -> RpcTag,
+        waits: &mut Waits,
+        net: &mut Network,
+    ) {
+        let owner = op.key().and_then(|key| net.hints.owner(key));
+        let Some(wait) = waits.admit(owner, net.env.config.limits.open_requests) else {
             return net.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
         };
         self.asked += 1;
-        let work = Work {
-            op: Op::Data(DataOp::Search(Query::Outcome { payer: refund.to, id: payment })),
-            token: request.token,
-        };
-        let (now, tag) = (net.env.now, RpcTag::Original(Box::new((refund, request)), wait));
+        let (work, now) = (Work { op: Op::Data(op), token: request.token }, net.env.now);
+        let tag = tag(request, wait);
         let call = net.calls.start(now, net.hints.routes(), work, Target::Owner, now + RPC_TIMEOUT, tag);
         net.overlay.carry(call);
+    }
+
+    /// Like [`Refunds::heard_of_original`].
+    pub fn heard_of_pockets(
+        &mut self,
+        mut request: PendingRequest,
+        answer: Answer,
+        env: &mut Env,
+    ) -> Option<PendingRequest> {
+        self.asked -= 1;
+        let names = match answer {
+            Answer::Wallet(wallet) => wallet.pockets.iter().skip(1).map(|pocket| pocket.name).collect(),
+            Answer::Account(_) | Answer::ClosedAccount(_) => Vec::new(),
+            Answer::Retry(Unavailable::Overloaded | Unavailable::Crowded) => {
+                env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
+                return None;
+            }
+            _ => return Some(PendingRequest { checked: Some(Payee::Unchecked), ..request }),
+        };
+        request.findings.get_or_insert_default().learn_pockets(|it| it.payee = Some(names));
+        Some(request)
     }
 
     /// Returns the request, to be dispatched again, unless its caller has been answered.
@@ -101,7 +141,16 @@ impl Refunds {
     ) -> Option<PendingRequest> {
         self.asked -= 1;
         let original = match answer {
-            Answer::Found(QueryResult::Outcome(outcome)) => Original::of(refund, outcome.as_deref()),
+            Answer::Found(QueryResult::Outcome(outcome)) => {
+                let original = Original::of(refund, outcome.as_deref());
+                if let (Original::Paid(_), Some(payment)) = (original, outcome) {
+                    request
+                        .findings
+                        .get_or_insert_default()
+                        .learn_pockets(|it| it.refunded = payment.effects().clone());
+                }
+                original
+            }
             Answer::Invalid(why) if why == Transfer::UNDECIDED => Original::Undecided,
             // The payer's shard is up, so the caller must not take it for dead.
             Answer::Retry(reason @ (Unavailable::Searching | Unavailable::ArchiveUnreadable)) => {

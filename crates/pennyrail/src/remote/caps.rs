@@ -1,4 +1,4 @@
-//! `pennyrail clear-cap`.
+//! `pennyrail caps` and `clear-cap`.
 
 use clap::Args;
 use client::{CapName, ClearCap, Client, Error};
@@ -6,6 +6,23 @@ use http::{Problem, view};
 use ledger::AccountId;
 
 use super::{Action, Report, values::account};
+
+#[derive(Args)]
+pub struct Show {
+    /// The account that paid under the caps
+    #[arg(value_parser = account)]
+    account: AccountId,
+}
+
+impl Action for Show {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let caps = client.caps(self.account).await?.ok_or_else(|| Problem::no_such_account(self.account))?;
+        let view = view::CapTotals::from(caps);
+        let lines = view.caps.iter().map(|it| format!("{:?} in period {}: {} paid", it.name, it.period, it.paid));
+        let text = lines.reduce(|all, line| all + "\n" + &line);
+        Ok(Report::new(text.unwrap_or_else(|| format!("account {} has paid under no cap", self.account)), view))
+    }
+}
 
 #[derive(Args)]
 pub struct Clear {

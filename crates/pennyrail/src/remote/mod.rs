@@ -11,6 +11,7 @@ mod holds;
 mod load;
 mod money;
 pub mod nodes;
+mod pockets;
 mod policy;
 mod rebuild;
 mod resume;
@@ -43,6 +44,8 @@ pub enum Command {
     Currency(Remote<money::Issue>),
     /// Open an empty account
     Open(Remote<money::Open>),
+    /// Give an account a pocket: a part of its balance that only `pay --draw` spends
+    Pocket(Remote<pockets::Make>),
     /// Pay from one account to another
     Pay(Remote<money::Pay>),
     /// Reserve money for one later payment, which `pay --hold` makes
@@ -57,6 +60,8 @@ pub enum Command {
     Freeze(Remote<freezing::SetFrozen<true>>),
     /// Let a frozen account pay again
     Thaw(Remote<freezing::SetFrozen<false>>),
+    /// Show what an account has paid under its caps
+    Caps(Remote<caps::Show>),
     /// Forget what an account has paid under a cap's name, which frees the name
     ClearCap(Remote<caps::Clear>),
     /// Pay out an account's whole balance, and close it for good
@@ -131,6 +136,8 @@ impl Command {
         match self {
             Command::Currency(remote) => remote.run(),
             Command::Open(remote) => remote.run(),
+            Command::Pocket(remote) => remote.run(),
+            Command::Caps(remote) => remote.run(),
             Command::Pay(remote) => remote.run(),
             Command::Hold(remote) => remote.run(),
             Command::ReleaseHold(remote) => remote.run(),

@@ -69,7 +69,7 @@ pub struct Pay {
     /// Refund the payment that TO made to FROM with this key
     #[arg(long, value_name = "KEY")]
     refund_of: Option<UsedKey>,
-    /// Capture the payer's open hold with this key, and free the rest of it
+    /// Capture the payer's open hold with this key, and free the rest of it unless --keep-rest
     #[arg(long, value_name = "KEY")]
     hold: Option<UsedKey>,
     #[command(flatten)]
@@ -99,14 +99,14 @@ impl Action for Pay {
         let transfer = Transfer { id: given_or_new(key), from, to, amount };
         let wait = if no_settle { Wait::Committed } else { Wait::Settled };
         let terms = Terms { reference, fees, refund_of, hold: hold.map(HoldTerm::Capture), ..Terms::default() };
-        let instruction = Instruction { transfer, terms: terms.with(rules.into()) };
+        let instruction = Instruction { transfer, terms: rules.add_to(terms) };
         let commit = client
             .transfer(instruction.clone(), wait)
             .await
             .map_err(|error| with_next_step(error, from, transfer.id))?;
-        let view = view::Transfer::new(instruction, wait, commit);
         // Under a new key, only this command's own attempt can have paid.
         let paid = if commit.replayed && key.is_some() { "already paid" } else { "paid" };
+        let view = view::Transfer::new(instruction, wait, commit);
         let text = format!(
             "{paid} {} from {from} to {to}{}{} ({}, key {})",
             view.amount,
@@ -146,13 +146,18 @@ pub struct Balance {
 
 impl Action for Balance {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let account = client.account(self.account).await?.ok_or_else(|| Problem::no_such_account(self.account))?;
+        let wallet = client.wallet(self.account).await?.ok_or_else(|| Problem::no_such_account(self.account))?;
+        let account = wallet.account;
+        let pockets = String::from_iter(wallet.pockets.iter().map(|it| {
+            let held = if it.available < it.balance { format!(", {} available", it.available) } else { String::new() };
+            format!("\n  {}: {}{held}", it.name, it.balance)
+        }));
         let held = if account.held > 0 { format!(", {} available", account.available()) } else { String::new() };
         let frozen = if account.frozen { ", frozen" } else { "" };
         let closed = if account.closed { ", closed" } else { "" };
         Ok(Report::new(
-            format!("{} {}{held}{frozen}{closed}", account.balance, account.currency),
-            view::Account::from(account),
+            format!("{} {}{held}{frozen}{closed}{pockets}", account.balance, account.currency),
+            view::Account::from(wallet),
         ))
     }
 }

@@ -17,6 +17,7 @@ mod midnight;
 mod openapi;
 mod packages;
 mod places;
+mod pockets;
 mod proxy;
 mod python;
 mod rules;

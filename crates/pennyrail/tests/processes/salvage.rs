@@ -125,7 +125,9 @@ fn a_salvage_under_load_keeps_what_healthy_shards_confirm_and_its_lost_nodes_can
             sent.iter().zip(runtime.block_on(client.transfer_batch(&transfers, Wait::Settled)))
         {
             let retry = retry.unwrap();
-            if let Some((first, _)) = first.filter(|(_, answered)| !may_be_lost(&report, transfer.from, *answered)) {
+            if let Some((first, _)) =
+                first.as_ref().filter(|(_, answered)| !may_be_lost(&report, transfer.from, *answered))
+            {
                 assert_eq!((retry.replayed, retry.sequence, retry.balance), (true, first.sequence, first.balance));
             }
             *balances.entry(transfer.from).or_insert(FUNDS) -= 1;

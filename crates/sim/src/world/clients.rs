@@ -49,7 +49,7 @@ impl Call {
 
     /// What its debit has left unpaid, and refundable.
     pub fn remainders(&self) -> (u64, u64) {
-        if let Some((_, Reply::Paid(Ok(commit)))) = self.reply
+        if let Some((_, Reply::Paid(Ok(commit)))) = &self.reply
             && let Outcome::Committed { .. } = commit.outcome()
         {
             (commit.unpaid, commit.refundable)
@@ -58,12 +58,21 @@ impl Call {
         }
     }
 
+    /// What its answer said of pockets, caps and its hold.
+    pub fn effects(&self) -> ledger::Effects {
+        match &self.reply {
+            Some((_, Reply::Paid(Ok(commit)))) => commit.effects().clone(),
+            Some((_, Reply::Held(Ok(held)))) => ledger::Effects { drawn: held.drawn.clone(), ..Default::default() },
+            _ => Default::default(),
+        }
+    }
+
     /// The outcome of a transfer or of opening a hold, once it is known.
     pub fn paid(&self) -> Option<Paid> {
         let (at, reply) = self.reply.as_ref()?;
         let (outcome, replayed) = match *reply {
-            Reply::Held(Ok(Held { expires, replayed })) => (Outcome::Held { expires }, replayed),
-            Reply::Paid(Ok(commit)) => (commit.outcome(), commit.replayed),
+            Reply::Held(Ok(Held { expires, replayed, .. })) => (Outcome::Held { expires }, replayed),
+            Reply::Paid(Ok(ref commit)) => (commit.outcome(), commit.replayed),
             Reply::Paid(Err(ref error)) | Reply::Held(Err(ref error)) => {
                 error.rejection().map(|(reason, replayed)| (Outcome::Rejected(reason), replayed))?
             }
@@ -252,7 +261,7 @@ impl World {
                     Rejection::AccountClosed => Path::AccountClosed,
                     Rejection::HoldsOpen => Path::HoldsOpen,
                     // No seed is long enough to reach these limits.
-                    Rejection::TooManyCaps | Rejection::TooManyRefunds => return Ok(()),
+                    Rejection::UnknownPocket | Rejection::TooManyCaps | Rejection::TooManyRefunds => return Ok(()),
                 }
             }
             Reply::Paid(Err(PayError::Invalid(why))) | Reply::Held(Err(PayError::Invalid(why)))
@@ -340,6 +349,7 @@ impl World {
                         Payment { transfer, terms: terms.boxed(), start, answer: call.paid(), settlement };
                     let (unpaid, refundable) = call.remainders();
                     payment.rule(unpaid, refundable);
+                    payment.note(&call.effects());
                     history.payments.push(payment);
                 }
                 Ask::Read(account) => {

@@ -36,7 +36,7 @@ pub enum AdminOp {
     Resume(Key),
     /// `Salvage`, with `Admitted`. The payer's leader reinstates this key during a pause, for as long as it leads.
     /// If its shard has no paused key, the answer is an empty `Paused`.
-    Admit(Box<(types::AccountId, types::TransferId, types::Told)>),
+    Admit(Box<types::Admission>),
     /// `Salvage`, with `Paused`. Since [`Format::V5`].
     Paused,
 

@@ -1,8 +1,8 @@
 //! The operations of an application.
 
 use types::{
-    AccountId, Amount, ClearCap, Currency, FeedQuery, FreezeProbe, Instruction, Key, Opener, Query, ReceiptId,
-    SetFrozen, Terms, Transfer, TransferId,
+    AccountId, Amount, ClearCap, Currency, FeedQuery, FreezeProbe, Instruction, Key, Opener, PocketName, Query,
+    ReceiptId, SetFrozen, Terms, Transfer, TransferId,
 };
 
 use crate::RouteVersion;
@@ -17,7 +17,7 @@ pub enum DataOp {
     PayWith(Box<Instruction>),
     /// `Done`, once the payee has been credited with this receipt: its transfer is then settled.
     AwaitCredit { payee: AccountId, receipt: ReceiptId },
-    /// `Account`: a linearizable read.
+    /// `Account` or `Wallet`: a linearizable read.
     Read(AccountId),
     /// `Found`: a page of a statement, or what became of a transfer. It is linearizable too.
     Search(Query),
@@ -51,6 +51,11 @@ pub enum DataOp {
     ReleaseHold { account: AccountId, id: TransferId },
     /// `Done`, or `OtherVersion` with the account's sequence number. Since format 5.
     ClearCap(Box<ClearCap>),
+    /// `Opened`, which says whether this very attempt made it. Or else `Account`, if there is none, or `Conflict` if that is closed or
+    /// has as many pockets as it may. Since format 6.
+    MakePocket { account: AccountId, name: PocketName },
+    /// `Caps`: a linearizable read. Since format 6.
+    ReadCaps(AccountId),
 
     /// `Routes`: this node's hints.
     Routes,
@@ -72,6 +77,16 @@ impl DataOp {
         }
     }
 
+    /// Why it cannot be asked until the cluster has been upgraded to format 6, if that is so.
+    #[inline]
+    pub fn needs_format_6(&self) -> Option<&'static str> {
+        let is_new = matches!(self, DataOp::MakePocket { .. } | DataOp::ReadCaps(_))
+            || self.payment().is_some_and(|(_, terms)| terms.needs_format_6());
+        is_new.then_some(
+            "pockets, caps, keep_rest, and a hold's reference and replaces are new in this version; run `pennyrail upgrade` first",
+        )
+    }
+
     /// The account that it opens or probes, and its currency.
     pub fn opening(&self) -> Option<(AccountId, Currency)> {
         match *self {
@@ -89,6 +104,8 @@ impl DataOp {
             DataOp::Pay(Transfer { from: account, .. })
             | DataOp::AwaitCredit { payee: account, .. }
             | DataOp::Read(account)
+            | DataOp::ReadCaps(account)
+            | DataOp::MakePocket { account, .. }
             | DataOp::Open { account, .. }
             | DataOp::ProbeOpen { account, .. }
             | DataOp::OpenAs { account, .. }

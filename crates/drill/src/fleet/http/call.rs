@@ -74,13 +74,13 @@ impl Call {
 
     /// Adds what is to be recorded, and returns whether the call is over.
     pub fn hear(&mut self, reply: Reply, replies: &mut Vec<(Ticket, Reply)>) -> Result<bool> {
-        let commit = if let Reply::Paid(Ok(commit)) = reply { Some(commit) } else { None };
-        match (self.commit, &self.refused, reply) {
+        let commit = if let Reply::Paid(Ok(commit)) = &reply { Some(commit.clone()) } else { None };
+        match (&self.commit, &self.refused, reply) {
             (Some(first), _, reply) => {
                 // The history has one outcome for each call, so this is the only place where a second can be judged.
-                let is_replay = |it: Commit| it == Commit { replayed: true, settled: it.settled, ..first };
+                let is_replay = |it: Commit| it == Commit { replayed: true, settled: it.settled, ..first.clone() };
                 ensure!(
-                    commit.is_some_and(is_replay),
+                    commit.clone().is_some_and(is_replay),
                     "{:?} was answered with {first:?}, and then {reply:?}",
                     self.ask
                 );
@@ -91,7 +91,7 @@ impl Call {
                 let error = if is_overtaken { Unknown::Overtaken.into() } else { Error::OtherVersion(account.version) };
                 replies.push((self.ticket, Reply::Read(Err(error))));
             }
-            _ if let Some((commit, Sweep { swept, replayed })) = commit.zip(self.sweep) => {
+            _ if let Some((commit, Sweep { swept, replayed })) = commit.clone().zip(self.sweep) => {
                 ensure!(commit.paid(Amount::MAX) == swept, "{:?} found {commit:?} after a sweep of {swept}", self.ask);
                 replies.push((self.ticket, Reply::Paid(Ok(Commit { replayed, ..commit }))));
             }
@@ -99,8 +99,7 @@ impl Call {
         }
         let awaits_credit = matches!(self.ask.payment(), Some((.., Wait::Settled)));
         let Some(commit) = commit.filter(|_| awaits_credit) else { return Ok(true) };
-        self.commit = Some(commit);
         replies.extend(commit.settled.then_some((self.ticket, Reply::Settled(Ok(())))));
-        Ok(commit.settled)
+        Ok(self.commit.insert(commit).settled)
     }
 }

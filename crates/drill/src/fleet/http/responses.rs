@@ -59,6 +59,8 @@ struct PaidBody<'a> {
     #[serde(default)]
     partial: bool,
     refundable: Option<u64>,
+    #[serde(default)]
+    owed: u64,
     balance: u64,
     sequence: u64,
 }
@@ -159,6 +161,7 @@ impl<'a> Response<'a> {
                 let PastSweepBody { amount, balance, sequence } = self.json()?;
                 let (receipt, unpaid) = (Some(UNNAMED_RECEIPT), Amount::MAX.get().saturating_sub(amount));
                 Reply::Paid(Ok(Commit {
+                    effects: None,
                     sequence,
                     balance: Some(balance),
                     receipt,
@@ -233,10 +236,11 @@ impl OutcomeBody<'_> {
 impl PaidBody<'_> {
     fn commit(self, transfer: Transfer, terms: &Terms, replayed: bool) -> Result<Commit> {
         let PaidBody { id, status, from, to, amount, reference, fees, refund_of, hold, balance, sequence, .. } = self;
-        let PaidBody { if_sequence, up_to, asked, cap, partial, refundable, .. } = self;
-        let rules =
-            RuleMembers { if_sequence, up_to, asked, cap, partial, refundable, closes: false }.into_rules(amount)?;
+        let PaidBody { if_sequence, up_to, asked, cap, partial, refundable, owed, .. } = self;
+        let rules = RuleMembers { if_sequence, up_to, asked, cap, partial, refundable, closes: false, owed }
+            .into_rules(amount)?;
         let (unpaid, refundable) = (rules.ruling.unpaid, rules.ruling.refundable);
+        let effects = rules.extras.as_ref().map(|it| it.effects.clone().into());
         let told = Transfer { id: id.parse()?, from: from.parse()?, to: to.parse()?, amount };
         let told_terms = Terms {
             breakdown: None,
@@ -257,6 +261,7 @@ impl PaidBody<'_> {
             replayed,
             unpaid,
             refundable,
+            effects,
         })
     }
 }
@@ -265,7 +270,11 @@ impl HeldBody<'_> {
     fn held(self, hold: &Hold, replayed: bool) -> Result<Held> {
         let told = Hold { id: self.id.parse()?, account: self.account.parse()?, amount: self.amount, ..*hold };
         ensure!(told == *hold, "it is another hold");
-        Ok(Held { expires: clock::date(humantime::parse_rfc3339(self.expires_at)?), replayed })
+        Ok(Held {
+            expires: clock::date(humantime::parse_rfc3339(self.expires_at)?),
+            replayed,
+            drawn: Default::default(),
+        })
     }
 }
 

@@ -19,11 +19,11 @@ impl Leader {
             return self.propose_or_answer(Ok(Command::Resume(key)), request, &mut cx.env);
         }
         if let Op::Admin(AdminOp::Admit(ref line)) = request.op {
-            let (payer, id, told) = **line;
+            let (payer, id, told, ref effects) = **line;
             let answer = match group.shard.has_paused_keys() {
                 true if cx.env.format < wire::Format::V6 => Answer::Conflict("run `pennyrail upgrade` first".into()),
                 true => {
-                    self.admitted.insert((payer, id), told);
+                    self.admitted.insert((payer, id), (told, effects.clone()));
                     Answer::Salvage(SalvageAnswer::Admitted)
                 }
                 false => Answer::Salvage(SalvageAnswer::Paused(Vec::new())),

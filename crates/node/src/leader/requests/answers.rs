@@ -153,6 +153,8 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
     let answer = match (result, &request.op) {
         (Ok(Applied::Paid { outcome, replayed }), _) => Answer::Paid { outcome, replayed },
         (Ok(Applied::Ruled(ruled)), _) => Answer::Ruled(ruled),
+        (Ok(Applied::Detailed(detailed)), _) => Answer::Detailed(detailed),
+        (Err(Refusal::NoAccount), _) => Answer::Account(None),
         (Ok(Applied::Opened { created }), Op::Data(op)) if let Some((account, _)) = op.opening() => {
             answer_opening(account, created, group)
         }
@@ -215,8 +217,8 @@ fn answer_reads(Bundle { mut origin, calls, .. }: Bundle<Read>, group: &Group, c
     for calls in calls.chunks(PREFETCHED_READS) {
         group.shard.prefetch_accounts(calls.iter().map(|call| call.ask.0));
         for call in calls {
-            match group.shard.account(call.ask.0) {
-                Ok(account) => cx.env.output.answer(origin.caller(call), Answer::account(account)),
+            match group.shard.wallet(call.ask.0) {
+                Ok(wallet) => cx.env.output.answer(origin.caller(call), Answer::wallet(wallet)),
                 Err(_) => cx.returned.push(origin.single_out(*call)),
             }
         }
@@ -245,7 +247,7 @@ fn answer_feed(request: PendingRequest, group: &Group, cx: &mut Context) {
 
 fn answer_read(account: Option<AccountId>, request: PendingRequest, group: &Group, cx: &mut Context) {
     let Some(account) = account else { return answer_feed(request, group, cx) };
-    match group.shard.account(account) {
+    match group.shard.wallet(account) {
         Ok(_) if let Op::Data(DataOp::Search(Query::Statement { .. })) = request.op => {
             cx.read_in_turn(request.token, LongRead::Statement(group.id, Box::new(request)))
         }
@@ -255,7 +257,11 @@ fn answer_read(account: Option<AccountId>, request: PendingRequest, group: &Grou
             let answer = if is_open { Answer::HoldIsOpen } else { Answer::Released { was_open: false } };
             cx.env.output.answer(request.caller, answer)
         }
-        Ok(account) => cx.env.output.answer(request.caller, Answer::account(account)),
+        Ok(wallet) if let Op::Data(DataOp::ReadCaps(_)) = request.op => {
+            let caps = wallet.map(|it| (it.account.sequence, group.shard.cap_totals(account)));
+            cx.env.output.answer(request.caller, Answer::Caps(caps))
+        }
+        Ok(wallet) => cx.env.output.answer(request.caller, Answer::wallet(wallet)),
         Err(_) => cx.returned.push(request),
     }
 }

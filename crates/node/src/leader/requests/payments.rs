@@ -99,12 +99,17 @@ impl Leader {
         (terms.opens_hold().is_some() || is_ahead(transfer.id, &cx.clock)).then_some(Wait::ClockCheck)
     }
 
-    fn propose_payment(&mut self, request: PendingRequest, opening: Opening, group: &Group, cx: &mut Context) {
+    fn propose_payment(&mut self, mut request: PendingRequest, opening: Opening, group: &Group, cx: &mut Context) {
         if let Some(query @ Query::Outcome { payer, id }) = request.unchecked_hold()
             && group.shard.pause_defers_capture(payer, id)
             && let rebuilt @ Some(_) = rebuilt_debit(&request, &group.shard)
         {
             return cx.search(query, PendingRequest { rebuilt, ..request }, &group.shard);
+        }
+        if let Some((_, effects)) = request.op.payment().and_then(|(it, _)| self.admitted.get(&(it.from, it.id)))
+            && !effects.is_empty()
+        {
+            request.findings.get_or_insert_default().learn_pockets(|it| it.told = effects.clone());
         }
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");
         let command = self.admit(transfer, terms, request.absence, group, cx).and_then(|manner| {
@@ -115,7 +120,9 @@ impl Leader {
             let traces_hold = terms.captures_hold().is_some() && cx.env.format >= Format::V6;
             let keeps_breakdown = manner.keeps_breakdown || refunded_amount.is_some() || traces_hold;
             let has_found_hold = request.has_found_hold && manner.told.is_some();
-            let mut manner = Manner { refunded_amount, keeps_breakdown, has_found_hold, traces_hold, ..manner };
+            let tells_owed = terms.rules().up_to && !terms.caps().is_empty() && cx.env.format >= Format::V6;
+            let mut manner =
+                Manner { tells_owed, refunded_amount, keeps_breakdown, has_found_hold, traces_hold, ..manner };
             let (shard, proposals) = (&group.shard, &mut self.proposals);
             match opening {
                 _ if terms.opens_hold().is_none() => {}
@@ -150,7 +157,7 @@ impl Leader {
         {
             return Err(Answer::Invalid(invalid.to_string()));
         }
-        let told = self.admitted.get(&(transfer.from, transfer.id)).copied();
+        let told = self.admitted.get(&(transfer.from, transfer.id)).map(|(told, _)| *told);
         let manner = Manner {
             keeps_breakdown: !terms.fees.is_empty(),
             told,
@@ -230,5 +237,5 @@ fn rebuilt_debit(request: &PendingRequest, shard: &Shard) -> Option<Box<Record>>
 /// Whether the transfer opens a hold, or is the payer's first under a cap's name.
 #[inline]
 fn takes_memory(payer: AccountId, terms: &Terms, shard: &Shard) -> bool {
-    terms.opens_hold().is_some() || terms.rules().cap.as_ref().is_some_and(|cap| !shard.has_cap(payer, &cap.name))
+    terms.opens_hold().is_some() || terms.caps().iter().any(|cap| !shard.has_cap(payer, &cap.name))
 }

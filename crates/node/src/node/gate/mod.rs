@@ -52,7 +52,13 @@ fn need_of_data(op: &DataOp) -> Need {
         Pay(_) | PayWith(_) | AwaitCredit { .. } | Read(_) | Search(_) | Feed(_) | RehearsalFeed(_) => Need::Lease,
         Open { .. } | ProbeOpen { .. } | OpenAs { .. } => Need::Lease,
         Issue { .. } | ProbeIssue { .. } | IssueAs { .. } => Need::Lease,
-        SetFrozen(_) | ProbeFrozen(_) | ReadHold { .. } | ReleaseHold { .. } | ClearCap(_) => Need::Lease,
+        SetFrozen(_)
+        | ProbeFrozen(_)
+        | ReadHold { .. }
+        | ReleaseHold { .. }
+        | ClearCap(_)
+        | MakePocket { .. }
+        | ReadCaps(_) => Need::Lease,
     }
 }
 
@@ -88,7 +94,7 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
     match answer {
         Paid { .. } | Ruled(_) | Account(_) | ClosedAccount(_) | Found(_) | Feed(_) | Audited(_) => true,
         Opened { .. } | NotOpen { .. } | OpenerForgotten | UnknownCurrency | Released { .. } | HoldIsOpen => true,
-        PaidConcealed(_) | FoundConcealed(_) => true,
+        PaidConcealed(_) | FoundConcealed(_) | Detailed(_) | Wallet(_) | Caps(_) => true,
         Done | Conflict(_) | OtherVersion(_) | Begun(_) | TokenPut(_) => true,
         Redirect(_) | Retry(_) | Invalid(_) | Denied(_) | Unaudited(_) => false,
         Routes(_) | Cluster(_) | StillLeads { .. } | NodeRecords(_) | Tokens(_) => false,

@@ -1,7 +1,7 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
 use ledger::{AccountId, Currency, Query, Shard, Transfer, TransferId};
-use wire::{Answer, DataOp, Denial, Op};
+use wire::{Answer, DataOp, Denial, Format, Op};
 
 use super::{admission::Sender, dispatch::local_owner};
 use crate::{
@@ -14,6 +14,9 @@ impl Node {
         let answer = match op {
             _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
+            _ if let Some(why) = op.needs_format_6().filter(|_| self.cx.env.format < Format::V6) => {
+                Answer::Invalid(why.into())
+            }
             DataOp::Routes => return self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, View::Routes)),
             DataOp::Cluster => Answer::Cluster(self.cluster()),
             DataOp::WhoLeads { key, known } => {
@@ -46,6 +49,9 @@ impl Node {
             Some(Check::Original(refund, payment)) => {
                 self.refunds.look_up_original(refund, payment, request, &mut self.cx.waits, network!(self.cx))
             }
+            Some(Check::Pockets(payee)) => {
+                self.refunds.look_up_pockets(payee, request, &mut self.cx.waits, network!(self.cx))
+            }
             None => self.hand_to_leader(group.id, request),
         }
     }
@@ -64,6 +70,9 @@ fn problem(op: &DataOp) -> Option<&'static str> {
         None if let DataOp::Feed(query) | DataOp::RehearsalFeed(query) = op => {
             (!query.stretch.is_possible()).then_some("no cursor leads there")
         }
+        None if let DataOp::MakePocket { account, .. } = op => account
+            .serves_reserve()
+            .then_some("a reserve has no pockets, nor has a cashier or any other account of the ledger's own"),
         None => op.opening().and_then(|(account, currency)| problem_of_opening(account, currency)),
     }
 }
@@ -81,9 +90,11 @@ enum Check {
     Account(AccountId),
     /// The payment that this refund names.
     Original(Transfer, TransferId),
+    /// The pockets of this payee.
+    Pockets(AccountId),
 }
 
-/// They are made one at a time: the payee, the payee of each fee, and then a refund's payment.
+/// They are made one at a time: the payee, the payee of each fee, a refund's payment, and then the payee's pockets.
 fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
     let Some((transfer, terms)) = request.op.payment() else {
         let Op::Data(op) = &request.op else { return None };
@@ -96,7 +107,11 @@ fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
     let findings = request.findings();
     let fee = terms.fees.get(findings.fee_payees.len()).map(|fee| Check::Account(fee.to));
     let original = terms.refund_of.filter(|_| findings.original.is_none());
-    let check = fee.or(original.map(|payment| Check::Original(transfer, payment)))?;
+    let needs_pockets = shard.needs_payees_pockets(transfer.from, terms)
+        && findings.pockets().payee.is_none()
+        && !shard.serves(transfer.to.key());
+    let pockets = needs_pockets.then_some(Check::Pockets(transfer.to));
+    let check = fee.or(original.map(|payment| Check::Original(transfer, payment))).or(pockets)?;
     // A repeat needs no more checks, and after one that went unanswered only a repeat can be applied.
     (!request.is_unanswered() && shard.is_new(transfer.from, transfer.id, request.absence)).then_some(check)
 }

@@ -201,6 +201,7 @@ impl Payees {
         match answer {
             Answer::Holds(currency) | Answer::Account(Some(Account { currency, .. })) => Payee::Holds(currency),
             Answer::ClosedAccount(account) => Payee::Holds(account.currency),
+            Answer::Wallet(wallet) => Payee::Holds(wallet.account.currency),
             Answer::Account(None) => Payee::Missing,
             _ => Payee::Unchecked,
         }

@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
-use ledger::{AccountId, HoldEnd, Told, TransferId};
+use ledger::{Admission, Effects, HoldEnd, Shares, Told, TransferId};
 
 /// The rows of `backups lost` that open no hold and make no payment.
-const NEVER_PAUSED: [&str; 5] = ["currency", "open", "freeze", "thaw", "release-hold"];
+const NEVER_PAUSED: [&str; 6] = ["currency", "open", "pocket", "freeze", "thaw", "release-hold"];
 const DELIMITERS: [u8; 5] = *b",;\t| ";
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct List {
-    pub requests: Vec<(AccountId, TransferId, Told)>,
+    pub requests: Vec<Admission>,
     pub unused_columns: Vec<String>,
 }
 
@@ -27,6 +27,10 @@ enum Column {
     Ended,
     ExpiresAt,
     Request,
+    Drawn,
+    Credited,
+    Owed,
+    StillHeld,
 }
 
 /// The cells of one line that has any, with its number.
@@ -41,6 +45,10 @@ impl Column {
             "ended" => Some(Column::Ended),
             "expiresat" => Some(Column::ExpiresAt),
             "request" => Some(Column::Request),
+            "drawn" => Some(Column::Drawn),
+            "credited" => Some(Column::Credited),
+            "owed" => Some(Column::Owed),
+            "stillheld" => Some(Column::StillHeld),
             _ => None,
         }
     }
@@ -81,11 +89,12 @@ impl List {
                 ensure!(cells.iter().skip(header.len()).all(str::is_empty), "it has more cells than there are columns");
                 request(cell)
             };
-            let (payer, id, told) = read().with_context(|| format!("line {number}"))?;
-            let (first, earlier) = *requests.entry((payer, id)).or_insert((number, told));
-            ensure!(earlier == told, "lines {first} and {number} give different answers for one request");
+            let (payer, id, told, effects) = read().with_context(|| format!("line {number}"))?;
+            let (first, earlier) = requests.entry((payer, id)).or_insert_with(|| (number, (told, effects.clone())));
+            ensure!(*earlier == (told, effects), "lines {first} and {number} give different answers for one request");
         }
-        let requests = requests.into_iter().map(|((payer, id), (_, told))| (payer, id, told)).collect();
+        let requests =
+            requests.into_iter().map(|((payer, id), (_, (told, effects)))| (payer, id, told, effects)).collect();
         Ok(List { requests, unused_columns })
     }
 }
@@ -113,21 +122,34 @@ fn split_at_header(mut lines: Vec<Line>) -> Option<(StringRecord, Vec<Line>)> {
     Some((lines.pop()?.1, below))
 }
 
-fn request<'a>(cell: impl Fn(Column) -> &'a str) -> Result<(AccountId, TransferId, Told)> {
+fn request<'a>(cell: impl Fn(Column) -> &'a str) -> Result<Admission> {
     let [payer, key, paid, ended] = [Column::Payer, Column::Key, Column::Paid, Column::Ended].map(&cell);
     let (payer, key) = (
         payer.parse().with_context(|| format!("the payer is {payer:?}"))?,
         key.parse().with_context(|| format!("the key is {key:?}"))?,
     );
-    let paid = Some(paid).filter(|it| !it.is_empty()).map(str::parse).transpose().ok().with_context(|| {
-        format!("paid is {paid:?}; give a whole number of the currency's smallest unit, with no separator or sign")
-    })?;
+    let number = |name, text: &str| {
+        Some(text).filter(|it| !it.is_empty()).map(str::parse::<u64>).transpose().ok().with_context(|| {
+            format!(
+                "{name} is {text:?}; give a whole number of the currency's smallest unit, with no separator or sign"
+            )
+        })
+    };
+    let shares = |name, text: &str| text.parse::<Shares>().with_context(|| format!("{name} is {text:?}"));
+    let paid = number("paid", paid)?;
+    let effects = Effects {
+        drawn: shares("drawn", cell(Column::Drawn))?,
+        credited: shares("credited", cell(Column::Credited))?,
+        owed: number("owed", cell(Column::Owed))?.unwrap_or(0),
+        still_held: number("still_held", cell(Column::StillHeld))?.unwrap_or(0),
+    };
     let ended = match &*ended.to_lowercase() {
         "" => None,
         "captured" => Some(HoldEnd::Captured),
         "released" => Some(HoldEnd::Released),
         "expired" => Some(HoldEnd::Expired),
-        _ => bail!("ended is {ended:?}; give captured, released or expired, or leave it empty"),
+        "replaced" => Some(HoldEnd::Replaced),
+        _ => bail!("ended is {ended:?}; give captured, released, replaced or expired, or leave it empty"),
     };
     let expires = Some(cell(Column::ExpiresAt)).filter(|it| !it.is_empty()).map(|text| {
         let time = http::parse::time("expires_at", text).ok();
@@ -135,7 +157,7 @@ fn request<'a>(cell: impl Fn(Column) -> &'a str) -> Result<(AccountId, TransferI
             format!("expires_at is {text:?}; give it as in the hold's answer, like 2027-01-08T14:02:11.204Z")
         })
     });
-    Ok((payer, key, Told { paid, ended, expires: expires.transpose()? }))
+    Ok((payer, key, Told { paid, ended, expires: expires.transpose()? }, effects))
 }
 
 #[cfg(test)]
@@ -150,8 +172,8 @@ mod tests {
         List::parse(&text.replace("KEY", KEY).replace("PAYER", PAYER))
     }
 
-    fn only(told: Told) -> [(AccountId, TransferId, Told); 1] {
-        [(PAYER.parse().unwrap(), KEY.parse().unwrap(), told)]
+    fn only(told: Told) -> [Admission; 1] {
+        [(PAYER.parse().unwrap(), KEY.parse().unwrap(), told, Effects::NONE)]
     }
 
     #[test]
@@ -193,6 +215,7 @@ mod tests {
             ("payer,key\n7", "the key is \"\""),
             ("payer,key,ended\n7,KEY,no", "ended is \"no\""),
             ("payer,key,expires_at\n7,KEY,08/01/2027 14:02", "expires_at is \"08/01/2027 14:02\""),
+            ("payer,key,drawn\n7,KEY,promo 5", "drawn is \"promo 5\""),
             ("payer,from,key", "mean the same"),
             ("payer,key,paid\n7,KEY,1\n7,KEY,2", "lines 2 and 3"),
         ] {

@@ -40,8 +40,8 @@ impl Action for Resume {
                        `pennyrail pause` first";
             return Err(client::Error::Conflict(why.into()).into());
         }
-        let paid = requests.iter().filter(|(.., told)| told.paid.is_some()).count();
-        let ended = requests.iter().filter(|(.., told)| told.ended.is_some()).count();
+        let paid = requests.iter().filter(|(.., told, _)| told.paid.is_some()).count();
+        let ended = requests.iter().filter(|(.., told, _)| told.ended.is_some()).count();
         let mut text = format!(
             "Requests that pass the pause: {}. With the amount paid: {paid}. Holds that have ended: {ended}. If one is still told to \
              try again, repeat this.",
@@ -49,7 +49,7 @@ impl Action for Resume {
         );
         if !unused_columns.is_empty() {
             text += &format!(
-                "\nThese columns were not used: {unused_columns:?}. Only payer, key, paid, ended and expires_at are."
+                "\nThese columns were not used: {unused_columns:?}. Only payer, key, paid, ended, expires_at, drawn, credited, owed and still_held are."
             );
         }
         let json =

@@ -11,6 +11,7 @@ from schemathesis.openapi.checks import RejectedPositiveData
 
 RESERVES = 0x5245_5345_5256_0045
 CLOSING = "POST /v1/accounts/{id}/close"
+POCKET = "PUT /v1/accounts/{id}/pockets/{name}"
 
 
 def number(account):
@@ -29,7 +30,9 @@ def breaks_a_rule(case):
     fees = body.get("fees") or []
     objects += [fee for fields in objects for fee in fields.get("fees") or []]
     caps = [fields["cap"] for fields in objects if fields.get("cap")]
+    caps += [cap for fields in objects for cap in fields.get("caps") or []]
     objects += caps
+    draw, cap_names = body.get("draw") or [], [cap["name"] for cap in body.get("caps") or []]
     accounts = (body.get("payers") or []) + (body.get("payees") or [])
     query = case.query or {}
     times = [datetime.fromisoformat(query[end].upper()) for end in ("since", "until") if query.get(end)]
@@ -42,6 +45,11 @@ def breaks_a_rule(case):
         or any(len(str(fields.get("reference")).encode()) > 64 for fields in objects)  # a schema counts characters
         or any(len(cap["name"].encode()) > 32 for cap in caps)
         or (body.get("partial") and not body.get("refund_of"))
+        or (body.get("keep_rest") and not body.get("hold"))
+        or (body.get("into") and body.get("refund_of"))
+        or (body.get("cap") and body.get("caps"))
+        or any(len(set(names)) < len(names) for names in (draw, cap_names))
+        or ("replaces" in body and str(body["replaces"]).lower() == case.headers["Idempotency-Key"].lower())
         or "cursor" in query  # only one that the ledger gave is good
         or times != sorted(times)
         or len(accounts) > 100
@@ -50,7 +58,7 @@ def breaks_a_rule(case):
         or (needs_a_paying_scope and not {"pay", "reserve"} & set(body.get("scopes", [])))
         or ("from" in body and any(number(body["from"]) == number(leg["to"]) for leg in [body, *fees]))
         or sum(leg.get("amount", 0) for leg in [body, *fees]) >> 53
-        or (case.operation.label in ("PUT /v1/accounts/{id}", CLOSING) and named(case) >> 64 == RESERVES)
+        or (case.operation.label in ("PUT /v1/accounts/{id}", POCKET, CLOSING) and named(case) >> 64 == RESERVES)
         or (case.operation.label == CLOSING and named(case) == number(body["sweep_to"]))
     )
 

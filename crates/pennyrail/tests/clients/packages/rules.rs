@@ -10,6 +10,7 @@ use crate::{
 
 in_each_language![
     every_rule_survives_a_lost_answer,
+    pockets_and_fares_survive_a_lost_answer,
     rules_hold_among_gathered_transfers_that_race,
     a_spoiled_answer_to_a_closing_is_no_outcome,
 ];
@@ -59,6 +60,33 @@ fn every_rule_survives_a_lost_answer(language: Language) {
     assert_eq!(package.call(json!(["account", "1"]))["closed"], true);
     assert_eq!(package.call(fare(1, 8)), rejected("account_closed", true));
     assert_eq!(package.call(json!(["entries", "1", 100]))[0]["closes"], true);
+}
+
+fn pockets_and_fares_survive_a_lost_answer(language: Language) {
+    let up = Up::with_accounts(2, 3);
+    let mut replies = [Reply::Lost, Reply::Faithful].into_iter().cycle();
+    let lossy = proxy(up.url(0), move |_| replies.next().unwrap());
+    let mut package = Driver::start(language, &[&lossy], &up.token, LONG);
+
+    let grant = || pay_with(3, 1, 40, json!({ "into": "promo" }));
+    assert_eq!(package.call(grant()), rejected("unknown_pocket", true));
+    assert_eq!(package.call(json!(["make_pocket", "1", "promo"])), json!({ "account": "1", "name": "promo" }));
+    committed(package.call(grant()));
+    eventually("the grant has arrived", || (up.balance(1) == 140).then_some(()));
+
+    let (first, second) = (new_key(), new_key());
+    let mut hold =
+        json!({ "account": "1", "amount": 10, "expires_in_s": 600, "draw": ["promo", "main"], "reference": "trip" });
+    committed(package.call(json!(["hold", first, hold])));
+    (hold["amount"], hold["replaces"]) = (json!(90), json!(first));
+    assert_eq!(committed(package.call(json!(["hold", second, hold])))["drawn"], json!({ "promo": 40, "main": 50 }));
+    let caps = json!([{ "name": "day", "period": 7, "max": 60 }, { "name": "week", "period": 1, "max": 45 }]);
+    let fare = pay_with(1, 2, 70, json!({ "hold": second, "keep_rest": true, "up_to": true, "caps": caps }));
+    let fare = committed(package.call(fare));
+    assert_eq!([&fare["drawn"], &fare["still_held"]], [&json!({ "promo": 40, "main": 5 }), &json!(45)]);
+    assert_eq!(package.call(json!(["caps", "1"]))["caps"][1], json!({ "name": "week", "period": 1, "paid": 45 }));
+    assert_eq!(package.call(json!(["caps", "77"])), Value::Null);
+    assert_eq!(package.call(json!(["account", "1"]))["available_in"], json!({ "main": 50, "promo": 0 }));
 }
 
 fn rules_hold_among_gathered_transfers_that_race(language: Language) {

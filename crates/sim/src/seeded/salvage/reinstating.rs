@@ -143,7 +143,7 @@ fn send_listed(world: &mut World, requests: &[Lost]) -> Result<Vec<usize>, Failu
             if listed_at.is_none_or(|at| world.now() >= at + LISTED_EVERY) {
                 listed_at = Some(world.now());
                 for Lost { transfer, told, .. } in requests {
-                    world.ask(0, Ask::Admit((transfer.from, transfer.id, *told).into()))?;
+                    world.ask(0, Ask::Admit((transfer.from, transfer.id, *told, Default::default()).into()))?;
                 }
             }
             world.run_for(POLL)?;
