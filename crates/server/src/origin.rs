@@ -5,7 +5,7 @@ use archive::{Archive, Error};
 use ledger::{Key, Link, Provenance};
 use wire::{BackupName, Origin};
 
-use crate::restore::read_copy;
+use crate::copies::{read_copy, usable};
 
 /// Says whether the archive now has the note, or needs none. It is made from the backup that the cluster began with, or else from
 /// one of its own. `may_read` is asked before any backup is read.
@@ -50,5 +50,5 @@ async fn links_of(place: &Archive, backup: BackupName) -> Result<Option<Vec<(Key
         }
         Ok(links)
     };
-    crate::salvage::usable(read.await)
+    usable(read.await)
 }

@@ -16,15 +16,16 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, Fence, FenceState};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{GroupId, HashSecret, Key, Link, Outline, Provenance, Remnant, RemnantReader, Restored, Shard, Total};
+use ledger::{GroupId, Key, Link, Outline, Provenance, Restored, Shard, Total};
 use node::Config;
 use tokio::time::timeout;
-use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, StoredCopy, Token};
+use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, Token};
 
-use crate::{ArchivePlace, DataFolder, FencePlan};
+use crate::{
+    ArchivePlace, DataFolder, FencePlan,
+    copies::{damaged, read_copy},
+};
 
-/// The parts of one shard that are fetched ahead of the one that is being decoded.
-const READ_AHEAD: usize = 4;
 /// The fence's place may be in a region that answers nothing.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A rehearsal only reads revocations there, and can do without.
@@ -125,30 +126,6 @@ async fn read_shards<T: Send + 'static>(
     };
     let kept = stream::iter(manifest.shards.iter().enumerate()).map(&read).buffer_unordered(crate::cores());
     Ok(kept.try_collect::<BTreeMap<usize, T>>().await?.into_values().collect())
-}
-
-/// Reads one copy, up to the ending of this `cut` if it is a backup's. `count` is told the size of each part.
-pub(crate) async fn read_copy(
-    source: &Archive,
-    copy: StoredCopy,
-    provenance: Provenance,
-    cut: u64,
-    max_depth: u8,
-    count: &impl Fn(u64),
-) -> Result<Remnant, Error> {
-    let mut reader = RemnantReader::new(provenance, cut, max_depth, HashSecret::new(rand::random()));
-    let mut parts = stream::iter(copy.parts()).map(|part| source.read_part(part)).buffered(READ_AHEAD);
-    while let Some((slices, bytes)) = parts.try_next().await? {
-        let absorb = move || slices.iter().try_for_each(|slice| reader.absorb(slice)).map(|()| reader);
-        let absorbed = tokio::task::spawn_blocking(absorb).await.expect("decoding a backup has panicked");
-        reader = absorbed.map_err(|why| damaged(copy.backup, why.0))?;
-        count(bytes);
-    }
-    reader.finish().map_err(|why| damaged(copy.backup, why.0))
-}
-
-fn damaged(name: BackupName, why: &str) -> Error {
-    Error::BadBackup(name, format!("is damaged: {why}"))
 }
 
 impl Successor<'_> {

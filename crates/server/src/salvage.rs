@@ -19,7 +19,10 @@ use ledger::{
 use tokio::{runtime::Handle, task::block_in_place};
 use wire::{BackupName, Format, Manifest, Origin, PartId, ShardCopy, StoredCopy};
 
-use crate::restore::{Progress, read_copy};
+use crate::{
+    copies::{read_copy, usable},
+    restore::Progress,
+};
 
 /// A part holds one slice of this many records, which makes it 3 to 4 MB.
 const PART_RECORDS: u32 = 1 << 17;
@@ -210,14 +213,6 @@ async fn latest_backup(archive: &Archive, origin: Origin) -> Result<Option<(Arch
 async fn is_intact(place: &Archive, backup: BackupName) -> Result<bool, Error> {
     let checked = place.check_parts(backup).await.inspect_err(|error| tracing::warn!("{error}"));
     Ok(usable(checked)?.is_some())
-}
-
-/// None if the backup is missing, incomplete or damaged.
-pub(crate) fn usable<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
-    match result {
-        Err(Error::BadBackup(..) | Error::NoBackup(..)) => Ok(None),
-        result => result.map(Some),
-    }
 }
 
 /// The evidence, as the archive holds it.

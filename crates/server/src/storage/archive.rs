@@ -338,7 +338,7 @@ impl Store {
         let attempt = async || {
             let (archive, turn) =
                 (self.patient(cluster)?, crate::clock::since_1970().as_secs() / ORIGIN_TURN.as_secs());
-            crate::note_missing_origin(archive, origin, archive.take_origin_turn(turn, caller)).await
+            crate::origin::note_missing_origin(archive, origin, archive.take_origin_turn(turn, caller)).await
         };
         let mut pause = WATCH_INTERVAL;
         while origin != Origin::Empty && !attempt().await.unwrap_or(false) {
