@@ -2,11 +2,11 @@
 //!
 //! Few rows have fees, and every query engine can unnest JSON, so this is simpler than a nested column.
 
-use ledger::{Amount, Breakdown, Extras, Fee, Lifetime, Reference, Traces, TransferId, UsedKey};
+use ledger::{Amount, Breakdown, Extras, Fee, Lifetime, Reference, Traces};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::rules::Members;
+use crate::rules::{Members, key};
 
 #[derive(Serialize, Deserialize)]
 struct Element {
@@ -101,8 +101,4 @@ pub fn decode_breakdown(json: &str) -> Option<Breakdown> {
     };
     let mut legs = fees(legs)?.into_iter();
     Some(Breakdown { own: legs.next()?, fees: legs.collect(), refund_of: key(refund_of).ok()?, traces })
-}
-
-pub fn key(text: Option<String>) -> Result<Option<TransferId>, ledger::Invalid> {
-    text.map(|id| id.parse().map(|UsedKey(id)| id)).transpose()
 }

@@ -83,7 +83,7 @@ impl Members {
         let Members { if_sequence, up_to, cap, partial, closes, unpaid, refundable, refunds, .. } = self;
         let Members { draw, into, caps, keep_rest, replaces, drawn, credited, owed, still_held, .. } = self;
         let ruling = Ruling { unpaid, refundable: refundable.unwrap_or(0), refunds };
-        let (replaces, effects) = (crate::fees::key(replaces).ok()?, Effects { drawn, credited, owed, still_held });
+        let (replaces, effects) = (key(replaces).ok()?, Effects { drawn, credited, owed, still_held });
         let extras = Some(Extras { draw, into, caps, keep_rest, replaces, effects }).filter(|it| !is_default(it));
         Some(Rules { if_sequence, up_to, cap, partial, closes, ruling, extras: extras.map(Box::new) })
     }
@@ -99,6 +99,10 @@ pub fn encode(rules: &Rules) -> Vec<u8> {
 
 pub fn decode(json: &str) -> Option<Rules> {
     serde_json::from_str::<Members>(json).ok()?.rules()
+}
+
+pub fn key(text: Option<String>) -> Result<Option<ledger::TransferId>, ledger::Invalid> {
+    text.map(|id| id.parse().map(|ledger::UsedKey(id)| id)).transpose()
 }
 
 #[cfg(test)]
