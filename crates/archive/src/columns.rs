@@ -60,12 +60,15 @@ const ACCOUNT: usize = 0;
 const SEQUENCE: usize = 2;
 const TRANSFER: usize = 6;
 const COUNTERPARTY: usize = 7;
+const REFERENCE: usize = 12;
 const COLUMNS: usize = 17;
 /// Only these are compressed. The other columns are packed so tightly that it saved a hundredth.
 const IDS: [usize; 3] = [ACCOUNT, TRANSFER, COUNTERPARTY];
 
 const RULES_KIND: &str = "rules";
 const BREAKDOWN_KIND: &str = "breakdown";
+/// Its `reference` has all of the account's labels, as a JSON object.
+const LABELLED_KIND: &str = "labelled";
 
 /// Another thread made the rows, so each is asked for this many rows ahead.
 const PREFETCHED_ROWS: usize = 16;
@@ -111,6 +114,7 @@ fn kind(fact: Fact) -> &'static str {
         Fact::Held => "hold",
         Fact::NothingSwept { .. } => "nothing_swept",
         Fact::Closed => "closed",
+        Fact::Labelled => LABELLED_KIND,
         Fact::Opened(_) => "opened",
         Fact::Frozen => "frozen",
         Fact::Thawed => "thawed",
@@ -126,6 +130,7 @@ fn sign(fact: Fact, terms: &Terms) -> i64 {
         Fact::Issued(_) | Fact::Credited(_) | Fact::HoldClosed(_) => 1,
         Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::Closed | Fact::NothingSwept { .. } => 0,
         Fact::PocketMade => 0,
+        Fact::Labelled => 0,
         Fact::Rejected(_) if terms.rules().closes => 0,
         Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held => -1,
     }
@@ -193,6 +198,8 @@ fn encode(records: &[&Row], rows: usize) -> Option<[Encoded; COLUMNS]> {
         }
         if let Some(terms) = &record.terms {
             references.set(at, terms.reference.as_ref().map(|reference| reference.as_str().as_bytes().into()));
+            let json = |labels| serde_json::to_vec(labels).expect("labels could not be encoded");
+            references.set(at, terms.labels.as_ref().map(|labels| Cow::from(json(labels))));
             fee_lists.set(at, fees::encode(&terms.fees));
             refunds.set(at, terms.refund_of.map(id_cell));
             holds.set(at, terms.captures_hold().map(id_cell));
@@ -323,6 +330,26 @@ pub fn read_keys(group: &RowGroup, keys: KeyRange) -> Result<Vec<Row>> {
     if rows.is_empty() { Ok(Vec::new()) } else { decode(Reader { group, next: ACCOUNT, rows }) }
 }
 
+/// Reads every row that has this term, and perhaps others.
+pub fn read_around(group: &RowGroup, term: &ledger::SearchTerm) -> Result<Vec<Row>> {
+    let reader = |next, rows| Reader { group, next, rows };
+    let near = match term {
+        ledger::SearchTerm::Key(wanted) => {
+            reader(TRANSFER, 0..group.rows).narrow(Reader::ids, |id| id == u128::from(*wanted))?
+        }
+        ledger::SearchTerm::Rejected(payer) => {
+            reader(ACCOUNT, 0..group.rows).narrow(Reader::ids, |id| id == u128::from(*payer))?
+        }
+        ledger::SearchTerm::Reference(wanted) => {
+            let cells = reader(REFERENCE, 0..group.rows).column::<ByteArrayType>()?;
+            let is_wanted =
+                |cell: &Option<ByteArray>| cell.as_ref().is_some_and(|it| it.data() == wanted.as_str().as_bytes());
+            cells.iter().position(is_wanted).zip(cells.iter().rposition(is_wanted)).map(|(first, last)| first..last + 1)
+        }
+    };
+    near.map_or(Ok(Vec::new()), |near| decode(reader(ACCOUNT, near)))
+}
+
 pub fn read_all(group: &RowGroup) -> Result<Vec<Row>> {
     decode(Reader { group, next: ACCOUNT, rows: 0..group.rows })
 }
@@ -385,6 +412,7 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
             b"hold" => Fact::Held,
             b"nothing_swept" => Fact::NothingSwept { sequence: sequence? },
             b"closed" => Fact::Closed,
+            b"labelled" => Fact::Labelled,
             b"opened" => Fact::Opened(currency()?),
             b"frozen" => Fact::Frozen,
             b"thawed" => Fact::Thawed,
@@ -397,7 +425,8 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
         let (from, to) = if amount <= 0 { (account, other) } else { (other, account) };
         let rules = annex(at + 1, RULES_KIND);
         let terms = Terms {
-            reference: parsed(&references[at], |text| text.parse().ok())?,
+            reference: parsed(if fact == Fact::Labelled { &None } else { &references[at] }, |text| text.parse().ok())?,
+            labels: parsed(annex(at, LABELLED_KIND), |json| serde_json::from_str(json).ok())?,
             fees: parsed(&fee_lists[at], fees::decode)?.unwrap_or_default(),
             refund_of: refunds[at].as_ref().map(id_in),
             hold: match lifetimes[at] {

@@ -2,7 +2,8 @@
 //! lie together.
 //!
 //! It is plain Parquet, with additions that other readers ignore: a [filter] after each row group, then
-//! the forks in blocks, their [activity](crate::activity) filters, and an [index](crate::index) of all these before the footer.
+//! the forks in blocks, their [activity](crate::activity) filters, the [fingerprints](crate::fingerprints) of its keys and
+//! references, and an [index](crate::index) of all these before the footer.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -15,13 +16,14 @@ use crate::{
     activity::{Activity, FILTER_KEYS},
     columns::{self, malformed},
     filter,
+    fingerprints::Fingerprints,
     index::{Block, Extent, Group, Index, rank},
 };
 
 /// What is fetched to read one row: 200 KB at most. Smaller groups compress worse.
 const GROUP_ROWS: usize = 4096;
 /// Few files take more for each row, so few are copied as they grow.
-const USUAL_ROW_BYTES: usize = 52;
+const USUAL_ROW_BYTES: usize = 55;
 const BLOCK_FORKS: usize = 128;
 /// At 1 a transfer can take over 100 bytes.
 const ZSTD_LEVEL: i32 = 2;
@@ -78,14 +80,21 @@ fn write(
     let mut zstd = Compressor::new(ZSTD_LEVEL)?;
     // Many ids share only the first bytes of their dates.
     zstd.set_parameter(CParameter::MinMatch(4))?;
-    let groups =
-        rows.chunks(GROUP_ROWS).map(|rows| write_group(&mut writer, &mut zstd, rows)).collect::<Result<_>>()?;
+    let mut fingerprints = Fingerprints::default();
+    let write = |rows: &[&Row]| {
+        let group = write_group(&mut writer, &mut zstd, rows);
+        // The group's records are still in the processor's cache.
+        fingerprints.add_group(rows.iter().map(|row| &row.record));
+        group
+    };
+    let groups = rows.chunks(GROUP_ROWS).map(write).collect::<Result<_>>()?;
     let blocks =
         forks.chunks(BLOCK_FORKS).map(|forks| write_block(&mut writer, &mut zstd, forks)).collect::<Result<_>>()?;
     let filter = |keys: &[Key]| Ok((keys[0]..=keys[keys.len() - 1], append(&mut writer, &Activity::encode(keys))?));
     let activity = active.chunks(FILTER_KEYS).map(filter).collect::<Result<_>>()?;
+    let fingerprints = (!rows.is_empty()).then(|| append(&mut writer, &fingerprints.encode())).transpose()?;
     let mut bytes = writer.into_inner()?;
-    Index { file, groups, blocks, activity, era, mark }.insert_into(&mut bytes);
+    Index { file, groups, blocks, activity, era, mark, fingerprints }.insert_into(&mut bytes);
     Ok(bytes)
 }
 

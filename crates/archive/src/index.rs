@@ -47,6 +47,9 @@ pub struct Index {
     /// The file's [mark](ledger::Contents::mark), which follows the era.
     #[serde(skip)]
     pub mark: u64,
+    /// The file's [fingerprints](crate::fingerprints), which follow the mark. Since format 6.
+    #[serde(skip)]
+    pub fingerprints: Option<Extent>,
 }
 
 /// A Parquet row group.
@@ -71,7 +74,7 @@ pub struct Block {
 }
 
 /// Where a part lies in its file, and its checksum.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Extent {
     pub span: Range<u64>,
     checksum: u32,
@@ -93,9 +96,11 @@ impl Index {
     pub fn insert_into(&self, file: &mut Vec<u8>) {
         let footer = file.len() - footer_bytes(file).expect("a Parquet file that was just written has no footer");
         let mut index = postcard::to_stdvec(&(VERSION, self)).expect("a file's index could not be encoded");
-        if self.era > 0 {
+        if self.era > 0 || self.fingerprints.is_some() {
             index.extend(self.era.to_le_bytes());
             index.extend(self.mark.to_le_bytes());
+            let extent = self.fingerprints.as_ref().map(postcard::to_stdvec);
+            index.extend(extent.into_iter().flat_map(|it| it.expect("an extent could not be encoded")));
         }
         index.extend((index.len() as u32).to_le_bytes());
         index.extend(checksum(&index, &file[footer..]));
@@ -124,7 +129,8 @@ impl Index {
             // The last four bytes are the index's length.
             Ok(((VERSION, index), &[low, high, ref rest @ .., _, _, _, _])) => {
                 let mark = rest.first_chunk().map_or(0, |mark| u64::from_le_bytes(*mark));
-                Ok(Index { era: u16::from_le_bytes([low, high]), mark, ..index })
+                let fingerprints = rest.get(size_of::<u64>()..).and_then(|rest| postcard::from_bytes(rest).ok());
+                Ok(Index { era: u16::from_le_bytes([low, high]), mark, fingerprints, ..index })
             }
             Ok(((VERSION, index), _)) => Ok(index),
             _ => Err(malformed("it has no index that this version can read")),
@@ -152,7 +158,10 @@ impl Index {
     /// Every part of the file.
     pub fn extents(&self) -> impl Iterator<Item = &Extent> {
         let groups = self.groups.iter().flat_map(|group| [&group.rows, &group.bloom_filter]);
-        groups.chain(self.blocks.iter().map(|block| &block.forks)).chain(self.activity.iter().map(|(_, filter)| filter))
+        groups
+            .chain(self.blocks.iter().map(|block| &block.forks))
+            .chain(self.activity.iter().map(|(_, filter)| filter))
+            .chain(&self.fingerprints)
     }
 
     pub fn memory(&self) -> usize {

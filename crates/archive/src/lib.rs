@@ -15,6 +15,7 @@ mod fees;
 mod fence;
 mod file;
 mod filter;
+mod fingerprints;
 mod fitness;
 mod folder;
 mod gateway;
@@ -39,6 +40,7 @@ mod revocations;
 mod rules;
 mod scan;
 mod sealed;
+mod search;
 mod store;
 mod timeouts;
 mod vacancy;
@@ -81,6 +83,7 @@ pub struct Archive {
     owner: Bytes,
     reader: Reader,
     marks: Marks,
+    turns: search::Turns,
     inherited_days: OnceCell<String>,
     /// The archives whose fences [led here](Archive::current).
     predecessors: Vec<Location>,
@@ -130,6 +133,7 @@ impl Archive {
         Archive {
             reader,
             marks: Marks::default(),
+            turns: search::Turns::default(),
             store,
             location,
             variables,
@@ -216,10 +220,17 @@ impl Archive {
 
     /// Writes a new file, and gives its size. It is safe to repeat with the same contents.
     pub async fn write(&self, id: FileId, contents: Contents) -> Result<u64, Error> {
-        let contents = compute(move || file::encode(id, contents)).await;
+        let encode = move || {
+            let terms = search::Terms::of(contents.rows().map(|row| &row.record)).map(|terms| terms.seal(id));
+            (file::encode(id, contents), terms)
+        };
+        let (contents, terms) = compute(encode).await;
         let size = contents.len() as u64;
         self.verify().await?;
         let is_ours = !self.inherits(id).await? && self.store.create(&path(id), contents).await?;
+        if let Some(terms) = terms.filter(|_| is_ours) {
+            self.note_terms(id, terms).await?;
+        }
         is_ours.then_some(size).ok_or(Error::Taken(id))
     }
 

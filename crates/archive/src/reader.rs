@@ -11,7 +11,9 @@ use std::{any::Any, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{AccountId, Excerpt, FileId, Key, KeyRange, Link, Period, Row, Rows, Wanted};
+use ledger::{
+    AccountId, Excerpt, FileId, FoundPayment, Key, KeyRange, Link, Matches, PaymentSearch, Period, Row, Rows, Wanted,
+};
 use parquet::errors::ParquetError;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
 use tokio::sync::Semaphore;
@@ -22,6 +24,7 @@ use crate::{
     columns::{self, RowGroup},
     file::{self, Forks},
     filter::{BloomFilter, Verdict},
+    fingerprints::Fingerprints,
     index::{Extent, Group, Index},
     lineage::Ancestors,
     path,
@@ -42,7 +45,8 @@ const MAX_REQUESTS_PER_SEARCH: usize = MAX_REQUESTS / 2;
 pub struct Reader {
     store: Store,
     pub ancestors: Ancestors,
-    /// By file and offset. No part starts at 0, so that stands for the index.
+    /// By file and offset. No part starts at 0, so that stands for the index. Nor does any at the last offset, which stands for
+    /// what the [search](crate::search) has under that name.
     cache: Cache<(FileId, u64), Cached, ByMemory>,
     requests: Semaphore,
 }
@@ -101,6 +105,48 @@ impl Reader {
         let bytes = self.read_range(file, 0..end).await?;
         let part = |span: &Range<u64>| bytes.get(span.start as usize..span.end as usize).unwrap_or_default();
         index.extents().try_for_each(|extent| extent.check(part(&extent.span))).map_err(damaged(file))
+    }
+
+    /// The file's newest matches, and how many row groups it has read for them.
+    pub async fn find_payments(
+        &self,
+        file: FileId,
+        search: &PaymentSearch,
+    ) -> Result<(Vec<FoundPayment>, usize), Error> {
+        let index = self.index(file).await?;
+        let fingerprints = match &index.fingerprints {
+            Some(extent) => self.part(file, extent, Fingerprints::memory, Fingerprints::decode).await?,
+            None => Arc::default(),
+        };
+        let may_match = |&number: &usize| {
+            let ranks = &index.groups[number].ranks;
+            let is_elsewhere = matches!(search.term, ledger::SearchTerm::Rejected(payer) if !ranks.contains(&crate::index::rank(payer)));
+            !is_elsewhere
+                && search.remaining_period().overlaps(index.groups[number].times)
+                && fingerprints.may_hold(number, &search.term)
+        };
+        let (groups, mut matches) = (Vec::from_iter((0..index.groups.len()).filter(may_match)), Matches::new(search));
+        let (count, open) = (groups.len(), |number: usize| self.open(file, &index.groups[number]));
+        let mut groups = stream::iter(groups).map(open).buffer_unordered(MAX_REQUESTS_PER_SEARCH);
+        while let Some(group) = groups.try_next().await? {
+            let rows = columns::read_around(&group, &search.term).map_err(damaged(file))?;
+            matches.extend(rows.iter().filter_map(|row| search.judge(&row.record)));
+            tokio::task::yield_now().await;
+        }
+        Ok((matches.into_all(), count))
+    }
+
+    /// An object of the search's index, through the cache. That it is missing is not cached.
+    pub async fn of_index<T: Send + Sync + 'static>(
+        &self,
+        name: FileId,
+        memory: fn(&T) -> usize,
+        fetch: impl Future<Output = Result<Option<T>, Error>>,
+    ) -> Result<Option<Arc<T>>, Error> {
+        match self.cached((name, u64::MAX), memory, || async { fetch.await?.ok_or(Error::Missing(name)) }).await {
+            Err(Error::Missing(_)) => Ok(None),
+            found => found.map(Some),
+        }
     }
 
     async fn may_be_active(&self, index: &Index, key: Key) -> Result<bool, Error> {

@@ -282,7 +282,7 @@ impl Client {
     }
 
     /// One with connections of its own, so that a node which hangs up on it delays no other call.
-    async fn second_driver(&self) -> Arc<driver::Handle> {
+    pub(crate) async fn second_driver(&self) -> Arc<driver::Handle> {
         let mut shared = self.second_driver.lock().await;
         if let Some(driver) = shared.upgrade() {
             return driver;

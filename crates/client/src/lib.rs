@@ -33,6 +33,7 @@ mod client;
 mod contact;
 mod driver;
 mod feed;
+mod finding;
 mod history;
 mod holds;
 mod ids;
@@ -54,6 +55,7 @@ pub use cashiers::Refill;
 pub use client::{Client, ConnectError};
 pub use contact::Contact;
 pub use feed::{Changes, FeedCursor, FeedError, Follower, Reading, Rewind, RewindByRange};
+pub use finding::{AccountList, AccountPage, BalancePage, Listing, PastBalance, Seeking};
 pub use history::PastTransfer;
 pub use holds::Release;
 pub use ids::{new_transfer_id, transfer_id_for};
@@ -69,10 +71,12 @@ pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
 pub use trust::{Revival, Trusted};
 pub use types::{
-    Account, AccountId, Amount, Bookmark, Cap, CapName, CapTotal, ClearCap, Closing, Currency, Effects, Entry, EventId,
-    Extras, Fact, Fee, Handoff, Hold, HoldEnd, HoldOptions, HoldTerm, Instruction, Invalid, Key, Lifetime, Page,
-    Period, Pocket, PocketName, Prefix, Query, ReceiptId, Record, Reference, Rejection, Rules, Ruling, SetFrozen,
-    Shares, Terms, Timestamp, Total, Transfer, TransferId, Wallet,
+    Account, AccountDetails, AccountFilter, AccountId, Amount, Bookmark, Cap, CapName, CapTotal, ClearCap, Closing,
+    Currency, Decision, Effects, Entry, EventId, Extras, Fact, Fee, FoundPayment, Handoff, Hold, HoldEnd, HoldOptions,
+    HoldTerm, Instruction, Invalid, Key, Label, Labelling, Labels, Lifetime, ListCursor, Listed, ListedHold, Page,
+    PaymentCursor, PaymentPage, PaymentSearch, Period, Pocket, PocketName, Prefix, Query, ReceiptId, Record, Reference,
+    Rejection, Rules, Ruling, SearchTerm, SetFrozen, SetLabels, Shares, Terms, Timestamp, Total, Transfer, TransferId,
+    Unsearched, Wallet,
 };
 pub use wire::{
     Addr, BackupName, BackupProgress, Basis, Denial, Format, Formats, Grant, Intent, NodeRecord, NodeStatus, Policy,

@@ -35,6 +35,8 @@ pub enum Reply {
     LookedUp(Result<Option<Box<Found>>, Error>),
     /// One shard's answer about the change feed.
     Feed(Result<Box<FeedAnswer>, Error>),
+    /// One shard's answer to a list, a search or a change of labels.
+    Find(Result<Box<types::FindAnswer>, Error>),
     /// An account has been opened, or a currency created.
     Opened(Result<Opened, Error>),
     /// A split or a merge has begun.
@@ -390,6 +392,7 @@ pub(crate) enum Kind {
     Statement,
     LookedUp,
     Feed,
+    Find,
     Opened,
     Begun,
     Routes,
@@ -442,7 +445,9 @@ impl Kind {
             (Kind::Settled, Answer::Done) => Reply::Settled(Ok(())),
             (Kind::Read, Answer::Account(account)) => Reply::Read(Ok(account)),
             (Kind::Read, Answer::ClosedAccount(account)) => Reply::Read(Ok(Some(account))),
-            (Kind::Read | Kind::Done, Answer::OtherVersion(version)) => self.failed(Error::OtherVersion(version)),
+            (Kind::Read | Kind::Done | Kind::Find, Answer::OtherVersion(version)) => {
+                self.failed(Error::OtherVersion(version))
+            }
             (Kind::Statement, Answer::Found(QueryResult::Statement(page))) => Reply::Statement(Ok(page)),
             (Kind::LookedUp, Answer::Found(QueryResult::Outcome(record))) => {
                 Reply::LookedUp(Ok(record.map(|record| Found { record: *record, is_concealed: false }.into())))
@@ -451,6 +456,7 @@ impl Kind {
                 Reply::LookedUp(Ok(Some(Found { record: *record, is_concealed: true }.into())))
             }
             (Kind::Feed, Answer::Feed(answer)) => Reply::Feed(Ok(answer)),
+            (Kind::Find, Answer::Find(answer)) => Reply::Find(Ok(answer)),
             (Kind::Opened, Answer::Opened { created }) => Reply::Opened(Ok(Opened { created })),
             (Kind::Opened, Answer::OpenerForgotten) => self.failed(Unknown::Opener.into()),
             (Kind::Opened, Answer::UnknownCurrency) => self.failed(Error::UnknownCurrency),
@@ -500,6 +506,7 @@ impl Kind {
             Kind::Statement => Reply::Statement(Err(error)),
             Kind::LookedUp => Reply::LookedUp(Err(error)),
             Kind::Feed => Reply::Feed(Err(error)),
+            Kind::Find => Reply::Find(Err(error)),
             Kind::Opened => Reply::Opened(Err(error)),
             Kind::Begun => Reply::Begun(Err(error)),
             Kind::Routes => Reply::Routes(Err(error)),

@@ -64,6 +64,10 @@ pub enum Ask {
     Feed(Box<FeedQuery>),
     /// `Feed`, which only a rehearsal answers.
     RehearsalFeed(Box<FeedQuery>),
+    /// Ends in [`Reply::Find`]. A [`Listing`](crate::Listing) or a [`Seeking`](crate::Seeking) makes most of these.
+    Find(Box<types::FindQuery>),
+    /// Ends in [`Reply::Find`]. Send it only once the labels are known to have reached its version.
+    SetLabels(Box<types::SetLabels>),
     /// Ends in [`Reply::Opened`]. A [probe](DataOp::ProbeOpen) goes first, and the opening is sent only if that finds no
     /// account. So the call never takes its own earlier attempt for somebody else's.
     Open(AccountId, Currency),
@@ -202,6 +206,7 @@ impl Ask {
             Ask::Search(Query::Outcome { .. } | Query::RefundMark { .. } | Query::Placed { .. }) => Kind::LookedUp,
             Ask::Open(..) | Ask::EnsureOpen(..) | Ask::Issue(..) => Kind::Opened,
             Ask::Feed(_) | Ask::RehearsalFeed(_) => Kind::Feed,
+            Ask::Find(_) | Ask::SetLabels(_) => Kind::Find,
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) | Ask::StatusThrough(..) => Kind::Status,
@@ -242,6 +247,8 @@ impl Ask {
             Ask::ClearCap(order) => (Op::Data(DataOp::ClearCap(order)), None),
             Ask::ReleaseHold(account, id) => (Op::Data(DataOp::ReadHold { account, id }), None),
             Ask::Search(query) => (Op::Data(DataOp::Search(query)), None),
+            Ask::Find(query) => (Op::Data(DataOp::Find(query)), None),
+            Ask::SetLabels(change) => (Op::Data(DataOp::SetLabels(change)), None),
             Ask::Feed(query) => (Op::Data(DataOp::Feed(query)), None),
             Ask::RehearsalFeed(query) => (Op::Data(DataOp::RehearsalFeed(query)), None),
             Ask::Open(account, currency) => (Op::Data(DataOp::ProbeOpen { account, currency }), None),

@@ -118,10 +118,14 @@ pub struct ChangeEvent {
     counterparty: Option<Text<AccountId>>,
     #[serde(flatten)]
     terms: view::Terms,
-    /// Of `frozen` and `thawed`: the account's new version.
+    /// Of `frozen` and `thawed`: the account's new version. Of `labelled`: that of its labels.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     version: Option<u64>,
+    /// Of `labelled`: all that the account now has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = std::collections::BTreeMap<String, String>, required = false)]
+    labels: Option<types::Labels>,
     /// Of `held`, in RFC 3339.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -147,6 +151,7 @@ enum ChangeType {
     Held,
     HoldClosed,
     PocketMade,
+    Labelled,
 }
 
 /// Why a hold was closed.
@@ -167,6 +172,7 @@ impl ChangeEvent {
             Fact::Frozen => (ChangeType::Frozen, None),
             Fact::Thawed => (ChangeType::Thawed, None),
             Fact::Closed => (ChangeType::Closed, None),
+            Fact::Labelled => (ChangeType::Labelled, None),
             Fact::Held => (ChangeType::Held, None),
             Fact::HoldClosed(HoldEnd::Captured) => (ChangeType::HoldClosed, Some(HoldEnding::Captured)),
             Fact::HoldClosed(HoldEnd::Released) => (ChangeType::HoldClosed, Some(HoldEnding::Released)),
@@ -197,7 +203,8 @@ impl ChangeEvent {
             currency: record.currency().map(Text),
             counterparty: entry.map(|_| Text(record.counterparty())),
             terms,
-            version: record.version(),
+            version: record.version().or(record.labelling().map(|it| it.version)),
+            labels: record.labelling().map(|it| it.labels),
             expires_at: match record.outcome() {
                 Some(Outcome::Held { expires }) => Some(view::rfc3339(expires)),
                 _ => None,

@@ -10,7 +10,7 @@ use wire::{DataOp, Op};
 use crate::{
     Body, Problem, Segment,
     guard::{Caller, CallersClient},
-    money::idempotency_keys,
+    money::nonce,
     parse,
     problem::MEDIA_TYPE,
     schema, view,
@@ -53,10 +53,7 @@ pub async fn patch_account(
     let AccountChange { frozen, version } = parse::object(&body?, r#"{"frozen": true, "version": 0}"#)?;
     let frozen = frozen.as_bool().ok_or_else(|| Problem::invalid("frozen: give true or false"))?;
     let version = version.as_u64().ok_or_else(|| Problem::invalid("version: give the account's, from a read of it"))?;
-    let keys = idempotency_keys(&headers);
-    // Any text will do, since gateways add keys of their own, and earlier versions ignored the header.
-    let nonce = if keys.is_empty() { types::digest(&client::new_transfer_id()) } else { types::digest(&keys) };
-    let change = SetFrozen { account, frozen, version, nonce };
+    let change = SetFrozen { account, frozen, version, nonce: nonce(&headers) };
     caller.permit(&Op::Data(DataOp::SetFrozen(change)))?;
     let changed = client.make_change(change).await?;
     Ok(Json(changed.ok_or_else(|| Problem::no_such_account(account))?.into()))

@@ -75,6 +75,9 @@ fn need(method: &str, path: &str) -> Need {
     match (if method == "HEAD" { "GET" } else { method }, path) {
         ("GET", "/" | "/dashboard/{file}" | "/healthz" | "/readyz" | "/servez" | "/openapi.json") => Need::Nothing,
         ("GET", "/v1/accounts/{id}" | "/v1/accounts/{id}/entries") => Need::Reader,
+        ("GET", "/v1/accounts/{id}/holds" | "/v1/accounts/{id}/labels" | "/v1/accounts/{id}/balance") => Need::Reader,
+        ("GET", "/v1/accounts" | "/v1/balances" | "/v1/transfers/search") => Need::Reader,
+        ("PUT", "/v1/accounts/{id}/labels") => Need::Token,
         ("GET", "/v1/shards" | "/v1/audit" | "/v1/status" | "/metrics") => Need::Scope(Scope::Read),
         ("GET", "/v1/nodes" | "/v1/fleet" | "/v1/policy") => Need::Scope(Scope::Read),
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT" | "PATCH", "/v1/accounts/{id}") => Need::Token,
@@ -103,6 +106,7 @@ fn weight(need: &Need, path: &str) -> u32 {
     match (need, path) {
         // The handler of a batch or a refill spends for all its transfers at once: a part spent here could leave nothing for the rest.
         (Need::Token, "/v1/transfers/batch" | "/v1/accounts/batch") | (Need::Scope(Scope::Reserve), _) => 0,
+        (Need::Reader, "/v1/accounts/{id}/labels") => 1,
         (Need::Reader | Need::Scope(Scope::Read), path) if path != "/v1/accounts/{id}" => Op::HEAVY,
         (Need::Nothing | Need::Scope(Scope::Feed), _) => Op::HEAVY,
         _ => 1,

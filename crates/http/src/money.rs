@@ -278,6 +278,13 @@ pub(crate) fn idempotency_keys(headers: &HeaderMap) -> Vec<&[u8]> {
     headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect()
 }
 
+/// That of a change which names a version. Any text will do as its key, since gateways add keys of their own, and earlier versions
+/// ignored the header.
+pub(crate) fn nonce(headers: &HeaderMap) -> u64 {
+    let keys = idempotency_keys(headers);
+    if keys.is_empty() { types::digest(&client::new_transfer_id()) } else { types::digest(&keys) }
+}
+
 fn status_of(opened: Opened) -> StatusCode {
     if opened.created { StatusCode::CREATED } else { StatusCode::OK }
 }

@@ -306,7 +306,7 @@ impl Rules {
     }
 }
 
-fn names(pockets: &[types::PocketName]) -> Option<Vec<String>> {
+pub(crate) fn names(pockets: &[types::PocketName]) -> Option<Vec<String>> {
     (!pockets.is_empty()).then(|| pockets.iter().map(ToString::to_string).collect())
 }
 
@@ -333,7 +333,7 @@ impl From<&Record> for Terms {
 }
 
 impl Terms {
-    fn new(terms: &types::Terms, effects: &Effects, asked: u64, refundable: Option<u64>) -> Terms {
+    pub(crate) fn new(terms: &types::Terms, effects: &Effects, asked: u64, refundable: Option<u64>) -> Terms {
         let types::Terms { reference, fees, refund_of, rules, .. } = terms;
         Terms {
             reference: reference.as_ref().map(ToString::to_string),

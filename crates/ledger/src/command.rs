@@ -77,6 +77,8 @@ pub enum Command {
     Order(BTreeMap<Bytes, Bytes>),
     /// It does nothing if the account has that pocket. Since format 6.
     MakePocket { account: AccountId, name: crate::PocketName },
+    /// Replaces an account's labels, if they have that version. Since format 6.
+    SetLabels(Box<crate::SetLabels>),
 }
 
 /// What a leader has found out about the time of one hold.
@@ -248,6 +250,8 @@ pub enum Applied {
     Detailed(Box<Detailed>),
     /// The account has been frozen or thawed, and is now like this. None if it does not exist.
     Frozen(Option<Box<Account>>),
+    /// The account's labels have been set, and had this version then. None if it does not exist.
+    Labelled(Option<u64>),
     /// The hold is not open now.
     Released {
         was_open: bool,

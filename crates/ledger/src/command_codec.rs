@@ -60,6 +60,7 @@ types::table! {
         34 PayWithPockets {
             instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Manner, pockets: Box<PocketFindings>
         },
+        35 SetLabels(change: Box<crate::SetLabels>) in Command,
     }
     write {
         Command::Pay(it @ Payment { payee, .. }) if it.findings().pockets.is_some() =>

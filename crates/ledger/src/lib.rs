@@ -10,10 +10,12 @@ mod command;
 mod command_codec;
 mod cut;
 mod feed;
+mod finding;
 mod freezing;
 mod handoff;
 mod history;
 mod holds;
+mod labels;
 mod loading;
 mod opening;
 mod orders;
@@ -41,6 +43,7 @@ pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};
 pub use cut::{Cut, InFlight};
 pub use feed::{FeedProgress, Replay};
+pub use finding::{Errand, FindProgress, Recall};
 pub use handoff::{Giving, Taking};
 pub use history::{
     Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, LostFork, MARKS, MarkQuery,

@@ -194,6 +194,11 @@ pub enum ArchiveTask {
         query: FeedQuery,
         replay: Box<ledger::Replay>,
     },
+    /// Finishes this query's errand from the archive.
+    Find {
+        query: Box<ledger::FindQuery>,
+        errand: ledger::Errand,
+    },
 }
 
 /// The result of an [`ArchiveTask`]. An error is a sentence for the operator.
@@ -252,6 +257,8 @@ pub enum ArchiveResult {
     Read(Query, Option<Vec<Excerpt>>),
     /// None if any file could not be read.
     Replayed(Box<(FeedQuery, Option<FeedAnswer>)>),
+    /// Likewise.
+    Found(Box<(ledger::FindQuery, Option<ledger::FindAnswer>)>),
     /// The files that the driver now knows to be missing, damaged or unreadable. This is the result of no task.
     Lost(Vec<FileId>),
     /// Tokens that have been revoked in any cluster of this ledger, before a restore or after it. This is the result of no task.

@@ -15,7 +15,7 @@
 //! | whole shards | `handoff`, `backup` | splits and merges; copies of all shards at one cut |
 //! | membership | `membership` | operators' orders, repair, and who leads |
 //! | access | `tokens` | the tokens, and the checks that none has been revoked |
-//! | after a payment | `receipts`, `holds`, `history`, `feed`, `audit` | credits; expiry; the archive; the change feed; sums |
+//! | after a payment | `receipts`, `holds`, `history`, `feed`, `finding`, `audit` | credits; expiry; the archive; the change feed; lists and searches; sums |
 //! | payments | `payments` | a payment's way into the log, which other features' commands share |
 //! | a group | `group` | one replica's Raft state and shard |
 //! | shared state | `context` | `Context`: the `Env`, routes, load, and calls to other nodes |
@@ -35,6 +35,7 @@ mod consensus;
 mod context;
 mod env;
 mod feed;
+mod finding;
 mod flow;
 mod group;
 mod handoff;

@@ -22,7 +22,7 @@ use crate::restore;
 
 /// The fields of a [`Row`], which are printed even if there is none.
 const HEADER: &str = "time,key,from,to,amount,fees,currency,sequence,request,reference,fee,refund_of,partial,hold,up_to,cap,\
-                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held";
+                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held,labels";
 
 /// One request. Where a column has the name of an option, it has that option's value.
 #[derive(Default, Serialize)]
@@ -67,6 +67,8 @@ struct Row {
     credited: Option<String>,
     owed: Option<u64>,
     still_held: Option<u64>,
+    /// All that the account was given, as a JSON object.
+    labels: Option<String>,
 }
 
 pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
@@ -129,6 +131,7 @@ impl Backup<'_> {
             Fact::Opened(_) => account.is_none() && !id.is_reserve(),
             Fact::PocketMade => record.terms().extras().into.is_some_and(|name| !shard.has_pocket(id, name)),
             Fact::Frozen | Fact::Thawed => record.version() > account.map(|it| it.version),
+            Fact::Labelled => record.labelling().is_some_and(|it| it.version > shard.labelling(id).version),
             Fact::Held => !self.has_outcome(key).await? && self.lost_holds.insert(key),
             Fact::NothingSwept { .. } => !self.has_outcome(key).await?,
             Fact::HoldClosed(_) => shard.has_open_hold(id, key.1) || self.lost_holds.contains(&key),
@@ -158,6 +161,9 @@ impl Row {
             Fact::Opened(_) => Row { request: "open", ..row },
             Fact::PocketMade => Row { request: "pocket", ..row.with_terms(terms) },
             Fact::Frozen => Row { request: "freeze", ..row },
+            Fact::Labelled => {
+                Row { request: "label", labels: Some(serde_json::json!(terms.labels).to_string()), ..row }
+            }
             Fact::Thawed => Row { request: "thaw", ..row },
             Fact::Held => {
                 let Outcome::Held { expires } = record.outcome()? else { return None };

@@ -132,7 +132,7 @@ impl fmt::Display for Bookmark {
             Place::Bucket(position) => format!("{}p{position:x}", self.sequence),
             Place::Archive(file) => format!("{}r{file}", self.sequence),
         };
-        write!(f, "{text}.{}", check_digits(&text))
+        f.pad(&with_check_digits(text))
     }
 }
 
@@ -141,12 +141,21 @@ fn check_digits(text: &str) -> String {
     format!("{:08x}", text.bytes().fold(0, |sum, byte| mix(sum ^ u64::from(byte))) as u32)
 }
 
+pub(crate) fn with_check_digits(text: String) -> String {
+    format!("{text}.{}", check_digits(&text))
+}
+
+/// The text without its check digits, if those are right.
+pub(crate) fn checked(text: &str) -> Option<&str> {
+    text.split_once('.').filter(|(text, digits)| *digits == check_digits(text)).map(|(text, _)| text)
+}
+
 impl FromStr for Bookmark {
     type Err = Invalid;
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
         let read = || {
-            let (text, _) = text.split_once('.').filter(|(text, digits)| *digits == check_digits(text))?;
+            let text = checked(text)?;
             let (sequence, place) = text.split_once(['p', 'r'])?;
             let place = u64::from_str_radix(place, 16).ok()?;
             let place = match text.contains('p') {

@@ -48,6 +48,8 @@ pub enum Fact {
     /// The pocket that its terms have as `into` was made. Its transfer is like that of an opening, but the id is a digest of that
     /// name. Since format 6.
     PocketMade,
+    /// The account's labels were set. Its transfer is like that of a freeze. See [`Record::labelling`]. Since format 6.
+    Labelled,
 }
 
 /// Why a hold was closed.
@@ -119,6 +121,12 @@ impl Record {
         matches!(self.fact, Fact::Frozen | Fact::Thawed).then(|| u128::from(self.transfer.id) as u64)
     }
 
+    /// The labels that a change of them gave the account.
+    pub fn labelling(&self) -> Option<crate::Labelling> {
+        let labels = self.terms().labels.as_deref()?.clone();
+        Some(crate::Labelling { labels, version: u128::from(self.transfer.id) as u64 })
+    }
+
     /// What it added to the account's balance.
     pub fn signed_amount(&self) -> i64 {
         match self.fact {
@@ -141,7 +149,7 @@ impl Record {
                 Some(Outcome::Held { expires })
             }
             Fact::NothingSwept { sequence } => Some(Outcome::NothingSwept { sequence }),
-            Fact::Issued(_) | Fact::Credited(_) | Fact::Refunded => None,
+            Fact::Issued(_) | Fact::Credited(_) | Fact::Refunded | Fact::Labelled => None,
             Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) | Fact::Closed => None,
             Fact::PocketMade => None,
         }

@@ -22,6 +22,9 @@ pub struct Terms {
     /// Only the ledger sets it, and no caller is shown it.
     #[doc(hidden)]
     pub breakdown: Option<Box<Breakdown>>,
+    /// No transfer has them. They are what the [record](crate::Record::labelling) of a change of labels keeps. Since format 6.
+    #[doc(hidden)]
+    pub labels: Option<Box<crate::Labels>>,
 }
 
 /// What each credit of a refund, a capture or a payment with fees keeps of the whole, so that a salvage can rebuild that from any
@@ -80,14 +83,21 @@ pub struct Instruction {
 }
 
 /// The caller's own text about a transfer, such as an invoice number. The ledger only keeps it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Reference(Box<str>);
 
 impl Terms {
     /// The terms of a plain transfer.
-    pub const NONE: &Terms =
-        &Terms { reference: None, fees: Vec::new(), refund_of: None, hold: None, rules: None, breakdown: None };
+    pub const NONE: &Terms = &Terms {
+        reference: None,
+        fees: Vec::new(),
+        refund_of: None,
+        hold: None,
+        rules: None,
+        breakdown: None,
+        labels: None,
+    };
 
     /// The most fees of one transfer. With its own payee, that makes eight payees.
     pub const MAX_FEES: usize = 7;
@@ -146,6 +156,8 @@ impl Terms {
         }
         if self.breakdown.is_some() {
             Err(Invalid("only the ledger fills in a breakdown"))
+        } else if self.labels.is_some() {
+            Err(Invalid("labels belong to an account, not to a transfer"))
         } else if let Some(lifetime) = self.opens_hold() {
             self.validate_opening(transfer, lifetime)
         } else if self.fees.len() > Terms::MAX_FEES {

@@ -32,13 +32,16 @@ pub enum LastTerm<'a> {
     TracedBreakdown(Cow<'a, Breakdown>, Cow<'a, Traces>),
     /// `WithRules`, with their extras. A credit to a pocket may have a breakdown too. Since format 6.
     WithExtras(Option<HoldTerm>, Cow<'a, Rules>, Cow<'a, Extras>, Option<Box<(Cow<'a, Breakdown>, Cow<'a, Traces>)>>),
+    /// The record of a change of labels has no other terms. Since format 6.
+    Labels(Cow<'a, crate::Labels>),
 }
 
 impl Serialize for Terms {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Terms { ref reference, ref fees, refund_of, hold, ref rules, ref breakdown } = *self;
+        let Terms { ref reference, ref fees, refund_of, hold, ref rules, ref breakdown, ref labels } = *self;
         let hold = match (hold, rules) {
+            _ if let Some(labels) = labels => Some(LastTerm::Labels(Cow::Borrowed(labels))),
             (None, None) => breakdown.as_deref().map(|it| match it.traces == Traces::default() {
                 false => LastTerm::TracedBreakdown(Cow::Borrowed(it), Cow::Borrowed(&it.traces)),
                 true => LastTerm::Breakdown(Cow::Borrowed(it)),
@@ -59,9 +62,10 @@ impl<'de> Deserialize<'de> for Terms {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Fields { reference, fees, refund_of, hold } = Fields::deserialize(deserializer)?;
-        let terms = |hold| Terms { reference, fees, refund_of, hold, rules: None, breakdown: None };
+        let terms = |hold| Terms { reference, fees, refund_of, hold, rules: None, breakdown: None, labels: None };
         Ok(match hold {
             None => terms(None),
+            Some(LastTerm::Labels(it)) => Terms { labels: Some(it.into_owned().into()), ..terms(None) },
             Some(LastTerm::Open(lifetime)) => terms(Some(HoldTerm::Open(lifetime))),
             Some(LastTerm::Capture(id)) => terms(Some(HoldTerm::Capture(id))),
             Some(LastTerm::WithRules(hold, rules)) => terms(hold).with(rules.into_owned()),

@@ -160,6 +160,8 @@ pub enum Answer {
     Wallet(Box<Wallet>),
     /// The account's sequence number, and what it had paid under its caps by then. None if it does not exist. Since format 6.
     Caps(Option<(u64, Vec<CapTotal>)>),
+    /// Since format 6.
+    Find(Box<types::FindAnswer>),
 }
 
 impl Answer {

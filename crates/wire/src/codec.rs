@@ -106,6 +106,8 @@ table! {
         60 Pause(key: Key) in AdminOp,
         61 MakePocket { account: AccountId, name: types::PocketName } in DataOp,
         62 ReadCaps(account: AccountId) in DataOp,
+        63 Find(query: Box<types::FindQuery>) in DataOp,
+        64 SetLabels(change: Box<types::SetLabels>) in DataOp,
     }
     write {
         Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() && line.3.is_empty() => Flat::Admit(&(line.0, line.1).into()),

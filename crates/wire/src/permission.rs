@@ -1,6 +1,8 @@
 //! Who may ask what, what they may see of the answer, and what a request costs their token.
 
-use types::{AccountId, Instruction, Outcome, Query, QueryResult, Record, Ruled, Ruling, Terms, Transfer, Want};
+use types::{
+    AccountId, FindQuery, Instruction, Outcome, Query, QueryResult, Record, Ruled, Ruling, Terms, Transfer, Want,
+};
 
 use crate::{AdminOp, Answer, DataOp, Denial, Fingerprint, Grant, Intent, NodesDigest, Op, Scope, TokenId};
 
@@ -31,7 +33,7 @@ impl Grant {
         // Every term is named here, so nobody can add one without saying how a token's limits bear on it.
         // A refund is limited like any other payment, and so is a capture. A hold is opened by a transfer to its own payer.
         // A token that may pay from an account may draw on all of its pockets.
-        let Terms { reference: _, fees: _, refund_of: _, hold: _, rules: _, breakdown: _ } = terms;
+        let Terms { reference: _, fees: _, refund_of: _, hold: _, rules: _, breakdown: _, labels: _ } = terms;
         // A closing stops an account as a freeze does, and moves money that a freeze has stopped.
         let may_close = || self.may_freeze(transfer.from);
         let is_listed = |to| to == transfer.from || self.payees.as_ref().is_none_or(|payees| payees.contains(&to));
@@ -46,6 +48,20 @@ impl Grant {
     pub fn may_see(&self, record: &Record) -> bool {
         let Instruction { transfer, terms } = record.request();
         self.may_read(transfer.from) || terms.opens_hold().is_some() || self.may_make(transfer, &terms)
+    }
+
+    /// A token that is limited to some accounts must name them, so a shard needs no grant to keep to the limit.
+    fn may_find(&self, query: &FindQuery) -> bool {
+        match query {
+            FindQuery::Accounts(_) => self.has_for_all(Scope::Read),
+            FindQuery::Account(account, _) => self.may_read(*account),
+            FindQuery::LabelsVersion(account) => self.may_read(*account) || self.may_use(*account, Scope::Open),
+            FindQuery::Unarchived(search, _) | FindQuery::Archived(search, _) => match &search.accounts[..] {
+                _ if matches!(search.term, types::SearchTerm::Rejected(payer) if !self.may_read(payer)) => false,
+                [] => self.has_for_all(Scope::Read),
+                accounts => accounts.iter().all(|account| self.may_read(*account)),
+            },
+        }
     }
 
     fn may_freeze(&self, account: AccountId) -> bool {
@@ -83,6 +99,8 @@ impl Grant {
             DataOp::MakePocket { account, .. } => self.may_use(*account, Scope::Open),
             DataOp::ReadCaps(account) => self.may_read(*account),
             DataOp::ClearCap(_) => self.has(Scope::Admin),
+            DataOp::Find(query) => self.may_find(query),
+            DataOp::SetLabels(change) => self.may_use(change.account, Scope::Open),
             DataOp::Issue { .. } | DataOp::ProbeIssue { .. } | DataOp::IssueAs { .. } => self.has(Scope::Admin),
             DataOp::Search(Query::RefundMark { .. } | Query::Placed { .. }) => false,
         }
@@ -173,6 +191,9 @@ impl Op {
         match self {
             Op::Data(DataOp::PayWith(instruction)) => 1 + instruction.terms.fees.len() as u32,
             Op::Data(DataOp::Routes | DataOp::Search(Query::Statement { .. })) => Op::HEAVY,
+            Op::Data(DataOp::Find(query)) if matches!(**query, FindQuery::Accounts(_) | FindQuery::Archived(..)) => {
+                Op::HEAVY
+            }
             Op::Data(DataOp::Feed(query) | DataOp::RehearsalFeed(query))
                 if !matches!(query.want, Want::Present | Want::News) =>
             {

@@ -296,7 +296,7 @@ async fn a_file_under_another_files_name_is_an_error() {
 }
 
 #[tokio::test]
-async fn a_transfer_takes_at_most_100_bytes() {
+async fn a_transfer_takes_at_most_100_bytes_and_3_for_its_fingerprint() {
     const FARES: u64 = 100_000;
     let folder = tempfile::tempdir().unwrap();
     let archive = in_folder(folder.path(), CLUSTER);
@@ -313,5 +313,5 @@ async fn a_transfer_takes_at_most_100_bytes() {
         size as f64 / FARES as f64,
         started.elapsed() - written
     );
-    assert!(size <= 100 * FARES);
+    assert!(size <= (100 + 3) * FARES);
 }

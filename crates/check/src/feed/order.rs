@@ -108,7 +108,8 @@ impl State {
             | Fact::Credited(_)
             | Fact::Frozen
             | Fact::Thawed
-            | Fact::PocketMade => {}
+            | Fact::PocketMade
+            | Fact::Labelled => {}
         }
         let captures = event.terms().captures_hold();
         require(

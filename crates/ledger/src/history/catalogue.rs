@@ -46,7 +46,7 @@ impl Link {
     }
 
     /// A span that covers the time of each of its entries. A fork across eras may have any time.
-    pub(super) fn entry_times(&self) -> Option<(Timestamp, Timestamp)> {
+    pub(crate) fn entry_times(&self) -> Option<(Timestamp, Timestamp)> {
         let (earliest, latest) = self.feed_times()?;
         let is_one_era = earliest.era() == latest.era();
         Some(if is_one_era { (earliest.date(), latest.date()) } else { (Timestamp(0), Timestamp(u64::MAX)) })

@@ -207,6 +207,7 @@ pub(super) fn replay<E: Evidence>(
             }
             // A refund's mark, and the end of a captured hold, are made with their debit.
             Fact::Opened(_) | Fact::HoldClosed(HoldEnd::Captured) | Fact::Refunded => {}
+            Fact::Labelled => pieces.books(id.key(), at).label_again(record),
             Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) => pieces.books(id.key(), at).restrict_again(record),
         }
     }

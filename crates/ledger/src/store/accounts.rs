@@ -173,6 +173,10 @@ impl Accounts {
         self.slots.rows.len()
     }
 
+    pub fn at(&self, slot: u32) -> StoredAccount {
+        self.slots.get(slot)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = StoredAccount> {
         (0..self.len() as u32).map(|slot| self.slots.get(slot))
     }

@@ -5,11 +5,12 @@ use std::{collections::BTreeMap, mem::offset_of};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Change, Openers,
+    Change, Found, Openers,
     accounts::Accounts,
     cache::{CACHE_LINE, fetch, fetch_all},
     dates::ForgottenDates,
     history::History,
+    labels::Labelled,
     restrictions::Restricted,
 };
 use crate::{AccountId, Amount, Currency, Key, Link, Outbox, Stream, Timestamp};
@@ -28,6 +29,7 @@ pub(crate) struct Bucket {
     pub(super) restricted: Restricted,
     pub outboxes: BTreeMap<Stream, Outbox>,
     pub openers: Openers,
+    pub(super) labelled: Labelled,
 }
 
 /// How much of a bucket's history has left it.
@@ -61,6 +63,8 @@ pub(super) enum Part {
     Outbox(Stream, u64),
     /// Since format 3.
     Openers,
+    /// Since format 6.
+    Labels(AccountId),
 }
 
 impl Bucket {
@@ -112,6 +116,14 @@ impl Bucket {
         self.accounts.len() as u64
     }
 
+    /// The accounts in these slots, all of which it must have.
+    pub fn accounts_in(&self, slots: std::ops::Range<u32>) -> impl Iterator<Item = Found> {
+        slots.map(|slot| {
+            let account = self.accounts.at(slot);
+            Found { key: account.id.key(), slot, account }
+        })
+    }
+
     /// Each account, with its sequence number.
     pub fn sequences(&self) -> impl Iterator<Item = (AccountId, u64)> {
         self.accounts.iter().map(|account| (account.id, account.sequence))
@@ -140,17 +152,16 @@ impl Bucket {
     pub(super) fn tail(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
         let terms = self.history.terms.range(match from {
             Part::Terms(position) => position..,
-            Part::Restrictions(_) | Part::Outbox(..) | Part::Openers => u64::MAX..,
+            Part::Restrictions(_) | Part::Outbox(..) | Part::Openers | Part::Labels(_) => u64::MAX..,
             _ => 0..,
         });
         let terms = terms.map(move |(at, terms)| (Part::Terms(at), Change::Terms(key, at, Box::new(terms.clone()))));
         let first = if let Part::Restrictions(id) = from { id } else { AccountId::from(0) };
-        let restrictions =
-            self.restricted.from(first).take_while(move |_| !matches!(from, Part::Outbox(..) | Part::Openers));
+        let restrictions = self.restricted.from(first).take_while(move |_| from < Part::Outbox(Stream(Key(0)), 0));
         let restrictions = restrictions.map(|(id, it)| (Part::Restrictions(id), it.to_change(id)));
         let (reached, number) =
             if let Part::Outbox(stream, number) = from { (stream, number) } else { (Stream(key), 0) };
-        let outboxes = self.outboxes.range(reached..).take_while(move |_| from != Part::Openers);
+        let outboxes = self.outboxes.range(reached..).take_while(move |_| from < Part::Openers);
         let outboxes = outboxes.flat_map(move |(&stream, outbox)| {
             let receipts = outbox.after(if stream == reached { number.saturating_sub(1) } else { 0 });
             let receipts = receipts.map(move |&receipt| {
@@ -160,7 +171,9 @@ impl Bucket {
             std::iter::once((Part::Outbox(stream, 0), Change::Stream(stream, outbox.last()))).chain(receipts)
         });
         let openers = self.openers.if_any().map(|openers| (Part::Openers, Change::Openers(key, openers.clone())));
-        terms.chain(restrictions).chain(outboxes).chain(openers).filter(move |(part, _)| *part >= from)
+        let labels = self.labelled.accounts.range(if let Part::Labels(id) = from { id } else { AccountId::from(0) }..);
+        let labels = labels.map(|(&id, labels)| (Part::Labels(id), Change::Labels(id, labels.clone().into())));
+        terms.chain(restrictions).chain(outboxes).chain(openers).chain(labels).filter(move |(part, _)| *part >= from)
     }
 
     /// Sets or drops the link with this start, and gives the one that was there.
@@ -185,6 +198,7 @@ impl Bucket {
         self.accounts.shed()
             || self.history.shed()
             || self.restricted.shed()
+            || self.labelled.accounts.pop_last().is_some()
             || self.outboxes.values_mut().any(Outbox::shed)
     }
 }

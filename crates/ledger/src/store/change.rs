@@ -45,6 +45,8 @@ pub(super) enum Change {
     SameTerms(Key, u64, Key, u64),
     /// `RuledRestrictions`, with the ends and holders of the account's holds, and its pockets. Since format 6.
     CountedRestrictions(AccountId, Box<Restrictions>, Box<LaterAdditions>),
+    /// Replaces the account's labels. Since format 6.
+    Labels(AccountId, Box<super::StoredLabels>),
 }
 
 type LaterAdditions = (Additions, Vec<(TransferId, HoldAdditions)>, Pockets);
@@ -68,6 +70,7 @@ impl Change {
             | Change::TimedRestrictions(id, ..)
             | Change::RuledRestrictions(id, ..)
             | Change::CountedRestrictions(id, ..)
+            | Change::Labels(id, _)
             | Change::DelayedRestrictions(id, ..) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
             Change::Terms(key, ..) | Change::SameTerms(key, ..) | Change::Openers(key, _) => key,
@@ -144,6 +147,7 @@ impl Store {
             Change::Stream(_, last) => self.edit(key).set_last(last),
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
             Change::Acknowledged(_, number) => self.edit(key).acknowledge([number]),
+            Change::Labels(id, ref labels) => self.edit(key).label(id, (**labels).clone()),
             Change::Clear(prefix) => self.clear(prefix),
             Change::Openers(_, ref openers) => self.edit(key).set_openers(openers.clone()),
         }
@@ -219,6 +223,9 @@ impl Store {
                 "a timer belongs to no hold"
             }
             Change::Openers(_, ref openers) if !openers.is_possible() => "a number is larger than any ledger makes",
+            Change::Labels(id, ref labels) if !labels.is_possible() || self.find(id).is_none() => {
+                "labels belong to no account, or have a version that no ledger makes"
+            }
             Change::Record(position, _) if position != held().end => "a history has no gaps",
             Change::Terms(_, position, _) | Change::SameTerms(_, position, ..) if !held().contains(&position) => {
                 "terms belong to no record"

@@ -207,6 +207,16 @@ impl Editor<'_> {
         self.expiries.extend(restricted.firsts_due().map(|due| (due, number)));
     }
 
+    /// Replaces the labels of an account of this bucket.
+    pub fn label(&mut self, account: AccountId, labels: super::StoredLabels) {
+        self.note(Part::Labels(account), |_| Change::Labels(account, labels.clone().into()));
+        replace(self.digest, None, Some((account, &labels)));
+        self.counts.labels -= self.bucket.labelled.weight;
+        let old = self.bucket.labelled.replace(account, labels);
+        self.counts.labels += self.bucket.labelled.weight;
+        replace(self.digest, old.map(|old| (account, old)), None);
+    }
+
     /// Sets the last number of this key's stream, which it starts if need be.
     pub fn set_last(&mut self, last: u64) {
         self.change_last(|_| last);

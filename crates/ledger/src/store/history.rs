@@ -49,6 +49,12 @@ impl History {
         Record { terms: self.terms.get(position), ..stored.record() }
     }
 
+    /// Those of these positions whose records have this reference.
+    pub fn with_reference(&self, positions: Range<u64>, reference: &crate::Reference) -> impl Iterator<Item = u64> {
+        let terms = self.terms.range(positions);
+        terms.filter(move |(_, terms)| terms.reference.as_ref() == Some(reference)).map(|(position, _)| position)
+    }
+
     /// Appends these records to `out` as a [run](super::run). It must hold them all, and at least one.
     pub(super) fn copy(&self, positions: Range<u64>, out: &mut Vec<u8>) {
         self.records.copy(positions, out);

@@ -18,6 +18,7 @@ mod editor;
 mod garbage;
 mod history;
 mod index;
+mod labels;
 mod openers;
 mod pockets;
 mod prefetch;
@@ -38,6 +39,7 @@ pub(crate) use self::{
     cache::fetch_all,
     caps::Caps,
     copier::{Batch, Copier},
+    labels::StoredLabels,
     pockets::Pockets,
     prefetch::{PREFETCHED, PREFETCHED_BUCKETS},
     record::StoredRecord,
@@ -97,6 +99,8 @@ pub(crate) struct Counts {
     pub accounts: u64,
     /// The weight of their holds, freezes and caps, in accounts.
     pub restrictions: u64,
+    /// Likewise of their labels.
+    pub labels: u64,
     pub receipts: u64,
     /// This and the next include the weight of the records' terms.
     pub records: u64,
@@ -274,6 +278,7 @@ impl Store {
             self.counts.accounts -= bucket.accounts.len() as u64;
             self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();
             self.counts.restrictions -= bucket.restricted.weight;
+            self.counts.labels -= bucket.labelled.weight;
             self.counts.subtract_history(&bucket);
             self.garbage.push(bucket);
         }

@@ -36,6 +36,7 @@ const HOLD_EXPIRED: u64 = 5;
 const CLOSED: u64 = 6;
 const HOLD_REPLACED: u64 = 7;
 const POCKET_MADE: u64 = 8;
+const LABELLED: u64 = 9;
 
 /// The detail with which `HELD` stands for the other outcome that is neither an entry nor a rejection.
 const NOTHING_SWEPT: u64 = 1;
@@ -76,6 +77,7 @@ impl StoredRecord {
             Fact::Held => (HELD, (0, 0, 0), None),
             Fact::NothingSwept { sequence } => (HELD, (NOTHING_SWEPT, sequence, 0), None),
             Fact::Closed => (CHANGED, (CLOSED, 0, 0), None),
+            Fact::Labelled => (CHANGED, (LABELLED, 0, 0), None),
             Fact::Opened(currency) => (CHANGED, (OPENED, u32::from(currency).into(), 0), None),
             Fact::Frozen => (CHANGED, (FROZEN, 0, 0), None),
             Fact::Thawed => (CHANGED, (THAWED, 0, 0), None),
@@ -147,6 +149,7 @@ impl StoredRecord {
                 FROZEN => Fact::Frozen,
                 THAWED => Fact::Thawed,
                 CLOSED => Fact::Closed,
+                LABELLED => Fact::Labelled,
                 HOLD_CAPTURED => Fact::HoldClosed(HoldEnd::Captured),
                 HOLD_RELEASED => Fact::HoldClosed(HoldEnd::Released),
                 HOLD_EXPIRED => Fact::HoldClosed(HoldEnd::Expired),
@@ -202,6 +205,11 @@ impl StoredRecord {
     #[inline(always)]
     pub fn refunded_payer(&self) -> Option<AccountId> {
         (self.kind() == REFUNDED).then(|| join(self.0[8], self.0[9]).into())
+    }
+
+    #[inline(always)]
+    pub fn is_rejection(&self) -> bool {
+        self.kind() == REJECTED
     }
 
     #[inline(always)]

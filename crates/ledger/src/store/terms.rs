@@ -10,10 +10,10 @@ use crate::{Breakdown, CapName, Extras, Fee, Rules, Terms};
 /// The memory that a record takes, with its share of the index.
 const RECORD_BYTES: usize = 64;
 
-/// That of any terms: their box, and their place in a tree whose nodes are half full. It leaves out one word, so that all versions
+/// That of any terms: their box, and their place in a tree whose nodes are half full. It leaves out two words, so that all versions
 /// give the same terms the same weight.
 const TERMS_BYTES: usize = 128;
-const _: () = assert!(size_of::<Terms>() + 2 * size_of::<(u64, Box<Terms>)>() <= TERMS_BYTES + size_of::<usize>());
+const _: () = assert!(size_of::<Terms>() + 2 * size_of::<(u64, Box<Terms>)>() <= TERMS_BYTES + 2 * size_of::<usize>());
 
 /// It leaves out the traces, for the same reason.
 const BREAKDOWN_BYTES: usize = size_of::<Breakdown>() - size_of::<crate::Traces>();
@@ -60,7 +60,8 @@ fn weight(terms: &Terms) -> u64 {
         effects + it.traces.opening_extras.as_deref().map_or(0, Extras::bytes)
     });
     let fees = terms.fees.len() * size_of::<Fee>() + terms.breakdown.as_ref().map_or(0, |it| breakdown_bytes(&it.fees));
-    (TERMS_BYTES + reference + rules + fees + traces).div_ceil(RECORD_BYTES) as u64
+    let labels = terms.labels.as_ref().map_or(0, |labels| labels.bytes());
+    (TERMS_BYTES + reference + rules + fees + traces + labels).div_ceil(RECORD_BYTES) as u64
 }
 
 impl TermsTable {

@@ -1,6 +1,7 @@
 //! What all of a node's replicas share. A function that needs only the time, the log or the output takes an [`Env`].
 
 pub(crate) mod archive;
+pub(crate) mod errands;
 pub(crate) mod lease;
 pub(crate) mod network;
 mod peer_clocks;

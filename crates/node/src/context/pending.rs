@@ -95,7 +95,8 @@ impl PendingRequest {
 
 /// A read whose answer can be long, or take long to find.
 pub(crate) enum LongRead {
-    /// The leader of this group has applied an entry that it proposed after the request arrived.
+    /// The leader of this group has applied an entry that it proposed after the request arrived. Lists and searches wait as
+    /// statements do.
     Statement(GroupId, Box<PendingRequest>),
     /// It asks this group for the events of a stretch of the change feed, or for a window.
     Feed(GroupId, Box<PendingRequest>),

@@ -111,6 +111,7 @@ impl Node {
             ArchiveResult::KeptAtFence(kept) => self.tokens.hear_fence(kept, &mut self.cx.env),
             ArchiveResult::Revoked(revoked) => self.tokens.revoke_listed(revoked, &mut self.cx.env),
             ArchiveResult::Lost(files) => self.cx.archive.lost_files = files,
+            ArchiveResult::Found(ended) => self.finder.ended(ended.0, ended.1, &mut self.cx.env),
             ArchiveResult::Replayed(ended) => self.replays.ended(ended.0, ended.1, &mut self.cx.env),
             ArchiveResult::Read(query, excerpts) => self.cx.archive.read(query, excerpts, &mut self.cx.env),
         }

@@ -53,6 +53,9 @@ impl Node {
             (Some(replica), &Op::Data(DataOp::Search(query))) => {
                 self.cx.search_at_cost(query, request, &replica.group.shard)
             }
+            (Some(replica), Op::Data(DataOp::Find(query))) => {
+                self.finder.read((**query).clone(), request, &replica.group.shard, &mut self.cx)
+            }
             (Some(replica), Op::Data(DataOp::Feed(query) | DataOp::RehearsalFeed(query))) => {
                 self.replays.read(**query, request, &replica.group.shard, &mut self.cx.env)
             }

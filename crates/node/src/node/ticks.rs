@@ -84,6 +84,7 @@ impl Node {
         cx.clock.wanted_look().into_iter().for_each(|pause| cx.lease.look_after(pause));
         cx.lease.tick(&mut cx.hints, &cx.peers, &mut cx.env);
         self.replays.tick(&mut cx.env);
+        self.finder.tick(&mut cx.env);
         cx.archive.tick(cx.peers.any_reaches_archive(), cx.lease.is_denied(), &mut cx.env);
         let leads_first_key = self.replicas.first_led().is_some();
         self.census.tick(network!(cx));

@@ -2,9 +2,11 @@
 
 pub mod audit;
 mod backup;
+mod balances;
 mod caps;
 mod changes;
 mod closing;
+mod finding;
 mod freezing;
 mod history;
 mod holds;
@@ -70,6 +72,16 @@ pub enum Command {
     Statement(Remote<history::Statement>),
     /// Show what became of a transfer
     Transfer(Remote<history::LookUp>),
+    /// Find transfers by their key or their reference, whoever paid, or a payer's rejections
+    Find(Remote<finding::Find>),
+    /// List accounts, in the order of their keys
+    Accounts(Remote<finding::Accounts>),
+    /// List an account's open holds
+    Holds(Remote<finding::Holds>),
+    /// Show or replace an account's labels
+    Label(Remote<finding::SetLabels>),
+    /// Print every balance at a past time, as CSV
+    Balances(Remote<balances::Balances>),
     /// Print the change feed, one event a line, as JSON
     Changes(Remote<changes::Changes>),
     /// Open and fund many accounts
@@ -149,6 +161,11 @@ impl Command {
             Command::Close(remote) => remote.run(),
             Command::Statement(remote) => remote.run(),
             Command::Transfer(remote) => remote.run(),
+            Command::Find(remote) => remote.run(),
+            Command::Accounts(remote) => remote.run(),
+            Command::Holds(remote) => remote.run(),
+            Command::Label(remote) => remote.run(),
+            Command::Balances(remote) => remote.run(),
             Command::Changes(remote) => remote.run(),
             Command::Load(remote) => remote.run(),
             Command::Audit(remote) => remote.run(),

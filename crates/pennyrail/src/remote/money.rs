@@ -142,10 +142,19 @@ pub struct Balance {
     /// An account, or reserve:CODE for a currency's reserve
     #[arg(value_parser = account)]
     account: AccountId,
+    /// As it stood at this past time, as in 2027-01-05T00:00:00Z
+    #[arg(long, value_name = "TIME")]
+    at: Option<String>,
 }
 
 impl Action for Balance {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
+        if let Some(at) = self.at {
+            let past = client.balance_at(self.account, http::parse::time("at", &at)?).await?;
+            let past = past.ok_or_else(|| Problem::no_such_account(self.account))?;
+            let text = format!("{} {}, after entry {}", past.balance, past.currency, past.sequence);
+            return Ok(Report::new(text, http::finding::view::PastBalance::from(past)));
+        }
         let wallet = client.wallet(self.account).await?.ok_or_else(|| Problem::no_such_account(self.account))?;
         let account = wallet.account;
         let pockets = String::from_iter(wallet.pockets.iter().map(|it| {

@@ -6,6 +6,7 @@ mod cashiers;
 mod commands;
 mod dialling;
 mod examples;
+mod finding;
 mod frames;
 mod freezing;
 mod guides;

@@ -23,6 +23,7 @@ pub fn schema() -> BTreeSet<String> {
     // The tracer finds structs by itself, but must be given each enum, and before any that holds it.
     trace!(
         ledger::{HoldTerm, LastTerm, HoldEnd, Rejection, Outcome, Fact, Receiver, Place, Query, QueryResult, Want, FeedAnswer},
+        ledger::{SearchTerm, Decision, FindQuery, FindAnswer},
         ledger::{Payee, Original, Mark, Step, Timing, TimeStep, Command},
         wire::{Intent, Condition, Origin, Role, Stage, Scope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
         wire::{SalvageStep, SalvageAnswer},

@@ -2,7 +2,7 @@
 //! delays no payment. Its handlers are ordinary clients of the cluster. They authenticate there with the nodes' secret, so the
 //! HTTP API itself must check each caller's token.
 //!
-//! The change feed has a second thread and client, so that no probe, freeze or revocation waits behind its calls.
+//! The change feed, lists and searches have a second thread and client, so that no probe, freeze or revocation waits behind their calls.
 
 use std::{
     future::poll_fn,
@@ -114,7 +114,7 @@ pub fn request(head: &Head, auth: &Arc<ConnectionAuth>, arrived: Instant) -> Opt
 /// A request runs to its end even if its caller hangs up or is sent away. Its calls to the cluster go on in any case, and must count against
 /// the token's share for as long as they do.
 pub fn serve(router: &Router, head: Parts, body: Option<&[u8]>, send: impl Fn(Piece) + Send + 'static) -> AbortHandle {
-    let (is_feed, mut is_stopping) = (head.uri.path() == http::CHANGES, router.is_stopping.subscribe());
+    let (is_feed, mut is_stopping) = (http::is_long_read(head.uri.path()), router.is_stopping.subscribe());
     let stopped = async move {
         _ = is_stopping.wait_for(|&is_stopping| is_stopping).await;
         tokio::time::sleep(LAST_PAGE_TIMEOUT).await;

@@ -76,6 +76,7 @@ impl Gate {
                     }
                     ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),
                     ArchiveResult::Replayed(ended) => ArchiveResult::Replayed(Box::new((ended.0, None))),
+                    ArchiveResult::Found(ended) => ArchiveResult::Found(Box::new((ended.0, None))),
                     ArchiveResult::Marks(group, _) => ArchiveResult::Marks(group, cut.map(|()| Vec::new())),
                     ArchiveResult::PartWritten(part, _) => ArchiveResult::PartWritten(part, cut),
                     ArchiveResult::PartRead(part, _) => ArchiveResult::PartRead(part, None),

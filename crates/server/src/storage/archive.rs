@@ -18,7 +18,7 @@ use std::{
 };
 
 use archive::{Archive, Location, WRITE_TIMEOUT};
-use ledger::{Bookmark, Excerpt, FeedAnswer, FileId, Place, Query, Replay, Wanted};
+use ledger::{Bookmark, Errand, Excerpt, FeedAnswer, FileId, FindAnswer, Key, Place, Query, Replay, Wanted};
 use monitor::LogMarkOutcome;
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
@@ -28,7 +28,7 @@ use tokio::{
 };
 use wire::{BackupName, ClusterConfig, ClusterId, Format, Origin};
 
-use super::lost_files::LostFiles;
+use super::{errands, lost_files::LostFiles};
 use crate::{
     inbox::{InboxSender, Message},
     net::fd_budget::max_links,
@@ -122,6 +122,8 @@ struct Store {
     archive: OnceLock<Archive>,
     /// The same archive, for backups.
     patient: OnceLock<Archive>,
+    /// The same archive, for work on the index of payments.
+    indexer: OnceLock<Arc<Archive>>,
     /// The archive that the cluster was restored from.
     parent: OnceLock<Archive>,
     /// The archive of the cluster that last welcomed this node, which may yet join another. It remembers how slow the store is.
@@ -190,10 +192,16 @@ impl Archiver {
         }
         let pool = match task {
             ArchiveTask::Read { .. } => &self.searching,
-            ArchiveTask::Replay { .. } => &self.replaying,
+            ArchiveTask::Replay { .. } | ArchiveTask::Find { .. } => &self.replaying,
             ArchiveTask::ReadLogMark(_) | ArchiveTask::WriteLogMark(..) => &self.marking,
             _ => &self.writing,
         };
+        if let ArchiveTask::Write { mark, .. } | ArchiveTask::WriteMark { mark, .. } = &task
+            && mark.prefix.contains(Key(0))
+        {
+            let _context = self.replaying.runtime.enter();
+            self.replaying.store.indexer(cluster).into_iter().for_each(|it| errands::tend_index(it, format));
+        }
         pool.start(cluster, format, task);
     }
 
@@ -201,6 +209,10 @@ impl Archiver {
     pub fn take_slowest_mark(&self) -> Duration {
         Duration::from_micros(self.marking.store.slowest_mark.swap(0, Ordering::Relaxed))
     }
+}
+
+fn broken_link(file: FileId) -> archive::Error {
+    archive::Error::Damaged(file, "it lacks what its link promises".into())
 }
 
 fn spawn(mut threads: Builder) -> io::Result<&'static Runtime> {
@@ -214,6 +226,7 @@ impl WorkerPool {
             place,
             archive: OnceLock::new(),
             patient: OnceLock::new(),
+            indexer: OnceLock::new(),
             parent: OnceLock::new(),
             welcoming: Mutex::default(),
             to_loop,
@@ -372,10 +385,24 @@ impl Store {
     async fn replay(&self, cluster: ClusterId, mut replay: Box<Replay>) -> Result<FeedAnswer, archive::Error> {
         loop {
             let excerpts = self.read(cluster, replay.wants(), None).await?;
-            let damaged = |file| archive::Error::Damaged(file, "it lacks what its link promises".into());
-            if let Some(answer) = replay.absorb(excerpts).map_err(damaged)? {
+            if let Some(answer) = replay.absorb(excerpts).map_err(broken_link)? {
                 return Ok(answer);
             }
+        }
+    }
+
+    async fn run_errand(&self, cluster: ClusterId, errand: Errand) -> Result<FindAnswer, archive::Error> {
+        match errand {
+            Errand::Search(search) => {
+                let page = errands::find_payments(self.archive(cluster)?, self.indexer(cluster)?, &search);
+                page.await.map(FindAnswer::Archived)
+            }
+            Errand::Recall(mut recall) => loop {
+                let excerpts = self.read(cluster, recall.wants(), None).await?;
+                if let Some(answer) = recall.absorb(excerpts).map_err(broken_link)? {
+                    return Ok(answer);
+                }
+            },
         }
     }
 
@@ -474,6 +501,10 @@ impl Store {
                 let answer = self.within(TASK_TIMEOUT, self.replay(cluster, replay)).await;
                 ArchiveResult::Replayed(Box::new((query, answer.ok())))
             }
+            ArchiveTask::Find { query, errand } => {
+                let answer = self.within(TASK_TIMEOUT, self.run_errand(cluster, errand)).await;
+                ArchiveResult::Found(Box::new((*query, answer.ok())))
+            }
             ArchiveTask::Read { query, parts } => {
                 let of_cursor = match query {
                     Query::Statement { from: Some(Bookmark { place: Place::Archive(file), .. }), .. } => Some(file),
@@ -530,6 +561,10 @@ impl Store {
 
     fn patient(&self, cluster: ClusterId) -> Result<&Archive, archive::Error> {
         self.archive(cluster).map(|archive| self.patient.get_or_init(|| archive.patient()))
+    }
+
+    fn indexer(&self, cluster: ClusterId) -> Result<Arc<Archive>, archive::Error> {
+        self.archive(cluster).map(|archive| self.indexer.get_or_init(|| archive.patient().into()).clone())
     }
 
     async fn parent(&self, cluster: ClusterId, backup: BackupName) -> Result<&Archive, archive::Error> {

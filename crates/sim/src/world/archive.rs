@@ -260,6 +260,10 @@ impl World {
                 };
                 ArchiveResult::Replayed(Box::new((query, result.is_ok().then_some(answer))))
             }
+            ArchiveTask::Find { query, errand } => {
+                let answer = self.run_errand(errand);
+                ArchiveResult::Found(Box::new((*query, result.is_ok().then_some(answer))))
+            }
             ArchiveTask::Read { query, parts } => {
                 self.coverage.count_if(result.is_ok(), Path::FileRead);
                 self.look_ups.asked.insert(query);
@@ -330,7 +334,7 @@ impl World {
             | ArchiveTask::RecordRebuild(_)
             | ArchiveTask::FindRebuilds { .. }
             | ArchiveTask::FindBackup(_) => 0,
-            ArchiveTask::Replay { .. } => self.archived_rows().take(GROUP_ROWS).count(),
+            ArchiveTask::Replay { .. } | ArchiveTask::Find { .. } => self.archived_rows().take(GROUP_ROWS).count(),
             ArchiveTask::ReadPart(part) => {
                 self.backups.inherited[part].iter().map(Bytes::len).sum::<usize>() / ROW_BYTES as usize
             }
@@ -390,6 +394,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         | ArchiveTask::WriteLogMark(..)
         | ArchiveTask::ReadPart(_)
         | ArchiveTask::Read { .. }
+        | ArchiveTask::Find { .. }
         | ArchiveTask::Replay { .. } => {
             return None;
         }

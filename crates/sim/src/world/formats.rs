@@ -1,7 +1,7 @@
 //! Checks that nothing is sent that an earlier version could not read. Every simulated version is this code, and could.
 
 use ledger::{Command, Timestamp};
-use wire::{Answer, Format, Formats, Op, Packet, PeerMessage, PeerOp, Request, Response};
+use wire::{Answer, DataOp, Format, Formats, Op, Packet, PeerMessage, PeerOp, Request, Response};
 
 use crate::Failure;
 
@@ -18,7 +18,8 @@ fn since(message: &PeerMessage) -> Format {
         | PeerMessage::Request(Request {
             op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_)), ..
         })
-        | PeerMessage::Response(Response { answer: Answer::Logged(_), .. }) => return Format::V6,
+        | PeerMessage::Request(Request { op: Op::Data(DataOp::Find(_) | DataOp::SetLabels(_)), .. })
+        | PeerMessage::Response(Response { answer: Answer::Find(_) | Answer::Logged(_), .. }) => return Format::V6,
         _ => {}
     }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);

@@ -6,6 +6,7 @@ mod capacity;
 mod clients;
 mod clock;
 mod consumers;
+mod errands;
 mod fault;
 mod fence;
 mod formats;

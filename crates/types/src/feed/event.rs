@@ -32,6 +32,7 @@ impl Record {
             Fact::HoldClosed(_) => 'c',
             Fact::Closed => 'x',
             Fact::PocketMade => 'p',
+            Fact::Labelled => 'l',
             Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } => return None,
         };
         let number = self.sequence().map_or(self.transfer.id.into(), u128::from);

@@ -25,6 +25,8 @@ pub enum DataOp {
     Feed(Box<FeedQuery>),
     /// `Feed`, or `Conflict` from any cluster but a rehearsal. Since format 6.
     RehearsalFeed(Box<FeedQuery>),
+    /// `Find`: a linearizable read. Since format 6.
+    Find(Box<types::FindQuery>),
 
     /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency or has been closed.
     Open { account: AccountId, currency: Currency },
@@ -56,6 +58,9 @@ pub enum DataOp {
     MakePocket { account: AccountId, name: PocketName },
     /// `Caps`: a linearizable read. Since format 6.
     ReadCaps(AccountId),
+    /// `Find` with the new version, or `OtherVersion`. Send it only once the labels are known to have reached its version, or a
+    /// late copy could be applied after a refusal. Since format 6.
+    SetLabels(Box<types::SetLabels>),
 
     /// `Routes`: this node's hints.
     Routes,
@@ -80,6 +85,11 @@ impl DataOp {
     /// Why it cannot be asked until the cluster has been upgraded to format 6, if that is so.
     #[inline]
     pub fn needs_format_6(&self) -> Option<&'static str> {
+        if let DataOp::Find(_) | DataOp::SetLabels(_) = self {
+            return Some(
+                "lists, past balances, searches and labels are new in this version; run `pennyrail upgrade` first",
+            );
+        }
         let is_new = matches!(self, DataOp::MakePocket { .. } | DataOp::ReadCaps(_))
             || self.payment().is_some_and(|(_, terms)| terms.needs_format_6());
         is_new.then_some(
@@ -114,6 +124,8 @@ impl DataOp {
             | DataOp::ReadHold { account, .. }
             | DataOp::ReleaseHold { account, .. } => Some(account.key()),
             DataOp::ClearCap(order) => Some(order.account.key()),
+            DataOp::SetLabels(change) => Some(change.account.key()),
+            DataOp::Find(query) => Some(query.key()),
             DataOp::PayWith(instruction) => Some(instruction.transfer.from.key()),
             DataOp::Feed(query) | DataOp::RehearsalFeed(query) => Some(query.stretch.keys.first),
             DataOp::Search(query) => Some(query.account().key()),

@@ -244,6 +244,7 @@ impl PaidBody<'_> {
         let told = Transfer { id: id.parse()?, from: from.parse()?, to: to.parse()?, amount };
         let told_terms = Terms {
             breakdown: None,
+            labels: None,
             reference,
             fees: fees.iter().map(|fee| Ok(Fee { to: fee.to.parse()?, amount: fee.amount })).collect::<Result<_>>()?,
             refund_of: refund_of.map(str::parse).transpose()?,

@@ -160,6 +160,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         }
         (Ok(Applied::Opened { created }), _) => Answer::Opened { created },
         (Ok(Applied::Frozen(account)), _) => Answer::account(account.map(|account| *account)),
+        (Ok(Applied::Labelled(version)), _) => Answer::Find(ledger::FindAnswer::LabelsVersion(version).into()),
         (Ok(Applied::Released { was_open }), _) => Answer::Released { was_open },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
         (Ok(Applied::Paused(prefix)), _) => Answer::Salvage(SalvageAnswer::Paused(vec![prefix])),
@@ -246,6 +247,9 @@ fn answer_feed(request: PendingRequest, group: &Group, cx: &mut Context) {
 }
 
 fn answer_read(account: Option<AccountId>, request: PendingRequest, group: &Group, cx: &mut Context) {
+    if let Op::Data(DataOp::Find(_)) = request.op {
+        return cx.read_in_turn(request.token, LongRead::Statement(group.id, Box::new(request)));
+    }
     let Some(account) = account else { return answer_feed(request, group, cx) };
     match group.shard.wallet(account) {
         Ok(_) if let Op::Data(DataOp::Search(Query::Statement { .. })) = request.op => {

@@ -50,6 +50,7 @@ fn need_of_data(op: &DataOp) -> Need {
         Routes | Cluster => Need::Nothing,
         WhoLeads { .. } => Need::Membership,
         Pay(_) | PayWith(_) | AwaitCredit { .. } | Read(_) | Search(_) | Feed(_) | RehearsalFeed(_) => Need::Lease,
+        Find(_) | SetLabels(_) => Need::Lease,
         Open { .. } | ProbeOpen { .. } | OpenAs { .. } => Need::Lease,
         Issue { .. } | ProbeIssue { .. } | IssueAs { .. } => Need::Lease,
         SetFrozen(_)
@@ -92,7 +93,7 @@ fn need_of_peer(op: &PeerOp) -> Need {
 fn speaks_for_ledger(answer: &Answer) -> bool {
     use Answer::*;
     match answer {
-        Paid { .. } | Ruled(_) | Account(_) | ClosedAccount(_) | Found(_) | Feed(_) | Audited(_) => true,
+        Paid { .. } | Ruled(_) | Account(_) | ClosedAccount(_) | Found(_) | Find(_) | Feed(_) | Audited(_) => true,
         Opened { .. } | NotOpen { .. } | OpenerForgotten | UnknownCurrency | Released { .. } | HoldIsOpen => true,
         PaidConcealed(_) | FoundConcealed(_) | Detailed(_) | Wallet(_) | Caps(_) => true,
         Done | Conflict(_) | OtherVersion(_) | Begun(_) | TokenPut(_) => true,

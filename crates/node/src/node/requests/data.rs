@@ -73,6 +73,7 @@ fn problem(op: &DataOp) -> Option<&'static str> {
         None if let DataOp::MakePocket { account, .. } = op => account
             .serves_reserve()
             .then_some("a reserve has no pockets, nor has a cashier or any other account of the ledger's own"),
+        None if let DataOp::Find(query) = op => query.validate().err().map(|invalid| invalid.0),
         None => op.opening().and_then(|(account, currency)| problem_of_opening(account, currency)),
     }
 }

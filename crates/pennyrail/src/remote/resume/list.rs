@@ -10,7 +10,7 @@ use csv::{ReaderBuilder, StringRecord, Trim};
 use ledger::{Admission, Effects, HoldEnd, Shares, Told, TransferId};
 
 /// The rows of `backups lost` that open no hold and make no payment.
-const NEVER_PAUSED: [&str; 6] = ["currency", "open", "pocket", "freeze", "thaw", "release-hold"];
+const NEVER_PAUSED: [&str; 7] = ["currency", "open", "pocket", "freeze", "thaw", "label", "release-hold"];
 const DELIMITERS: [u8; 5] = *b",;\t| ";
 
 #[derive(Clone, Debug, PartialEq)]

@@ -1,0 +1,213 @@
+//! Keeps the index shallow, and reads the files that are older than it. No payment and no file waits for any of this.
+//!
+//! Runs are in tiers by size, and eight of one tier are merged into one. So a billion references make some 30 runs, and each has
+//! been written six times.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    num::NonZeroU64,
+    time::Duration,
+};
+
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use ledger::{FileId, Row};
+use tokio::sync::Mutex;
+
+use super::{
+    runs::{Entry, RUNS, Run},
+    state::State,
+    terms::{Terms, path_of_new},
+};
+use crate::{Archive, Error, compute, lineage::Ancestors};
+
+/// So many new files, or runs of one tier, are merged at once.
+const FAN_IN: usize = 8;
+/// The runs of the lowest tier have fewer entries than this.
+const SMALLEST_TIER: u64 = if cfg!(test) { 16 } else { 8192 };
+const TIERS: usize = 12;
+/// The most files whose terms are sorted in memory at once. A full file has up to 4 MB of them.
+const BATCH_FILES: usize = 32;
+/// The older files that are read at once. A full one takes 50 MB when it is decoded.
+const READ_FILES: usize = 2;
+/// A part that no state has named for this long was left by a merge that failed.
+const ORPHAN_AGE: Duration = Duration::from_secs(86_400);
+/// A merge of this tier or a higher one also looks for such parts.
+const SWEEPING_TIER: usize = 2;
+
+/// One process does each job once at a time. A long merge so holds up no shorter one.
+#[derive(Default)]
+pub(crate) struct Turns {
+    absorbing: Mutex<()>,
+    catching_up: Mutex<()>,
+    merging: [Mutex<()>; TIERS],
+}
+
+fn tier(run: &Run) -> usize {
+    ((run.entries * FAN_IN as u64 / SMALLEST_TIER).max(1).ilog(FAN_IN as u64) as usize).min(TIERS - 1)
+}
+
+fn entries(file: FileId, Terms { times, terms }: &Terms) -> impl Iterator<Item = Entry> {
+    terms.iter().map(move |&term| Entry { term, file, times: *times })
+}
+
+impl Archive {
+    /// Puts the terms of the newest files in a run, once there are enough of them, and merges runs.
+    pub async fn tend_index(&self) -> Result<(), Error> {
+        let Ok(turn) = self.turns.absorbing.try_lock() else { return Ok(()) };
+        let new = self.new_files().await?;
+        if new.len() < FAN_IN {
+            return Ok(());
+        }
+        self.verify().await?;
+        for files in new.chunks(BATCH_FILES) {
+            let read = stream::iter(files.to_vec()).map(|file| async move {
+                match self.new_terms(file).await? {
+                    Some(terms) => Ok((file, Some(Vec::from_iter(entries(file, &terms))))),
+                    None => Ok((file, self.read_older_file(file).await?.map(|(entries, _)| entries))),
+                }
+            });
+            let read: Vec<_> = read.buffer_unordered(FAN_IN).try_collect::<_>().await.map_err(|it: Error| it)?;
+            let lost = Vec::from_iter(read.iter().filter(|(_, entries)| entries.is_none()).map(|(file, _)| *file));
+            let run = self.write_run(read.into_iter().filter_map(|(_, entries)| entries).flatten().collect()).await?;
+            let add = |state: &mut State| {
+                state.runs.extend(run.clone());
+                state.lost.extend(&lost);
+                true
+            };
+            self.change_index(add, files.iter().map(|&file| path_of_new(file)).collect()).await?;
+        }
+        drop(turn);
+        self.merge_tiers().await
+    }
+
+    /// Indexes the files that are older than the index, and tries the lost ones again. Call it only once every node that writes files
+    /// stores their terms too, as all do from format 6 on.
+    pub async fn complete_index(&self) -> Result<(), Error> {
+        let Ok(_turn) = self.turns.catching_up.try_lock() else { return Ok(()) };
+        let (_, mut state) = self.index_state().await?;
+        if state.unread.is_none() && state.lost.is_empty() {
+            return Ok(());
+        }
+        self.verify().await?;
+        if state.generation == 0 {
+            self.change_index(|state| state.generation == 0, Vec::new()).await?;
+            (_, state) = self.index_state().await?;
+        }
+        // The listing must come after the state, or it could lack a file that only a forgotten index had.
+        let mut files = state.lost.clone();
+        if let Some(unread) = state.unread {
+            files.extend(self.files_of_ledger().await?.into_iter().filter(|&file| file <= unread));
+        }
+        let mut seen = files.clone();
+        loop {
+            let batch = Vec::from_iter(std::iter::from_fn(|| files.pop_last()).take(BATCH_FILES));
+            let read = stream::iter(batch.clone()).map(|file| self.read_older_file(file)).buffered(READ_FILES);
+            let (mut all, mut lost, read) = (Vec::new(), Vec::new(), read.try_collect::<Vec<_>>().await?);
+            for (&file, read) in batch.iter().zip(read) {
+                let Some((entries, earlier)) = read else {
+                    lost.push(file);
+                    continue;
+                };
+                all.extend(entries);
+                // No listing shows a file that has been deleted, but the files after it still name it.
+                let is_due = |it: &FileId| state.unread.is_some_and(|unread| *it <= unread);
+                lost.extend(earlier.into_iter().filter(|it| is_due(it) && seen.insert(*it)));
+            }
+            let run = self.write_run(all).await?;
+            let unread = state.unread.min(files.last().copied());
+            let advance = |newest: &mut State| {
+                newest.runs.extend(run.clone());
+                newest.lost.retain(|file| !batch.contains(file));
+                newest.lost.extend(&lost);
+                (newest.generation, std::mem::replace(&mut newest.unread, unread)) == (state.generation, state.unread)
+            };
+            let has_news = state.unread.is_some() || lost.len() < batch.len();
+            if has_news && !self.change_index(advance, Vec::new()).await? {
+                // Another node is doing the same.
+                return self.store.delete_all(run.iter().flat_map(Run::paths).collect()).await;
+            }
+            self.merge_tiers().await?;
+            if files.is_empty() {
+                return Ok(());
+            }
+            state.unread = unread;
+        }
+    }
+
+    /// This cluster's own, and those that it has from before a restore. The ancestors' others have records that were lost.
+    async fn files_of_ledger(&self) -> Result<Vec<FileId>, Error> {
+        let mut files = self.own_files().await?;
+        match self.inherited_files().await? {
+            Some(inherited) => files.extend(inherited),
+            None if Ancestors::list(&self.store).await?.is_empty() => {}
+            // It stands for all of them, and is lost until the note of the origin has been made.
+            None => files.push(ANCESTORS),
+        }
+        Ok(files)
+    }
+
+    /// Its entries, and the files that its rows say come before it. None if it is lost.
+    async fn read_older_file(&self, file: FileId) -> Result<Option<(Vec<Entry>, BTreeSet<FileId>)>, Error> {
+        if file == ANCESTORS {
+            if self.origin_links().await?.is_some() {
+                self.forget_index(&self.index_state().await?.1).await?;
+            }
+            return Ok(None);
+        }
+        let read = async || match self.whole_file(file).await {
+            Err(Error::Missing(_)) => self.whole_inherited_file(file).await,
+            whole => whole,
+        };
+        let Some(whole) = self.unless_lost(read).await? else { return Ok(None) };
+        let index = move || {
+            let terms = Terms::of(whole.rows.iter().map(|row| &row.record));
+            let earlier = whole.rows.iter().filter_map(|Row { previous, .. }| *previous).collect();
+            Some((terms.iter().flat_map(|terms| entries(file, terms)).collect(), earlier))
+        };
+        Ok(compute(index).await)
+    }
+
+    async fn merge_tiers(&self) -> Result<(), Error> {
+        loop {
+            let (_, state) = self.index_state().await?;
+            if !try_join_all((0..TIERS).map(|tier| self.merge_tier(&state, tier))).await?.contains(&true) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether it has merged anything.
+    async fn merge_tier(&self, state: &State, number: usize) -> Result<bool, Error> {
+        let runs = Vec::from_iter(state.runs.iter().filter(|run| tier(run) == number).take(FAN_IN).cloned());
+        let (Ok(_turn), FAN_IN) = (self.turns.merging[number].try_lock(), runs.len()) else { return Ok(false) };
+        let has_all = |state: &State| runs.iter().all(|run| state.runs.iter().any(|it| it.is(run)));
+        let Some(merged) = self.merge_runs(&runs).await? else {
+            let (_, newest) = self.index_state().await?;
+            return if has_all(&newest) { self.forget_index(&newest).await.map(|_| false) } else { Ok(false) };
+        };
+        let replace = |state: &mut State| {
+            let applies = has_all(state);
+            state.runs.retain(|it| !runs.iter().any(|run| run.is(it)));
+            state.runs.push(merged.clone());
+            applies
+        };
+        if !self.change_index(replace, runs.iter().flat_map(Run::paths).collect()).await? {
+            self.store.delete_all(merged.paths().collect()).await?;
+        } else if number >= SWEEPING_TIER {
+            self.delete_orphans().await?;
+        }
+        Ok(true)
+    }
+
+    /// The ages are by the store's own dates. If it should delete a part that is needed, the index is built again.
+    async fn delete_orphans(&self) -> Result<(), Error> {
+        let parts = self.store.objects(&RUNS.into()).await?;
+        let named = HashSet::<_>::from_iter(self.index_state().await?.1.runs.iter().flat_map(Run::paths));
+        let old = parts.iter().map(|part| part.written).max().unwrap_or_default().minus(ORPHAN_AGE);
+        let orphans = parts.into_iter().filter(|part| part.written < old && !named.contains(&part.path));
+        self.store.delete_all(orphans.map(|part| part.path).collect()).await
+    }
+}
+
+/// No file has this id. It is of the last day, so every search reports it.
+const ANCESTORS: FileId = FileId(NonZeroU64::MAX);

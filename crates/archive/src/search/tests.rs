@@ -1,0 +1,153 @@
+use std::{collections::BTreeSet, fs, path::Path};
+
+use ledger::*;
+
+use crate::{Archive, Location, file, index::Index};
+
+const NOON: u64 = 1_750_000_000_000;
+const PAYMENTS: u64 = 40;
+
+fn payment(file: u64, number: u64) -> Record {
+    let at = Timestamp(NOON + file * 10_000 + number * 200);
+    // Every tenth key is used hours after its date.
+    let date = Timestamp(at.0 - if number.is_multiple_of(10) { mix(at.0) % 36_000_000 } else { 3 });
+    let (id, from) = (TransferId::new(date, mix(at.0).into()), u128::from(number % 7 + 1).into());
+    let reference = if number.is_multiple_of(4) { "fare".into() } else { format!("order {file}/{number}") };
+    let terms = Terms { reference: Some(reference.parse().unwrap()), ..Terms::default() };
+    let entry = Entry { currency: "PNY".parse().unwrap(), sequence: at.0, balance: 5 };
+    let transfer = Transfer { id, from, to: 99.into(), amount: Amount::MIN };
+    Record { at, transfer, fact: Fact::Debited(entry, None), terms: terms.boxed() }
+}
+
+fn name(file: u64) -> FileId {
+    FileId::new(Day::of(Timestamp(NOON)), mix(file))
+}
+
+fn contents(file: u64) -> Contents {
+    let previous = file.checked_sub(1).map(name);
+    let rows = (0..PAYMENTS).map(|number| Row { record: payment(file, number), previous });
+    Contents { pieces: vec![rows.collect()], ..Contents::default() }
+}
+
+async fn archive(folder: &Path) -> Archive {
+    let archive = Archive::new(Location::Folder(folder.into()), 1).unwrap();
+    archive.claim().await.unwrap();
+    archive
+}
+
+/// As format 5 wrote it: with no fingerprints, and nothing under `index/`.
+async fn write_old(archive: &Archive, file: u64) {
+    let mut bytes = file::encode(name(file), contents(file)).to_vec();
+    let index = Index { fingerprints: None, ..Index::parse(name(file), &bytes).unwrap() };
+    let footer = u32::from_le_bytes(*bytes[..bytes.len() - 4].last_chunk().unwrap()) as usize + 8;
+    bytes.drain(bytes.len() - Index::tail_bytes(&bytes).unwrap()..bytes.len() - footer);
+    index.insert_into(&mut bytes);
+    archive.store.create(&crate::path(name(file)), bytes.into()).await.unwrap();
+}
+
+fn by_reference(text: &str) -> PaymentSearch {
+    PaymentSearch::new(SearchTerm::Reference(text.parse().unwrap()))
+}
+
+async fn assert_finds(archive: &Archive, file: u64) {
+    for record in [1, 10, 30].map(|number| payment(file, number)) {
+        let reference = record.terms().reference.clone().unwrap();
+        for term in [SearchTerm::Key(record.transfer.id), SearchTerm::Reference(reference)] {
+            let search = PaymentSearch::new(term);
+            let payments = vec![search.judge(&record).unwrap()];
+            assert_eq!(archive.find_payments(&search).await.unwrap(), PaymentPage { payments, ..Default::default() });
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_payment_is_found_while_rival_indexers_merge_and_the_runs_stay_few() {
+    let folder = tempfile::tempdir().unwrap();
+    let (one, other, searcher) =
+        (archive(folder.path()).await, archive(folder.path()).await, archive(folder.path()).await);
+    one.complete_index().await.unwrap();
+    for file in 0..600 {
+        one.write(name(file), contents(file)).await.unwrap();
+        if file % 8 == 7 {
+            let (first, second, ()) =
+                tokio::join!(one.tend_index(), other.tend_index(), assert_finds(&searcher, mix(file) % file));
+            first.and(second).unwrap();
+        }
+    }
+    let (_, state) = one.index_state().await.unwrap();
+    assert!(state.runs.len() < 24 && state.runs.iter().any(|run| run.parts.len() > 1), "{}", state.runs.len());
+    assert_eq!(searcher.find_payments(&by_reference("order 600/1")).await.unwrap(), PaymentPage::default());
+
+    // A common reference is paged through, each payment once, even where most pages end for want of time.
+    for (accounts, limit) in [(vec![], 200), (vec![99.into()], 170), (vec![5.into()], 200), (vec![8.into()], 1)] {
+        let (mut search, mut found) = (PaymentSearch { accounts, limit, ..by_reference("fare") }, Vec::new());
+        let all = (0..600).rev().flat_map(|file| (0..PAYMENTS).rev().map(move |number| payment(file, number)));
+        let expected = Vec::from_iter(all.filter_map(|record| search.judge(&record)));
+        loop {
+            let page = searcher.find_payments(&search).await.unwrap();
+            found.extend(page.payments);
+            search.before = page.next;
+            if page.next.is_none() {
+                break;
+            }
+        }
+        assert!(found == expected, "{} of {}", found.len(), expected.len());
+    }
+}
+
+#[tokio::test]
+async fn older_files_are_reported_until_they_are_indexed_and_lost_ones_until_they_are_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive(folder.path()).await;
+    for file in (0..70).filter(|&file| file != 33) {
+        write_old(&archive, file).await;
+    }
+    let unsearched = async || archive.find_payments(&by_reference("order 33/1")).await.unwrap().unsearched;
+    assert!(unsearched().await.is_some_and(|it| it.is_indexing));
+
+    archive.complete_index().await.unwrap();
+    let until = Day(name(0).day().0 + 1).start();
+    assert_eq!(unsearched().await, Some(Unsearched { until, is_indexing: false, lost_files: 1 }));
+    let later = PaymentSearch { period: Period { since: until, ..Period::ALL }, ..by_reference("order 33/1") };
+    assert_eq!(archive.find_payments(&later).await.unwrap(), PaymentPage::default());
+
+    write_old(&archive, 33).await;
+    archive.complete_index().await.unwrap();
+    for file in 0..70 {
+        assert_finds(&archive, file).await;
+    }
+}
+
+#[tokio::test]
+async fn no_damage_to_any_object_gives_a_false_not_found() {
+    let source = tempfile::tempdir().unwrap();
+    let writer = archive(source.path()).await;
+    writer.complete_index().await.unwrap();
+    for file in 0..10 {
+        writer.write(name(file), contents(file)).await.unwrap();
+        writer.tend_index().await.unwrap();
+    }
+    let objects = writer.store.objects(&"index".into()).await.unwrap();
+    let paths = BTreeSet::from_iter(objects.iter().map(|it| it.path.to_string()));
+    assert!(["new", "runs", "states-1"].iter().all(|kind| paths.iter().any(|it| it.contains(kind))));
+    for (path, is_deleted) in paths.iter().flat_map(|path| [(path, false), (path, path.contains("runs"))]) {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = archive(folder.path()).await;
+        for object in objects.iter().chain(&writer.store.objects(&"history".into()).await.unwrap()) {
+            let bytes = writer.store.get(&object.path).await.unwrap().unwrap();
+            archive.store.create(&object.path, bytes).await.unwrap();
+        }
+        let mut bytes = fs::read(folder.path().join(path)).unwrap();
+        bytes[3] ^= 1;
+        if is_deleted { fs::remove_file(folder.path().join(path)) } else { fs::write(folder.path().join(path), bytes) }
+            .unwrap();
+        for file in 0..10 {
+            let page = archive.find_payments(&by_reference(&format!("order {file}/1"))).await.unwrap();
+            assert!(page.payments.len() == 1 || page.unsearched.is_some_and(|it| it.is_indexing), "{path}: {page:?}");
+        }
+        archive.complete_index().await.unwrap();
+        for file in 0..10 {
+            assert_finds(&archive, file).await;
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Sets an account's labels.
+//!
+//! **Invariant:** at most one change is ever made from each version of an account's labels, and each leaves a record that has them
+//! all. So the newest record alone says what they are.
+
+use crate::{
+    Amount, Applied, Fact, Labelling, Labels, Record, Refusal, SetLabels, Terms, Transfer,
+    books::Books,
+    store::{Found, Guess, StoredLabels, StoredRecord},
+};
+
+impl Books<'_> {
+    pub(crate) fn set_labels(&mut self, change: SetLabels) -> Result<Applied, Refusal> {
+        let SetLabels { account, labels, version, nonce } = change;
+        self.check_owner(account.key())?;
+        let Some(found) = self.store.find(account) else { return Ok(Applied::Labelled(None)) };
+        let current = self.store.labels(account).cloned().unwrap_or_default();
+        let Labelling { labels: has, version: reached } = current.labelling;
+        let is_retry = (reached.checked_sub(1), &has, current.nonce) == (Some(version), &labels, nonce);
+        if reached == version {
+            self.label(&found, labels, version + 1, nonce);
+        } else if !is_retry {
+            return Err(Refusal::OtherVersion(reached));
+        }
+        Ok(Applied::Labelled(Some(version + 1)))
+    }
+
+    /// For a salvage. It does nothing if the account has that version already, or a later one.
+    pub(crate) fn label_again(&mut self, record: &Record) {
+        let reached = self.store.labels(record.account()).map_or(0, |it| it.labelling.version);
+        if let Some((new, found)) = record.labelling().zip(self.store.find(record.account()))
+            && new.version > reached
+        {
+            self.label(&found, new.labels, new.version, 0);
+        }
+    }
+
+    fn label(&mut self, found: &Found, labels: Labels, version: u64, nonce: u64) {
+        let account = found.account.id;
+        let transfer = Transfer { id: u128::from(version).into(), from: account, to: account, amount: Amount::MIN };
+        let terms = Terms { labels: Some(labels.clone().into()), ..Terms::default() };
+        let mut editor = self.store.edit(found.key);
+        editor.label(account, StoredLabels { labelling: Labelling { labels, version }, nonce });
+        editor.append_for(Guess(found.slot), &StoredRecord::new(self.at, transfer, Fact::Labelled, 0), &terms);
+    }
+}

@@ -1,0 +1,38 @@
+//! Searches the archive for payments, and has its index kept in the background.
+
+use std::{sync::Arc, time::Duration};
+
+use archive::{Archive, Error};
+use ledger::{PaymentPage, PaymentSearch};
+use wire::Format;
+
+/// A new ledger's index is complete within a few requests, so a search that finds it incomplete waits this long for that.
+const INDEXING_WAIT: Duration = Duration::from_millis(500);
+const INDEXING_POLL: Duration = Duration::from_millis(50);
+
+/// Whoever leads the first key's shard calls this with each of its writes, so one node does the work.
+pub(super) fn tend_index(archive: Arc<Archive>, format: Format) {
+    tokio::spawn(async move {
+        let complete = async { if format >= Format::V6 { archive.complete_index().await } else { Ok(()) } };
+        let (tended, completed) = tokio::join!(archive.tend_index(), complete);
+        // Searches say what they lack, and the archive's own checks report an outage.
+        tended.and(completed).unwrap_or_else(|error| tracing::debug!(event = "index_failed", "{error}"));
+    });
+}
+
+/// `indexer` is the same archive. A ledger that is idle makes no writes, so a search also has the index tended.
+pub(super) async fn find_payments(
+    archive: &Archive,
+    indexer: Arc<Archive>,
+    search: &PaymentSearch,
+) -> Result<PaymentPage, Error> {
+    let (mut page, began) = (archive.find_payments(search).await?, tokio::time::Instant::now());
+    if page.unsearched.is_some() {
+        tend_index(indexer, Format::V6);
+    }
+    while page.unsearched.is_some_and(|it| it.is_indexing) && began.elapsed() < INDEXING_WAIT {
+        tokio::time::sleep(INDEXING_POLL).await;
+        page = archive.find_payments(search).await?;
+    }
+    Ok(page)
+}
