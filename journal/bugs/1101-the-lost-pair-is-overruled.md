@@ -20,3 +20,4 @@ Giving up the lost disks would not change that, since a pair that is cut off hea
 
 A pair that has heard of [the record](../decisions/rebuild.md#the-old-roster) has no leader to overrule, and the command's node asks for it first. The script of `known_bug_1101_*` passes unchanged.
 What is left needs the fence to be out of reach too, ends with the lease, and takes a false word.
+No test fails without the command's own search: in each that was tried, the pair had already heard of the record.

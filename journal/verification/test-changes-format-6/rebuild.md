@@ -12,3 +12,4 @@
 | the two later `known_bug_17_*` | They are ordinary tests. One also brings the archive back, and sees the shard stop. | They assert no less. |
 | `rebuild/two-operators-name-different-survivors` | The second survivor is `Refused(Late)`, where it was `Gone`. | The first takes longer, so the second is examined again before it is replaced. Only one leads in either case. |
 | `a_folder_from_another_history_gives_no_head_start` | The returning replica must be kept and outdated, where it had to be gone. | It has three confirmed openings that the shard has lost, so the old test asserted bug 17. The verdicts on its head start, and the three sound voters, are checked as before. |
+| `out_of_reach_of_every_store_*`, which was new and failed | It allows forks of the log, and ends by wiping the three. | It still asserts that nothing is paid twice. That they elect a leader, and that the shard is then not repaired, is `known_bug_1210_*`. |

@@ -255,6 +255,8 @@ pub enum Command {
     DiscardLogMarks,
     /// The faults of the archive then touch the fence too.
     KeepFenceInTheArchive,
+    /// Logs may differ from now on. What callers are told is still judged.
+    AllowForks,
     /// Heals the faults that this command made, or all; or only the `oldest` of them.
     Heal(Option<String>, #[arg(key = "oldest", optional)] bool),
 

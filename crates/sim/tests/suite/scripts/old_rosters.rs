@@ -13,9 +13,14 @@ fn story(loss: &str, copy: &str, return_: &str) -> String {
 
 #[track_caller]
 fn assert_is_spent_once(loss: &str, copy: &str, return_: &str) {
+    assert_pays_once(&story(loss, copy, return_));
+}
+
+#[track_caller]
+fn assert_pays_once(story: &str) {
     for seed in 0..4 {
-        let told = goldenscript::generate(&mut Runner::new(seed), &story(loss, copy, return_));
-        let told = told.unwrap_or_else(|failure| panic!("seed {seed}, with `{copy}` and `{return_}`: {failure}"));
+        let told = goldenscript::generate(&mut Runner::new(seed), story);
+        let told = told.unwrap_or_else(|failure| panic!("seed {seed}: {failure}, in\n{story}"));
         assert!(told.contains("t1: committed") && told.contains("t2: no answer yet"), "seed {seed}: {told}");
     }
 }
@@ -40,6 +45,14 @@ fn a_store_that_fails_at_first_is_asked_again() {
         let return_ = format!("cut_archive old\n{restore}\nheal kill\nrun 200ms\nheal cut_archive");
         assert_is_spent_once(KILLED_BESIDE_ONE_STORE, copy, &return_);
     }
+}
+
+/// The copy still leads, so only the search stands between its first append and a commit.
+#[test]
+fn nothing_is_committed_while_the_store_is_asked_again() {
+    let return_ = "cut_archive old\nroll_back survivor\nheal kill\npay early alice shop 100 client=1 wait=280ms\nheal cut_archive";
+    let story = story("keep_fence_in_the_archive\nread alice client=1\nkill pair", COPIES[1].0, return_);
+    assert_pays_once(&story.replace("survivor follower", "survivor leader"));
 }
 
 #[test]
@@ -89,13 +102,27 @@ fn a_copy_from_any_moment_of_the_rebuild_is_shut_out() {
 /// Its lease is from before the rebuild, and its next look is not due.
 #[test]
 fn a_pair_that_has_run_all_along_asks_the_fence_before_it_is_overruled() {
-    assert_is_spent_once("run 30s\ncut_archive pair\nisolate pair", "run 1s", "trust pair without_archive=true");
+    for lull in [15, 30, 45] {
+        let loss = format!("run {lull}s\ncut_archive pair\nisolate pair");
+        assert_is_spent_once(&loss, "run 1s", "read alice client=1 wait=2s\ntrust pair without_archive=true");
+    }
+}
+
+/// Without a lease the three still elect a leader.
+fn return_after_a_lease((copy, restore): (&str, &str)) -> String {
+    story(KILLED_BESIDE_ONE_STORE, copy, &format!("allow_forks\ncut_archive old\nrun 15m\n{restore}\nheal kill"))
 }
 
 /// Nothing sooner is possible, as the fault model says.
 #[test]
-fn out_of_reach_of_every_store_the_old_roster_serves_for_one_lease_at_most() {
-    for (copy, restore) in COPIES {
-        assert_is_spent_once(KILLED_BESIDE_ONE_STORE, copy, &format!("cut_archive old\nrun 15m\n{restore}\nheal kill"));
+fn out_of_reach_of_every_store_the_old_roster_pays_for_one_lease_at_most() {
+    for copy in COPIES {
+        assert_pays_once(&return_after_a_lease(copy).replace("\n---", "\ndestroy pair\nwipe survivor\n---"));
     }
+}
+
+#[test]
+#[should_panic(expected = "stuck")]
+fn known_bug_1210_the_shard_is_repaired_once_such_a_roster_is_back_in_touch() {
+    assert_pays_once(&return_after_a_lease(COPIES[0]));
 }

@@ -217,6 +217,7 @@ impl Theatre {
             Command::HideMoves(name) => self.cast.nodes(name)?.into_iter().for_each(|node| self.world.hide_moves(node)),
             Command::DiscardLogMarks => self.world.discard_log_marks(),
             Command::KeepFenceInTheArchive => self.world.keep_fence_in_the_archive(),
+            Command::AllowForks => self.world.allow_forks(),
             Command::Heal(kind, oldest) => {
                 let healed =
                     self.faults.extract_if(.., |(made_by, _)| kind.as_ref().is_none_or(|kind| kind == made_by));
