@@ -57,6 +57,7 @@ impl Wreck {
             let can_elect = roster
                 .is_quorum(|voter| find(voter).is_some_and(|it| it.vouched || it.role == Role::Leader))
                 || roster.voters.iter().all(|voter| find(voter.replica).is_some());
+            let can_elect = can_elect && replicas.iter().all(|(_, it)| it.role != Role::AwaitsCrew);
             let keys = |it: &ReplicaStatus| it.marker.map(|it| it.prefix).or(it.handoff.map(|(it, _)| it.moving()));
             let prefix = replicas.iter().find_map(|(_, it)| keys(it)).filter(|_| !can_elect)?;
             let survivor = |(node, it): &(&NodeStatus, &ReplicaStatus)| Survivor {
@@ -123,7 +124,7 @@ impl Client {
         let mut answers = Vec::new();
         for survivor in survivors {
             let answer = self.follow_rebuild(&survivor).await;
-            let may_go_on = matches!(answer, Ok(RebuildProgress::Refused(Late | OldCopy | BrokenLog | NoVoter)));
+            let may_go_on = matches!(answer, Ok(RebuildProgress::Refused(Late | Out | OldCopy | BrokenLog | NoVoter)));
             answers.push((survivor, answer));
             if !may_go_on {
                 break;

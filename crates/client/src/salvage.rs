@@ -49,9 +49,9 @@ pub struct LatestReplica {
 
 impl LatestReplica {
     /// Whether the group, whose newest log mark this is, may have committed other entries in the place of this replica's last ones.
-    /// That takes a later term, and a commit without this replica needs the archive.
+    /// That takes a later term, and a commit without this replica needs the archive, or a crew that it has recorded.
     pub fn may_be_overwritten(&self, mark: Option<wire::LogMark>) -> bool {
-        mark.is_some_and(|mark| mark.tip.term > self.term)
+        mark.is_some_and(|mark| mark.tip.term > self.term || mark.crews.iter().any(|crew| crew.term > self.term))
     }
 }
 

@@ -38,7 +38,9 @@ impl Revival {
             let would_vote = |voter| replicas().any(|it| it.replica == voter && may_vote(it));
             let could_elect = replicas().any(|it| it.roster.is_quorum(would_vote));
             let nodes = BTreeSet::from_iter(group.iter().filter(|(_, it)| !it.vouched).map(|(at, _)| (*at).clone()));
-            if replicas().any(|it| matches!(it.role, Role::Leader | Role::Survivor)) || !could_elect || nodes.is_empty()
+            if replicas().any(|it| matches!(it.role, Role::Leader | Role::Survivor | Role::AwaitsCrew))
+                || !could_elect
+                || nodes.is_empty()
             {
                 return None;
             }

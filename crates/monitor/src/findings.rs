@@ -66,6 +66,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         unformed,
         outdated(status),
         rebuilding(status),
+        awaits_crew(status),
         disks_lost(status).map(with_moves),
         no_majority(status, survey).map(with_moves),
         stranded(status).map(with_moves),
@@ -187,6 +188,16 @@ fn rebuilding(status: &Status) -> Option<Finding> {
     finding(Severity::Critical, "rebuilding", summary, advice)
 }
 
+fn awaits_crew(status: &Status) -> Option<Finding> {
+    let waits = |shard: &Shard| !shard.awaited_crew.is_empty();
+    let (waiting, awaited) = (shards(status, waits)?, names(status, waits, |shard| shard.awaited_crew.clone())?);
+    let summary = format!(
+        "No payments for {waiting} without {awaited}, which served while another replica was out, and failed before that was taken back."
+    );
+    let advice = format!("Bring back {awaited}, with the same data folder. {}", if_destroyed(&status.shards, waits));
+    finding(Severity::Critical, "awaits_crew", summary, advice)
+}
+
 /// What to do about the nodes of such shards that run on other folders than before. None if there are none.
 fn put_folders_back(shards: &[Shard], is_such: fn(&Shard) -> bool) -> Option<String> {
     let wiped = BTreeSet::from_iter(shards.iter().filter(|shard| is_such(shard)).flat_map(|shard| &shard.wiped));
@@ -209,6 +220,7 @@ fn no_majority(status: &Status, survey: &Survey) -> Option<Finding> {
         matches!(shard.state, ShardState::NoMajority | ShardState::Unknown)
             && !has_lost_its_disks(shard)
             && !shard.is_rebuilding
+            && shard.awaited_crew.is_empty()
     };
     let lost = shards(status, is_lost)?;
     let needed = awaited(status, is_lost).unwrap_or("the nodes that do not answer".into());

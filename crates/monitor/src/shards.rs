@@ -42,6 +42,9 @@ pub struct Shard {
     /// Whether a survivor leads it alone.
     #[serde(skip)]
     pub is_rebuilding: bool,
+    /// The nodes that it waits for though it has a majority, since they served it while the others were recorded as out.
+    #[serde(skip)]
+    pub awaited_crew: Vec<String>,
     pub accounts: u64,
     /// Transfers and reads a second.
     pub ops: u32,
@@ -198,9 +201,13 @@ impl Shard {
 
         let is_rebuilding =
             replicas.iter().any(|it| it.role == Role::Survivor && leader.is_none_or(|rival| rival.term < it.term));
+        let waiter = replicas
+            .iter()
+            .find(|it| it.role == Role::AwaitsCrew && replicas.iter().all(|other| other.term <= it.term));
+        let is_awaited = |voter: &&Member| waiter.is_some_and(|it| it.missing.contains(&voter.replica));
         let state = match leader {
             _ if replicas.iter().any(|replica| replica.outdated) => ShardState::Outdated,
-            _ if is_rebuilding => ShardState::NoMajority,
+            _ if is_rebuilding || waiter.is_some() => ShardState::NoMajority,
             Some(leader) if !leader.vouched && prefix == route.marker.prefix => ShardState::AwaitsArchive,
             Some(leader) if !is_formed || leader.leads_a_load() => ShardState::Forming,
             Some(_) if is_sealed => ShardState::Sealed,
@@ -230,6 +237,7 @@ impl Shard {
             replacements: voters.iter().filter(is_trusted_alone).map(name).collect(),
             survivors: route.roster.old_voters().iter().filter(|it| is_up(it) && !is_useless(it)).map(name).collect(),
             is_rebuilding,
+            awaited_crew: voters.iter().filter(is_awaited).map(name).collect(),
             accounts: latest.map_or(0, |replica| replica.accounts),
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),

@@ -11,7 +11,7 @@ use wire::{Condition, Member, Note, PeerOp, RaftEntry, ReplicaId, Roster, Route,
 use crate::{
     Effect, Office,
     cluster::gossip::Hints,
-    consensus::{Consensus, Position},
+    consensus::{Consensus, Position, crew::is_recall},
     context::{LeaderRpc, Network, RpcTag},
     env::Env,
 };
@@ -30,7 +30,7 @@ pub(crate) struct Batch {
 
 /// What a log entry holds.
 pub(crate) enum Change {
-    /// An empty entry: a new leader's no-op, or a probe of the followers' disks.
+    /// An empty entry: a new leader's no-op, or a probe of the followers' disks. Or the recall of a crew.
     Nothing,
     Batch(Batch),
     Roster(Roster),
@@ -41,7 +41,7 @@ impl Change {
     pub fn of(entry: &RaftEntry) -> postcard::Result<Change> {
         match &entry.data[..] {
             data if entry.changes_roster => postcard::from_bytes(data).map(Change::Roster),
-            [] => Ok(Change::Nothing),
+            data if data.is_empty() || is_recall(data) => Ok(Change::Nothing),
             data => postcard::from_bytes(data).map(Change::Batch),
         }
     }

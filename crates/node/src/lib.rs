@@ -54,6 +54,7 @@ mod time;
 mod tokens;
 
 pub use config::{Config, Identity, Limits, max_unarchived};
+pub use consensus::crew::is_recall;
 pub use env::profile::Profile;
 pub use flow::batching::BEAT_CYCLE;
 pub use io::{

@@ -23,6 +23,12 @@ pub fn log(note: &Note) {
         }
         Note::Created { group, replica } => info!(event = "created", ?group, ?replica, "a replica begins here"),
         Note::Dropped { group, replica } => info!(event = "dropped", ?group, ?replica, "a replica here has ended"),
+        Note::Crew { group, out } if out.is_empty() => {
+            info!(event = "taken_back", ?group, "every replica counts again")
+        }
+        Note::Crew { group, out } => {
+            info!(event = "recorded_out", ?group, nodes = out.join(","), "the other replicas commit by themselves")
+        }
         Note::Vouched { group, replica } => info!(event = "vouched", ?group, ?replica, "a replica here may vote"),
         Note::Restored { group, replica } => {
             info!(event = "restored", ?group, ?replica, "a replica here has taken its leader's snapshot")

@@ -195,7 +195,9 @@ impl World {
             return Some(format!("{marker:?} is not at its strength: {roster:?}"));
         }
         let keeps_up = |it: &ReplicaStatus| it.vouched && it.roster == *roster && it.marker == leader.marker;
-        let missing = roster.voters.iter().find(|voter| !find(census, voter).is_some_and(keeps_up))?;
+        let counts =
+            |voter: &Member| find(census, voter).is_some_and(keeps_up) && !leader.missing.contains(&voter.replica);
+        let missing = roster.voters.iter().find(|voter| !counts(voter))?;
         Some(format!("{marker:?} lacks {:?} on {}", missing.replica, missing.addr))
     }
 

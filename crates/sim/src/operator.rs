@@ -13,7 +13,7 @@ pub struct Trust {
 }
 
 impl World {
-    /// Trusts the replicas that are stranded, and takes back the drains that cannot finish.
+    /// Trusts the replicas that are stranded, rebuilds the shards whose crews are gone, and takes back the drains that cannot finish.
     pub(crate) fn step_in(&mut self) -> Result<Vec<Trust>, Failure> {
         let (places, mut trusts) = (self.replicas_to_trust(), Vec::new());
         for &(node, anchor) in &places {
@@ -22,6 +22,7 @@ impl World {
             let call = self.ask(0, self.trust(node, Prefix::of(anchor, 64), is_torn))?;
             trusts.push(Trust { call, meant: places.iter().filter(|place| **place == (node, anchor)).count() });
         }
+        self.rebuild_after_crews()?;
         for node in self.drains_to_undo() {
             self.ask(0, Ask::Assign(Party::Node(node).addr(), Intent::Serve))?;
         }
@@ -70,6 +71,19 @@ impl World {
         let harmed: Vec<_> = harmed.map(|(node, it)| (*node, it.anchor)).collect();
         let needy = waiting().filter(|(_, it)| is_stuck(it)).map(|(node, it)| (*node, it.anchor));
         needy.filter(|place| !harmed.contains(place)).collect()
+    }
+
+    /// Rebuilds each group that says that it waits for its crew, and of which a fault has taken a voter for good, from its unharmed
+    /// replicas. With every voter back it must mend itself.
+    pub fn rebuild_after_crews(&mut self) -> Result<(), Failure> {
+        let census = self.census();
+        let is_gone = |voter: &Member| self.harm().has_lost(voter) && find(&census, voter).is_none();
+        let waiting =
+            census.iter().filter(|(_, it)| it.role == Role::AwaitsCrew && it.roster.voters.iter().any(is_gone));
+        let groups = Vec::from_iter(waiting.map(|(_, it)| it.group));
+        let survivors = census.iter().filter(|(_, it)| groups.contains(&it.group) && !self.harm().is_harmed(it));
+        let asks = Vec::from_iter(survivors.map(|(node, it)| Ask::Rebuild(Party::Node(*node).addr(), it.replica)));
+        asks.into_iter().try_for_each(|ask| self.ask(0, ask).map(drop))
     }
 
     /// An operator takes drains back only if too few machines are left, as when one has been destroyed since.

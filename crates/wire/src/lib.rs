@@ -50,7 +50,7 @@ pub use stored::backup::{
 };
 pub use stored::failure_domain::{FailureDomain, Spread, Zones};
 pub use stored::format::{Format, Formats, Unsupported};
-pub use stored::log_mark::{LogMark, Rebuilt, Tip};
+pub use stored::log_mark::{Crew, LogMark, Rebuilt, Tip};
 pub use stored::member::{Addr, Boot, ClusterId, DiskId, Joint, Member, ReplicaId, Roster, Route, RouteVersion};
 pub use stored::node_record::{Condition, Intent, NodeRecord};
 pub use stored::settings::{

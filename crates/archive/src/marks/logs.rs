@@ -16,7 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, OptionFuture, select};
 use ledger::GroupId;
 use object_store::path::Path;
 use wire::{Format, LogMark};
@@ -58,14 +58,14 @@ impl Archive {
         let path = Series::of(group, stored_as).path(stored_as);
         let contents = store.get(&path).await?.ok_or_else(|| Error::Unreachable(format!("{path} has gone")))?;
         let (first, second) = contents.split_at(contents.len() / 2);
-        let mark = sealed::unseal(&path, first).or_else(|_| sealed::unseal(&path, second));
+        let mark = decode(&path, first).or_else(|_| decode(&path, second));
         mark.map(|mark| Some(LogMark { number, ..mark })).map_err(|reason| Error::RuinedLogMark(number, reason))
     }
 
     /// Returns whether it is now the group's newest. It may be so after an error too. `format` is the cluster's.
-    pub async fn put_log_mark(&self, group: GroupId, mark: LogMark, format: Format) -> Result<bool, Error> {
+    pub async fn put_log_mark(&self, group: GroupId, mark: &LogMark, format: Format) -> Result<bool, Error> {
         let series = Series::of(group, mark.number);
-        let contents = sealed::seal(&series.path(mark.number), &mark).repeat(2).into();
+        let contents = encode(&series.path(mark.number), mark).repeat(2).into();
         let is_newest = self.append(series, mark.number, contents).await?;
         if is_newest && format >= Format::V6 && series == Series::Flat(group) && mark.number + 1 >= KEPT {
             let store = self.store.clone();
@@ -93,9 +93,19 @@ impl Archive {
             return Ok(false);
         }
         let lacks_it = |listed: &Result<Vec<u64>, Error>| listed.as_ref().is_ok_and(|it| it.first() < Some(&number));
-        match await_listing(|| self.two_newest(series), lacks_it).await?[..] {
+        // A series' first mark has no predecessor, so its check need not wait for the listing.
+        let is_first = number == 0 || number == FIRST_IN_TREE;
+        let early_check = OptionFuture::from(is_first.then(|| self.verify_through(&store)));
+        let (listed, early_check) = tokio::join!(await_listing(|| self.two_newest(series), lacks_it), early_check);
+        match listed?[..] {
             // Its predecessor shows that this is still the archive in which that was found. So shards share no object.
             [newest, before] if newest == number && before + 1 == number => {}
+            [newest, ..]
+                if newest == number
+                    && let Some(checked) = early_check =>
+            {
+                checked?
+            }
             [newest, ..] if newest == number => self.verify_through(&store).await?,
             [newest, ..] if newest > number => return Ok(false),
             _ => return Err(Error::Unreachable(format!("`{own}` was acknowledged, and is not listed"))),
@@ -133,6 +143,23 @@ impl Archive {
         };
         self.store.urgent().leading(&series.folder().into(), 2, parse).await
     }
+}
+
+/// A mark with crews is sealed under another name. A build that would pass over them thus finds it damaged, and waits for every voter.
+fn encode(path: &Path, mark: &LogMark) -> Bytes {
+    match mark.crews[..] {
+        [] => sealed::seal(path, &(mark.number, mark.term, mark.leader, mark.tip)),
+        _ => sealed::seal(&with_crews(path), mark),
+    }
+}
+
+fn decode(path: &Path, contents: &[u8]) -> Result<LogMark, String> {
+    let plain = |(number, term, leader, tip)| LogMark { number, term, leader, tip, crews: Vec::new() };
+    sealed::unseal(&with_crews(path), contents).or_else(|_| sealed::unseal(path, contents).map(plain))
+}
+
+fn with_crews(path: &Path) -> Path {
+    format!("{path}/crews").into()
 }
 
 struct Newest {

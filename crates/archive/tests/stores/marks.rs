@@ -11,7 +11,7 @@ use archive::Archive;
 use futures_util::future::try_join_all;
 use ledger::{ArchiveMark, GroupId, Key, MarkQuery, Prefix};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
-use wire::{Format, LogMark, ReplicaId, Tip};
+use wire::{Crew, Format, LogMark, ReplicaId};
 
 use crate::{CLUSTER, in_folder, memory::Memory};
 
@@ -245,10 +245,10 @@ async fn a_log_marks_number_is_taken_once_even_after_it_has_been_deleted() {
     let (folder, group) = (tempfile::tempdir().unwrap(), GroupId(1));
     let archive = in_folder(folder.path(), CLUSTER);
     archive.claim().await.unwrap();
-    let mark = |number, term| LogMark { number, term, leader: ReplicaId(1), tip: Tip::default() };
+    let mark = |number, term| LogMark { number, term, leader: ReplicaId(1), ..LogMark::default() };
     assert_eq!(archive.newest_log_mark(group).await.unwrap(), None);
     for number in 0..50 {
-        assert!(archive.put_log_mark(group, mark(number, 2), Format::V5).await.unwrap());
+        assert!(archive.put_log_mark(group, &mark(number, 2), Format::V5).await.unwrap());
     }
     let kept = || std::fs::read_dir(folder.path().join("marks/logs/0000000000000001")).unwrap().count();
     let began = Instant::now();
@@ -257,7 +257,7 @@ async fn a_log_marks_number_is_taken_once_even_after_it_has_been_deleted() {
         tokio::task::yield_now().await;
     }
     for number in [0, 30, 49] {
-        assert!(!archive.put_log_mark(group, mark(number, 3), Format::V5).await.unwrap(), "{number} was taken again");
+        assert!(!archive.put_log_mark(group, &mark(number, 3), Format::V5).await.unwrap(), "{number} was taken again");
     }
     assert_eq!(archive.newest_log_mark(group).await.unwrap(), Some(mark(49, 2)));
 }
@@ -265,17 +265,32 @@ async fn a_log_marks_number_is_taken_once_even_after_it_has_been_deleted() {
 /// Bug 613.
 #[tokio::test]
 async fn a_log_mark_outlasts_any_flipped_bit_and_one_that_is_ruined_is_named() {
+    assert_outlasts_flipped_bits(Vec::new()).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_records_a_crew() {
+    assert_outlasts_flipped_bits(vec![Crew {
+        term: 2,
+        number: 1,
+        members: vec![ReplicaId(3), ReplicaId(4)],
+        voters: 3,
+    }])
+    .await;
+}
+
+async fn assert_outlasts_flipped_bits(crews: Vec<Crew>) {
     let (folder, group) = (tempfile::tempdir().unwrap(), GroupId(1));
     let archive = in_folder(folder.path(), CLUSTER);
-    let mark = LogMark { number: 1, term: 2, leader: ReplicaId(3), tip: Tip::default() };
-    assert!(archive.claim().await.is_ok() && archive.put_log_mark(group, mark, Format::V5).await.unwrap());
+    let mark = LogMark { number: 1, term: 2, leader: ReplicaId(3), crews, ..LogMark::default() };
+    assert!(archive.claim().await.is_ok() && archive.put_log_mark(group, &mark, Format::V5).await.unwrap());
     let file = folder.path().join("marks/logs/0000000000000001/fffffffffffffffe");
     let sound = std::fs::read(&file).unwrap();
     for place in 0..sound.len() {
         let mut damaged = sound.clone();
         damaged[place] ^= 1;
         std::fs::write(&file, damaged).unwrap();
-        assert_eq!(archive.newest_log_mark(group).await.unwrap(), Some(mark));
+        assert_eq!(archive.newest_log_mark(group).await.unwrap().as_ref(), Some(&mark));
     }
     std::fs::write(&file, "").unwrap();
     assert!(matches!(archive.newest_log_mark(group).await, Err(archive::Error::RuinedLogMark(1, _))));
@@ -285,9 +300,10 @@ async fn a_log_mark_outlasts_any_flipped_bit_and_one_that_is_ruined_is_named() {
 #[tokio::test]
 async fn no_log_mark_waits_for_a_request_that_hangs() {
     let (memory, group, limit) = (Memory::start().await, GroupId(1), std::time::Duration::from_secs(1));
-    let (archive, mark) = (memory.archive(), LogMark { number: 0, term: 2, leader: ReplicaId(3), tip: Tip::default() });
+    let (archive, mark) =
+        (memory.archive(), LogMark { number: 0, term: 2, leader: ReplicaId(3), ..LogMark::default() });
     memory.state().hangs = 1;
-    assert!(tokio::time::timeout(limit, archive.put_log_mark(group, mark, Format::V5)).await.unwrap().unwrap());
+    assert!(tokio::time::timeout(limit, archive.put_log_mark(group, &mark, Format::V5)).await.unwrap().unwrap());
     memory.state().hangs = 1;
     assert_eq!(tokio::time::timeout(limit, archive.newest_log_mark(group)).await.unwrap().unwrap(), Some(mark));
 }
@@ -296,8 +312,8 @@ async fn no_log_mark_waits_for_a_request_that_hangs() {
 async fn put_next(archive: &Archive, term: u64, format: Format) -> LogMark {
     loop {
         let number = archive.newest_log_mark(GroupId(1)).await.unwrap().map_or(0, |newest| newest.number + 1);
-        let mark = LogMark { number, term, leader: ReplicaId(1), tip: Tip::default() };
-        if archive.put_log_mark(GroupId(1), mark, format).await.unwrap() {
+        let mark = LogMark { number, term, leader: ReplicaId(1), ..LogMark::default() };
+        if archive.put_log_mark(GroupId(1), &mark, format).await.unwrap() {
             return mark;
         }
     }
@@ -310,7 +326,7 @@ async fn fill_the_flat_folder(archive: &Archive) -> LogMark {
         last = put_next(archive, 1, Format::V6).await;
     }
     let began = Instant::now();
-    while archive.newest_log_mark(GroupId(1)).await.unwrap() == Some(last) {
+    while archive.newest_log_mark(GroupId(1)).await.unwrap().as_ref() == Some(&last) {
         assert!(began.elapsed().as_secs() < 60, "the folder is not closed");
     }
     last
@@ -345,16 +361,16 @@ async fn only_one_successor_counts_when_log_marks_move_to_the_tree() {
         let first = successor(2).await;
         // A leader that has not heard of the upgrade writes where it always has. A later reader may take that for the last mark.
         let unaware = LogMark { number: last.number + 1, term: 3, ..last };
-        assert!(!archive.put_log_mark(group, unaware, Format::V5).await.unwrap(), "a closed folder took a mark");
+        assert!(!archive.put_log_mark(group, &unaware, Format::V5).await.unwrap(), "a closed folder took a mark");
         let rival = successor(4).await;
-        assert!(archive.put_log_mark(group, first, Format::V6).await.unwrap());
-        assert!(!archive.put_log_mark(group, rival, Format::V6).await.unwrap(), "two successors have counted");
+        assert!(archive.put_log_mark(group, &first, Format::V6).await.unwrap());
+        assert!(!archive.put_log_mark(group, &rival, Format::V6).await.unwrap(), "two successors have counted");
         assert_eq!(archive.newest_log_mark(group).await.unwrap(), Some(first));
 
         for _ in 0..40 {
             put_next(&archive, 5, Format::V5).await;
         }
-        assert!(!archive.put_log_mark(group, rival, Format::V6).await.unwrap(), "a freed number was taken again");
+        assert!(!archive.put_log_mark(group, &rival, Format::V6).await.unwrap(), "a freed number was taken again");
     }
 }
 
@@ -363,7 +379,7 @@ async fn a_log_mark_reads_no_object_that_shards_share_and_yet_counts_in_no_other
     let (memory, group) = (Memory::start().await, GroupId(1));
     let archive = memory.archive();
     let first = put_next(&archive, 1, Format::V6).await;
-    let put = async |number| archive.put_log_mark(group, LogMark { number, ..first }, Format::V6).await;
+    let put = async |number| archive.put_log_mark(group, &LogMark { number, ..first.clone() }, Format::V6).await;
     let requests = memory.requests_of(async { assert!(put(1).await.unwrap()) }).await;
     assert_eq!(BTreeSet::from_iter(requests), ["LIST", "PUT"].map(String::from).into());
 

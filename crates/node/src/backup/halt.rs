@@ -106,7 +106,10 @@ impl Upload {
         let entries = group.consensus.entries_after(group.applied.index).into_iter();
         let mut upload = Upload {
             copy: Some(group.shard.start_copy()),
-            tail: entries.filter(|it| !it.changes_roster && !it.data.is_empty()).map(|it| it.data).collect(),
+            tail: entries
+                .filter(|it| !it.changes_roster && !it.data.is_empty() && !crate::is_recall(&it.data))
+                .map(|it| it.data)
+                .collect(),
             next: PartId { backup, copy: env.rng.random(), number: 0 },
             sent: None,
             part_limit: PartLimit::default(),

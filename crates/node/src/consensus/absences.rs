@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wire::{PeerMessage, ReplicaId};
+use wire::{Addr, PeerMessage, ReplicaId};
 
 use super::{
     Consensus,
@@ -22,6 +22,28 @@ impl Consensus {
         let known = self.absences.known.iter().find(|it| it.member == member && !has_answered);
         let reported = known.map_or(Duration::ZERO, |it| it.silence.saturating_add(env.now - it.at));
         if self.leads() { reported.max(self.silence(member, env)) } else { reported }
+    }
+
+    /// Whether the connection to a member has broken, and it has not spoken since.
+    pub fn is_cut_off(&self, member: ReplicaId) -> bool {
+        self.absences.cut_off.contains(&member)
+    }
+
+    /// Whether a member has voted for this winner, or has spoken to it since.
+    pub fn has_answered(&self, member: ReplicaId) -> bool {
+        self.endorses(member) || self.heard.get(&member).is_some_and(|heard| heard.at >= self.since)
+    }
+
+    pub(super) fn note_broken_connection(&mut self, node: &Addr) {
+        let cut_off = &mut self.absences.cut_off;
+        cut_off.retain(|&id| self.roster.member(id).is_some_and(|member| member.addr != *node));
+        cut_off.extend(self.roster.members().filter(|member| member.addr == *node).map(|member| member.replica));
+    }
+
+    /// A follower would never hear that another is back, so it leaves all of them to its leader.
+    pub(super) fn note_sign_of_life(&mut self, member: ReplicaId) {
+        let is_leader = self.leader() == Some(member);
+        self.absences.cut_off.retain(|&other| other != member && !is_leader);
     }
 
     pub fn hear_of_absence(&mut self, member: ReplicaId, silence: Duration, env: &Env) {

@@ -19,10 +19,10 @@ impl Consensus {
         pending.map_or_else(|| self.roster.clone(), decode)
     }
 
-    /// Whether it knows no leader, and its log and shard are at rest.
+    /// Whether it knows no leader that has taken office, and its log and shard are at rest.
     pub fn can_lead_alone(&self) -> bool {
         let (raft, log) = (&self.raw.raft, &self.raw.raft.raft_log);
-        self.leader().is_none()
+        (self.leader().is_none() || !self.has_entry_of_term())
             && raft.promotable()
             && (log.applied, log.persisted) == (log.committed, log.last_index())
             && self.retracted_to.is_none()

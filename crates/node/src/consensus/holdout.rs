@@ -1,6 +1,6 @@
 //! A rebooted voter follows only the winner of a unanimous election. Any other leader needs the archive to stand in for it, even to
 //! replace it. So while the archive is away, such a leader steps down, and candidates *hold out* for every vote.
-//! So do two with rival logs, which only the third voter's endorsement can decide between.
+//! So do two with rival logs, which only the third voter's endorsement can decide between, and two that lack a member of a crew.
 //!
 //! **Invariant:** this only ends a lead and passes over votes, as a network may. `vouching` alone says what an election proves.
 
@@ -23,12 +23,19 @@ impl Consensus {
         }
     }
 
+    /// This winner's voters do not meet a crew. An unvouched member would, by its vote.
+    pub fn note_lack_of_crew(&mut self) {
+        self.holdout.crew_lacked_at = Some(self.hard_state().commit);
+    }
+
     /// Call it before each tick. `is_blocked` says that this replica leads, and can commit nothing.
     pub fn review_holdout(&mut self, is_archive_failing: bool, is_blocked: bool, env: &Env) {
         let tick = env.config.limits.tick;
         self.holdout.unvouched.retain(|&(_, heard)| env.now < heard + tick * UNVOUCHED_SILENCE_TICKS);
         let is_unvouched = |voter: &Member| self.holdout.unvouched.iter().any(|it| it.0 == voter.replica);
-        let is_wanted = (is_archive_failing || self.rival_seen_at == Some(self.hard_state().commit))
+        let needs_every_vote =
+            [self.rival_seen_at, self.holdout.crew_lacked_at].contains(&Some(self.hard_state().commit));
+        let is_wanted = (is_archive_failing || needs_every_vote)
             && !self.is_overruled()
             && self.roster.voters.iter().any(is_unvouched)
             && self.vouching.has_full_roster(&self.raw.raft);

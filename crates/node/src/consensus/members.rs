@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ledger::Invalid;
-use raft::eraftpb::{ConfChange, ConfChangeV2};
+use raft::eraftpb::{ConfChange, ConfChangeV2, EntryType};
 use wire::{Addr, Member, ReplicaId, Roster};
 
 use super::{
@@ -67,10 +67,15 @@ impl Consensus {
         }
     }
 
+    /// The last entry that a replica has synced for this leader. It is 0 for one that is no member.
+    pub fn matched(&self, replica: ReplicaId) -> u64 {
+        self.raw.raft.prs().get(replica.0).map_or(0, |progress| progress.matched)
+    }
+
     /// Whether every voter but a placeholder has acknowledged an entry to this leader, and so remembers something.
     pub fn have_all_started(&self, group: ledger::GroupId) -> bool {
-        let matched = |voter: &Member| self.raw.raft.prs().get(voter.replica.0).map_or(0, |progress| progress.matched);
-        self.roster.voters.iter().all(|voter| matched(voter) > GENESIS.index || voter.is_placeholder_in(group))
+        let has_started = |voter: &Member| self.matched(voter.replica) > GENESIS.index;
+        self.roster.voters.iter().all(|voter| has_started(voter) || voter.is_placeholder_in(group))
     }
 
     /// Notes which members have entries to sync. One whose disk hangs still answers heartbeats, so only this shows it.
@@ -104,6 +109,13 @@ impl Consensus {
         self.leads() && (wait.as_secs() >= 1 || voter != self.id() && is_behind())
     }
 
+    /// Whether its roster is not joint, and its log holds no later one.
+    pub fn has_settled_roster(&self) -> bool {
+        let log = &self.raw.raft.raft_log;
+        let changes_roster = |index| self.entry(index).is_some_and(|it| it.entry_type != EntryType::EntryNormal);
+        self.roster.joint.is_none() && !(log.applied + 1..=log.last_index()).any(changes_roster)
+    }
+
     pub fn can_change_roster(&self) -> bool {
         self.can_propose() && !self.raw.raft.has_pending_conf()
     }
@@ -112,6 +124,7 @@ impl Consensus {
     pub fn propose_roster(&mut self, roster: &Roster) {
         assert!(roster.voters.iter().any(|voter| voter.replica == self.id()), "a leader proposed its own demotion");
         assert!(!self.is_in_doubt() || self.is_doubt_deferred(), "a leader in doubt proposed a roster");
+        assert!(self.keeps_crew(roster), "a roster was to drop a member of a recorded crew");
         // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
         let contents = self.chain(&crate::env::wal::encode(roster), 0);
         let proposed = match self.roster.joint {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use raft::eraftpb::Message;
-use wire::{Addr, LatestBoot, PeerMessage, ReplicaId, Tip};
+use wire::{Addr, Crew, LatestBoot, PeerMessage, ReplicaId, Tip};
 
 use super::tail::Position;
 
@@ -58,6 +58,8 @@ pub(super) struct Holdout {
     pub since: Option<Duration>,
     /// Before this time it does not step down for another attempt.
     pub next: Duration,
+    /// Its commit index when it last won, and lacked a member of a crew.
+    pub crew_lacked_at: Option<u64>,
 }
 
 /// Where a member's latest message came from and when, and how many entries that member had yet to apply.
@@ -77,6 +79,8 @@ pub(super) struct Lagging {
 #[derive(Default)]
 pub(super) struct Absences {
     pub known: Vec<Absence>,
+    /// The members whose connections have broken since they last spoke.
+    pub cut_off: Vec<ReplicaId>,
     pub next_report: Duration,
 }
 
@@ -104,11 +108,27 @@ pub(super) enum Mandate {
     Alone,
 }
 
+/// Whose acknowledgements a leader's commits need, if they are to do without the archive.
+#[derive(Default)]
+pub(super) enum Duty {
+    #[default]
+    EveryVoter,
+    Crew(Crew),
+    /// Every voter's again. The entry at `index` recalls the crews that marks up to this `number` have recorded.
+    Recalled {
+        number: u64,
+        index: u64,
+    },
+}
+
 /// What a candidate or a leader has gathered in one term.
 #[derive(Default)]
 pub(super) struct Backing {
     pub term: u64,
     pub mandate: Mandate,
+    pub duty: Duty,
+    /// The members of any crew of this term that may be on the archive's record.
+    pub recorded: Vec<ReplicaId>,
     pub is_required: bool,
     pub is_withheld: bool,
     /// Where its log ended when it won.

@@ -3,8 +3,9 @@
 //!
 //! **Invariant:** a replica that passes is complete, unless it is an old copy, or its group was overruled and no news of that has reached it.
 //!
-//! Each commit is on every voter, or under a log mark, and the newest mark covers all earlier ones. So a voter that holds the newest
-//! mark's tip has everything. The commit of a roster is no exception, so its log also shows whether it is still a voter.
+//! Each commit is on every voter, on a recorded crew, or under a log mark, and the newest mark covers all earlier ones. So a voter that
+//! holds the newest mark's tip, and belongs to each of its open crews, has everything.
+//! The commit of a roster is no exception, so its log also shows whether it is still a voter.
 //! Any new way to commit without a voter must leave a trace that is checked here.
 
 use ledger::{ArchiveMark, Command};
@@ -40,8 +41,13 @@ pub(crate) fn check_alone(group: &Group, gossiped: Option<&Roster>) -> Result<()
 }
 
 /// `newest` must have been read after the others' last commit. If it was not, the survivor fails to store its successor.
-pub(crate) fn check_log_mark(group: &Group, newest: Option<LogMark>) -> Result<(), Incomplete> {
-    if newest.is_none_or(|mark| group.consensus.holds(mark.tip)) { Ok(()) } else { Err(Incomplete::Late) }
+pub(crate) fn check_log_mark(group: &Group, newest: Option<&LogMark>) -> Result<(), Incomplete> {
+    let consensus = &group.consensus;
+    match newest {
+        Some(mark) if !consensus.holds(mark.tip) => Err(Incomplete::Late),
+        Some(mark) if consensus.open_among(&mark.crews).any(|crew| !crew.has(consensus.id())) => Err(Incomplete::Out),
+        _ => Ok(()),
+    }
 }
 
 /// A leader that neither this replica nor the archive knows of can have served only on an operator's word. `marked` is the newest log

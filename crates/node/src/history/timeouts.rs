@@ -16,3 +16,15 @@ pub(super) const STAND_IN_PAUSES: RangeInclusive<Duration> = Duration::from_mill
 
 /// A leader that the archive has failed for this long lets another try. A winner that has waited this long says so in its status.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A voter that has been silent for this long is out. Sound machines stall for a tenth of it.
+pub(super) const OUT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// No crew is recorded while a member has been silent, or has synced nothing, for this long. It is four heartbeats.
+pub(super) const MEMBER_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// How long a voter's word holds that its node is about to stop. It repeats that at each tick.
+pub(super) const STOPPING_TTL: Duration = Duration::from_millis(200);
+
+/// The pause before a leader that waits for a crew reads the newest mark again, in case that crew has been dropped. It grows with the wait.
+pub(super) const CREW_PAUSES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(2);

@@ -230,7 +230,9 @@ impl Repair {
         if group.consensus.roster().is_leaving(group.consensus.id()) && !group.consensus.leads_alone() {
             return abdicate("it is being replaced", group, cx);
         }
-        if let Some((mut roster, reason)) = self.next_roster(may_retry, group, cx) {
+        if let Some((mut roster, reason)) = self.next_roster(may_retry, group, cx)
+            && group.consensus.keeps_crew(&roster)
+        {
             roster.version += 1;
             self.survey = None;
             cx.net.decided(group.id, reason);

@@ -10,10 +10,10 @@ impl Node {
         &mut self,
         office: Office,
         result: Result<T, String>,
-        tell: impl FnOnce(&mut StandIn, &Result<T, String>, &mut Group, &Env),
+        tell: impl FnOnce(&mut StandIn, &Result<T, String>, &mut Group, &mut Env),
     ) {
         if let Some(replica) = self.replicas.get_mut(&office.leader).filter(|it| it.group.office() == Some(office)) {
-            tell(&mut replica.stand_in, &result, &mut replica.group, &self.cx.env);
+            tell(&mut replica.stand_in, &result, &mut replica.group, &mut self.cx.env);
         }
         if let Err(reason) = result {
             self.cx.archive.write_failed(reason, &self.cx.env);

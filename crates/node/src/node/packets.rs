@@ -88,6 +88,12 @@ impl Node {
                 let Some(replica) = self.replicas.get_mut(&to) else { return };
                 replica.group.consensus.hear_of_absence(member, silence, &cx.env);
             }
+            PeerMessage::Marked { to, mark } => {
+                self.replicas.get_mut(&to).into_iter().for_each(|it| it.stand_in.hear_of_mark(mark.as_deref()))
+            }
+            PeerMessage::Stopping { from, to } => {
+                self.replicas.get_mut(&to).into_iter().for_each(|it| it.stand_in.hear_of_stop(from, &cx.env))
+            }
             // The sender takes the silence for the end of its copy.
             PeerMessage::Snapshot(_) | PeerMessage::SnapshotFragment(_) | PeerMessage::SnapshotEntries(_)
                 if cx.env.disk_stall.have_snapshots_hung() => {}

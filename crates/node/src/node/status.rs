@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use ledger::{GroupId, Handoff, Shard};
 use placement::node_load::accounts_that_fit;
-use wire::{Answer, ClusterId, Condition, Facts, NodeCapacity, NodeStatus, ReplicaId, ReplicaStatus, Roster, Stage};
+use wire::{
+    Answer, ClusterId, Condition, Facts, NodeCapacity, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Stage,
+};
 
 use super::gate::State;
 use crate::{
@@ -233,15 +235,21 @@ impl Replica {
         // A new group has no comparison to wait for until it is activated.
         let awaits_archive = consensus.is_in_doubt() && !(shard.marker().is_none() && consensus.is_doubt_deferred())
             || self.stand_in.is_blocked(&self.group, is_archive_failing, env);
+        let awaited_crew = self.stand_in.awaited_crew(&self.group, env);
+        let is_missing = |voter| match awaited_crew[..] {
+            [] if consensus.leads_alone() => false,
+            [] => consensus.misses(voter, env) || self.stand_in.has_recorded_as_out(voter, &self.group),
+            _ => awaited_crew.contains(&voter),
+        };
         ReplicaStatus {
             replica: consensus.id(),
             group: *id,
             anchor: shard.anchor().0,
             marker: shard.marker().filter(|_| shard.loading().is_none()),
             roster: consensus.roster().clone(),
-            role: consensus.role(),
+            role: if awaited_crew.is_empty() { consensus.role() } else { Role::AwaitsCrew },
             missing: voters
-                .filter(|&voter| consensus.misses(voter, env) && !consensus.leads_alone() || bars_trust(voter))
+                .filter(|&voter| is_missing(voter) || bars_trust(voter))
                 .chain(Some(consensus.id()).filter(is_unlisted))
                 .collect(),
             vouched: consensus.is_vouched() && !(consensus.leads() && awaits_archive) && !consensus.leads_alone(),

@@ -24,6 +24,9 @@ pub(super) const RELAY_ANSWER_INTERVAL: Duration = Duration::from_millis(8);
 /// connection.
 pub(super) const LINGER: Duration = Duration::from_millis(200);
 
+/// A stopping node waits this long at most for its replicas to be recorded as out. It is several slow requests to the archive.
+pub(super) const RELIEF_TIMEOUT: Duration = Duration::from_millis(800);
+
 /// A node stops after this long even if it still leads, as when every other node is stopping too.
 pub(super) const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -138,13 +138,15 @@ impl Rebuild {
         group: &Group,
         env: &mut Env,
     ) {
-        match *result {
+        match result {
             _ if !self.awaits(office) => {}
             Err(_) => self.retry(env),
-            Ok(newest) if let Err(reason) = survivor::check_log_mark(group, newest) => self.end(Err(reason), env),
+            Ok(newest) if let Err(reason) = survivor::check_log_mark(group, newest.as_ref()) => {
+                self.end(Err(reason), env)
+            }
             Ok(newest) => {
                 rollback::read_marks(group, env);
-                *self = Rebuild::ReadingArchiveMarks { term: newest.map_or(0, |mark| mark.term) };
+                *self = Rebuild::ReadingArchiveMarks { term: newest.as_ref().map_or(0, |mark| mark.term) };
             }
         }
     }

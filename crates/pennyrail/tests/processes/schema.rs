@@ -51,6 +51,7 @@ pub fn schema() -> BTreeSet<String> {
     trace_fields!(ledger::Extras, ledger::Effects, ledger::PocketFindings);
     trace_fields!(ledger::Reading, ledger::Timekeeper, ledger::Anchor, ledger::Timeline, ledger::HoldLimit);
     trace_fields!(wire::Rebuilt);
+    trace_fields!(wire::LogMark, wire::Crew);
     let text = |name: String, shape: serde_json::Value| format!("{name} {shape}").replace('"', "");
     let lines = |(name, shape)| match shape {
         ContainerFormat::Enum(variants) => Vec::from_iter(

@@ -460,7 +460,7 @@ impl Store {
             ArchiveTask::WriteLogMark(office, mark) => {
                 let write = async {
                     self.check_fitness(cluster).await?;
-                    self.archive(cluster)?.put_log_mark(office.group, mark, format).await
+                    self.archive(cluster)?.put_log_mark(office.group, &mark, format).await
                 };
                 ArchiveResult::LogMarkWritten(office, self.probe_if_failed(self.report(write.await)))
             }
@@ -667,7 +667,7 @@ mod tests {
             archiver.start(cluster, Format::V6, ArchiveTask::ReadLogMark(office(group)));
         }
         for number in 0..10 {
-            let mark = LogMark { number, term: 1, leader: ReplicaId(1), tip: Default::default() };
+            let mark = LogMark { number, term: 1, leader: ReplicaId(1), ..LogMark::default() };
             archiver.start(cluster, Format::V6, ArchiveTask::WriteLogMark(office(0), mark));
             let result = inbox.iter().find_map(|message| match message {
                 Message::Event(Event::Archive(ArchiveResult::LogMarkWritten(_, result))) => Some(result),

@@ -212,7 +212,7 @@ impl World {
             ArchiveTask::WriteLogMark(office, mark) => {
                 let is_newest = self.log_mark(office.group).is_none_or(|it| it.number < mark.number || it == mark);
                 if is_newest && (result.is_ok() || self.rng.random()) {
-                    self.log_marks.iter_mut().for_each(|marks| _ = marks.insert(office.group, mark));
+                    self.log_marks.iter_mut().for_each(|marks| _ = marks.insert(office.group, mark.clone()));
                     self.damaged_log_marks.retain(|&group| group != office.group);
                 }
                 ArchiveResult::LogMarkWritten(office, result.map(|()| is_newest))
@@ -288,12 +288,16 @@ impl World {
     }
 
     pub(super) fn log_mark(&self, group: GroupId) -> Option<LogMark> {
-        self.log_marks.as_ref()?.get(&group).copied()
+        self.log_marks.as_ref()?.get(&group).cloned()
     }
 
     /// Ruins the contents of each group's newest log mark.
     pub fn damage_log_marks(&mut self) {
         self.damaged_log_marks = self.log_marks.iter().flat_map(|marks| marks.keys().copied()).collect();
+    }
+
+    pub fn log_marks_written(&self) -> u64 {
+        self.log_marks.iter().flat_map(BTreeMap::values).map(|newest| newest.number + 1).sum()
     }
 
     pub fn has_damaged_log_mark(&self) -> bool {

@@ -15,6 +15,8 @@ fn since(message: &PeerMessage) -> Format {
         | PeerMessage::Settings(_)
         | PeerMessage::Rebuilds(_)
         | PeerMessage::Request(Request { op: Op::Data(wire::DataOp::Search(ledger::Query::Placed { .. })), .. })
+        | PeerMessage::Marked { .. }
+        | PeerMessage::Stopping { .. }
         | PeerMessage::Request(Request {
             op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_)), ..
         })
@@ -23,6 +25,9 @@ fn since(message: &PeerMessage) -> Format {
         _ => {}
     }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
+    if entries.clone().any(|entry| !entry.changes_roster && node::is_recall(&entry.data)) {
+        return Format::V6;
+    }
     let commands = entries.filter(|entry| !entry.changes_roster && !entry.data.is_empty()).flat_map(|entry| {
         postcard::from_bytes::<(Timestamp, Vec<Command>)>(&entry.data).expect("a log entry could not be decoded").1
     });

@@ -163,6 +163,8 @@ fn what_was_set_aside_is_deleted_if_there_has_been_no_fork() {
     world.run_for(120 * SECOND).and_then(|()| world.inject(cut(Parties::NODES))).unwrap();
     world.heal(absence).unwrap();
     assert!(pays_within(10 * SECOND, &mut world), "the shard does not serve with all of its nodes");
+    // The others have recorded it as out, and serve without it.
+    world.run_for(SECOND).unwrap();
     assert_eq!(world.replicas(laggard).len(), 2);
     world.settle().unwrap();
     assert_eq!(world.replicas(laggard).len(), 1);

@@ -8,6 +8,7 @@ mod bundles;
 mod capacity;
 mod catching_up;
 mod census;
+mod crews;
 mod crowd;
 mod days;
 mod dead_shards;

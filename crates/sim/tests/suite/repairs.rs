@@ -261,7 +261,10 @@ fn lose_a_disk_beside_a_placeholder(may_leave: bool) {
         cluster.world.inject(destroy(leaver)).unwrap();
     }
     cluster.heal(&[pause, hold]);
-    cluster.run(30 * SECOND);
+    cluster.run(5 * SECOND);
+    // The placeholder has been recorded as out, and the disk was lost before it was taken back.
+    cluster.world.rebuild_after_crews().unwrap();
+    cluster.run(25 * SECOND);
     assert_eq!(cluster.shards().len(), 2, "the range is served by nobody");
 }
 

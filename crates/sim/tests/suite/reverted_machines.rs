@@ -8,7 +8,7 @@ use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
 use sim::{Damage, Failure, Fault, FaultId, Parties, Party, Shape, World};
-use wire::Formats;
+use wire::{Format, Formats};
 
 use crate::{
     archive_access::{cut, leader, open_account, pay},
@@ -361,13 +361,15 @@ fn keep_short_logs(world: &mut World) {
     world.set_limits(Limits { log_bytes: 10_000, tail_bytes: 1000, slice_records: 4, ..Shape::plain(3).limits });
 }
 
-/// Stops the last of these nodes until it needs a snapshot. Gives its absence.
+/// Stops the last of these nodes until it needs a snapshot. Gives its absence. Where it would then be recorded as out, it keeps
+/// answering, and only gets no entries.
 pub fn leave_beyond_the_log(world: &mut World, nodes: [usize; 3]) -> Result<FaultId, Failure> {
     keep_short_logs(world);
     for node in nodes {
         crash(world, node).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND))?;
     }
-    let absence = crash(world, nodes[2])?;
+    let has_crews = world.status(nodes[2]).is_some_and(|it| it.format >= Format::V6);
+    let absence = if has_crews { world.inject(Fault::Lag(nodes[2]))? } else { crash(world, nodes[2])? };
     for account in 2..2000 {
         world.ask(0, Ask::Open(account.into(), "PNY".parse().unwrap())).and_then(|_| world.run_for(MS))?;
     }
@@ -393,12 +395,14 @@ fn a_voter_that_returns_while_the_archive_is_away_gets_its_snapshot_however_long
 #[test]
 fn a_ruined_mark_is_superseded_once_every_voter_is_back_or_an_operator_says_so() {
     assert_spends_once(|seed| {
-        let (mut world, [first, _, laggard]) = cluster(seed);
+        let (mut world, [first, second, laggard]) = cluster(seed);
         let lag = isolate(&mut world, laggard);
         assert!(pays(&mut world)?);
         world.heal(lag).and_then(|()| world.run_for(SECOND))?;
         world.damage_log_marks();
         let absence = crash(&mut world, first)?;
+        // They have been told what the mark said, and now forget it.
+        [second, laggard].into_iter().try_for_each(|node| crash(&mut world, node).and_then(|it| world.heal(it)))?;
         assert!(!pays(&mut world)?, "a bare majority has confirmed a payment");
         if seed >= 10 {
             waive(&mut world)?;

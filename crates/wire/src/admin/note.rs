@@ -66,6 +66,11 @@ pub enum Note {
         replica: ReplicaId,
         matches: bool,
     },
+    /// A leader's log mark has recorded the voters on these nodes as out. If there are none, it has taken them back.
+    Crew {
+        group: GroupId,
+        out: Vec<std::sync::Arc<str>>,
+    },
 }
 
 /// How far a handoff has got.

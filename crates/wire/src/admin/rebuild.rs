@@ -43,4 +43,6 @@ pub enum Incomplete {
     Outdated,
     #[error("the shard's newest log mark in the archive is damaged, so nothing shows what was confirmed")]
     RuinedMark,
+    #[error("it was recorded as out, so the other replicas may have confirmed payments without it")]
+    Out,
 }

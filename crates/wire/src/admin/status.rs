@@ -119,7 +119,7 @@ pub struct ReplicaStatus {
     pub marker: Option<Marker>,
     pub roster: Roster,
     pub role: Role,
-    /// If it leads: the voters that are far behind, or that for a second have been silent or have synced no waiting entry.
+    /// If it leads: the voters that are far behind or recorded as out, or that for a second have been silent or have synced no waiting entry.
     /// If not: itself, if `trust` passes it over, as a known old copy, or as one that was replaced or set aside on its node. Or else the
     /// other voters, if its log ended in a broken record that only they may still have, so that a plain `trust` passes it over.
     pub missing: Vec<ReplicaId>,
@@ -170,4 +170,7 @@ pub enum Role {
     Learner,
     /// It leads alone, and answers nobody, until its rebuild has given the shard a majority. Since [`Format::V6`].
     Survivor,
+    /// It has won, but may write nothing until the voters that it shows as `missing` return. They may have confirmed payments while
+    /// the others were recorded as out. Since [`Format::V6`].
+    AwaitsCrew,
 }

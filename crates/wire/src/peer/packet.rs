@@ -132,6 +132,16 @@ pub enum PeerMessage {
     Settings(Box<crate::Settings>),
     /// All that the sender knows of. It comes before any Raft message or lease in its packet. Since [`Format::V6`].
     Rebuilds(Vec<crate::Rebuilt>),
+    /// From a leader to its voters: the group's newest log mark, or that it has none. Since [`Format::V6`].
+    Marked {
+        to: ReplicaId,
+        mark: Option<Box<crate::LogMark>>,
+    },
+    /// From a voter to its leader: its node is about to stop. Since [`Format::V6`].
+    Stopping {
+        from: ReplicaId,
+        to: ReplicaId,
+    },
 }
 
 /// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.

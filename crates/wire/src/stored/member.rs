@@ -54,7 +54,7 @@ pub struct DiskId(pub u64);
 pub struct Boot(pub u64);
 
 /// One copy of one shard, and its id in Raft. Drawn at random, never 0, and never used again.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId(pub u64);
 
 impl ReplicaId {

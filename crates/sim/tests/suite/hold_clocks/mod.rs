@@ -43,7 +43,12 @@ pub(crate) fn cluster(seed: u64, nodes: usize) -> World {
 /// The suite has this module twice, once for each format in service.
 fn young_cluster(seed: u64, nodes: usize) -> World {
     let formats = if module_path!().contains("format_5") { OLDER_BUILD } else { Formats::OF_THIS_BUILD };
-    one_shard::with_accounts(World::of_build(formats, one_shard::shape(nodes), seed, 0).unwrap(), RIDER, GATE, 1000)
+    one_shard::with_accounts(
+        World::of_build(formats, one_shard::shape(nodes), seed, crate::fixtures::trace_level()).unwrap(),
+        RIDER,
+        GATE,
+        1000,
+    )
 }
 
 /// For what only logged time gets right.

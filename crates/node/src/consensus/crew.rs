@@ -1,0 +1,110 @@
+//! A [`Crew`] commits with neither the other voters nor the archive, once a log mark has recorded it. `history::stand_in` stores that.
+//!
+//! **Invariant:** a crew commits only for the leader whose own write recorded it, in that term, and until that leader *recalls* it.
+//! While it is open, whatever rests on a log mark also rests on voters that [meet](Crew::is_met_by) it.
+//!
+//! So one sound member takes part in both. If it has endorsed a winner, that has all of the crew's commits, and the crew makes no
+//! more. If it has synced an entry, the crew commits no rival of that.
+//!
+//! A recall is an entry that no leader writes while it uses the crew. Once a sound member has that, even a leader that is reverted
+//! to before it can commit nothing more with the crew. So a mark whose tip includes the recall may drop the record.
+
+use wire::{Crew, ReplicaId, Roster};
+
+use super::{Consensus, state::Duty};
+
+/// How a recall begins. No batch does, since these bytes are no number.
+const RECALL: [u8; 10] = [0xff; 10];
+
+/// Whether an entry with these contents is a recall, which changes nothing in the shard.
+pub fn is_recall(data: &[u8]) -> bool {
+    data.starts_with(&RECALL)
+}
+
+impl Consensus {
+    /// The crew that commits for this leader now.
+    pub fn crew(&self) -> Option<&Crew> {
+        match &self.backing()?.duty {
+            Duty::Crew(crew) if crew.fits(&self.roster) => Some(crew),
+            _ => None,
+        }
+    }
+
+    /// Whether a commit waits for this voter, or else for the archive.
+    pub fn counts_on(&self, voter: ReplicaId) -> bool {
+        self.crew().is_none_or(|crew| crew.has(voter))
+    }
+
+    /// This leader's own mark has recorded the crew.
+    pub fn enlist(&mut self, crew: Crew) {
+        assert_eq!(crew.term, self.term(), "a crew was to commit in another term than its own");
+        if !self.has_recalled(crew.number) {
+            self.backing_mut().duty = Duty::Crew(crew);
+        }
+    }
+
+    /// Does without any crew that was recorded up to the mark with this number. Returns the index of the entry that says so.
+    pub fn recall(&mut self, number: u64) -> u64 {
+        let index = self.propose(&[&RECALL[..], &number.to_le_bytes()].concat());
+        self.backing.duty = Duty::Recalled { number, index };
+        index
+    }
+
+    pub fn has_recalled(&self, crews_number: u64) -> bool {
+        self.backing().is_some_and(|it| matches!(it.duty, Duty::Recalled { number, .. } if number >= crews_number))
+    }
+
+    /// Whether a mark whose tip has this index may drop the record of a crew of this term.
+    pub fn has_disbanded(&self, crew: &Crew, tip: u64) -> bool {
+        let Some(&Duty::Recalled { number, index }) = self.backing().map(|it| &it.duty) else { return false };
+        crew.term == self.term() && crew.number <= number && index <= tip.min(self.last_meeting(crew))
+    }
+
+    /// Those of them that may have committed what this log lacks, or may yet.
+    pub fn open_among<'a>(&self, crews: &'a [Crew]) -> impl Iterator<Item = &'a Crew> + use<'a> {
+        let last_term = self.log_end().term;
+        crews.iter().filter(move |crew| crew.is_open_after(last_term))
+    }
+
+    /// Whether the archive may vote for this winner, given the crews on its record.
+    pub fn do_endorsers_meet(&self, crews: &[Crew]) -> bool {
+        self.backing.is_unopposed || self.open_among(crews).all(|crew| self.meets(crew, |voter| self.endorses(voter)))
+    }
+
+    /// The last entry that the archive may acknowledge, given the crews on its record. It is 0 if there is none of this term.
+    pub fn last_markable(&self, crews: &[Crew]) -> u64 {
+        let on_quorum = self.last_on_quorum();
+        let open = self.open_among(crews).filter(|crew| !self.has_disbanded(crew, on_quorum));
+        open.map(|crew| self.of_own_term(self.last_meeting(crew))).fold(on_quorum, u64::min)
+    }
+
+    /// The last entry whose holders meet the crew.
+    fn last_meeting(&self, crew: &Crew) -> u64 {
+        let ends = crew.members.iter().map(|&member| self.matched(member));
+        ends.filter(|&end| self.meets(crew, |member| self.matched(member) >= end)).max().unwrap_or(0)
+    }
+
+    /// One member is enough where an operator has said that none has forgotten anything.
+    fn meets(&self, crew: &Crew, is_among: impl Fn(ReplicaId) -> bool) -> bool {
+        if self.leads_alone() {
+            crew.has(self.id()) && is_among(self.id())
+        } else if self.is_overruled() && !self.is_in_doubt() {
+            crew.members.iter().any(|&member| is_among(member))
+        } else {
+            crew.is_met_by(is_among)
+        }
+    }
+
+    /// These replicas may be on the archive's record as this term's crew.
+    pub fn note_recorded(&mut self, members: impl Iterator<Item = ReplicaId>) {
+        let recorded = &mut self.backing_mut().recorded;
+        recorded.clear();
+        recorded.extend(members);
+    }
+
+    /// Whether this roster keeps the voters of a recorded crew, without which no later winner could meet it.
+    pub fn keeps_crew(&self, roster: &Roster) -> bool {
+        let votes = |member: &ReplicaId| roster.voters.iter().any(|voter| voter.replica == *member);
+        self.backing().is_none_or(|it| it.recorded.iter().all(votes))
+    }
+}

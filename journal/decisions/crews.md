@@ -1,0 +1,76 @@
+# A replica that is out is recorded once
+
+**The problem.** [Log marks](log-marks.md) put the store on the path of every payment while a replica is away. Beside [a store with real delays](slow-store.md) the median payment took 150 ms in place of 2, a killed leader cost up to 0.9 s, and a zone and the store together stopped every shard.
+
+`log-marks.md` had turned down a standing record, since sound followers are late all the time, and one node's loss would then often need an operator. So the record is now made only for a replica that is gone, and marks remain for one that is late.
+
+## The rule
+
+A mark may record a *crew*: the voters that are not out. It then commits alone in that term. While it is open, whatever rests on a mark also needs voters that share a majority of the roster with it.
+An election with every voter is untouched: it never read the marks, and a crew's commit is a Raft quorum's like any other.
+
+**The price** is the first argument of `log-marks.md`. C is out, A fails, and C returns: B and C hold what they would if B had been reverted, so they wait for A or an operator. The promises say so.
+
+## Taking a replica back
+
+| design | verdict |
+| --- | --- |
+| Call an election once it has caught up. The new term's first entry closes the crew, with no write. | On paper. Each returning zone would depose every leader at once, which fails their calls and restarts their copies. A node that is busy catching up often votes late, so the store is needed anyway. |
+| Drop the record with a mark, once every voter has all that is committed | Unsafe in the model: the leader is reverted to when it had the crew, and the other member still follows it. |
+| The same, after an empty entry | Unsafe in the model: the reverted leader can write that same entry. |
+| **Log a *recall*, which names the record, and drop the record with a mark whose tip includes it** | **Built.** No term changes. It needs the store, but so does every election that the record could block. A leader keeps its crew while the store is away. |
+
+A later term's entry still closes a crew, so that a whole shard restarts without the store.
+
+A replica has caught up when a round of catching up takes 12 ms, or is no shorter than the one before and under a second. A fixed distance would either leave a straggler out for good, or put the store back on the path while a backlog is still being copied.
+
+## Who is out
+
+| evidence | verdict |
+| --- | --- |
+| 150 ms of silence | On paper. Sound machines stall for 100. |
+| Its log is a second behind, or it needs a snapshot, though it answers | Built, and removed. The scripts `restart-during-a-snapshot` and `18-receiver-with-a-replica-that-needs-a-snapshot` then waited after one crash. |
+| **A broken connection, a second of silence, its own word that it is stopping, or a placeholder** | **Built.** |
+
+A leader that is itself being cut off could record the last voter that it hears, and so stop the other two. So each member must have answered since the evidence, and must keep up.
+
+An idle shard records too, or it would stop if the store went next. It waits out the second even after a broken connection, since a replica that has missed nothing could still be a rebuild's survivor.
+
+A stopping node tells its leaders, and waits up to 0.8 s for the record. Commits have all three voters meanwhile, so a planned restart waits for the store nowhere.
+
+## A failover's requests
+
+| | requests in turn |
+| --- | --- |
+| before: a reading (2), the vote (2, or 3 for a first mark), the first entry (2), the payment (2) | 8 or 9 |
+| the vote's mark records the crew | 4 or 5 |
+| a first mark checks the bucket beside its listing | 4 |
+| the leader tells its voters of the newest mark, so the winner does not wait for its reading | 2 |
+
+The listing after the write cannot go, since old numbers are freed again.
+
+A candidate with such hearsay first made no reading at all. But that reading is also how a node learns that it cannot reach the archive, and leaders then kept giving way to a laggard that said it could.
+
+## The model
+
+`crates/model` has rosters as raft-rs applies them, reads, a group without a leader, the rebuild, and harm that begins at any moment and moves on as disks are replaced. A reboot on an old disk is such harm.
+Each of its 17 flaws fails, most within a few thousand random histories. It decided these:
+
+- A crew commits only under a roster of the size that recorded it. With five voters both members of a crew of three may be harmed.
+- A mark that drops a crew must have the recall as its tip or before it.
+- An endorsement must wait for the voter's term to be synced. That was a hole before crews too: it went out with a heartbeat's answer, and a crash in that moment let the voter follow the old leader again. No seed had found it.
+
+Its first two failures were its own: it let a leader endorse, and follow, a second winner of its term.
+
+Reading found one more. A leader committed entries of an earlier term once every voter had them, though only a majority had its own first entry. That is Raft's figure 8 with a revert, so backing now counts only entries of the leader's term.
+
+## Room for scribes
+
+A `Crew` and a `LogMark` can gain fields. `Crew::is_met_by` is the only place that says what sharing a sound voter means, `Consensus::last_on_duty` the only one that says whose acknowledgements commit, and `Muster` the only one that says who is out.
+
+## What is not covered
+
+- **A member whose disk is wiped while another is out** needs `rebuild`, where the shard used to mend itself. The fault model would allow going on, since the last member must then be sound. But an empty folder may only be mounted late.
+- If that survivor's log also ends in a broken record, `rebuild` refuses it. `trust --without-archive` then gets past the crew, on its usual word.
+- Old copies of every folder used to be refused if a payment had been confirmed without a voter. That now holds only for the first payment of a crew, and otherwise from the archive's next file, as for a whole shard.
+- With five replicas, a change of crew takes a recall and one or two marks, and commits wait for those.
