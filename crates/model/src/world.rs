@@ -1,0 +1,111 @@
+//! A group's rosters, the bounds of a search, and the rules that can be left out.
+
+/// A set of voters or of entries.
+pub type Set = u32;
+
+pub fn bit(i: u8) -> Set {
+    1 << i
+}
+
+pub fn each(set: Set) -> impl Iterator<Item = u8> + Clone {
+    (0..Set::BITS as u8 - set.leading_zeros() as u8).filter(move |&i| set & bit(i) != 0)
+}
+
+pub fn contains(set: Set, part: Set) -> bool {
+    part & !set == 0
+}
+
+/// The voters before and after a change. They differ only in a joint roster.
+#[derive(Clone, Copy)]
+pub struct Roster(pub [Set; 2]);
+
+impl Roster {
+    pub fn voters(self) -> Set {
+        self.0[0] | self.0[1]
+    }
+
+    pub fn is_quorum(self, set: Set) -> bool {
+        self.0.iter().all(|half| 2 * (set & half).count_ones() > half.count_ones())
+    }
+
+    pub fn is_minority(self, set: Set) -> bool {
+        self.0.iter().all(|half| 2 * (set & half).count_ones() < half.count_ones())
+    }
+
+    /// Those that a mark may record. A joint roster has none.
+    pub fn crews(self) -> impl Iterator<Item = Set> {
+        (1..self.voters())
+            .filter(move |&it| self.0[0] == self.0[1] && contains(self.voters(), it) && self.is_quorum(it))
+    }
+}
+
+/// One rule, left out or weakened.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    ArchiveTakesEarlierTerm,
+    ArchiveIgnoresTip,
+    CrewCommitsUnrecorded,
+    ElectionIgnoresCrews,
+    MarksIgnoreCrews,
+    AnyMemberMeetsCrew,
+    ElectionDropsCrews,
+    CrewIsTakenFromAReading,
+    CrewIsDroppedWithoutRecall,
+    RecallIsAnEmptyEntry,
+    RecallNeedsNoMember,
+    DroppingMarkMayLackTheRecall,
+    CrewOutlastsGrowth,
+    RosterDropsRecordedMember,
+    EndorsementIsNotSynced,
+    ReadsAreAlike,
+    RebuildIgnoresCrews,
+}
+
+#[derive(Clone)]
+pub struct World {
+    /// The group goes through these in turn.
+    pub rosters: Vec<Roster>,
+    /// Those that are harmed from the start.
+    pub harmed: Set,
+    /// Those whose harm may begin at any moment at which the fault model allows it.
+    pub at_risk: Set,
+    /// Whether it is a split's new group, which has no leader yet. Otherwise voter 0 leads.
+    pub is_new: bool,
+    /// The voter that an operator may rebuild from, and has rightly called sound.
+    pub survivor: Option<u8>,
+    pub flaw: Option<Flaw>,
+    pub campaigns: usize,
+    pub entries: usize,
+    pub marks: u8,
+}
+
+impl World {
+    /// The group has each of these sets of voters in turn, with a joint roster in between.
+    pub fn of(voters: &[Set], harmed: Set) -> World {
+        let later = voters.windows(2).flat_map(|pair| [Roster([pair[0], pair[1]]), Roster([pair[1]; 2])]);
+        let rosters = [Roster([voters[0]; 2])].into_iter().chain(later).collect();
+        World {
+            rosters,
+            harmed,
+            at_risk: 0,
+            is_new: false,
+            survivor: None,
+            flaw: None,
+            campaigns: 4,
+            entries: 14,
+            marks: 8,
+        }
+    }
+
+    pub fn within(self, campaigns: usize, entries: usize, marks: u8) -> World {
+        World { campaigns, entries, marks, ..self }
+    }
+
+    pub fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    pub fn everyone(&self) -> Set {
+        self.rosters.iter().fold(0, |all, roster| all | roster.voters())
+    }
+}
