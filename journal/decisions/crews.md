@@ -64,6 +64,13 @@ Its first two failures were its own: it let a leader endorse, and follow, a seco
 
 Reading found one more. A leader committed entries of an earlier term once every voter had them, though only a majority had its own first entry. That is Raft's figure 8 with a revert, so backing now counts only entries of the leader's term.
 
+## The way out
+
+`rebuild` already lets one sound replica lead on an operator's word, so it needed only a test: the survivor belongs to every open crew. An overruling gets past a crew on its word too.
+
+But both leave the crew's other member unfenced. If it was only cut off, and the survivor is later reverted to when it led that crew, the two commit and ask no archive. That is one harmed machine.
+So the fence records such a bypass as it does [a rebuild](rebuild.md#the-old-roster), and with the same limit: an older lease, out of reach of every store. The model lacks this, since it never harms a survivor. It was found by reading.
+
 ## Room for scribes
 
 A `Crew` and a `LogMark` can gain fields. `Crew::is_met_by` is the only place that says what sharing a sound voter means, `Consensus::last_on_duty` the only one that says whose acknowledgements commit, and `Muster` the only one that says who is out.

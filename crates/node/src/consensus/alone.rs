@@ -8,7 +8,11 @@
 
 use wire::Roster;
 
-use super::{Consensus, state::Mandate, timeouts::CHECK_QUORUM_TICKS};
+use super::{
+    Consensus,
+    state::{Bypass, Mandate},
+    timeouts::CHECK_QUORUM_TICKS,
+};
 use crate::env::Env;
 
 impl Consensus {
@@ -64,7 +68,9 @@ impl Consensus {
         let committed = log.committed.max(self.backing.on_quorum);
         let has_all = |voter: wire::ReplicaId| raft.prs().get(voter.0).is_some_and(|it| it.matched >= committed);
         // A roster that is still in the log may leave it without a majority again.
-        if log.match_term(log.committed, raft.term) && !raft.has_pending_conf() && self.roster.is_quorum(has_all) {
+        let has_majority =
+            log.match_term(log.committed, raft.term) && !raft.has_pending_conf() && self.roster.is_quorum(has_all);
+        if has_majority && !matches!(self.backing.bypass, Bypass::Owed(_)) {
             self.backing.mandate = Mandate::Quorum;
         } else {
             self.backing.on_quorum = self.backing.on_quorum.max(log.persisted);

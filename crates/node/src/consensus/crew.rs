@@ -8,10 +8,17 @@
 //!
 //! A recall is an entry that no leader writes while it uses the crew. Once a sound member has that, even a leader that is reverted
 //! to before it can commit nothing more with the crew. So a mark whose tip includes the recall may drop the record.
+//!
+//! One member will do where an operator has declared that it has forgotten nothing. The crew is then *bypassed*. If that member were
+//! reverted later, it could commit with the others again, and would ask no archive. So the fence records that as it does a rebuild,
+//! before the survivor gets a majority or the overruling ends. Until then each mark carries the crew forward.
 
-use wire::{Crew, ReplicaId, Roster};
+use wire::{Crew, ReplicaId, Roster, Tip};
 
-use super::{Consensus, state::Duty};
+use super::{
+    Consensus,
+    state::{Bypass, Duty},
+};
 
 /// How a recall begins. No batch does, since these bytes are no number.
 const RECALL: [u8; 10] = [0xff; 10];
@@ -68,7 +75,12 @@ impl Consensus {
 
     /// Whether the archive may vote for this winner, given the crews on its record.
     pub fn do_endorsers_meet(&self, crews: &[Crew]) -> bool {
-        self.backing.is_unopposed || self.open_among(crews).all(|crew| self.meets(crew, |voter| self.endorses(voter)))
+        let is_met = |crew: &Crew| match () {
+            _ if self.leads_alone() => crew.has(self.id()),
+            _ if self.is_overruled() && !self.is_in_doubt() => crew.members.iter().any(|&member| self.endorses(member)),
+            _ => crew.is_met_by(|voter| self.endorses(voter)),
+        };
+        self.backing.is_unopposed || self.open_among(crews).all(is_met)
     }
 
     /// The last entry that the archive may acknowledge, given the crews on its record. It is 0 if there is none of this term.
@@ -81,18 +93,32 @@ impl Consensus {
     /// The last entry whose holders meet the crew.
     fn last_meeting(&self, crew: &Crew) -> u64 {
         let ends = crew.members.iter().map(|&member| self.matched(member));
-        ends.filter(|&end| self.meets(crew, |member| self.matched(member) >= end)).max().unwrap_or(0)
+        ends.filter(|&end| crew.is_met_by(|member| self.matched(member) >= end)).max().unwrap_or(0)
     }
 
-    /// One member is enough where an operator has said that none has forgotten anything.
-    fn meets(&self, crew: &Crew, is_among: impl Fn(ReplicaId) -> bool) -> bool {
-        if self.leads_alone() {
-            crew.has(self.id()) && is_among(self.id())
-        } else if self.is_overruled() && !self.is_in_doubt() {
-            crew.members.iter().any(|&member| is_among(member))
-        } else {
-            crew.is_met_by(is_among)
-        }
+    /// Whether this leader is in office only on an operator's word, as far as this crew goes, and the fence has no record of that.
+    pub fn has_bypassed(&self, crew: &Crew) -> bool {
+        (self.leads_alone() || self.is_overruled())
+            && self.backing.bypass != Bypass::Recorded
+            && crew.term < self.term()
+            && self.of_own_term(self.last_meeting(crew)) == 0
+    }
+
+    pub fn review_bypass(&mut self, crews: &[Crew]) {
+        self.backing.bypass = match (self.backing.bypass, crews.iter().any(|crew| self.has_bypassed(crew))) {
+            (Bypass::None, true) => Bypass::Owed(None),
+            (Bypass::Owed(_), false) => Bypass::None,
+            (bypass, _) => bypass,
+        };
+    }
+
+    /// Has the fence record a tip that a bypassed crew lacks, and returns whether that is still owed. Call it once an entry of this term is applied.
+    pub fn record_bypass(&mut self, is_recorded: impl FnOnce(Tip) -> bool) -> bool {
+        let Bypass::Owed(tip) = self.backing.bypass else { return false };
+        let tip = tip.unwrap_or_else(|| self.tip_at(self.raw.raft.raft_log.applied));
+        let is_owed = !is_recorded(tip);
+        self.backing.bypass = if is_owed { Bypass::Owed(Some(tip)) } else { Bypass::Recorded };
+        is_owed
     }
 
     /// These replicas may be on the archive's record as this term's crew.

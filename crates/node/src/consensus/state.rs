@@ -121,12 +121,23 @@ pub(super) enum Duty {
     },
 }
 
+/// Whether a leader has taken office, on an operator's word, with voters that do not meet a crew.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Bypass {
+    #[default]
+    None,
+    /// The fence must record that, by this tip once it has been asked to.
+    Owed(Option<Tip>),
+    Recorded,
+}
+
 /// What a candidate or a leader has gathered in one term.
 #[derive(Default)]
 pub(super) struct Backing {
     pub term: u64,
     pub mandate: Mandate,
     pub duty: Duty,
+    pub bypass: Bypass,
     /// The members of any crew of this term that may be on the archive's record.
     pub recorded: Vec<ReplicaId>,
     pub is_required: bool,

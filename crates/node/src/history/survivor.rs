@@ -72,8 +72,16 @@ pub(crate) fn check_archive_marks(group: &Group, marks: &[ArchiveMark]) -> Resul
 
 /// A survivor leaves a joint roster, and so gets a majority without the lost voters, only once that roster's tip has been recorded.
 /// An earlier tip would not do, since a copy of the survivor might hold that and still have the old voters.
-pub(crate) fn awaits_record(group: &Group, rebuilds: &mut Rebuilds, env: &mut Env) -> bool {
+pub(crate) fn awaits_record(group: &mut Group, rebuilds: &mut Rebuilds, env: &mut Env) -> bool {
+    if group.consensus.leads_alone() && awaits_record_of_bypass(group, rebuilds, env) {
+        return group.consensus.roster().joint.is_some();
+    }
     let consensus = &group.consensus;
     let is_due = consensus.leads_alone() && consensus.roster().joint.is_some() && consensus.can_change_roster();
     is_due && !rebuilds.record(Rebuilt { group: group.id, tip: consensus.tip_at(group.applied.index) }, env)
+}
+
+/// The same for a leader that has [bypassed](crate::consensus::crew) a crew. It must have passed its comparison with the archive.
+pub(crate) fn awaits_record_of_bypass(group: &mut Group, rebuilds: &mut Rebuilds, env: &mut Env) -> bool {
+    group.consensus.record_bypass(|tip| rebuilds.record(Rebuilt { group: group.id, tip }, env))
 }

@@ -105,11 +105,12 @@ fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
         });
     }
 
-    // The founder does find the archive, and must still not write to it. To make it lead, leave it only a laggard.
+    // The founder does find the archive, and must still not write to it. It leads, since no other node finds that.
     bench.cluster.nodes[1].kill();
     bench.pay(10);
-    bench.cluster.nodes[2].kill();
     bench.cluster.nodes[1].start().unwrap();
+    bench.await_every_replica();
+    bench.cluster.nodes[2].kill();
     bench.pay(10);
     thread::sleep(Duration::from_millis(500));
     let founder = &bench.cluster.statuses()[0];

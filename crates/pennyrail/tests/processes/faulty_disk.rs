@@ -85,9 +85,11 @@ fn a_failed_sync_or_a_full_disk_stops_the_node_with_advice_and_loses_nothing() {
         // Once mended, it is half of the majority.
         Disk::Sound.put_under(&bench.cluster.nodes[leader]);
         bench.cluster.nodes[leader].start().unwrap();
+        bench.await_every_replica();
         bench.cluster.nodes[(leader + 1) % 3].kill();
         assert_eq!(bench.balance(), before + 100);
         bench.cluster.nodes[(leader + 1) % 3].start().unwrap();
+        bench.await_every_replica();
     }
 }
 

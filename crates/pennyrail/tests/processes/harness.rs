@@ -112,6 +112,15 @@ impl Bench {
         self.runtime.block_on(self.client.account(wallet())).unwrap().unwrap().balance
     }
 
+    /// Waits until no leader misses a voter, so that any one node may go.
+    pub fn await_every_replica(&self) {
+        eventually(|| {
+            let replicas = self.cluster.nodes.iter().flat_map(|node| node.remote().status()).flat_map(|it| it.replicas);
+            let leaders = Vec::from_iter(replicas.filter(|replica| replica.role == wire::Role::Leader));
+            (!leaders.is_empty() && leaders.iter().all(|leader| leader.missing.is_empty())).then_some(())
+        })
+    }
+
     pub fn is_readable(&self) -> bool {
         self.runtime.block_on(self.client.with_timeout(Duration::from_secs(3)).account(wallet())).is_ok()
     }

@@ -11,7 +11,7 @@ use crate::{
     archive_access::{cut, leader, open_account, pay},
     forks::{isolate, pays_within},
     placement::{Cluster, shape},
-    reverted_machines::{assert_spends_once, crash, pays},
+    reverted_machines::{assert_spends_once, crash, pays, waive},
 };
 
 const MS: Duration = Duration::from_millis(1);
@@ -259,6 +259,34 @@ fn a_winner_that_dies_before_its_first_entry_leaves_the_earlier_crew_on_record()
             world.revert_machine(node, with_crew()?.0)?;
         }
         assert!(!pays(&mut world)?, "with seed {seed} they have confirmed a payment");
+        Ok(world)
+    });
+}
+
+/// The crew's other member was only cut off. Long afterwards the survivor goes back to when it led that crew.
+#[test]
+fn a_crew_that_was_bypassed_on_an_operators_word_commits_nothing_more() {
+    assert_spends_once(|seed| {
+        let with_crew = || {
+            let (mut world, nodes @ [.., out]) = cluster::<3>(seed)?;
+            let absence = isolate(&mut world, out);
+            world.run_for(2 * SECOND).map(|()| (world, nodes, absence))
+        };
+        let (mut world, [survivor, member, out], absence) = with_crew()?;
+        let sleep = isolate(&mut world, member);
+        world.heal(absence).and_then(|()| world.run_for(3 * SECOND))?;
+        if seed < 10 {
+            world.rebuild(&[survivor], [survivor, out], 10 * SECOND)?;
+        } else {
+            let outage = world.inject(cut(Parties::NODES))?;
+            waive(&mut world).and_then(|()| world.heal(outage))?;
+        }
+        assert!(pays(&mut world)?, "with seed {seed} the operator has no way out");
+        world.run_for(10 * SECOND)?;
+        isolate(&mut world, out);
+        world.allow_forks();
+        world.revert_machine(survivor, with_crew()?.0).and_then(|()| world.heal(sleep))?;
+        assert!(!pays(&mut world)?, "with seed {seed} the old crew has confirmed a payment");
         Ok(world)
     });
 }
