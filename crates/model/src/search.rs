@@ -1,5 +1,7 @@
 //! A search of every state, and random walks.
 
+#![expect(clippy::disallowed_types, reason = "no caller chooses what is hashed")]
+
 use std::{
     collections::BTreeSet,
     hash::{DefaultHasher, Hash, Hasher},

@@ -211,7 +211,7 @@ impl World {
             }
             ArchiveTask::WriteLogMark(office, mark) => {
                 let is_newest = self.log_mark(office.group).is_none_or(|it| it.number < mark.number || it == mark);
-                if is_newest && (result.is_ok() || self.rng.random()) {
+                if is_newest && (result.is_ok() || self.may_failed_marks_land && self.rng.random()) {
                     self.log_marks.iter_mut().for_each(|marks| _ = marks.insert(office.group, mark.clone()));
                     self.damaged_log_marks.retain(|&group| group != office.group);
                 }

@@ -144,6 +144,8 @@ pub struct World {
     log_marks: Option<BTreeMap<ledger::GroupId, wire::LogMark>>,
     /// The groups whose newest log mark cannot be decoded.
     damaged_log_marks: Vec<ledger::GroupId>,
+    /// Whether the write of a log mark may fail, and take effect all the same.
+    pub may_failed_marks_land: bool,
     backups: archive::Backups,
     unsynced: unsynced::Unsynced,
     /// None unless it was restored from another world's backup.
@@ -227,6 +229,7 @@ impl World {
             fence_refuses_revocations: false,
             log_marks: Some(BTreeMap::new()),
             damaged_log_marks: Vec::new(),
+            may_failed_marks_land: true,
             backups: archive::Backups::default(),
             unsynced: unsynced::Unsynced::new(seed),
             inheritance: None,

@@ -252,10 +252,11 @@ fn a_winner_that_dies_before_its_first_entry_leaves_the_earlier_crew_on_record()
         slow_archive(&mut world, 5 * MS)?;
         crash(&mut world, first).and_then(|_| world.heal(absence))?;
         while world.log_marks_written() == marks && world.step(Duration::MAX)? {}
-        let winner = leader(&world);
+        let has_won = |&node: &usize| node != first && world.replicas(node)[0].role == Role::Leader;
+        let winner = world.nodes().find(has_won).unwrap();
         crash(&mut world, winner)?;
         world.allow_forks();
-        for node in members.into_iter().filter(|&node| node != winner && winner != out) {
+        for node in members.into_iter().filter(|&node| node != winner) {
             world.revert_machine(node, with_crew()?.0)?;
         }
         assert!(!pays(&mut world)?, "with seed {seed} they have confirmed a payment");

@@ -253,6 +253,8 @@ pub enum Command {
     HideMoves(String),
     /// The archive takes every log mark, even while it is cut, and keeps none.
     DiscardLogMarks,
+    /// A log mark whose write fails is never stored.
+    LoseFailedMarks,
     /// The faults of the archive then touch the fence too.
     KeepFenceInTheArchive,
     /// Logs may differ from now on. What callers are told is still judged.

@@ -74,7 +74,7 @@ fn a_pair_that_was_paused_or_cut_off_notices_the_copys_return() {
     for (copy, restore) in COPIES {
         assert_is_spent_once("pause pair", copy, &format!("{restore}\nheal pause"));
         assert_is_spent_once(
-            "run 30s\ncut_archive pair\nisolate pair",
+            "run 30s\nlose_failed_marks\ncut_archive pair\nisolate pair",
             copy,
             &format!("{restore}\nheal isolate oldest=true"),
         );
@@ -103,7 +103,7 @@ fn a_copy_from_any_moment_of_the_rebuild_is_shut_out() {
 #[test]
 fn a_pair_that_has_run_all_along_asks_the_fence_before_it_is_overruled() {
     for lull in [15, 30, 45] {
-        let loss = format!("run {lull}s\ncut_archive pair\nisolate pair");
+        let loss = format!("run {lull}s\nlose_failed_marks\ncut_archive pair\nisolate pair");
         assert_is_spent_once(&loss, "run 1s", "read alice client=1 wait=2s\ntrust pair without_archive=true");
     }
 }

@@ -216,6 +216,7 @@ impl Theatre {
             }
             Command::HideMoves(name) => self.cast.nodes(name)?.into_iter().for_each(|node| self.world.hide_moves(node)),
             Command::DiscardLogMarks => self.world.discard_log_marks(),
+            Command::LoseFailedMarks => self.world.may_failed_marks_land = false,
             Command::KeepFenceInTheArchive => self.world.keep_fence_in_the_archive(),
             Command::AllowForks => self.world.allow_forks(),
             Command::Heal(kind, oldest) => {
