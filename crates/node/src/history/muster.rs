@@ -58,13 +58,11 @@ impl Muster {
             let is_away = self.is_stopping(voter) || is_away(member, recorded, group, env);
             match self.out.iter().position(|it| it.voter == voter) {
                 None if is_away => self.out.push(Absentee { voter, since: env.now, round: None }),
-                None => {}
                 Some(place) if is_away => self.out[place].round = None,
-                Some(place) => {
-                    if consensus.counts_on(voter) || self.out[place].has_caught_up(group, env) {
-                        self.out.remove(place);
-                    }
+                Some(place) if consensus.counts_on(voter) || self.out[place].has_caught_up(group, env) => {
+                    self.out.remove(place);
                 }
+                _ => {}
             }
         }
     }

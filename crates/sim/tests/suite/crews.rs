@@ -246,7 +246,7 @@ fn a_winner_that_dies_before_its_first_entry_leaves_the_earlier_crew_on_record()
             let absence = isolate(&mut world, out);
             world.run_for(2 * SECOND).map(|()| (world, nodes, absence))
         };
-        let (mut world, [first, members @ .., out], absence) = with_crew()?;
+        let (mut world, [first, members @ .., _], absence) = with_crew()?;
         assert!(pays(&mut world)?);
         let marks = world.log_marks_written();
         slow_archive(&mut world, 5 * MS)?;
