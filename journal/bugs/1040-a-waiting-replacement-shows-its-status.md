@@ -10,6 +10,9 @@
 
 **Cause.** Status needs no lease, and a replacement may learn of such a revocation only at the end of its wait. Promise 19 says that a node which may have missed one takes no token.
 
-**It is open.** A node could take no token until its cluster's wait has ended, and status would then need the nodes' secret. A node is not yet told that wait apart from other looks that give no lease.
+**The fix.** A node of a restored cluster takes no token until its first lease, which comes with the last revocations. It logs that it has had one, so a later run takes tokens though the fence is away.
+Two ways round were found by reading, and closed without a test of their own. A lease was borrowed a round trip before its lender's revocations came. And one was recalled from the witness after a crash that had lost them from the log.
 
-**The test** is `known_bug_1040_*`.
+**What it cost.** During the wait, status needs the nodes' secret. A cluster that an earlier version restored logs nothing until its upgrade, so there a restarted node needs a lease first.
+
+**The test** is `a_replacement_that_still_waits_shows_no_status_to_a_token_that_was_revoked_late`.

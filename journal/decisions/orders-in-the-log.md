@@ -57,7 +57,7 @@ The cost is that a token sees no status, and revokes nothing, while a voter is a
 
 A check for each redirect would put six calls, and with a dead voter the store, on the path of every failover. So one check is good for 2 s, and a node with callers renews it twice a second.
 1 s was considered, but leaves a congested node under 0.4 s for a round before it stops redirecting. A revoker waits the 2 s out only if some node was silent,
-and a removal waits for the second that its silence has not covered. A machine that is reverted or frozen with its clocks may tell its old routes for what was left of those 2 s ([bug 1020](../bugs/1020-a-reverted-machine-tells-its-old-routes.md)).
+and a removal waits for the second that its silence has not covered. A machine that is reverted or frozen with its clocks may tell its old routes for what was left of those 2 s ([bug 1020](../bugs/1020-a-reverted-machine-tells-its-old-routes.md)). The fix of that bug has since replaced the 2 s by a check for each redirect.
 
 ## Second meanings
 

@@ -180,10 +180,6 @@ impl Client {
         } else {
             self.send_assignment(&node.record.addr, intent, version).await?;
         }
-        if intent == Intent::Removed && node.record.intent.is_on() {
-            // It may only be cut off, and no revoker waits for a removed node. It has been silent for one timeout already.
-            tokio::time::sleep(wire::ROUTES_CHECK_LIFETIME - STATUS_TIMEOUT).await;
-        }
         // What was seen before a drain does not show that no leader has chosen the node since.
         let may_hold_more =
             node.may_hold_more || intent == Intent::Drain && node.record.intent != intent && node.replicas == 0;

@@ -57,6 +57,4 @@ pub use stored::settings::{
     Basis, Choices, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyDigest, PolicyEdit, Settings,
 };
 pub use stored::standing_order::{StandingOrder, Subject};
-pub use stored::token::{
-    Denial, Fingerprint, Grant, NodesDigest, ROUTES_CHECK_LIFETIME, Scope, Secret, Token, TokensVersion,
-};
+pub use stored::token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};

@@ -11,8 +11,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use routing::Routes;
-use tokio::time::sleep;
-use wire::{Addr, Denial, Format, Grant, NodeStatus, NodesDigest, ROUTES_CHECK_LIFETIME, Secret, Token, Unavailable};
+use wire::{Addr, Denial, Format, Grant, NodeStatus, NodesDigest, Secret, Token, Unavailable};
 
 use self::format5::Shown;
 use crate::{
@@ -117,10 +116,6 @@ impl Client {
         let failures = self.spread(&token, &mut audience).await;
         let unconfirmed = failures.nodes();
         if audience.has_confirmed(&unconfirmed) || self.majorities_confirm(&audience, &unconfirmed, is_own).await {
-            // A node that is cut off tells the routes for so long after it last checked its tokens.
-            if !unconfirmed.is_empty() {
-                sleep(ROUTES_CHECK_LIFETIME).await;
-            }
             return Ok(Some(Spread { token, unconfirmed }));
         }
         let takers = self.still_take(id, &unconfirmed).await;

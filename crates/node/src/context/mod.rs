@@ -24,7 +24,7 @@ use wire::{Addr, Condition, TokenId};
 use self::archive::Archive;
 pub(crate) use self::{
     network::{Network, NetworkMut, network},
-    pending::{CensusRpc, Check, LeaderRpc, LongRead, PendingRequest, RpcTag, TokenPut, View},
+    pending::{CensusRpc, Check, LeaderRpc, LongRead, PendingRequest, RpcTag, Ticket, TokenPut, View},
     placing::Placing,
     timeouts::{PENDING_TIMEOUT, RESULT_TTL, RPC_TIMEOUT},
 };

@@ -1,6 +1,6 @@
 //! Work that is waiting: requests that this node has accepted, and calls that it has made to other nodes.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use ledger::{
     Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Query, Record, Transfer, TransferId,
@@ -33,6 +33,24 @@ pub(crate) struct PendingRequest {
     pub has_found_hold: bool,
     /// What its token may hold in all, if it opens a hold.
     pub hold_limit: Option<ledger::HoldLimit>,
+    /// The check of its token that must pass before it is redirected, once one has begun.
+    pub ticket: Option<Ticket>,
+}
+
+/// The number of a check of the tokens.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(NonZeroU64);
+
+impl Default for Ticket {
+    fn default() -> Ticket {
+        Ticket(NonZeroU64::MIN)
+    }
+}
+
+impl Ticket {
+    pub fn next(self) -> Ticket {
+        Ticket(self.0.saturating_add(1))
+    }
 }
 
 impl PendingRequest {
@@ -51,6 +69,7 @@ impl PendingRequest {
             rebuilt: None,
             has_found_hold: false,
             hold_limit: None,
+            ticket: None,
         }
     }
 

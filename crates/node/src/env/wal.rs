@@ -84,6 +84,8 @@ pub(crate) enum Record {
     Settings(wire::Settings),
     /// Since [`Format::V6`].
     Rebuilt(wire::Rebuilt),
+    /// The tokens so far include every revocation of the cluster that this one has replaced. Since [`Format::V6`].
+    Inherited,
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

@@ -15,27 +15,33 @@ impl Node {
         self.enrolment.is_enrolled()
     }
 
-    /// Whether this caller may see and change tokens now. A restored cluster gets its last revocations with its first lease.
+    /// Whether this caller may see and change tokens now.
     pub(super) fn may_handle_tokens(&self, caller: TokenId) -> bool {
-        let may_inherit =
-            self.cx.env.cluster_config().origin != Origin::Empty && self.cx.lease.status().length.is_zero();
-        self.is_enrolled() && (caller == TokenId::NONE || !may_inherit)
+        self.is_enrolled() && (caller == TokenId::NONE || !self.awaits_inheritance())
     }
 
-    /// Whether this token may be told where a shard is, without a check of its own.
-    pub(super) fn may_tell_routes(&self, token: TokenId) -> bool {
-        token == TokenId::NONE || self.tells_tokens_routes()
+    /// A restored cluster gets the last revocations of the one that it replaces with its first lease. Until then it takes no token.
+    pub(super) fn awaits_inheritance(&self) -> bool {
+        !self.tokens.has_inherited && self.cx.env.cluster_config.is_some_and(|it| it.origin != Origin::Empty)
     }
 
-    fn tells_tokens_routes(&self) -> bool {
-        !self.enrolment.has_credentials() || self.is_enrolled() && self.token_checks.may_tell_routes(self.cx.env.now)
-    }
-
-    /// Takes note of a client's requests with this token.
-    pub(super) fn keep_check_fresh(&mut self, token: TokenId) {
-        if token != TokenId::NONE && self.enrolment.has_credentials() && self.cluster().is_some() {
-            self.token_checks.renew(&self.tokens, self.cx.env.now);
+    /// Logs that first lease, so that a later run takes tokens though the fence is away.
+    pub(super) fn note_inheritance(&mut self) {
+        if self.awaits_inheritance() && self.cx.lease.is_held() {
+            self.tokens.has_inherited = true;
+            self.tokens.inheritance(self.cx.env.format).iter().for_each(|record| _ = self.cx.env.wal.append(record));
         }
+    }
+
+    /// Whether this request's caller may be told where a shard is. If not, a check of its token is under way.
+    pub(super) fn may_redirect(&mut self, request: &mut PendingRequest) -> bool {
+        if request.caller.token() == TokenId::NONE || !self.enrolment.has_credentials() {
+            return true;
+        }
+        let ticket = *request.ticket.get_or_insert_with(|| self.token_checks.ticket(&self.tokens, &mut self.cx.env));
+        ticket <= self.token_checks.passed()
+            && !self.tokens.is_revoked(request.caller.token())
+            && !self.awaits_inheritance()
     }
 
     /// Whether a quorum must be asked about this request's token. Any operation that has no key must, unless it is named here.
@@ -52,7 +58,7 @@ impl Node {
             _ if self.tokens.is_revoked(token) => false,
             Op::Admin(op) if op.is_trust() => false,
             Op::Data(DataOp::Cluster) => false,
-            Op::Data(DataOp::Routes | DataOp::WhoLeads { .. }) => !self.may_tell_routes(token),
+            Op::Data(DataOp::Routes | DataOp::WhoLeads { .. }) => true,
             // A token that revokes itself would be refused by each node that heard of that from its quorum.
             Op::Admin(op) if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => false,
             // A leader acts on these, or tells a version, before it hears from its quorum.
@@ -97,14 +103,18 @@ impl Node {
     }
 
     pub(super) fn check_tokens(&mut self) {
-        let told_routes = self.tells_tokens_routes();
+        self.note_inheritance();
+        let passed = self.token_checks.passed();
         let mut review = self.token_checks.review();
         while let Some((caller, request)) =
             self.token_checks.next_cleared(&mut review, &mut self.tokens, network!(self.cx))
         {
             self.admit_checked(caller, request);
         }
-        self.cx.hints.owners_changed |= !told_routes && self.tells_tokens_routes();
+        if passed < self.token_checks.passed() && std::mem::take(&mut self.waiting.has_redirects) {
+            self.retry_waiting();
+            self.cx.env.wake_by(self.cx.env.now);
+        }
         self.token_checks.ask_voters(&self.replicas, network!(self.cx));
     }
 }

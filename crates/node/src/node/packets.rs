@@ -32,6 +32,13 @@ impl Node {
             self.tokens.compare(from, packet.tokens, &mut self.cx.env);
         }
         for message in packet.messages {
+            // A first lease must not come before the revocations that its lender has.
+            if matches!(message, PeerMessage::ThisLease { .. })
+                && self.awaits_inheritance()
+                && !self.tokens.includes(packet.tokens)
+            {
+                continue;
+            }
             if (is_ours || matches!(message, PeerMessage::Join | PeerMessage::Welcome(_)))
                 && let Some(message) = self.cx.rebuilds.hold(from, message, &self.cx.env)
             {

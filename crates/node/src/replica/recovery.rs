@@ -92,6 +92,7 @@ impl Recovery {
                 self.resizing = self.resizing.or(settings.choices.replicas.and(self.settings));
             }
             Record::Token(token) => _ = self.tokens.merge(&token),
+            Record::Inherited => self.tokens.has_inherited = true,
             Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Time(time) => self.time = Some(LoggedTime { time, ..LoggedTime::default() }),
             Record::Clocks(time) => self.time = Some(time),

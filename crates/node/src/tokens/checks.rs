@@ -9,8 +9,8 @@
 //! as a payment does: every voter answers, or a leader is seen to commit an entry, or the fence lists its revocations. If the fence is
 //! away, the node has a leader commit one. Without any of those, only the nodes' secret sees status.
 //!
-//! Payments, reads and orders need no such check, since they go through a log. The routes by which a caller finds that log cannot wait
-//! for one each time. For those, a check is good for [`ROUTES_CHECK_LIFETIME`], and a node that has callers keeps one fresh.
+//! Payments, reads and orders need no such check, since they go through a log. A redirect does, as it tells a route. Its check begins
+//! as soon as the request has to wait, so that it runs beside the election or the handoff.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,17 +18,16 @@ use ledger::{AccountId, Key, Prefix};
 use rand::Rng;
 use routing::Target;
 use wire::{
-    Addr, AdminOp, Answer, Claim, DataOp, Op, PeerOp, ROUTES_CHECK_LIFETIME, ReplicaStatus, Request, Role,
-    TokensVersion, Unavailable,
+    Addr, AdminOp, Answer, Claim, DataOp, Op, PeerOp, ReplicaStatus, Request, Role, TokensVersion, Unavailable,
 };
 
 use super::{
     enrolment::{Support, draw_rosters, support, vouched_replicas},
-    timeouts::{CHECK_INTERVAL, CHECK_TIMEOUT, LAST_VOTER_TIMEOUT, LISTING_TIMEOUT, RENEWAL_INTERVAL},
+    timeouts::{CHECK_INTERVAL, CHECK_TIMEOUT, LAST_VOTER_TIMEOUT, LISTING_TIMEOUT},
 };
 use crate::{
     Tokens,
-    context::{Network, RPC_TIMEOUT, RpcTag},
+    context::{Network, RPC_TIMEOUT, RpcTag, Ticket},
     env::{Env, output::Caller},
     flow::shares::Shares,
     group::Groups,
@@ -43,10 +42,10 @@ pub(crate) struct TokenChecks {
     shares: Shares,
     /// The number of the latest round.
     round: u64,
-    next_round: Duration,
-    /// When the latest check that has passed began, and when the next is begun if the node has callers.
-    passed: Option<Duration>,
-    next_renewal: Duration,
+    last_round: Option<Duration>,
+    /// The latest check that has begun, and the latest that has passed, which stands for all before it.
+    begun: Ticket,
+    passed: Ticket,
     next_prompt: Duration,
     /// A key of the shard that is asked beside one of the node's own. It changes only while a request waits long.
     other_shard: Option<Key>,
@@ -66,7 +65,8 @@ struct Shown {
 }
 
 struct Waiting {
-    /// None if the check is only for the routes.
+    ticket: Ticket,
+    /// None if the check is for redirects, whose requests wait elsewhere.
     request: Option<(Caller, Request, Claim)>,
     arrival: Duration,
     /// The first round, and the first listing of the fence's revocations, that began after it arrived.
@@ -102,21 +102,24 @@ impl TokenChecks {
         self.begin(Some((caller, request, place)), timeout, tokens, env.now);
     }
 
-    /// Call it whenever a token has sent a request, so that a busy node can always redirect at once.
-    pub fn renew(&mut self, tokens: &Tokens, now: Duration) {
-        if now >= self.next_renewal {
-            self.begin(None, RPC_TIMEOUT, tokens, now);
+    /// The check that a request which is here now must pass before it is redirected. Those that come together share one.
+    pub fn ticket(&mut self, tokens: &Tokens, env: &mut Env) -> Ticket {
+        let is_unbegun = |it: &Waiting| (it.round, it.listing) == (self.round + 1, tokens.at_fence.next_listing());
+        if !self.waiting.last().is_some_and(is_unbegun) {
+            self.begin(None, CHECK_TIMEOUT, tokens, env.now);
+            env.wake_by(env.now);
         }
+        self.begun
     }
 
     fn begin(&mut self, request: Option<(Caller, Request, Claim)>, timeout: Duration, tokens: &Tokens, now: Duration) {
-        let (round, listing) = (self.round + 1, tokens.at_fence.next_listing());
-        self.waiting.push(Waiting { request, arrival: now, round, listing, deadline: now + timeout });
-        self.next_renewal = now + RENEWAL_INTERVAL;
+        let (round, listing, ticket) = (self.round + 1, tokens.at_fence.next_listing(), self.begun.next());
+        self.begun = ticket;
+        self.waiting.push(Waiting { ticket, request, arrival: now, round, listing, deadline: now + timeout });
     }
 
-    pub fn may_tell_routes(&self, now: Duration) -> bool {
-        self.passed.is_some_and(|began| now < began + ROUTES_CHECK_LIFETIME)
+    pub fn passed(&self) -> Ticket {
+        self.passed
     }
 
     /// Begins a turn's review, which [`next_cleared`](TokenChecks::next_cleared) must take to its end.
@@ -137,7 +140,7 @@ impl TokenChecks {
             let support = *verdicts.entry(round).or_insert_with(|| self.support_since(round, tokens));
             let is_bare = support == Support::Majority && net.env.is_due(arrival + LAST_VOTER_TIMEOUT);
             if support == Support::Backed || is_bare && tokens.at_fence.has_listed(listing, net.env) {
-                self.passed = self.passed.max(Some(arrival));
+                self.passed = self.passed.max(waiting.ticket);
                 if let Some((caller, request, _)) = waiting.request {
                     return Some((caller, request));
                 }
@@ -172,13 +175,13 @@ impl TokenChecks {
 
     /// Starts a round of questions, if one is needed and due.
     pub fn ask_voters(&mut self, groups: &impl Groups, net: &mut Network) {
-        if self.waiting.is_empty() {
-            self.shown.clear();
-        } else if net.env.is_due(self.next_round) {
-            (self.round, self.next_round) = (self.round + 1, net.env.now + CHECK_INTERVAL);
-            net.env.wake_by(self.next_round);
+        let Some(oldest) = self.waiting.first().map(|it| it.arrival) else { return self.shown.clear() };
+        let pause = |last: Duration| last.saturating_sub(oldest).clamp(CHECK_INTERVAL[0], CHECK_INTERVAL[1]);
+        if self.last_round.is_none_or(|last| net.env.is_due(last + pause(last))) {
+            (self.round, self.last_round) = (self.round + 1, Some(net.env.now));
+            net.env.wake_by(net.env.now + pause(net.env.now));
             // A request that comes every few seconds must not make the node dial ever more nodes.
-            if self.waiting[0].arrival + CHECK_TIMEOUT / 2 < net.env.now {
+            if oldest + CHECK_TIMEOUT / 2 < net.env.now {
                 self.other_shard = None;
             }
             let other_shard = *self.other_shard.get_or_insert_with(|| Key(net.env.rng.random()));

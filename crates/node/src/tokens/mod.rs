@@ -5,4 +5,4 @@ pub(crate) mod checks;
 pub(crate) mod confirmation;
 pub(crate) mod enrolment;
 pub(crate) mod store;
-mod timeouts;
+pub(crate) mod timeouts;

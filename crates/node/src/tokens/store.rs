@@ -78,6 +78,8 @@ pub struct Tokens {
     listed: BTreeSet<Fingerprint>,
     /// Whether the cluster's own archive is among those.
     pub(crate) has_listed_archive: bool,
+    /// Whether this node of a restored cluster has ever had a lease, and with it the revocations of the cluster that was replaced.
+    pub(crate) has_inherited: bool,
     pub(super) at_fence: super::at_fence::AtFence,
 }
 
@@ -88,6 +90,10 @@ impl Tokens {
 
     pub fn version(&self) -> TokensVersion {
         self.versions[0]
+    }
+
+    pub(crate) fn inheritance(&self, format: wire::Format) -> Option<Record> {
+        (self.has_inherited && format >= wire::Format::V6).then_some(Record::Inherited)
     }
 
     /// Each change, in the order that this run learned it.

@@ -297,8 +297,7 @@ fn a_second_restore_does_not_make_a_copy_pass_for_the_old_fence() {
 
 /// The revocation is hidden from the restore, like one that an old node takes after it.
 #[test]
-#[should_panic(expected = "has been shown the status")]
-fn known_bug_1040_a_replacement_that_still_waits_shows_no_status_to_a_token_that_was_revoked_late() {
+fn a_replacement_that_still_waits_shows_no_status_to_a_token_that_was_revoked_late() {
     let (new, mut bench) = (tempdir().unwrap(), Bench::start(1));
     let (stolen, token) = bench.token(grant(&["admin"], None));
     let (name, id, old) = (back_up(&bench), cluster_of(&archive(&bench)), archive(&bench));

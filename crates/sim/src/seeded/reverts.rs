@@ -13,7 +13,7 @@ use rand::{
     rngs::SmallRng,
     seq::{IteratorRandom, SliceRandom},
 };
-use wire::{PolicyEdit, ROUTES_CHECK_LIFETIME};
+use wire::PolicyEdit;
 
 use super::{
     Adversary, Report, conclude, contend,
@@ -54,14 +54,13 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
         run.world.revert_machine(node, at_snapshot(0)?.world)?;
         run.world.allow_for_revert(node);
     }
-    let reverted_at = run.world.now();
     run.world.heal(run.lag)?;
     run.go_on(span(rng, 1000, 6000))?;
 
     let world = &mut run.world;
     world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }])?;
     judge_policy(world)?;
-    run.admins.judge(world, reverted_at)?;
+    run.admins.judge(world)?;
     conclude(world)
 }
 
@@ -135,7 +134,7 @@ impl Admins {
     }
 
     /// A reverted machine's clock is reverted too, so it tells the routes as it would have at its snapshot.
-    fn judge(&self, world: &World, reverted_at: Duration) -> Result<(), Failure> {
+    fn judge(&self, world: &World) -> Result<(), Failure> {
         let mut revoked = BTreeMap::new();
         for &(call, deed) in &self.calls {
             let Call { ask, start, reply: Some((end, reply)), .. } = &world.calls()[call] else { continue };
@@ -157,11 +156,7 @@ impl Admins {
                     lacks(number, &[Some(true)]).then_some("some node takes its token")
                 }
                 Deed::Uses(number) => {
-                    let from = revoked.get(&number).map_or(Duration::MAX, |&at: &Duration| match ask {
-                        Ask::Routes(_) if *end >= reverted_at => at.max(reverted_at) + ROUTES_CHECK_LIFETIME,
-                        Ask::Routes(_) => at + ROUTES_CHECK_LIFETIME,
-                        _ => at,
-                    });
+                    let from = revoked.get(&number).copied().unwrap_or(Duration::MAX);
                     (*start >= from).then_some("its token had been revoked")
                 }
             };

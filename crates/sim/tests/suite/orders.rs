@@ -7,7 +7,7 @@ use ledger::{AccountId, Key, Prefix};
 use rand::{SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
 use sim::{Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Denial, Format, Formats, Intent, PolicyEdit, ROUTES_CHECK_LIFETIME, Role};
+use wire::{Denial, Format, Formats, Intent, PolicyEdit, Role};
 
 use crate::forks::isolate;
 
@@ -166,10 +166,9 @@ fn without_a_voter_and_the_fence_an_idle_shard_shows_a_token_its_status_and_take
     assert!([leader, follower, spare].iter().all(|&node| world.is_revoked_at(node, STOLEN) == Some(true)));
 }
 
-/// Its last check is as fresh as it was at the snapshot.
+/// It had passed a check just before the snapshot.
 #[test]
-#[should_panic(expected = "was told the routes")]
-fn known_bug_1020_a_machine_that_is_reverted_with_its_clocks_tells_a_revoked_token_no_routes() {
+fn a_machine_that_is_reverted_with_its_clocks_tells_a_revoked_token_no_routes() {
     let checked = || {
         let (mut world, [leader, .., spare]) = cluster(0);
         assert!(matches!(
@@ -180,11 +179,26 @@ fn known_bug_1020_a_machine_that_is_reverted_with_its_clocks_tells_a_revoked_tok
     };
     let (mut world, leader, spare) = checked();
     assert!(puts(&mut world, ADMIN, leader, STOLEN, true));
-    world.run_for(ROUTES_CHECK_LIFETIME).unwrap();
     isolate(&mut world, spare);
     world.revert_machine(spare, checked().0).unwrap();
     let routes = reply(&mut world, STOLEN, Ask::Routes(Some(Party::Node(spare).addr())));
     assert!(matches!(routes, Reply::Routes(Err(_))), "a revoked token was told the routes");
+}
+
+/// Each redirect waits for a check of its token, which must cost about a round trip.
+#[test]
+fn a_healthy_cluster_tells_the_routes_within_a_few_round_trips() {
+    under_each_seed(|seed| {
+        let (mut world, nodes) = cluster(seed);
+        let mut time = |ask: Ask| {
+            let asked = world.now();
+            assert!(matches!(reply(&mut world, STOLEN, ask), Reply::Routes(Ok(_))));
+            world.now() - asked
+        };
+        let routes = |node| Ask::Routes(Some(Party::Node(node).addr()));
+        let slowest = (0..20).map(|turn| time(routes(nodes[turn % 4]))).max().unwrap();
+        assert!(slowest < 10 * MS, "the routes took {slowest:?}");
+    });
 }
 
 fn archive_away() -> Fault {
@@ -259,7 +273,7 @@ fn without_a_voter_and_the_archive_a_revocation_takes_effect_and_nothing_is_conf
 }
 
 #[test]
-fn a_node_that_is_cut_off_soon_tells_no_token_the_routes_or_redirects_it() {
+fn a_node_that_is_cut_off_tells_no_token_the_routes_or_redirects_it() {
     let (mut world, [.., spare]) = cluster(0);
     let node = Party::Node(spare);
     assert!(matches!(reply(&mut world, STOLEN, Ask::Status(Some(node.addr()))), Reply::Status(Ok(_))));
@@ -267,7 +281,6 @@ fn a_node_that_is_cut_off_soon_tells_no_token_the_routes_or_redirects_it() {
     isolate(&mut world, spare);
     let others = Parties::NODES.without(node.into());
     world.inject(Fault::Cut { from: Party::Client(0).into(), to: others, both_ways: true }).unwrap();
-    world.run_for(ROUTES_CHECK_LIFETIME).unwrap();
     reply(&mut world, STOLEN, Ask::Read(1.into()));
     assert_eq!(world.client(0).routes().spans().len(), 0, "it was redirected");
     assert!(matches!(reply(&mut world, STOLEN, Ask::Routes(Some(node.addr()))), Reply::Routes(Err(_))));

@@ -1,14 +1,11 @@
 //! Tokens and their grants. Nodes keep only a token's fingerprint, so no disk, packet or list gives one away.
 
-use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use types::{AccountId, Amount, Marker};
 
 use crate::{Addr, Roster};
-
-/// A node tells a token where shards are for this long after it has made sure that it has missed no revocation. A revoker waits it out.
-pub const ROUTES_CHECK_LIFETIME: Duration = Duration::from_secs(2);
 
 /// What a caller shows to get in. It cannot be printed by accident.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

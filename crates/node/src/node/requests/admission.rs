@@ -41,6 +41,7 @@ impl Node {
 
     pub(crate) fn admit(&mut self, caller: Caller, request: Request) {
         match self.needs_token_check(request.token, &request.op) {
+            true if self.awaits_inheritance() => self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)),
             true => self.token_checks.push(caller, request, &self.tokens, &mut self.cx.env),
             false => self.admit_checked(caller, request),
         }

@@ -17,6 +17,7 @@ use crate::{
     group::Group,
     node::gate::{Need, need},
     replica::{Replica, set::Replicas},
+    tokens::timeouts::CHECK_TIMEOUT,
 };
 
 /// What becomes of a request that no leader on this node can take.
@@ -69,17 +70,22 @@ impl Node {
     }
 
     /// A request waits or is relayed only if not too many wait for its shard already.
-    pub(crate) fn divert(&mut self, request: PendingRequest, diversion: Diversion) {
+    pub(crate) fn divert(&mut self, mut request: PendingRequest, diversion: Diversion) {
         let answer = match diversion {
             Diversion::Await(shard) => match self.cx.wait_for(shard) {
-                Some(wait) => return self.waiting.requests.push((request, Some(wait))),
+                Some(wait) => {
+                    // It may end in a redirect.
+                    _ = request.relay == Relay::No && self.may_redirect(&mut request);
+                    return self.waiting.requests.push((request, Some(wait)));
+                }
                 None => Answer::Retry(Unavailable::NoOwner),
             },
             Diversion::Relay(shard) => match self.cx.wait_for(Some(shard)) {
                 Some(wait) => return self.relay(request, Target::Owner, Some(wait)),
                 None => Answer::Retry(Unavailable::Crowded),
             },
-            Diversion::Redirect(_) if !self.may_tell_routes(request.caller.token()) => {
+            Diversion::Redirect(_) if !self.may_redirect(&mut request) => {
+                self.waiting.has_redirects = true;
                 return self.waiting.requests.push((request, None));
             }
             Diversion::Redirect(route) => Answer::Redirect(route),
@@ -126,13 +132,17 @@ impl Node {
     }
 
     /// A replica that has just won its election serves after one more round trip, so its requests are held twice as long.
+    /// A redirect waits as long as its check may take.
     pub(crate) fn expire_waiting(&mut self) {
         let (now, routes) = (self.cx.env.now, self.cx.hints.routes());
         let has_just_won = |key| {
             let local = routes.get(key).and_then(|route| self.replicas.of(route.marker.group));
             local.is_some_and(|replica| replica.group.consensus.leads() && replica.leader.is_none())
         };
-        let has_expired = |(request, _): &mut (PendingRequest, _)| {
+        let has_expired = |(request, shard): &mut (PendingRequest, Option<Wait>)| {
+            if shard.is_none() && request.ticket.is_some() {
+                return request.deadline + CHECK_TIMEOUT <= now;
+            }
             request.deadline + PENDING_TIMEOUT <= now
                 || request.deadline <= now && !request.op.key().is_some_and(has_just_won)
         };
