@@ -86,6 +86,7 @@ Older entries also use these words:
 - [counting-time.md](decisions/counting-time.md): holds that count elapsed time, with no poll.
 - [gaps-and-uptime.md](decisions/gaps-and-uptime.md): what tells a pause or an outage from a leap of every clock.
 - [the-stores-clock.md](decisions/the-stores-clock.md): a witness outside the cluster, and holds that need no timer.
+- [fence-in-simulation.md](decisions/fence-in-simulation.md): how the shipped looks, restores and moves run by seed.
 - [fence-lease.md](decisions/fence-lease.md): why a replaced cluster cannot spend, and what that costs.
 - [checking-declarations.md](decisions/checking-declarations.md): how a false `--stopped` is found, and when it cannot be.
 - [pause-after-a-salvage.md](decisions/pause-after-a-salvage.md): why exposed accounts wait for the operator.

@@ -25,6 +25,7 @@ mod late_revocations;
 mod lineage;
 mod listings;
 mod location;
+mod lookout;
 mod lost_fence;
 mod marks;
 mod missing;
@@ -41,7 +42,10 @@ mod rules;
 mod scan;
 mod sealed;
 mod search;
+#[cfg(test)]
+mod simulation;
 mod store;
+mod succession;
 mod timeouts;
 mod vacancy;
 mod variables;
@@ -66,6 +70,8 @@ use crate::{
 };
 pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
+pub use lookout::{Bearings, Lookout, Verdict};
+pub use succession::{FencePlan, Succession};
 
 /// Holds the id of the cluster that the archive belongs to.
 const OWNER: &str = "cluster";
@@ -289,6 +295,10 @@ fn environment() -> Vec<(String, String)> {
 
 /// Keeps compression, and waiting for a disk, off the threads that move bytes.
 async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    #[cfg(test)]
+    if simulation::store::is_simulated() {
+        return work();
+    }
     match tokio::task::spawn_blocking(work).await {
         Ok(result) => result,
         // The runtime is shutting down, and is about to drop this task too.

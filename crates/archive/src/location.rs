@@ -38,6 +38,10 @@ impl Location {
         cluster: Option<u64>,
         variables: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Store, Error> {
+        #[cfg(test)]
+        if let Some(store) = crate::simulation::store::connect(self) {
+            return Ok(store);
+        }
         Ok(match self {
             // Links are resolved once, so that a node still finds its fence when one is pointed at the successor's archive.
             Location::Folder(folder) => match folder.canonicalize() {

@@ -88,7 +88,7 @@ impl ArchivePlace {
         })
     }
 
-    pub(super) fn location(&self, cluster: ClusterId) -> io::Result<Location> {
+    pub(crate) fn location(&self, cluster: ClusterId) -> io::Result<Location> {
         Ok(match self {
             ArchivePlace::At(location) => location.clone(),
             ArchivePlace::Beside(data) => {

@@ -1,0 +1,19 @@
+# The fence in simulation
+
+**The problem.** The simulator gave nodes their leases from a stand-in. The code that decides them, in looks, restores and moves, ran only on real processes, where few orders of events can be tried. It had bred 43 bugs.
+
+| option | verdict |
+| --- | --- |
+| Rewrite it as one pure state machine, of requests and answers | Not built. A restore makes dozens of requests in sequence, and each would need a named state. That is more code, and the rewrite would risk those 43 fixes. |
+| Keep the `async` functions, and take every other effect out of them | Chosen. The compiler makes the state machine. Its only inputs are a store's answers and Tokio's clock, and a test supplies both. |
+
+**What moved.** A node's looks left the server for `archive::Lookout`, and a restore's steps for `archive::Succession`. The server keeps the thread, the clocks, the witness and the log's messages.
+A look ends in a `Verdict`. A link that suspends a cluster would be one more of those, and leases from two places would be two lookouts.
+
+**The simulation** is `crates/archive/src/simulation`. Its buckets delay, refuse, hang and lose answers, and a request can take effect after its caller has crashed.
+Nodes look and revoke, while operators move the fence, change its lease, halt it, copy archives, and race restores from any archive or copy. A third of the processes crash.
+
+**What it leaves out.** Folders, with their inodes and marks. The operator's words, such as `--without-fence` and `--old-place-gone`. Rehearsals, clusters from before fences, clocks that drift, and the S3 client's own retries. The simulator of whole clusters still uses the stand-in.
+
+**Every way at once** (bug 822). To take the first answer lost on paper: a later way may begin at a stale copy, and must not overtake a sound one. So the ways run side by side, and are judged in their old order.
+The first has 2 s to itself, so that an ordinary look costs no more requests.
