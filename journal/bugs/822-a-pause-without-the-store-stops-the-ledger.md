@@ -24,3 +24,5 @@ The probe keeps a drill's `skew_ms` as it was when the look began, so a drill th
 **What was tried against it.** The tester's script waited 1.5 s at most in eight runs. In a ninth the cluster did not start, on a busy machine, and that was not traced.
 
 **What is left.** A store that hangs looks like a slow one, which may yet refute a leap. To date entries without it would break promise 30, so we did not try that.
+
+**The last fix.** A look waited for each of its three ways in turn. They now [run side by side](../decisions/fence-in-simulation.md), which leaves the one look that the fault model argues for. The test is `three_ways_to_the_fence_that_hang_cost_one_wait`.
