@@ -17,3 +17,13 @@ Nodes look and revoke, while operators move the fence, change its lease, halt it
 
 **Every way at once** (bug 822). To take the first answer lost on paper: a later way may begin at a stale copy, and must not overtake a sound one. So the ways run side by side, and are judged in their old order.
 The first has 2 s to itself, so that an ordinary look costs no more requests.
+
+**Results.** Seeds 0 to 2,199 passed, with 7,230 ledgers, 7,178 changes, 15,952 revocations and 6 million requests, at about 50 ms each. They found no bug. Five were put in, to see that they could:
+
+| bug | seeds of 100 that break an invariant |
+| --- | --- |
+| A replacement does not wait. | 92 |
+| A restore does not close the fence. | 72 |
+| A second restore forgets the first one's wait. | 18 |
+| A shortened lease counts at once. | 17 |
+| A revocation is confirmed without a look at the fence. | 2 |
