@@ -60,6 +60,14 @@ def begin(client: Client | AsyncClient, name: str, *args: Any) -> object:
         case "entries", (account, page_size, *times):
             period = dict(zip(["since", "until"], map(datetime.fromisoformat, times)))
             return client.entries(account, page_size=page_size, **period)
+        case "accounts", (page_size, *label):
+            return client.accounts(page_size=page_size, label=(label[0], label[1]) if label else None)
+        case "balances", (at,):
+            return client.balances(datetime.fromisoformat(at))
+        case "balance_at", (account, at):
+            return client.balance_at(account, datetime.fromisoformat(at))
+        case "find_transfers", (search,):
+            return client.find_transfers(**search)
         case "then_change", (changes, call):
             result = begin(client, *call)
             call[-1].update(changes)
@@ -88,6 +96,8 @@ def serve_with_threads(client: Client) -> None:
             return as_json(begin(client, *call))
         except (NoAnswer, Refused) as error:
             return {"error": describe_error(error)}
+        except pennyrail.Incomplete:
+            return {"error": "incomplete"}
 
     with client, ThreadPoolExecutor(32) as threads:
         for line in sys.stdin:
@@ -103,6 +113,8 @@ async def serve_with_asyncio(client: AsyncClient) -> None:
             return as_json(await result if isinstance(result, Awaitable) else result)
         except (NoAnswer, Refused) as error:
             return {"error": describe_error(error)}
+        except pennyrail.Incomplete:
+            return {"error": "incomplete"}
 
     async with client:
         while line := await asyncio.to_thread(sys.stdin.readline):

@@ -2,7 +2,7 @@
 
 import type { Lane } from "./connections.js";
 import { HOLD_FIELDS, TOKEN_FIELDS, withOwnFields } from "./encoding.js";
-import { NoAnswer, Refused } from "./errors.js";
+import { Incomplete, NoAnswer, Refused } from "./errors.js";
 import { Gatherer } from "./gathering.js";
 import type { Answer, Form } from "./judging.js";
 import { newKey } from "./keys.js";
@@ -21,13 +21,16 @@ const LASTING: models.Code[] = ["invalid_request", "body_too_large", "forbidden"
 
 // The fields by which each success is told from a proxy's own JSON.
 const ACCOUNT = ["id", "currency", "key"];
+const AUDIT = ["currencies"];
 const CAP_TOTALS = ["sequence", "caps"];
 const CHANGES = ["events", "cursor", "caught_up"];
 const CURRENCY = ["code", "supply", "reserve"];
 const HOLD = ["id", "account", "amount", "expires_at"];
+const HOLDS = ["holds"];
+const LABELS = ["labels", "version"];
+const PAST_BALANCE = ["account", "balance", "sequence"];
 const PAST_TRANSFER = ["id", "status", "from", "to", "amount", "time"];
 const POCKET = ["account", "name"];
-const STATEMENT = ["entries"];
 const SWEEP = ["id", "swept"];
 const TOKEN_CHANGE = ["id", "revoked", "unconfirmed"];
 
@@ -38,6 +41,30 @@ export interface EntriesOptions {
   until?: Date;
   /** How many entries one request asks for. The default is 100. */
   pageSize?: number;
+}
+
+export interface AccountsOptions {
+  currency?: string;
+  /** A name and a value, which each account must have. */
+  label?: readonly [string, string];
+  /** Only the accounts whose keys start with these bits. */
+  prefix?: string;
+  /** How many accounts one request asks for, up to 4,000. */
+  pageSize?: number;
+}
+
+/** Give one of `key`, `reference` and `rejected`. */
+export interface SearchOptions {
+  key?: string;
+  reference?: string;
+  /** A payer, whose rejections are wanted. */
+  rejected?: string;
+  /** Only what this account asked for or was paid. */
+  account?: string;
+  /** The earliest time, inclusive. */
+  since?: Date;
+  /** The latest time, exclusive. */
+  until?: Date;
 }
 
 export interface FeedOptions {
@@ -125,19 +152,61 @@ export class Client {
 
   /** An account's entries, newest first. It reads pages as needed. */
   entries(account: string, { since, until, pageSize = 100 }: EntriesOptions = {}): AsyncGenerator<models.Entry> {
-    const query = new URLSearchParams({ limit: String(pageSize) });
-    if (since) query.set("since", since.toISOString());
-    if (until) query.set("until", until.toISOString());
-    return this.#entries(account, query);
+    return this.#pages(path("accounts", account, "entries"), "entries", queryOf({ limit: pageSize, since, until }));
   }
 
-  async *#entries(account: string, query: URLSearchParams): AsyncGenerator<models.Entry> {
+  /** The accounts that the token may read, in the order of their keys. */
+  accounts({ currency, label, prefix, pageSize = 1000 }: AccountsOptions = {}): AsyncGenerator<models.ListedAccount> {
+    return this.#pages("/v1/accounts", "accounts", queryOf({ limit: pageSize, currency, label: label?.join("="), prefix }));
+  }
+
+  /** The balance at a past time of each of those accounts that had an entry by then. */
+  balances(at: Date, { currency, label, prefix, pageSize }: AccountsOptions = {}): AsyncGenerator<models.PastBalance> {
+    return this.#pages("/v1/balances", "balances", queryOf({ at, limit: pageSize, currency, label: label?.join("="), prefix }));
+  }
+
+  /** The balance after the account's newest entry before a past time. Null if there is no such account. */
+  balanceAt(id: string, at: Date): Promise<models.PastBalance | null> {
+    return this.#find(`${path("accounts", id, "balance")}?${queryOf({ at })}`, PAST_BALANCE, "account_not_found", "history");
+  }
+
+  /** Matching transfers, newest first. After the last, it throws `Incomplete` if some history could not be searched. */
+  findTransfers({ key, reference, rejected, account, since, until }: SearchOptions): AsyncGenerator<models.FoundTransfer> {
+    return this.#pages("/v1/transfers/search", "transfers", queryOf({ key, reference, rejected, account, since, until }));
+  }
+
+  /** The account's open holds, oldest first. */
+  async holds(account: string): Promise<models.Hold[]> {
+    return (await this.#read<models.OpenHolds>(path("accounts", account, "holds"), HOLDS)).holds;
+  }
+
+  /** An account's labels, with their version. Null if there is no such account. */
+  labels(id: string): Promise<models.AccountLabels | null> {
+    return this.#find(path("accounts", id, "labels"), LABELS, "account_not_found");
+  }
+
+  /** Replaces all of an account's labels, if they have this version. After `version_mismatch` this call changes nothing. */
+  setLabels(id: string, labels: Readonly<Record<string, string>>, version: number): Promise<models.AccountLabels> {
+    return change(this.#transport.send("PUT", path("accounts", id, "labels"), LABELS, { labels, version }, newKey()));
+  }
+
+  /** Each currency's totals at one moment, with how much of it customers hold. */
+  audit(): Promise<models.Audit> {
+    return this.#read("/v1/audit", AUDIT, "history");
+  }
+
+  /** The items under this field of every page. */
+  async *#pages<Field extends string, T>(path: string, field: Field, query: URLSearchParams): AsyncGenerator<T> {
+    type Page = Record<Field, T[]> & { next?: string | null; unsearched?: models.Unsearched | null };
+    let unsearched: models.Unsearched | null | undefined;
     for (;;) {
-      const page = await this.#read<models.Statement>(`${path("accounts", account, "entries")}?${query}`, STATEMENT, "history");
-      yield* page.entries;
-      if (!page.next) return;
+      const page = await this.#read<Page>(`${path}?${query}`, [field], "history");
+      yield* page[field];
+      unsearched ??= page.unsearched;
+      if (!page.next) break;
       query.set("cursor", page.next);
     }
+    if (unsearched) throw new Incomplete(unsearched);
   }
 
   /** One page of the change feed. */
@@ -229,4 +298,12 @@ async function change<T>(sending: Promise<Answer<T>>, ...lasting: models.Code[])
 
 function path(...segments: string[]): string {
   return `/v1/${segments.map(encodeURIComponent).join("/")}`;
+}
+
+function queryOf(parameters: Record<string, string | number | Date | undefined>): URLSearchParams {
+  const query = new URLSearchParams();
+  for (const [name, value] of Object.entries(parameters)) {
+    if (value != null) query.set(name, value instanceof Date ? value.toISOString() : String(value));
+  }
+  return query;
 }

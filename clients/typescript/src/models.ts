@@ -47,6 +47,18 @@ export interface components {
          * @example 1001
          */
         AccountId: string;
+        AccountLabels: {
+            labels: {
+                [key: string]: string;
+            };
+            /** @description How many times they have been set. The next change must name this number. It is not the version of the account's freezes. */
+            version: number;
+        };
+        AccountPage: {
+            accounts: components["schemas"]["ListedAccount"][];
+            /** @description The `cursor` for the next page, or null if there is none. */
+            next?: string | null;
+        };
         NewAccount: {
             currency: components["schemas"]["CurrencyCode"];
         };
@@ -59,6 +71,14 @@ export interface components {
          * @example 250
          */
         Amount: number;
+        Audit: {
+            currencies: components["schemas"]["Total"][];
+        };
+        BalancePage: {
+            balances: components["schemas"]["PastBalance"][];
+            /** @description The `cursor` for the next page, or null if there is none. */
+            next?: string | null;
+        };
         /** @description The payer's payments under this name and period add up to `max` at most, with their fees. */
         Cap: {
             max: components["schemas"]["Amount"];
@@ -102,6 +122,10 @@ export interface components {
             id: string;
             /** @description The account's key, by which a rewind withdraws events. */
             key: string;
+            /** @description Of `labelled`: all that the account now has. */
+            labels?: {
+                [key: string]: string;
+            };
             /** @description Of `pocket_made`: its name. */
             pocket?: string;
             reason?: components["schemas"]["HoldEnding"];
@@ -112,14 +136,14 @@ export interface components {
             /** @description Of an `entry`: the transfer's idempotency key. */
             transfer?: string;
             type: components["schemas"]["ChangeType"];
-            /** @description Of `frozen` and `thawed`: the account's new version. */
+            /** @description Of `frozen` and `thawed`: the account's new version. Of `labelled`: that of its labels. */
             version?: number;
         };
         /**
          * @description Later versions will add types. Pass over any that you do not know.
          * @enum {string}
          */
-        ChangeType: "entry" | "opened" | "frozen" | "thawed" | "closed" | "held" | "hold_closed" | "pocket_made";
+        ChangeType: "entry" | "opened" | "frozen" | "thawed" | "closed" | "held" | "hold_closed" | "pocket_made" | "labelled";
         /** @description One page of the change feed. */
         Changes: {
             /** @description Whether the cursor has passed every event that was committed before the request was sent. */
@@ -219,6 +243,32 @@ export interface components {
             amount: components["schemas"]["Amount"];
             to: components["schemas"]["AccountId"];
         };
+        /**
+         * @description `held` says that a hold was opened, which may have been closed since.
+         * @enum {string}
+         */
+        FoundStatus: "committed" | "rejected" | "held";
+        /** @description Where only its payee is searched for, `to`, `amount` and the terms are what that payee's entry shows. */
+        FoundTransfer: components["schemas"]["Terms"] & {
+            amount: number;
+            code?: null | components["schemas"]["RejectionCode"];
+            /** @description Null unless money moved. */
+            currency?: string | null;
+            from: string;
+            /** @description The idempotency key. */
+            id: string;
+            status: components["schemas"]["FoundStatus"];
+            /** @description By the cluster's clocks, in RFC 3339. */
+            time: string;
+            to: string;
+        };
+        FoundTransfers: {
+            /** @description The `cursor` for older ones, or null if there are none. */
+            next?: string | null;
+            /** @description Newest first. */
+            transfers: components["schemas"]["FoundTransfer"][];
+            unsearched?: null | components["schemas"]["Unsearched"];
+        };
         /** @description A hold that has been opened. A retry is told the same, even once the hold has been closed. */
         Hold: {
             account: string;
@@ -254,12 +304,32 @@ export interface components {
          * @example 019b76da-a800-7c3e-9d41-5be0a6f2c917
          */
         IdempotencyKey: string;
+        LabelsChange: {
+            /**
+             * @description All that the account is to have, and 8 at most. A name is up to 32 of `a-z`, `0-9`, `_`, `-` and `.`, and starts with a
+             *     letter. A value is at most 128 bytes in UTF-8.
+             */
+            labels: {
+                [key: string]: string;
+            };
+            /** @description The `version` of its labels, from a read. It is 0 for an account that has never had any. */
+            version: number;
+        };
         /**
          * @description In seconds.
          * @example 7200
          */
         Lifetime: number;
         Limit: number;
+        ListedAccount: components["schemas"]["Account"] & {
+            labels: {
+                [key: string]: string;
+            };
+        };
+        OpenHolds: {
+            /** @description Oldest first, each with the amount that it still reserves. One stays here for a moment after its `expires_at`, until it has been closed. */
+            holds: components["schemas"]["Hold"][];
+        };
         OpenedAccounts: {
             /** @description One for each of the other ids, in their order. */
             failures: components["schemas"]["OpeningFailure"][];
@@ -270,6 +340,20 @@ export interface components {
             id: components["schemas"]["AccountId"];
             /** @description What `PUT /v1/accounts/{id}` would have answered. */
             problem: components["schemas"]["Problem"];
+        };
+        PastBalance: {
+            account: string;
+            /** @description After the account's newest entry that is dated before the time, or 0 if it has none. */
+            balance: number;
+            currency: string;
+            /** @description False for a reserve and the accounts that serve it, such as cashiers. */
+            customer: boolean;
+            /** @description Those that it has now. */
+            labels: {
+                [key: string]: string;
+            };
+            /** @description That entry's sequence number, or 0. */
+            sequence: number;
         };
         /**
          * @description What became of a key. `held`: it opened a hold, which may have been closed since.
@@ -471,6 +555,21 @@ export interface components {
         Tokens: {
             tokens: components["schemas"]["Token"][];
         };
+        Total: {
+            /** @description Whether the balances and what is in flight add up to the supply. If not, the ledger is at fault. */
+            balanced: boolean;
+            /** @description The sum of every account, the reserve included. */
+            balances: number;
+            code: string;
+            /**
+             * @description The part of `balances` that customers hold: all but the reserve, its cashiers and distributors, and the loss account.
+             *     With `in_flight`, it is the most that the bank must cover. Null until `pennyrail upgrade`.
+             */
+            customers?: number | null;
+            /** @description Debited, and not yet credited. */
+            in_flight: number;
+            supply: number;
+        };
         Transfer: components["schemas"]["Terms"] & {
             /** @description What the payee was paid. With `up_to`, that may be less than was asked. */
             amount: number;
@@ -514,6 +613,13 @@ export interface components {
          * @enum {string}
          */
         TransferStatus: "committed" | "settled";
+        /** @description The part of the history that a search has not covered. */
+        Unsearched: {
+            /** @description Why, and what to do. */
+            detail: string;
+            /** @description In RFC 3339. Everything from this time on was searched. */
+            until: string;
+        };
         /**
          * @description The idempotency key of an earlier transfer or hold. One that an earlier build took may be a UUID of any version.
          * @example 019b76da-a800-7c3e-9d41-5be0a6f2c917
@@ -541,9 +647,13 @@ export type Account = components['schemas']['Account'];
 export type AccountChange = components['schemas']['AccountChange'];
 export type AccountClosing = components['schemas']['AccountClosing'];
 export type AccountId = components['schemas']['AccountId'];
+export type AccountLabels = components['schemas']['AccountLabels'];
+export type AccountPage = components['schemas']['AccountPage'];
 export type NewAccount = components['schemas']['NewAccount'];
 export type NewAccounts = components['schemas']['NewAccounts'];
 export type Amount = components['schemas']['Amount'];
+export type Audit = components['schemas']['Audit'];
+export type BalancePage = components['schemas']['BalancePage'];
 export type Cap = components['schemas']['Cap'];
 export type CapTotal = components['schemas']['CapTotal'];
 export type CapTotals = components['schemas']['CapTotals'];
@@ -557,14 +667,21 @@ export type NewCurrency = components['schemas']['NewCurrency'];
 export type Entry = components['schemas']['Entry'];
 export type Fee = components['schemas']['Fee'];
 export type NewFee = components['schemas']['NewFee'];
+export type FoundStatus = components['schemas']['FoundStatus'];
+export type FoundTransfer = components['schemas']['FoundTransfer'];
+export type FoundTransfers = components['schemas']['FoundTransfers'];
 export type Hold = components['schemas']['Hold'];
 export type HoldEnding = components['schemas']['HoldEnding'];
 export type NewHold = components['schemas']['NewHold'];
 export type IdempotencyKey = components['schemas']['IdempotencyKey'];
+export type LabelsChange = components['schemas']['LabelsChange'];
 export type Lifetime = components['schemas']['Lifetime'];
 export type Limit = components['schemas']['Limit'];
+export type ListedAccount = components['schemas']['ListedAccount'];
+export type OpenHolds = components['schemas']['OpenHolds'];
 export type OpenedAccounts = components['schemas']['OpenedAccounts'];
 export type OpeningFailure = components['schemas']['OpeningFailure'];
+export type PastBalance = components['schemas']['PastBalance'];
 export type PastStatus = components['schemas']['PastStatus'];
 export type PastTransfer = components['schemas']['PastTransfer'];
 export type Payer = components['schemas']['Payer'];
@@ -586,9 +703,11 @@ export type Token = components['schemas']['Token'];
 export type TokenChange = components['schemas']['TokenChange'];
 export type NewToken = components['schemas']['NewToken'];
 export type Tokens = components['schemas']['Tokens'];
+export type Total = components['schemas']['Total'];
 export type Transfer = components['schemas']['Transfer'];
 export type NewTransfer = components['schemas']['NewTransfer'];
 export type TransferStatus = components['schemas']['TransferStatus'];
+export type Unsearched = components['schemas']['Unsearched'];
 export type UsedKey = components['schemas']['UsedKey'];
 export type Wait = components['schemas']['Wait'];
 export type WithdrawnRange = components['schemas']['WithdrawnRange'];

@@ -8,7 +8,7 @@
 
 import { createInterface } from "node:readline";
 
-import { Client, NoAnswer, type Outcome, Refused, keyFor, newKey } from "pennyrail";
+import { Client, Incomplete, NoAnswer, type Outcome, Refused, keyFor, newKey } from "pennyrail";
 
 const settings = JSON.parse(process.argv[2]);
 const client = new Client(settings.nodes, settings.token, { timeoutMs: settings.timeout_ms });
@@ -40,16 +40,24 @@ export function uncheckedOutcomesAreTypeErrors(outcome: Outcome<unknown>) {
   if (outcome.kind !== "committed") console.log(outcome.code);
 }
 
+async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
+  const list = [];
+  for await (const item of items) list.push(item);
+  return list;
+}
+
 async function perform(name: string, args: any[]): Promise<unknown> {
   if (name === "new_key") return newKey();
   if (name === "key_for") return keyFor(args[0], new Date(args[1]));
   if (name === "entries") {
     const [account, pageSize, ...times] = args;
     const [since, until] = times.map((time) => new Date(time));
-    const entries = [];
-    for await (const entry of client.entries(account, { pageSize, since, until })) entries.push(entry);
-    return entries;
+    return all(client.entries(account, { pageSize, since, until }));
   }
+  if (name === "accounts") return all(client.accounts({ pageSize: args[0], label: args[1] && [args[1], args[2]] }));
+  if (name === "balances") return all(client.balances(new Date(args[0])));
+  if (name === "balance_at") return client.balanceAt(args[0], new Date(args[1]));
+  if (name === "find_transfers") return all(client.findTransfers(args[0]));
   if (name === "then_change") {
     const [changes, [method, ...rest]] = args;
     const result = perform(method, rest);
@@ -74,6 +82,7 @@ async function attempt([name, ...args]: [string, ...unknown[]]): Promise<unknown
     return await perform(name, args);
   } catch (error) {
     if (error instanceof NoAnswer || error instanceof Refused) return { error: describeError(error) };
+    if (error instanceof Incomplete) return { error: "incomplete" };
     throw error;
   }
 }

@@ -480,6 +480,9 @@ impl Kind {
             (Kind::Done, Answer::Done) => Reply::Done(Ok(())),
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
+            (Kind::Audited, Answer::AuditedInFull(totals)) => {
+                Reply::Audited(Ok(totals.into_iter().map(|(total, customers)| Total { customers, ..total }).collect()))
+            }
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
             (Kind::Rebuild, Answer::Rebuild(progress)) => Reply::Rebuild(Ok(progress)),
             (Kind::Backup, Answer::Backup(progress)) => Reply::Backup(Ok(progress)),

@@ -1,33 +1,99 @@
-// An account with a page of its statement, or one of its transfers. Every account and key in them leads to its own.
+// The look-ups: accounts, balances and transfers. Every account and key in a result leads to its own.
 
 import { card, fact, h, table } from "./dom.js";
 import { whole, words } from "./format.js";
+import { money } from "./money.js";
 
 /** That of a reserve's first entry, which is no transfer. */
 const NIL_KEY = "00000000-0000-0000-0000-000000000000";
 
+export const FIELDS = [
+  ["account", "Account"],
+  ["key", "Transfer’s key"],
+  ["reference", "Transfer’s reference"],
+  ["label", "Label, as name=value"],
+  ["at", "Balance at, as 2027-01-05T00:00:00Z"],
+];
+
 export function lookUp({ found }) {
-  const input = (name, label, required) =>
-    h("input", { name, placeholder: label, "aria-label": label, required, autocomplete: "off", spellcheck: "false" });
+  const input = ([name, label]) =>
+    h("input", { name, placeholder: label, "aria-label": label, autocomplete: "off", spellcheck: "false" });
   return card(
     "lookup",
     "Look up",
-    h("div.aside", found?.at && `As of ${found.at.toLocaleTimeString()}`),
-    h(
-      "form",
-      { name: "lookup" },
-      input("account", "Account, or a transfer’s payer", true),
-      input("key", "Transfer’s key (optional)", false),
-      h("button", "Look up"),
-    ),
+    h("div.aside", found?.at ? `As of ${found.at.toLocaleTimeString()}` : "Fill in what you know, or nothing to list accounts"),
+    h("form", { name: "lookup" }, FIELDS.map(input), h("button", "Look up")),
     found && h("div.found", { "aria-live": "polite" }, result(found)),
   );
 }
 
-function result({ problem, account, statement, transfer }) {
+function result(found) {
+  const { problem, wanted, account, transfer, payer, matches, accounts, balances, next } = found;
+  const more = next && h("p", link("More accounts", { ...wanted, cursor: next }));
   if (problem) return h("p.trouble", problem);
-  if (transfer) return transferFacts(transfer);
-  return account ? [accountFacts(account), entries(account.id, statement)].flat() : h("p.quiet", "Looking…");
+  if (transfer) return transferFacts(transfer, payer?.currency);
+  if (matches) return transfers(matches, wanted, payer?.currency);
+  if (accounts ?? balances) return [accountList(accounts ?? balances, next), more];
+  return account ? accountPage(found) : h("p.quiet", "Looking…");
+}
+
+function accountPage({ account, statement, holds, labels, declines }) {
+  const { id, currency } = account;
+  const part = (title, answer, show) => [
+    h("h3", title),
+    !answer ? h("p.quiet", "Looking…") : answer.problem ? h("p.trouble", answer.problem) : show(answer),
+  ];
+  return [
+    accountFacts(account, labels.labels),
+    entries(account, statement),
+    part("Open holds", holds, ({ holds }) => openHolds(holds, currency)),
+    part("Declines", declines, (page) => transfers(page, { account: id, declines: true }, currency)),
+  ].flat(2);
+}
+
+function accountList(accounts, next) {
+  const row = ({ id, account = id, currency, balance, labels }) =>
+    h(
+      "tr",
+      h("td", accountLink(account)),
+      h("td.number", money(balance, currency), ` ${currency}`),
+      h("td.why", Object.entries(labels).map(([name, value]) => `${name}=${value}`).join(", ")),
+    );
+  if (accounts.length === 0) return h("p.quiet", next ? "There is none so far." : "There is none.");
+  return table(["Account", ">Balance", "Labels"], accounts.map(row));
+}
+
+function openHolds(holds, currency) {
+  const row = ({ id, account, amount, expires_at, reference }) =>
+    h(
+      "tr",
+      h("td", link(id, { account, key: id })),
+      h("td.number", money(amount, currency)),
+      h("td", moment(expires_at)),
+      h("td.why", reference),
+    );
+  return holds.length > 0 ? table(["Key", ">Amount", "Expires", "Reference"], holds.map(row)) : h("p.quiet", "It has none.");
+}
+
+/** A rejection names no currency, so unless its payer's is known its amount is in the smallest units. */
+function transfers({ transfers, next, unsearched }, wanted, payersCurrency) {
+  const row = ({ id, time, status, code, from, to, amount, currency, reference }) =>
+    h(
+      "tr",
+      h("td", moment(time)),
+      h("td", h(code ? "span.state.warning" : "span.state.ok", code ? words(code) : status)),
+      h("td.number", money(amount, currency ?? payersCurrency), ` ${currency ?? payersCurrency ?? "units"}`),
+      h("td", accountLink(from)),
+      h("td", accountLink(to)),
+      h("td", link(id, { account: from, key: id })),
+      h("td.why", reference),
+    );
+  const none = h("p.quiet", next || unsearched ? "There is none so far." : "There is none.");
+  return [
+    transfers.length > 0 ? table(["Time", "Outcome", ">Amount", "From", "To", "Key", "Reference"], transfers.map(row)) : none,
+    unsearched && h("p.trouble", `Not searched before ${moment(unsearched.until)}: ${unsearched.detail}.`),
+    next && h("p", link("Older ones", { ...wanted, cursor: next })),
+  ];
 }
 
 function link(label, wanted) {
@@ -37,27 +103,29 @@ function link(label, wanted) {
 const accountLink = (account) => link(account, { account });
 const moment = (time) => time.replace("T", " ").replace("Z", " UTC");
 
-function accountFacts({ id, currency, balance, available, frozen, closed, sequence, key }) {
+function accountFacts({ id, currency, balance, available, frozen, closed, sequence, key, pockets = {} }, labels = {}) {
   const state = closed ? "closed" : frozen ? "frozen" : "active";
   return h(
     "dl",
     fact("Account", h("code", id)),
-    fact("Balance", h("b", whole(balance)), ` ${currency}`),
-    fact("Available", whole(available)),
+    fact("Balance", h("b", money(balance, currency)), ` ${currency}`),
+    fact("Available", money(available, currency)),
+    Object.entries(pockets).map(([name, amount]) => fact(`Pocket ${name}`, money(amount, currency))),
     fact("State", h(state === "active" ? "span.state.ok" : "span.state.warning", state)),
     fact("Entries", whole(sequence)),
     fact("Shard key", h("code", key)),
+    Object.entries(labels).map(([name, value]) => fact(`Label ${name}`, value)),
   );
 }
 
-function entries(id, { entries, next }) {
+function entries({ id, currency }, { entries, next }) {
   const row = ({ sequence, time, amount, balance, counterparty, transfer: key, reference }) =>
     h(
       "tr",
       h("td.number.quiet", whole(sequence)),
       h("td", moment(time)),
-      h("td.number", amount > 0 && "+", whole(amount)),
-      h("td.number", whole(balance)),
+      h("td.number", amount > 0 && "+", money(amount, currency)),
+      h("td.number", money(balance, currency)),
       h("td", accountLink(counterparty)),
       h("td", key === NIL_KEY ? "the supply" : link(key, { account: amount < 0 ? id : counterparty, key })),
       h("td.why", reference),
@@ -69,25 +137,32 @@ function entries(id, { entries, next }) {
   ];
 }
 
-function transferFacts({ id, status, code, from, to, amount, balance, time, ...terms }) {
+function transferFacts({ id, status, code, from, to, amount, balance, time, ...terms }, currency) {
   const { fees = [], reference, refund_of, hold, expires_in_s, asked, cap, if_sequence, refundable, closes } = terms;
+  const { caps = cap ? [cap] : [], drawn = {}, credited = {}, owed, still_held, replaces } = terms;
+  const shares = (words, parts) => Object.entries(parts).map(([name, part]) => fact(`${words} ${name}`, money(part, currency)));
   return h(
     "dl",
     fact("Key", h("code", id)),
     fact("Outcome", h(code ? "span.state.warning" : "span.state.ok", status, code && `: ${words(code)}`)),
-    fact("Amount", h("b", whole(amount))),
+    fact("Amount", h("b", money(amount, currency))),
     fact("From", accountLink(from)),
     expires_in_s ? fact("A hold for", `${whole(expires_in_s)} s`) : fact("To", accountLink(to)),
-    fees.map((fee) => fact("Fee", `${whole(fee.amount)} to `, accountLink(fee.to))),
+    fees.map((fee) => fact("Fee", `${money(fee.amount, currency)} to `, accountLink(fee.to))),
     reference != null && fact("Reference", reference),
     refund_of != null && fact("Refunds", link(refund_of, { account: to, key: refund_of })),
     hold != null && fact("Captures the hold", link(hold, { account: from, key: hold })),
-    asked != null && fact("Up to", whole(asked)),
-    cap != null && fact("Cap", `${cap.name}: ${whole(cap.max)} in period ${cap.period}`),
+    asked != null && fact("Up to", money(asked, currency)),
+    caps.map((cap) => fact("Cap", `${cap.name}: ${money(cap.max, currency)} in period ${cap.period}`)),
+    owed != null && fact("Still owed", money(owed, currency)),
+    still_held != null && fact("Still held", money(still_held, currency)),
+    replaces != null && fact("Replaces the hold", link(replaces, { account: from, key: replaces })),
+    shares("Drawn from", drawn),
+    shares("Credited to", credited),
     if_sequence != null && fact("Only after entry", whole(if_sequence)),
-    refundable != null && fact("Left to refund", whole(refundable)),
+    refundable != null && fact("Left to refund", money(refundable, currency)),
     closes != null && fact("Closes", accountLink(from)),
-    balance != null && fact("Payer’s balance after", whole(balance)),
+    balance != null && fact("Payer’s balance after", money(balance, currency)),
     fact("Time", moment(time)),
   );
 }

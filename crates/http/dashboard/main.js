@@ -1,7 +1,10 @@
 // The state, and all that changes it: the cluster's answers and the viewer's clicks.
 
 import { patch } from "./dom.js";
+import { find, findDeclines } from "./finding.js";
 import { star } from "./format.js";
+import { FIELDS } from "./lookup.js";
+import { chooseDecimals } from "./money.js";
 import { page } from "./page.js";
 
 const POLL_MS = 1000;
@@ -9,7 +12,6 @@ const REQUEST_TIMEOUT_MS = 20_000;
 const NOTICE_MS = 6000;
 /** An audit costs every shard a few entries, and is not shared among viewers as a status is. */
 const POLLS_AN_AUDIT = 15;
-const ENTRIES_A_PAGE = 10;
 
 const state = {
   token: sessionStorage.getItem("token"),
@@ -87,21 +89,17 @@ async function audit() {
   update({ audit: { ...audit, at: new Date() } });
 }
 
-async function lookUp({ account, key = "", cursor = "" }) {
-  const { elements } = document.forms.lookup;
-  [elements.account.value, elements.key.value] = [account, key];
-  const get = (rest) => call("GET", `v1/accounts/${encodeURIComponent(account)}${rest}`);
-  const page = new URLSearchParams({ limit: ENTRIES_A_PAGE, cursor });
-  const read = async () =>
-    key
-      ? { transfer: await get(`/transfers/${encodeURIComponent(key)}`) }
-      : { account: await get(""), statement: await get(`/entries?${page}`) };
+async function lookUp(wanted) {
+  FIELDS.forEach(([name]) => (document.forms.lookup.elements[name].value = wanted[name] ?? ""));
+  const get = (path, query = {}) =>
+    call("GET", `v1/${path}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`);
 
-  const pending = {};
-  update({ found: pending });
-  const found = await read().catch((error) => ({ problem: error.message }));
+  let shown = {};
   // A slow answer must not replace that of a later look-up, or outlast the token that asked for it.
-  if (state.found === pending) update({ found: { ...found, at: new Date() } });
+  const show = (more) => state.found === shown && update({ found: (shown = { ...shown, ...more }) });
+  update({ found: shown });
+  show({ ...(await find(wanted, get).catch((error) => ({ problem: error.message }))), wanted, at: new Date() });
+  if (shown.account) show({ declines: await findDeclines(wanted.account, get) });
 }
 
 /** It names the node's version, so that it cannot undo a later order if it is held up. */
@@ -155,7 +153,12 @@ addEventListener("submit", (event) => {
   event.preventDefault();
   const typed = (name) => event.target.elements[name].value.trim();
   if (event.target.name === "signIn") useToken(typed("token"));
-  else lookUp({ account: typed("account"), key: typed("key") });
+  else lookUp(Object.fromEntries(FIELDS.map(([name]) => [name, typed(name)])));
+});
+addEventListener("change", ({ target }) => {
+  if (!target.dataset.currency) return;
+  chooseDecimals(target.dataset.currency, target.value);
+  update({});
 });
 addEventListener("hashchange", takeTokenFromLink);
 takeTokenFromLink();

@@ -2,6 +2,7 @@
 
 import { card, h, table } from "./dom.js";
 import { star, time, whole } from "./format.js";
+import { decimalsChooser, money } from "./money.js";
 
 const STAGES = ["begun", "copying", "sealed", "activated", "released"];
 /** A cluster of more nodes than this gets a square for each, and rows for the few that matter most. */
@@ -107,14 +108,15 @@ function drain({ name, drained }) {
 }
 
 export function audit({ audit }) {
-  const row = ({ code, supply, balances, in_flight, balanced }) =>
+  const row = ({ code, supply, balances, customers, in_flight, balanced }) =>
     h(
       "tr",
       h("td", h("b", code)),
-      [balances, in_flight, supply].map((amount) => h("td.number", whole(amount))),
+      h("td", decimalsChooser(code)),
+      [customers, balances, in_flight, supply].map((amount) => h("td.number", amount == null ? "–" : money(amount, code))),
       h("td.number", h(balanced ? "span.state.serving" : "span.state.dead", balanced ? "adds up" : "does not add up")),
     );
-  const headings = ["Currency", ">In accounts", ">In flight", ">Supply", ""];
+  const headings = ["Currency", "Decimals", ">Customers hold", ">In accounts", ">In flight", ">Supply", ""];
   return card(
     "audit",
     "Audit",

@@ -17,6 +17,9 @@ pub struct Total {
     pub supply: u64,
     /// The sum of every account, the reserve included.
     pub balances: u64,
+    /// The part of `balances` that customers hold: all but the reserve, its cashiers and distributors, and the loss account.
+    /// With `in_flight`, it is the most that the bank must cover. Null until `pennyrail upgrade`.
+    pub customers: Option<u64>,
     /// Debited, and not yet credited.
     pub in_flight: u64,
     /// Whether the balances and what is in flight add up to the supply. If not, the ledger is at fault.
@@ -29,6 +32,7 @@ impl From<&[types::Total]> for Audit {
             code: total.currency.to_string(),
             supply: total.supply,
             balances: total.balances,
+            customers: total.customers,
             in_flight: total.in_flight,
             balanced: total.excess() == 0,
         };

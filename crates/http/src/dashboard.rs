@@ -19,10 +19,12 @@ const PAGE: &str = include_str!("../dashboard/index.html");
 const FILES: &[(&str, &str)] = files![
     "charts.js",
     "dom.js",
+    "finding.js",
     "format.js",
     "keyspace.js",
     "lookup.js",
     "main.js",
+    "money.js",
     "page.js",
     "penny.svg",
     "style.css",

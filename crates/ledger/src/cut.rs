@@ -155,17 +155,18 @@ impl Shard {
         }
     }
 
-    /// Reads each bucket's running sums, and no account. None unless it serves.
+    /// Reads each bucket's running sums, and no account but those that serve a reserve. None unless it serves.
     pub(crate) fn count(&self) -> Option<Cut> {
         let (prefix, marker) = self.served().zip(self.marker())?;
-        let (mut supplies, mut balances) = (Vec::new(), BTreeMap::new());
+        let (mut supplies, mut balances, mut reserved) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for bucket in self.store.buckets(prefix) {
             supplies.extend(bucket.supplies.iter().map(|(&currency, &supply)| (currency, supply)));
             bucket.balances().for_each(|(currency, sum)| *balances.entry(currency).or_default() += sum);
+            bucket.reserved().for_each(|(currency, sum)| *reserved.entry(currency).or_default() += u128::from(sum));
         }
         let outboxes = self.outboxes().filter(|(_, outbox)| outbox.len() > 0);
         Some(Cut {
-            sums: Arc::new(Sums { marker, supplies, balances, receipts: Vec::new() }),
+            sums: Arc::new(Sums { marker, supplies, balances, receipts: Vec::new(), reserved: Some(reserved) }),
             outboxes: outboxes.map(|(stream, outbox)| (stream, outbox.share())).collect(),
             cursors: self.cursors.clone(),
         })

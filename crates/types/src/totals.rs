@@ -13,6 +13,10 @@ pub struct Sums {
     pub supplies: Vec<(Currency, Amount)>,
     pub balances: BTreeMap<Currency, u128>,
     pub receipts: Vec<Unacknowledged>,
+    /// The part of `balances` that the reserves have, with the accounts that serve them. Format 5 has none, so it is sent beside
+    /// the rest.
+    #[serde(skip)]
+    pub reserved: Option<BTreeMap<Currency, u128>>,
 }
 
 /// A receipt that its payer's shard still held, and that may or may not have been credited.
@@ -40,6 +44,10 @@ pub struct Total {
     pub balances: u64,
     /// Debited, and not yet credited.
     pub in_flight: u64,
+    /// The part of `balances` that is in no reserve, nor in any account that [serves one](crate::AccountId::serves_reserve).
+    /// None until the cluster has format 6. It is sent beside the rest.
+    #[serde(skip)]
+    pub customers: Option<u64>,
 }
 
 impl Total {
@@ -85,6 +93,11 @@ impl Tally {
                 tally.unresolved.entry(owner).or_default().push(receipt.clone());
             }
         }
+        for total in tally.totals.values_mut() {
+            let reserved = |cut: &&Sums| Some(cut.reserved.as_ref()?.get(&total.currency).copied().unwrap_or(0));
+            let reserved = cuts.iter().map(reserved).sum::<Option<u128>>();
+            total.customers = reserved.map(|it| total.balances.saturating_sub(it.try_into().unwrap_or(u64::MAX)));
+        }
         tally
     }
 
@@ -127,8 +140,13 @@ impl Tally {
     }
 
     fn add(&mut self, currency: Currency, column: fn(&mut Total) -> &mut u64, amount: u64) {
-        let sum =
-            column(self.totals.entry(currency).or_insert(Total { currency, supply: 0, balances: 0, in_flight: 0 }));
+        let sum = column(self.totals.entry(currency).or_insert(Total {
+            currency,
+            supply: 0,
+            balances: 0,
+            in_flight: 0,
+            customers: None,
+        }));
         *sum = sum.saturating_add(amount);
     }
 }

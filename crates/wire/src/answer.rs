@@ -162,6 +162,18 @@ pub enum Answer {
     Caps(Option<(u64, Vec<CapTotal>)>),
     /// Since format 6.
     Find(Box<types::FindAnswer>),
+    /// `Cut` with its sums, or `Backlog` if it has streams, and with what those sums leave out. Since format 6.
+    FullCut(Box<FullCut>),
+    /// `Audited`, with each total's `customers`. Since format 6.
+    AuditedInFull(Vec<(Total, Option<u64>)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FullCut {
+    pub serves: Prefix,
+    pub sums: Arc<Sums>,
+    pub streams: Option<Vec<Stream>>,
+    pub reserved: Option<BTreeMap<Currency, u128>>,
 }
 
 impl Answer {

@@ -108,6 +108,7 @@ table! {
         62 ReadCaps(account: AccountId) in DataOp,
         63 Find(query: Box<types::FindQuery>) in DataOp,
         64 SetLabels(change: Box<types::SetLabels>) in DataOp,
+        65 AuditInFull,
     }
     write {
         Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() && line.3.is_empty() => Flat::Admit(&(line.0, line.1).into()),
@@ -127,6 +128,7 @@ table! {
         Op::Data(DataOp::ProbeIssue { currency, supply }) => Flat::Issue { currency, supply },
         Op::Admin(AdminOp::ProbeAssign(node, intent)) => Flat::Assign(node, intent),
         Op::Admin(AdminOp::StatusAndFacts) => Flat::Status,
+        Op::Admin(AdminOp::AuditInFull) => Flat::Audit,
     }
     read {
         Flat::Peer(op) => Op::Peer(op),
@@ -142,6 +144,7 @@ table! {
         Flat::NodeVersion(node) => Op::Admin(AdminOp::NodeVersion(node)),
         Flat::MayTrust => Op::Admin(AdminOp::MayTrust),
         Flat::StatusAndFacts => Op::Admin(AdminOp::StatusAndFacts),
+        Flat::AuditInFull => Op::Admin(AdminOp::AuditInFull),
         // The shapes of format 5.
         Flat::Assign(node, intent) => Op::Admin(AdminOp::ProbeAssign(node, intent)),
         Flat::SetFrozen(change) => Op::Data(change.as_probe().map_or(DataOp::SetFrozen(change), DataOp::ProbeFrozen)),
@@ -201,7 +204,7 @@ impl Op {
     pub fn request_id(&self, number: u64) -> u64 {
         match self {
             Op::Data(DataOp::ProbeOpen { .. } | DataOp::ProbeIssue { .. })
-            | Op::Admin(AdminOp::ProbeAssign(..) | AdminOp::StatusAndFacts)
+            | Op::Admin(AdminOp::ProbeAssign(..) | AdminOp::StatusAndFacts | AdminOp::AuditInFull)
             | Op::Peer(PeerOp::KeepForLeader(_)) => TAG | number & !TAG_MASK,
             _ => number,
         }
@@ -214,6 +217,7 @@ impl Op {
             Op::Data(DataOp::Open { account, currency }) => Op::Data(DataOp::ProbeOpen { account, currency }),
             Op::Data(DataOp::Issue { currency, supply }) => Op::Data(DataOp::ProbeIssue { currency, supply }),
             Op::Admin(AdminOp::Status) => Op::Admin(AdminOp::StatusAndFacts),
+            Op::Admin(AdminOp::Audit) => Op::Admin(AdminOp::AuditInFull),
             Op::Peer(PeerOp::Keep(order)) => Op::Peer(PeerOp::KeepForLeader(order)),
             op => op,
         }
@@ -276,6 +280,7 @@ mod tests {
         assert_pair(Data(Open { account, currency }), Data(ProbeOpen { account, currency }), (4u8, account, currency));
         assert_pair(Data(Issue { currency, supply }), Data(ProbeIssue { currency, supply }), (5u8, currency, supply));
         assert_pair(Admin(Status), Admin(StatusAndFacts), 10u8);
+        assert_pair(Admin(Audit), Admin(AuditInFull), 15u8);
         assert_bytes(Admin(ProbeAssign(node(), intent)), 0xf0f0_0000_0000_0007, (13u8, node(), intent));
         assert_pair(Peer(Keep(order())), Peer(KeepForLeader(order())), (19u8, 9u8, order()));
     }

@@ -30,7 +30,7 @@ pub use admin::rebuild::{Incomplete, RebuildProgress};
 pub use admin::salvage::{LogEnd, SalvageAnswer, SalvageStep, Survivor};
 pub use admin::status::{DiskSpace, Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use admin::trust::{DiskFate, Trust};
-pub use answer::{Answer, Unavailable};
+pub use answer::{Answer, FullCut, Unavailable};
 pub use data::op::DataOp;
 pub use data::share::{Claim, Share, TokenId};
 pub use frame::{

@@ -1,7 +1,7 @@
 """The Python client of Pennyrail. Start at `Client` or `AsyncClient`. `pennyrail.models` types requests and answers."""
 
 from .client import AsyncClient, Client
-from .errors import Error, NoAnswer, Refused
+from .errors import Error, Incomplete, NoAnswer, Refused
 from .keys import key_for, new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
 
@@ -11,6 +11,7 @@ __all__ = [
     "Committed",
     "Conflict",
     "Error",
+    "Incomplete",
     "NoAnswer",
     "Outcome",
     "Refused",

@@ -14,7 +14,7 @@ from ._gathering import Gatherer, Payment
 from ._process import PerProcess
 from ._runtime import Runtime
 from ._transport import Answer, Form, RefusedRetry, Transport, encode
-from .errors import NoAnswer, Refused
+from .errors import Incomplete, NoAnswer, Refused
 from .keys import new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
 
@@ -29,13 +29,16 @@ _LASTING: tuple[models.Code, ...] = ("invalid_request", "body_too_large", "forbi
 
 # The fields by which each success is told from a proxy's own JSON.
 _ACCOUNT = {"id", "currency", "key"}
+_AUDIT = {"currencies"}
 _CAP_TOTALS = {"sequence", "caps"}
 _CHANGES = {"events", "cursor", "caught_up"}
 _CURRENCY = {"code", "supply", "reserve"}
 _HOLD = {"id", "account", "amount", "expires_at"}
+_HOLDS = {"holds"}
+_LABELS = {"labels", "version"}
+_PAST_BALANCE = {"account", "balance", "sequence"}
 _PAST_TRANSFER = {"id", "status", "from", "to", "amount", "time"}
 _POCKET = {"account", "name"}
-_STATEMENT = {"entries"}
 _SWEEP = {"id", "swept"}
 _TOKEN_CHANGE = {"id", "revoked", "unconfirmed"}
 
@@ -132,16 +135,84 @@ class Calls:
         self, account: str, *, since: datetime | None = None, until: datetime | None = None, page_size: int = 100
     ) -> AsyncGenerator[models.Entry, None]:
         """An account's entries, newest first, from `since` up to but not including `until`. It pages as needed."""
-        path, query = _path("accounts", account, "entries"), {"limit": str(page_size)}
-        query |= {name: _rfc3339(time) for name, time in [("since", since), ("until", until)] if time is not None}
+        query = {"limit": page_size, "since": since, "until": until}
+        async for entry in self._pages(_path("accounts", account, "entries"), "entries", query):
+            yield entry
+
+    async def accounts(
+        self, *, currency: str | None = None, label: tuple[str, str] | None = None, prefix: str = "", page_size: int = 1000
+    ) -> AsyncGenerator[models.ListedAccount, None]:
+        """The accounts that the token may read, in the order of their keys. `label` is a name and a value."""
+        query = {"limit": page_size, "currency": currency, "label": label and "=".join(label), "prefix": prefix}
+        async for account in self._pages("/v1/accounts", "accounts", query):
+            yield account
+
+    async def balances(
+        self, at: datetime, *, currency: str | None = None, label: tuple[str, str] | None = None, prefix: str = ""
+    ) -> AsyncGenerator[models.PastBalance, None]:
+        """The balance at a past time of each of those accounts that had an entry by then."""
+        query = {"at": at, "currency": currency, "label": label and "=".join(label), "prefix": prefix}
+        async for balance in self._pages("/v1/balances", "balances", query):
+            yield balance
+
+    async def balance_at(self, id: str, at: datetime) -> models.PastBalance | None:
+        """The balance after the account's newest entry before a past time. None if there is no such account."""
+        path = f"{_path('accounts', id, 'balance')}?{urlencode({'at': _rfc3339(at)})}"
+        return cast(models.PastBalance | None, await self._find(path, _PAST_BALANCE, "account_not_found", "history"))
+
+    async def find_transfers(
+        self,
+        *,
+        key: str | None = None,
+        reference: str | None = None,
+        rejected: str | None = None,
+        account: str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
+    ) -> AsyncGenerator[models.FoundTransfer, None]:
+        """The transfers with this key or this reference, or this payer's rejections, newest first.
+
+        After the last that it has found, it raises `Incomplete` if some history could not be searched.
+        """
+        query = {"key": key, "reference": reference, "rejected": rejected, "account": account, "since": since, "until": until}
+        async for transfer in self._pages("/v1/transfers/search", "transfers", query):
+            yield transfer
+
+    async def holds(self, account: str) -> list[models.Hold]:
+        """The account's open holds, oldest first."""
+        answer = await self._transport.send("GET", _path("accounts", account, "holds"), _HOLDS)
+        return cast(models.OpenHolds, answer.body)["holds"]
+
+    async def labels(self, id: str) -> models.AccountLabels | None:
+        """An account's labels, with their version. None if there is no such account."""
+        path = _path("accounts", id, "labels")
+        return cast(models.AccountLabels | None, await self._find(path, _LABELS, "account_not_found"))
+
+    def set_labels(self, id: str, labels: Mapping[str, str], version: int) -> Coroutine[Any, Any, models.AccountLabels]:
+        """Replaces all of an account's labels, if they have this version. After `version_mismatch` this call changes nothing."""
+        return self._set_labels(_path("accounts", id, "labels"), encode({"labels": dict(labels), "version": version}))
+
+    async def _set_labels(self, path: str, text: str) -> models.AccountLabels:
+        return cast(models.AccountLabels, await _change(self._transport.send("PUT", path, _LABELS, text, new_key())))
+
+    async def audit(self) -> models.Audit:
+        """Each currency's totals at one moment, with how much of it customers hold."""
+        return cast(models.Audit, (await self._transport.send("GET", "/v1/audit", _AUDIT, lane="history")).body)
+
+    async def _pages(self, path: str, field: str, parameters: Mapping[str, object]) -> AsyncGenerator[Any, None]:
+        """The items under this field of every page."""
+        query = {name: _rfc3339(it) if isinstance(it, datetime) else it for name, it in parameters.items() if it is not None}
+        unsearched = None
         while True:
-            answer = await self._transport.send("GET", f"{path}?{urlencode(query)}", _STATEMENT, lane="history")
-            page: models.Statement = answer.body
-            for entry in page["entries"]:
-                yield entry
+            page = (await self._transport.send("GET", f"{path}?{urlencode(query)}", {field}, lane="history")).body
+            for item in page[field]:
+                yield item
+            unsearched = unsearched or page.get("unsearched")
             if (cursor := page.get("next")) is None:
-                return
+                break
             query["cursor"] = cursor
+        if unsearched:
+            raise Incomplete(unsearched)
 
     async def changes(
         self,

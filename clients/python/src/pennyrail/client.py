@@ -1,6 +1,6 @@
 """The client for threads, and the client for asyncio."""
 
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from typing import Self, TypeVar
@@ -121,6 +121,56 @@ class Client:
     ) -> Iterator[models.Entry]:
         """An account's entries, newest first, from `since` up to but not including `until`. It pages as needed."""
         yield from _blocking(self._calls.entries(account, since=since, until=until, page_size=page_size))
+
+    def accounts(
+        self, *, currency: str | None = None, label: tuple[str, str] | None = None, prefix: str = "", page_size: int = 1000
+    ) -> Iterator[models.ListedAccount]:
+        """The accounts that the token may read, in the order of their keys. `label` is a name and a value."""
+        yield from _blocking(self._calls.accounts(currency=currency, label=label, prefix=prefix, page_size=page_size))
+
+    def balances(
+        self, at: datetime, *, currency: str | None = None, label: tuple[str, str] | None = None, prefix: str = ""
+    ) -> Iterator[models.PastBalance]:
+        """The balance at a past time of each of those accounts that had an entry by then."""
+        yield from _blocking(self._calls.balances(at, currency=currency, label=label, prefix=prefix))
+
+    def balance_at(self, id: str, at: datetime) -> models.PastBalance | None:
+        """The balance after the account's newest entry before a past time. None if there is no such account."""
+        return run_blocking(self._calls.balance_at(id, at))
+
+    def find_transfers(
+        self,
+        *,
+        key: str | None = None,
+        reference: str | None = None,
+        rejected: str | None = None,
+        account: str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
+    ) -> Iterator[models.FoundTransfer]:
+        """The transfers with this key or this reference, or this payer's rejections, newest first.
+
+        After the last that it has found, it raises `Incomplete` if some history could not be searched.
+        """
+        yield from _blocking(
+            self._calls.find_transfers(key=key, reference=reference, rejected=rejected, account=account, since=since, until=until)
+        )
+
+    def holds(self, account: str) -> list[models.Hold]:
+        """The account's open holds, oldest first."""
+        return run_blocking(self._calls.holds(account))
+
+    def labels(self, id: str) -> models.AccountLabels | None:
+        """An account's labels, with their version. None if there is no such account."""
+        return run_blocking(self._calls.labels(id))
+
+    def set_labels(self, id: str, labels: Mapping[str, str], version: int) -> models.AccountLabels:
+        """Replaces all of an account's labels, if they have this version. After `version_mismatch` this call changes nothing."""
+        return run_blocking(self._calls.set_labels(id, labels, version))
+
+    def audit(self) -> models.Audit:
+        """Each currency's totals at one moment, with how much of it customers hold."""
+        return run_blocking(self._calls.audit())
 
     def changes(
         self,

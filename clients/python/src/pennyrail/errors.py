@@ -1,6 +1,6 @@
 """How a call can fail. A call that takes a key returns these inside `Unknown`, and every other call raises them."""
 
-from .models import Problem
+from .models import Problem, Unsearched
 
 
 class Error(Exception):
@@ -22,3 +22,14 @@ class Refused(Error):
 
 class NoAnswer(Error):
     """No node could answer before the deadline. The call may have taken effect, and it is safe to repeat."""
+
+
+class Incomplete(Error):
+    """A search has not covered all of the history, so a transfer that it has not given may still exist."""
+
+    def __init__(self, unsearched: Unsearched) -> None:
+        super().__init__(unsearched)
+        self.unsearched = unsearched
+
+    def __str__(self) -> str:
+        return f"not searched before {self.unsearched['until']}: {self.unsearched['detail']}"

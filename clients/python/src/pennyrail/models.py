@@ -61,6 +61,14 @@ below 2^64 as a number without leading zeros, and any other as a UUID. `reserve:
 """
 
 
+class AccountLabels(TypedDict):
+    labels: dict[str, str]
+    version: int
+    """
+    How many times they have been set. The next change must name this number. It is not the version of the account's freezes.
+    """
+
+
 Amount: TypeAlias = int
 """
 In the currency's smallest unit.
@@ -113,6 +121,7 @@ ChangeType: TypeAlias = Literal[
     "held",
     "hold_closed",
     "pocket_made",
+    "labelled",
 ]
 """
 Later versions will add types. Pass over any that you do not know.
@@ -245,6 +254,12 @@ class NewFee(TypedDict):
     to: AccountId
 
 
+FoundStatus: TypeAlias = Literal["committed", "rejected", "held"]
+"""
+`held` says that a hold was opened, which may have been closed since.
+"""
+
+
 class Hold(TypedDict):
     """
     A hold that has been opened. A retry is told the same, even once the hold has been closed.
@@ -281,6 +296,18 @@ A UUIDv7: new for each payment, and the same for its retries. It belongs to the 
 """
 
 
+class LabelsChange(TypedDict):
+    labels: dict[str, str]
+    """
+    All that the account is to have, and 8 at most. A name is up to 32 of `a-z`, `0-9`, `_`, `-` and `.`, and starts with a
+    letter. A value is at most 128 bytes in UTF-8.
+    """
+    version: int
+    """
+    The `version` of its labels, from a read. It is 0 for an account that has never had any.
+    """
+
+
 Lifetime: TypeAlias = int
 """
 In seconds.
@@ -288,6 +315,38 @@ In seconds.
 
 
 Limit: TypeAlias = int
+
+
+class ListedAccount(Account):
+    labels: dict[str, str]
+
+
+class OpenHolds(TypedDict):
+    holds: list[Hold]
+    """
+    Oldest first, each with the amount that it still reserves. One stays here for a moment after its `expires_at`, until it has been closed.
+    """
+
+
+class PastBalance(TypedDict):
+    account: str
+    balance: int
+    """
+    After the account's newest entry that is dated before the time, or 0 if it has none.
+    """
+    currency: str
+    customer: bool
+    """
+    False for a reserve and the accounts that serve it, such as cashiers.
+    """
+    labels: dict[str, str]
+    """
+    Those that it has now.
+    """
+    sequence: int
+    """
+    That entry's sequence number, or 0.
+    """
 
 
 PastStatus: TypeAlias = Literal["committed", "settled", "rejected", "held"]
@@ -493,10 +552,47 @@ class Tokens(TypedDict):
     tokens: list[Token]
 
 
+class Total(TypedDict):
+    balanced: bool
+    """
+    Whether the balances and what is in flight add up to the supply. If not, the ledger is at fault.
+    """
+    balances: int
+    """
+    The sum of every account, the reserve included.
+    """
+    code: str
+    customers: NotRequired[int | None]
+    """
+    The part of `balances` that customers hold: all but the reserve, its cashiers and distributors, and the loss account.
+    With `in_flight`, it is the most that the bank must cover. Null until `pennyrail upgrade`.
+    """
+    in_flight: int
+    """
+    Debited, and not yet credited.
+    """
+    supply: int
+
+
 TransferStatus: TypeAlias = Literal["committed", "settled"]
 """
 `committed`: the payer is debited and the credit is certain. `settled`: the credit was seen to arrive.
 """
+
+
+class Unsearched(TypedDict):
+    """
+    The part of the history that a search has not covered.
+    """
+
+    detail: str
+    """
+    Why, and what to do.
+    """
+    until: str
+    """
+    In RFC 3339. Everything from this time on was searched.
+    """
 
 
 UsedKey: TypeAlias = str
@@ -525,6 +621,14 @@ class AccountClosing(TypedDict):
     sweep_to: AccountId
 
 
+class AccountPage(TypedDict):
+    accounts: list[ListedAccount]
+    next: NotRequired[str | None]
+    """
+    The `cursor` for the next page, or null if there is none.
+    """
+
+
 class NewAccount(TypedDict):
     currency: CurrencyCode
 
@@ -532,6 +636,18 @@ class NewAccount(TypedDict):
 class NewAccounts(TypedDict):
     currency: CurrencyCode
     ids: list[AccountId]
+
+
+class Audit(TypedDict):
+    currencies: list[Total]
+
+
+class BalancePage(TypedDict):
+    balances: list[PastBalance]
+    next: NotRequired[str | None]
+    """
+    The `cursor` for the next page, or null if there is none.
+    """
 
 
 class ChangeEvent(Terms):
@@ -568,6 +684,10 @@ class ChangeEvent(Terms):
     """
     The account's key, by which a rewind withdraws events.
     """
+    labels: NotRequired[dict[str, str]]
+    """
+    Of `labelled`: all that the account now has.
+    """
     pocket: NotRequired[str]
     """
     Of `pocket_made`: its name.
@@ -588,7 +708,7 @@ class ChangeEvent(Terms):
     type: ChangeType
     version: NotRequired[int]
     """
-    Of `frozen` and `thawed`: the account's new version.
+    Of `frozen` and `thawed`: the account's new version. Of `labelled`: that of its labels.
     """
 
 
@@ -642,6 +762,54 @@ class Entry(Terms):
     """
     The transfer's idempotency key. A reserve's first entry, its supply, has the nil UUID.
     """
+
+
+FoundTransfer = TypedDict(
+    "FoundTransfer",
+    {
+        "asked": NotRequired[int],
+        "cap": NotRequired[Cap],
+        "caps": NotRequired[list[Cap]],
+        "closes": NotRequired[bool],
+        "credited": NotRequired[dict[str, int]],
+        "draw": NotRequired[list[str]],
+        "drawn": NotRequired[dict[str, int]],
+        "if_sequence": NotRequired[int],
+        "into": NotRequired[str],
+        "keep_rest": NotRequired[bool],
+        "owed": NotRequired[int],
+        "partial": NotRequired[bool],
+        "refundable": NotRequired[int],
+        "replaces": NotRequired[str],
+        "still_held": NotRequired[int],
+        "up_to": NotRequired[bool],
+        "expires_in_s": NotRequired[int],
+        "fees": NotRequired[list[Fee]],
+        "hold": NotRequired[str],
+        "reference": NotRequired[str],
+        "refund_of": NotRequired[str],
+        "amount": int,
+        "code": NotRequired[RejectionCode | None],
+        "currency": NotRequired[str | None],
+        "from": str,
+        "id": str,
+        "status": FoundStatus,
+        "time": str,
+        "to": str,
+    },
+)
+
+
+class FoundTransfers(TypedDict):
+    next: NotRequired[str | None]
+    """
+    The `cursor` for older ones, or null if there are none.
+    """
+    transfers: list[FoundTransfer]
+    """
+    Newest first.
+    """
+    unsearched: NotRequired[Unsearched | None]
 
 
 class NewHold(TypedDict):

@@ -30,6 +30,8 @@ pub(crate) struct Bucket {
     pub outboxes: BTreeMap<Stream, Outbox>,
     pub openers: Openers,
     pub(super) labelled: Labelled,
+    /// The slots of the reserves and the accounts that serve them. It is derived. There are few, so an audit reads them.
+    pub(super) reserves: Vec<u32>,
 }
 
 /// How much of a bucket's history has left it.
@@ -114,6 +116,11 @@ impl Bucket {
 
     pub fn account_count(&self) -> u64 {
         self.accounts.len() as u64
+    }
+
+    /// What each of its accounts holds that is a reserve, or serves one.
+    pub fn reserved(&self) -> impl Iterator<Item = (Currency, u64)> {
+        self.reserves.iter().map(|&slot| self.accounts.at(slot)).map(|it| (it.currency, it.balance))
     }
 
     /// The accounts in these slots, all of which it must have.

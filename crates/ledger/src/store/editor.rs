@@ -106,6 +106,7 @@ impl Editor<'_> {
     #[inline]
     pub fn open(&mut self, account: StoredAccount) -> Found {
         let slot = self.bucket.accounts.push(self.secret, &account);
+        self.bucket.reserves.extend(account.id.serves_reserve().then_some(slot));
         self.counts.accounts += 1;
         self.currencies.insert(account.currency);
         *self.digest += account.digest();
@@ -120,6 +121,7 @@ impl Editor<'_> {
         self.counts.accounts += accounts.len() as u64;
         self.currencies.extend(self.bucket.accounts.balances.iter().map(|&(currency, _)| currency));
         for (slot, &account) in (first..).zip(accounts) {
+            self.bucket.reserves.extend(account.id.serves_reserve().then_some(slot));
             *self.digest += account.digest();
             self.note(Part::Account(slot), |_| Change::Account(account));
         }

@@ -41,13 +41,14 @@ const MAX_CALLERS: usize = 1024;
 pub(crate) struct Auditor {
     running: [Option<Audit>; 2],
     /// Callers that arrived after the running audits began. Their results may be too old for them, so they get the next.
-    next: Vec<(Caller, Claim)>,
+    next: Vec<((Caller, bool), Claim)>,
     shares: Shares,
 }
 
 struct Audit {
     began: Duration,
-    callers: Vec<Caller>,
+    /// Each with whether it can read an answer in full.
+    callers: Vec<(Caller, bool)>,
     rounds: u32,
     round: Round,
 }
@@ -70,11 +71,11 @@ struct Round {
 }
 
 impl Auditor {
-    pub fn request(&mut self, caller: Caller, token: TokenId, net: &mut Network) {
+    pub fn request(&mut self, caller: Caller, is_full: bool, token: TokenId, net: &mut Network) {
         let Some(claim) = self.shares.claim(token, self.next.len(), MAX_CALLERS) else {
             return net.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
         };
-        self.next.push((caller, claim));
+        self.next.push(((caller, is_full), claim));
         self.start_next(net);
     }
 
@@ -83,7 +84,15 @@ impl Auditor {
         let audit = self.running[slot].as_mut().expect("an audit's call was answered while no audit was running");
         audit.round.record(answer);
         if let Some(result) = audit.advance(cut, net) {
-            audit.callers.drain(..).for_each(|caller| net.env.output.answer(caller, result.clone()));
+            for (caller, is_full) in audit.callers.drain(..) {
+                let answer = match &result {
+                    Answer::Audited(totals) if is_full => {
+                        Answer::AuditedInFull(totals.iter().map(|it| (*it, it.customers)).collect())
+                    }
+                    result => result.clone(),
+                };
+                net.env.output.answer(caller, answer);
+            }
             self.running[slot] = None;
         }
         self.start_next(net);
@@ -185,6 +194,11 @@ impl Round {
             (Answer::Backlog { serves, sums, streams }, _) => {
                 self.heard.push(serves);
                 self.cuts.insert(sums.marker.group, (sums, Some(streams)));
+            }
+            (Answer::FullCut(cut), _) => {
+                let sums = Sums { reserved: cut.reserved, ..Arc::unwrap_or_clone(cut.sums) };
+                self.heard.push(cut.serves);
+                self.cuts.insert(sums.marker.group, (sums.into(), cut.streams));
             }
             (Answer::InFlight(Some(sums)), Some(tally)) => tally.add_backlog(sums.0, &sums.1),
             // After a merge the key's new owner answers with its own marker, so the old owner's receipts stay unresolved.

@@ -98,7 +98,11 @@ impl TokenChecks {
             return env.output.answer(caller, Answer::Retry(reason));
         };
         // An audit is not tried again, so it waits as long as it would for a shard.
-        let timeout = if request.op == Op::Admin(AdminOp::Audit) { RPC_TIMEOUT } else { CHECK_TIMEOUT };
+        let timeout = if matches!(request.op, Op::Admin(AdminOp::Audit | AdminOp::AuditInFull)) {
+            RPC_TIMEOUT
+        } else {
+            CHECK_TIMEOUT
+        };
         self.begin(Some((caller, request, place)), timeout, tokens, env.now);
     }
 
@@ -150,7 +154,7 @@ impl TokenChecks {
                 }
                 self.waiting.push(waiting);
             } else if let Some((caller, request, _)) = waiting.request {
-                let is_audit = request.op == Op::Admin(AdminOp::Audit);
+                let is_audit = matches!(request.op, Op::Admin(AdminOp::Audit | AdminOp::AuditInFull));
                 let answer =
                     if is_audit { Answer::Unaudited(vec![Prefix::ROOT]) } else { Answer::Retry(Unavailable::NoOwner) };
                 net.env.output.answer(caller, answer);

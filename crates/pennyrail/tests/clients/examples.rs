@@ -171,6 +171,29 @@ fn the_transit_wallet_pays_once_with_keys_from_before_forgotten_payments() {
 
 #[test]
 #[ignore = "needs Python and Node.js"]
+fn the_transit_wallets_support_desk_finds_what_it_is_asked() {
+    let up = Up::start(2);
+    finish_the_day(&up, &[up.url(0)]);
+    let mut desk = python("examples/transit_support.py");
+    let output =
+        desk.arg(up.url(0)).env("PENNYRAIL_TOKEN", &up.token).env("PYTHONDONTWRITEBYTECODE", "1").output().unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    let wallets = up.get("/v1/accounts").body["accounts"].as_array().unwrap().clone();
+    let wallets =
+        wallets.iter().filter(|it| it["id"] != ledger::AccountId::reserve("PNY".parse().unwrap()).to_string());
+    let held = format!("and hold {} now", wallets.map(|it| it["balance"].as_u64().unwrap()).sum::<u64>());
+    let lines = [
+        "card 2001 has 0 trips open",
+        "sandwich, account_frozen",
+        "7741: 2000 to 2001, committed",
+        "7742: never came",
+        &held,
+    ];
+    assert!(lines.iter().all(|line| said.contains(line)), "{said}{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+#[ignore = "needs Python and Node.js"]
 fn the_transit_wallet_takes_neither_a_400_nor_a_conflict_to_mean_unpaid() {
     let up = Up::start(1);
     let stops_with = |node: &str, advice: &str| {

@@ -242,6 +242,34 @@ fn a_look_up_shows_a_closed_account_and_a_transfers_rules() {
 
 #[test]
 #[ignore = "needs Chromium and ChromeDriver"]
+fn support_finds_a_payment_and_sees_holds_declines_labels_and_cents() {
+    let (bench, key) = (Bench::start(1), new_transfer_id());
+    let paid = format!("pay reserve:EUR 7 123405 --reference <i>top-up --key {key}");
+    for words in ["currency EUR 900000", "open 7 EUR", &paid, "hold 7 250 --expires-in 1h", "label 7 name=<b>Ann"] {
+        assert!(bench.run(words.split(' ')).status.success(), "{words}");
+    }
+    assert!(!bench.run("pay 7 reserve:EUR 200000".split(' ')).status.success());
+    let browser = open(&bench);
+    browser.wait_for(".audit", &["1,234.05", "9,000.00"]);
+    let look_up = |field: &str, text: &str, shown: &[&str]| {
+        browser.each(".lookup input", "it.value = ''");
+        browser.type_into(&format!("[name={field}]"), &format!("{text}\n"));
+        browser.wait_for(".found", shown);
+    };
+    look_up("account", "7", &["1,234.05 EUR", "<b>Ann", "2.50", "insufficient funds", "2,000.00 EUR"]);
+    look_up("key", &key.to_string(), &["committed", "<i>top-up"]);
+    look_up("label", "name=<b>Ann", &["name=<b>Ann", "1,234.05 EUR"]);
+    look_up("reference", "<i>top-up", &[&key.to_string()]);
+    look_up("at", "2001-01-01T00:00:00Z", &["There is none."]);
+    browser.type_into("[name=account]", "7\n");
+    browser.wait_for(".found", &["0.00 EUR"]);
+    browser.type_into("[data-currency=EUR]", "3");
+    browser.wait_for(".audit", &["123.405"]);
+    assert!(browser.errors().is_empty());
+}
+
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
 fn an_order_that_gets_no_answer_is_not_said_to_have_failed() {
     let bench = Bench::start(1);
     let browser = open(&bench);

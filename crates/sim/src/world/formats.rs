@@ -21,7 +21,9 @@ fn since(message: &PeerMessage) -> Format {
             op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_)), ..
         })
         | PeerMessage::Request(Request { op: Op::Data(DataOp::Find(_) | DataOp::SetLabels(_)), .. })
-        | PeerMessage::Response(Response { answer: Answer::Find(_) | Answer::Logged(_), .. }) => return Format::V6,
+        | PeerMessage::Response(Response {
+            answer: Answer::Find(_) | Answer::FullCut(_) | Answer::Logged(_), ..
+        }) => return Format::V6,
         _ => {}
     }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);

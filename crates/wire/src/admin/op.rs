@@ -26,6 +26,8 @@ pub enum AdminOp {
     Census,
     /// `Audited` or `Unaudited`. Any node gathers it.
     Audit,
+    /// `AuditedInFull`, or `Unaudited`. A node of the release before answers it as it does `Audit`.
+    AuditInFull,
     /// `Backup`, at once. The first request with this number starts a backup at this node, and repeats ask after it.
     Backup(u64),
     /// `Salvage`, as the step says.
@@ -105,7 +107,7 @@ impl AdminOp {
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Paused => {
                 None
             }
-            Audit | Backup(_) | Salvage(_) | ProbeAssign(..) => None,
+            Audit | AuditInFull | Backup(_) | Salvage(_) | ProbeAssign(..) => None,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,
             TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Rebuild(_) | Retired => None,
         }

@@ -215,6 +215,7 @@ impl Overlay {
         self.relayed.clear();
         for (to, response) in env.output.take_overlay_responses() {
             if matches!(&response.answer, Answer::Cut { sums: Some(sums), .. } if sums.receipts.len() > MAX_GATHERED_AUDIT_RECEIPTS)
+                || matches!(&response.answer, Answer::FullCut(cut) if cut.sums.receipts.len() > MAX_GATHERED_AUDIT_RECEIPTS)
             {
                 env.output.send(&to, PeerMessage::Response(response));
             } else {

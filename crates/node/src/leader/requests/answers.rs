@@ -271,11 +271,14 @@ fn answer_read(account: Option<AccountId>, request: PendingRequest, group: &Grou
 }
 
 fn report_cut(serves: Prefix, cut: Option<&Cut>, env: &Env) -> Answer {
-    match cut {
-        Some(cut) if cut.receipts() <= env.config.limits.outbox_receipts / LISTED_SHARE => {
-            Answer::Cut { serves, sums: Some(cut.listed().into()) }
+    let Some(cut) = cut else { return Answer::Cut { serves, sums: None } };
+    let streams = (cut.receipts() > env.config.limits.outbox_receipts / LISTED_SHARE).then(|| cut.streams());
+    let sums = if streams.is_some() { cut.sums.clone() } else { cut.listed().into() };
+    match streams {
+        _ if env.format >= wire::Format::V6 => {
+            Answer::FullCut(wire::FullCut { serves, reserved: sums.reserved.clone(), sums, streams }.into())
         }
-        Some(cut) => Answer::Backlog { serves, sums: cut.sums.clone(), streams: cut.streams() },
-        None => Answer::Cut { serves, sums: None },
+        Some(streams) => Answer::Backlog { serves, sums, streams },
+        None => Answer::Cut { serves, sums: Some(sums) },
     }
 }

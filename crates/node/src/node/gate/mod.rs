@@ -72,7 +72,7 @@ fn need_of_admin(op: &AdminOp) -> Need {
         StatusOf(_) | Reach(_) | Census | Backup(_) | TokensAfter(_) | TokenAt(..) | Policy => Need::Membership,
         // A revocation should be in force by the time that a lease returns. Only its confirmation is withheld.
         PutTokenAt(..) => Need::Membership,
-        Audit | Split(_) | Merge(_) | Pause(_) | Resume(_) | Admit(_) | Upgrade(_) => Need::Lease,
+        Audit | AuditInFull | Split(_) | Merge(_) | Pause(_) | Resume(_) | Admit(_) | Upgrade(_) => Need::Lease,
         AssignIf(..) | ProbeAssign(..) | NodeVersion(_) => Need::Lease,
         EditPolicyIf(..) | SetReplicasIf(..) | ProbeEdit(..) => Need::Lease,
     }
@@ -94,6 +94,7 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
     use Answer::*;
     match answer {
         Paid { .. } | Ruled(_) | Account(_) | ClosedAccount(_) | Found(_) | Find(_) | Feed(_) | Audited(_) => true,
+        AuditedInFull(_) => true,
         Opened { .. } | NotOpen { .. } | OpenerForgotten | UnknownCurrency | Released { .. } | HoldIsOpen => true,
         PaidConcealed(_) | FoundConcealed(_) | Detailed(_) | Wallet(_) | Caps(_) => true,
         Done | Conflict(_) | OtherVersion(_) | Begun(_) | TokenPut(_) => true,
@@ -103,6 +104,7 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
         Trusted(_) | Rebuild(_) | Backup(_) | Salvage(_) | Policy(..) => false,
         // Only nodes get these, and what they conclude passes their own gates.
         Holds(_) | Currencies { .. } | Delivered(_) | Load { .. } | Logged(_) => false,
+        FullCut(_) => false,
         Staged { .. } | Spoiled { .. } | SpoiledInPart { .. } => false,
         Cut { .. } | Copy { .. } | Cursors(_) | Backlog { .. } | InFlight(_) => false,
     }

@@ -107,7 +107,10 @@ impl Node {
                     }
                 },
             },
-            AdminOp::Audit => return self.auditor.request(sender.caller, sender.token, network!(self.cx)),
+            AdminOp::Audit | AdminOp::AuditInFull => {
+                let is_full = op == AdminOp::AuditInFull;
+                return self.auditor.request(sender.caller, is_full, sender.token, network!(self.cx));
+            }
             op => return self.open_request(sender, Op::Admin(op)),
         };
         self.cx.env.output.answer(sender.caller, answer);

@@ -69,6 +69,7 @@ macro_rules! in_each_language {
 mod backlogs;
 mod connections;
 mod contents;
+mod finding;
 mod gathering;
 mod refusals;
 mod rules;
