@@ -12,12 +12,12 @@ import record
 from faults.cluster import search_for_tokens
 from scenes import archives, costs, edges, handoffs, holds, leases, lifetimes, members, operators, orders, outages, packages
 from scenes import probes, remains, restores, revivals, revocations, rollbacks, storms, tools, trusts, volumes
-from scenes import dates, feeds, gatherings, loadings, notices, openings, reboots, rotations, rules, salvages, ties, zones
+from scenes import dates, feeds, findings, gatherings, loadings, notices, openings, reboots, rotations, rules, salvages, ties, zones
 from scenes.stage import Stage, Unstaged
 
 KINDS = (revivals, rollbacks, holds, tools, restores, packages, revocations, costs, outages, operators, volumes, archives, members, handoffs, edges, storms)
 KINDS += (leases, orders, probes, trusts, lifetimes, remains, zones, notices, ties, gatherings, feeds, salvages, loadings, openings, dates)
-KINDS += (rules, rotations, reboots)
+KINDS += (findings, rules, rotations, reboots)
 SCENES = {scene.__name__: scene for kind in KINDS for scene in kind.SCENES}
 INSTALLS = {  # what must come from a registry, before the network is left
     "python_package": packages.install_python,

@@ -4,6 +4,7 @@
 mod attempts;
 mod existence;
 mod feed;
+mod finding;
 mod freezes;
 mod history;
 mod holds;
@@ -28,6 +29,7 @@ use types::{AccountId, Outcome};
 use crate::{attempts::Fate, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
 pub use crate::{
     feed::{Chain, FeedPage, check_chain, check_chains_agree},
+    finding::{Finding, Inquiry, check_findings},
     history::{Audit, Freeze, History, Open, Paid, Payment, Read, Release, Settlement, Time},
     progress::GRACE,
     rules::Rulebook,

@@ -31,6 +31,10 @@ pub enum Promise {
     Capped,
     Conditional,
     Closed,
+    Listed,
+    Recalled,
+    Found,
+    Labelled,
 }
 
 impl Promise {
@@ -41,7 +45,7 @@ impl Promise {
     /// Those of the rules on a payment.
     pub const OF_RULES: [Promise; 3] = [Promise::Capped, Promise::Conditional, Promise::Closed];
 
-    /// All but those of the change feed and of the rules.
+    /// All but those of the change feed, of the rules, and of finding things.
     pub const ALL: [Promise; 13] = [
         Promise::Durable,
         Promise::AtMostOnce,
@@ -82,6 +86,10 @@ impl fmt::Display for Promise {
             Promise::FeedComplete => "the feed is complete as far as it says",
             Promise::Capped => "the payments under a cap never add up to more than its max",
             Promise::Conditional => "a payment keeps to its if_sequence, and up_to pays all that it can",
+            Promise::Listed => "a list has every account once, as it stood during the call",
+            Promise::Recalled => "a past balance is that of the newest earlier entry",
+            Promise::Found => "a search gives every payment that matches, and no other",
+            Promise::Labelled => "labels change once from each version, and are never lost",
             Promise::Closed => "a closed account has been swept, and pays nothing more",
         })
     }

@@ -3,6 +3,7 @@
 mod audits;
 mod backups;
 mod fares;
+mod finding;
 mod floods;
 mod freezing;
 mod handoffs;

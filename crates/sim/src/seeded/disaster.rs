@@ -37,12 +37,15 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
         old.set_lease(span(rng, 1000, 4000));
     }
     let mut load = Load::start(&mut old, SmallRng::from_rng(rng))?;
+    load.hire_clerks(faults);
     old.back_up(0);
     old.settle()?;
     let mut operator = Operator { rng: SmallRng::from_rng(rng), due: old.now(), open: None, done: BTreeMap::new() };
     let mut foes = (Nemesis::new(&old, SmallRng::from_rng(rng)), &mut operator);
     contend(&mut old, &mut load, &mut foes, Duration::from_secs(rng.random_range(6..=12)))?;
     old.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }])?;
+    let mut clerks = load.clerks.take();
+    clerks.iter_mut().try_for_each(|clerks| clerks.judge(&mut old))?;
     old.check_records(ARCHIVED_WITHIN)?;
     old.check_feed()?;
     if operator.done.is_empty() {
@@ -80,6 +83,7 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     new.settle()?;
     retries.check(&new, began(name))?;
     new.check_audits()?;
+    clerks.iter_mut().try_for_each(|clerks| clerks.check_carried_over(&mut new, clerks.confirmed(began(name))))?;
     let report = conclude(&mut new)?;
     consumers::check_none_lost(&new, &safe_consumers).map(|()| report)
 }

@@ -29,6 +29,7 @@ pub struct Load {
     merchants: Merchants,
     riders: Riders,
     pub commuters: Commuters,
+    pub clerks: Option<super::clerks::Clerks>,
     /// The longest time between two bursts of calls, and between two handoffs, in milliseconds.
     pace: (u64, u64),
     calls_due: Duration,
@@ -69,12 +70,21 @@ impl Load {
             merchants,
             riders,
             commuters,
+            clerks: None,
             pace,
             calls_due,
             handoff_due,
             audit_due,
             consumers_due,
         })
+    }
+
+    /// Only some kinds of run have them, so that the seeds of the others stay as they are.
+    pub fn hire_clerks(&mut self, faults: super::Faults) {
+        use super::Faults::*;
+        if matches!(faults, Finding | FindingDisaster | FindingSalvage) {
+            self.clerks = Some(super::clerks::Clerks::new(SmallRng::from_rng(&mut self.rng)));
+        }
     }
 
     pub fn due(&self) -> Duration {
@@ -86,6 +96,7 @@ impl Load {
             .min(self.merchants.due())
             .min(self.riders.due())
             .min(self.commuters.due())
+            .min(self.clerks.as_ref().map_or(Duration::MAX, |clerks| clerks.due()))
             .min(self.consumers_due)
     }
 
@@ -93,6 +104,7 @@ impl Load {
         let now = world.now();
         world.run_consumers()?;
         self.consumers_due = world.consumers_due();
+        self.clerks.iter_mut().try_for_each(|clerks| clerks.act(world))?;
         if now >= self.calls_due {
             // While keys are on the move, calls come thick and fast.
             let is_moving = world.groups().values().any(|group| group.giving.is_some() && group.serving.is_some());

@@ -302,6 +302,8 @@ impl World {
             Reply::Read(Ok(_)) | Reply::Opened(Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
                 return Ok(());
             }
+            // Whoever asked judges these.
+            Reply::Find(_) => return Ok(()),
             Reply::Tokens(Ok(_)) | Reply::TokenPut(Ok(_)) => return Ok(()),
             Reply::Begun(Ok(_) | Err(Error::Unknown(_))) | Reply::Done(Ok(())) => return Ok(()),
             Reply::Done(Err(Error::Conflict(_) | Error::Unknown(_)))
@@ -393,9 +395,15 @@ impl World {
                     history.opens.push(Open { account, currency, start, answer });
                 }
                 Ask::Audit if let Some((at, Reply::Audited(Ok(totals)))) = reply => {
-                    history.audits.extend(totals.iter().map(|&Total { currency, supply, balances, in_flight }| {
-                        Audit { at, currency, supply, balances, in_flight }
-                    }));
+                    history.audits.extend(totals.iter().map(
+                        |&Total { currency, supply, balances, in_flight, .. }| Audit {
+                            at,
+                            currency,
+                            supply,
+                            balances,
+                            in_flight,
+                        },
+                    ));
                     // To leave out a currency that had been issued is to say that it has no supply.
                     for currency in
                         self.issued_by(call.start).filter(|it| totals.iter().all(|total| total.currency != *it))

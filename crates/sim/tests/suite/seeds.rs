@@ -38,6 +38,18 @@ fn nothing_waits_for_a_fault_that_lasts() {
 
 #[test]
 #[ignore = "long"]
+fn lists_searches_and_labels_are_right_through_faults_restores_and_salvages() {
+    let kinds = [(Faults::Finding, 60), (Faults::FindingDisaster, 20), (Faults::FindingSalvage, 20)];
+    kinds
+        .into_par_iter()
+        .flat_map(|(faults, seeds)| (0..seeds).into_par_iter().map(move |seed| (faults, seed)))
+        .for_each(|(faults, seed)| {
+            seeded::run(faults, seed, 0).unwrap_or_else(|failure| panic!("seed {seed} of {faults:?}: {failure}"));
+        });
+}
+
+#[test]
+#[ignore = "long"]
 fn faults_may_pass_beside_a_store_with_real_delays() {
     (0..150).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults slow-store";

@@ -33,6 +33,7 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     let shape = Shape { nodes, machines: nodes, policy, ..shape };
     let mut old = World::new(shape.clone(), rng.random(), verbosity)?;
     let mut load = Load::start(&mut old, SmallRng::from_rng(rng))?;
+    load.hire_clerks(faults);
     old.back_up(0);
     old.settle()?;
     if rng.random_ratio(1, 3) {
@@ -68,6 +69,16 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     }
     if let Some(late) = old.calls().iter().find(|call| call.start >= ended && call.paid().is_some()) {
         return Err(Failure::TwoLedgers(format!("{late:?}")));
+    }
+    if let Some(clerks) = &mut load.clerks {
+        // Outside the ranges that it names a salvage loses nothing, and inside them nothing that was archived.
+        let (confirmed, records) = (clerks.confirmed(ended), old.archived_records());
+        let owed = |account: ledger::AccountId| {
+            let archived = records.iter().filter(|it| it.account() == account).filter_map(|it| it.labelling());
+            let is_exposed = report.exposed.iter().any(|it| it.keys.contains(account.key()));
+            archived.map(|it| it.version).chain((!is_exposed).then(|| confirmed(account))).max().unwrap_or(0)
+        };
+        clerks.check_carried_over(&mut World::restore(&old, name, shape.clone(), rng)?, owed)?;
     }
     let judged = verdict::judge(&old, World::restore(&old, name, shape.clone(), rng)?, &report, rng)?;
     let reinstatement = reinstating::judge(&old, World::restore(&old, name, shape, rng)?, &report, rng)?;
