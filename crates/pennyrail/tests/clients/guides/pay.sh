@@ -19,6 +19,10 @@ guide http /drain
 until pennyrail nodes | grep -E '^n3 +(serving|idle)'; do sleep 1; done
 guide change-feed --cursor-file "s/2027-01-09T00:00:00Z/$(date -u -d '1 second' +%FT%TZ)/"
 grep -q 'trip 4711' events.jsonl
+says 'tier="gold"' guide finding 'pennyrail label'
+says committed guide finding --rejected
+guide finding midnight.csv "s/2027-01-09T00:00:00Z/$(date -u +%FT%T.%3NZ)/"
+grep -q '^customer,1001,PNY,9845' midnight.csv
 
 {
     cat <<END
