@@ -54,7 +54,7 @@ pub use bulk::{Bulk, BulkError};
 pub use cashiers::Refill;
 pub use client::{Client, ConnectError};
 pub use contact::Contact;
-pub use feed::{Changes, FeedCursor, FeedError, Follower, Reading, Rewind, RewindByRange};
+pub use feed::{Changes, ExactRewind, FeedCursor, FeedError, Follower, Reading, Rewind, RewindByRange};
 pub use finding::{AccountList, AccountPage, BalancePage, Listing, PastBalance, Seeking};
 pub use history::PastTransfer;
 pub use holds::Release;

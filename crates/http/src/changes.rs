@@ -23,7 +23,7 @@ use crate::{
     load::OVERLOADED,
     parse,
     problem::MEDIA_TYPE,
-    problem::{Rewind, RewindByRange, WithdrawnRange},
+    problem::{ExactRange, ExactRewind, Rewind, RewindByRange, WithdrawnRange},
     schema,
     text::{Text, as_text},
     timeouts::MAX_WAIT,
@@ -92,6 +92,10 @@ pub struct ChangeEvent {
     key: Key,
     /// By the cluster's clocks, in RFC 3339.
     time: String,
+    /// It rises whenever the ledger's dates step back. A rewind goes by it, and then by `time`. An earlier version leaves it out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    era: Option<u16>,
     /// Of an `entry`: how many times the balance has changed.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -165,7 +169,7 @@ enum HoldEnding {
 }
 
 impl ChangeEvent {
-    fn of(record: &Record) -> Option<ChangeEvent> {
+    fn of(record: &Record, era: Option<u16>) -> Option<ChangeEvent> {
         let (r#type, reason) = match record.fact {
             Fact::Issued(_) | Fact::Debited(..) | Fact::Credited(_) => (ChangeType::Entry, None),
             Fact::Opened(_) => (ChangeType::Opened, None),
@@ -196,6 +200,7 @@ impl ChangeEvent {
             account: record.account(),
             key: record.account().key(),
             time: view::rfc3339(record.at),
+            era,
             sequence: record.sequence(),
             transfer: entry.map(|_| Text(transfer.id)),
             amount,
@@ -218,14 +223,14 @@ impl ChangeEvent {
 impl From<&client::Changes> for Changes {
     fn from(page: &client::Changes) -> Changes {
         let mut events = Vec::with_capacity(page.events.len());
-        events.extend(page.events.iter().filter_map(ChangeEvent::of));
+        events.extend(page.events.iter().filter_map(|record| ChangeEvent::of(record, page.era)));
         let complete_until = page.cursor.complete_until().map(view::rfc3339);
         Changes { events, cursor: page.cursor.to_string(), complete_until, caught_up: page.caught_up }
     }
 }
 
 /// The problem that offers this rewind.
-pub fn cursor_lost(client::Rewind { since, by_range, .. }: &client::Rewind) -> Problem {
+pub fn cursor_lost(client::Rewind { exact, since, by_range, .. }: &client::Rewind) -> Problem {
     let ranges = by_range.ranges.iter().map(|&(keys, since)| WithdrawnRange {
         first: keys.first.to_string(),
         last: keys.last.to_string(),
@@ -234,18 +239,29 @@ pub fn cursor_lost(client::Rewind { since, by_range, .. }: &client::Rewind) -> P
     let cursor = by_range.cursor.to_string();
     let detail = format!(
         "the feed was read beyond the backup that this ledger was restored from. Drop or undo \
-         every event that you have {}, or lost and repeated payments will be counted. Then go on from the cursor {cursor}",
-        withdrawn_by(by_range),
+         every event that you have {}, or lost and repeated payments will be counted. Then go on from the cursor {}",
+        withdrawn_by(exact),
+        exact.cursor,
     );
     let by_range = RewindByRange { ranges: ranges.collect(), cursor: cursor.clone() };
-    Problem::cursor_lost(Rewind { by_range, since: since.map(view::rfc3339), cursor: since.map(|_| cursor) }, detail)
+    let ranges = exact.ranges.iter().map(|&(keys, since)| ExactRange {
+        first: keys.first.to_string(),
+        last: keys.last.to_string(),
+        era: since.era(),
+        since: view::rfc3339(since.date()),
+    });
+    let exact = ExactRewind { ranges: ranges.collect(), cursor: exact.cursor.to_string() };
+    Problem::cursor_lost(
+        Rewind { exact, by_range, since: since.map(view::rfc3339), cursor: since.map(|_| cursor) },
+        detail,
+    )
 }
 
 /// Which events a rewind withdraws, in words.
-pub fn withdrawn_by(rewind: &client::RewindByRange) -> String {
-    let ranges = rewind.ranges.iter().map(|&(keys, since)| match rewind.ranges.len() {
-        1 => format!("from {} on", view::rfc3339(since)),
-        _ => format!("from {} on for the keys {} to {}", view::rfc3339(since), keys.first, keys.last),
+pub fn withdrawn_by(rewind: &client::ExactRewind) -> String {
+    let ranges = rewind.ranges.iter().map(|&(keys, since)| {
+        let time = format!("from {} of era {} on", view::rfc3339(since.date()), since.era());
+        if rewind.ranges.len() == 1 { time } else { format!("{time} for the keys {} to {}", keys.first, keys.last) }
     });
     Vec::from_iter(ranges).join(", and ")
 }
@@ -304,6 +320,7 @@ fn page_json(mut page: client::Changes) -> io::Result<Vec<u8>> {
     let mut json = serde_json::to_vec(&Changes::from(&page))?;
     let ending = json.split_off(r#"{"events":["#.len());
     json.reserve(events.len() * USUAL_EVENT_BYTES + ending.len());
+    let era = page.era.map_or(String::new(), |era| format!(r#""era":{era},"#));
     let mut code = (None, String::new());
     for record in &events {
         let Some(id) = record.event_id() else { continue };
@@ -314,11 +331,11 @@ fn page_json(mut page: client::Changes) -> io::Result<Vec<u8>> {
             let (account, key, time) = (record.account(), record.account().key(), view::rfc3339(record.at));
             let (sequence, transfer, amount) = (entry.sequence, record.transfer.id, record.signed_amount());
             let (balance, currency, counterparty) = (entry.balance, &code.1, record.counterparty());
-            write!(json, r#"{{"id":"{id}","type":"entry","account":"{account}","key":"{key}","time":"{time}","#)?;
+            write!(json, r#"{{"id":"{id}","type":"entry","account":"{account}","key":"{key}","time":"{time}",{era}"#)?;
             write!(json, r#""sequence":{sequence},"transfer":"{transfer}","amount":{amount},"#)?;
             write!(json, r#""balance":{balance},"currency":"{currency}","counterparty":"{counterparty}"}}"#)?;
         } else {
-            serde_json::to_writer(&mut json, &ChangeEvent::of(record))?;
+            serde_json::to_writer(&mut json, &ChangeEvent::of(record, page.era))?;
         }
         json.push(b',');
     }
@@ -362,7 +379,7 @@ mod tests {
         let facts = [Fact::Debited(entry("PNY"), None), Fact::Frozen, Fact::Credited(entry("EUR")), Fact::Refunded];
         for count in 0..=facts.len() {
             let events = facts[..count].iter().map(|&fact| Record::new(Timestamp(8), transfer, fact)).collect();
-            let page = client::Changes { events, cursor: FeedCursor::now(Prefix::ROOT), caught_up: true };
+            let page = client::Changes { events, era: Some(1), cursor: FeedCursor::now(Prefix::ROOT), caught_up: true };
             let expected = serde_json::to_string(&Changes::from(&page)).unwrap();
             assert_eq!(String::from_utf8(page_json(page).unwrap()).unwrap(), expected);
         }

@@ -59,6 +59,10 @@ pub struct Problem {
 /// What a consumer of the change feed must undo after a restore, and where it goes on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub(crate) struct Rewind {
+    /// It withdraws no more than it must. An earlier version leaves it out.
+    #[schema(required = false)]
+    pub exact: ExactRewind,
+    /// For events that were stored without their `era`. It may withdraw more.
     pub by_range: RewindByRange,
     /// In RFC 3339, and only if one time does for every key: the events whose `time` is this or later are withdrawn.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -71,6 +75,23 @@ pub(crate) struct Rewind {
 }
 
 /// The events that are withdrawn, for each range of keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub(crate) struct ExactRewind {
+    pub ranges: Vec<ExactRange>,
+    /// It gives what this ledger has in their place.
+    pub cursor: String,
+}
+
+/// Drop or undo the events whose `key` is from `first` to `last`, if their `era` is later, or is the same and their `time` is `since` or later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub(crate) struct ExactRange {
+    pub first: String,
+    pub last: String,
+    pub era: u16,
+    pub since: String,
+}
+
+/// The same by dates alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub(crate) struct RewindByRange {
     pub ranges: Vec<WithdrawnRange>,

@@ -73,6 +73,22 @@ impl Cursors {
         }
     }
 
+    /// Lowers the cursor of each of these keys, which are in order, to at most its number.
+    pub fn lower(&mut self, stream: Stream, keys: impl Iterator<Item = (Key, u64)>) {
+        let mut ceiling = Steps::only(Prefix::ROOT, u64::MAX);
+        for (from, number) in keys {
+            ceiling.0.push(Step { from, number });
+            ceiling.0.extend(end_of(Prefix::of(from, 64)).map(|from| Step { from, number: u64::MAX }));
+        }
+        self.0.entry(stream).and_modify(|steps| *steps = steps.combine(&ceiling, u64::min));
+    }
+
+    /// The last key up to which the cursor stays what it is at this one.
+    pub fn end_of_step(&self, stream: Stream, key: Key) -> Key {
+        let next = self.0.get(&stream).and_then(|it| it.0.get(it.0.partition_point(|step| step.from <= key)));
+        Key(next.map_or(u64::MAX, |step| step.from.0 - 1))
+    }
+
     /// The streams whose cursor is not the same for every key under `prefix`, each with its highest value there.
     pub fn uneven(&self, prefix: Prefix) -> impl Iterator<Item = (Stream, u64)> {
         self.0.iter().filter_map(move |(&stream, steps)| {

@@ -21,6 +21,8 @@ pub struct FeedCursor {
     pub(super) start: FeedTime,
     /// The cluster of whose given-up files the consumer has been told, and whose gaps it passes.
     pub(super) passes_gaps_of: Option<u64>,
+    /// The keys that a rewind has not yet taken back, in key order. Their stretches are still where the older ledger left them.
+    pub(super) rewinding: Vec<Rewinding>,
     /// They cover the prefix in key order. Each is what is left to read of the last window.
     /// A stored cursor may have one for each shard, so any number is taken. A server charges for each.
     pub(super) stretches: Vec<Stretch>,
@@ -32,6 +34,15 @@ pub(super) enum Source {
     Now,
     /// This cluster has given it.
     Cluster(#[serde(with = "postcard::fixint::le")] u64),
+}
+
+/// The keys from `first` up to the next such, whose places the shards of the restored ledger will tell. A cursor has no room for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Rewinding {
+    pub first: Key,
+    /// The cluster that they were read from, and the chain's start there.
+    pub ancestor: u64,
+    pub start: FeedTime,
 }
 
 /// Consumers store this, so it may only gain variants. The start of a chain from `now` follows it, where an earlier version
@@ -46,6 +57,8 @@ enum Packed {
     },
     /// A cursor's `passes_gaps_of`. The rest of the cursor follows it.
     PassingGaps(u64),
+    /// One of a cursor's `rewinding`, likewise.
+    Rewinding(Rewinding),
 }
 
 /// Its numbers are made small: the key's bits are reversed, and each time is XORed with one that is close to it.
@@ -67,6 +80,7 @@ impl FeedCursor {
             era: 0,
             start: FeedTime::START,
             passes_gaps_of: None,
+            rewinding: Vec::new(),
             stretches: vec![all],
         }
     }
@@ -88,10 +102,10 @@ impl FeedCursor {
     }
 
     /// It has passed every event that is or ever will be dated before this. None while it is in history from before format 4, or
-    /// from before the ledger's dates last stepped back.
+    /// from before the ledger's dates last stepped back, and for the first pages after some rewinds.
     pub fn complete_until(&self) -> Option<Timestamp> {
         let lowest = self.stretches.iter().map(|stretch| stretch.since).min()?;
-        (lowest.era() > 0 && lowest.era() == self.era).then(|| lowest.date())
+        (lowest.era() > 0 && lowest.era() == self.era && self.rewinding.is_empty()).then(|| lowest.date())
     }
 
     /// Whether two different clusters have given them. In one chain, that means that a restore lies between.
@@ -107,11 +121,16 @@ impl FeedCursor {
 
     fn unpack(bytes: &[u8]) -> Option<FeedCursor> {
         let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(bytes))?;
-        let (passes_gaps_of, first) = match postcard::take_from_bytes(bytes).ok()? {
-            (Packed::PassingGaps(cluster), rest) => (Some(cluster), postcard::take_from_bytes(rest).ok()?),
-            first => (None, first),
+        let (mut rest, mut passes_gaps_of, mut rewinding) = (bytes, None, Vec::new());
+        let (prefix, source, era, packed) = loop {
+            let part;
+            (part, rest) = postcard::take_from_bytes(rest).ok()?;
+            match part {
+                Packed::PassingGaps(cluster) => passes_gaps_of = Some(cluster),
+                Packed::Rewinding(keys) => rewinding.push(keys),
+                Packed::First { prefix, source, era, stretches } => break (prefix, source, era, stretches),
+            }
         };
-        let (Packed::First { prefix, source, era, stretches: packed }, rest) = first else { return None };
         let start = if rest.is_empty() { FeedTime::START } else { postcard::from_bytes(rest).ok()? };
         let (mut stretches, mut since) = (Vec::<Stretch>::new(), 0);
         for it in packed {
@@ -126,7 +145,17 @@ impl FeedCursor {
             stretches.push(Stretch { keys, since: FeedTime(since), until: FeedTime(it.until ^ since), head });
         }
         let is_possible = !stretches.is_empty() && stretches.iter().all(|stretch| stretch.is_possible());
-        is_possible.then_some(FeedCursor { prefix, source, era, start, passes_gaps_of, stretches })
+        let is_in_order =
+            rewinding.is_sorted_by_key(|it| it.first) && rewinding.iter().all(|it| prefix.contains(it.first));
+        (is_possible && is_in_order).then_some(FeedCursor {
+            prefix,
+            source,
+            era,
+            start,
+            passes_gaps_of,
+            rewinding,
+            stretches,
+        })
     }
 }
 
@@ -146,13 +175,11 @@ impl fmt::Display for FeedCursor {
             })
         };
         let packed = Packed::First { prefix, source, era, stretches: self.stretches.iter().scan(0, pack).collect() };
-        let parts = [
-            self.passes_gaps_of.map(|cluster| postcard::to_stdvec(&Packed::PassingGaps(cluster))),
-            Some(postcard::to_stdvec(&packed)),
-            (start != FeedTime::START).then(|| postcard::to_stdvec(&start)),
-        ];
-        let mut bytes =
-            Vec::from_iter(parts.into_iter().flatten().flat_map(|it| it.expect("a cursor could not be encoded")));
+        let rewinding = self.rewinding.iter().copied().map(Packed::Rewinding);
+        let parts = self.passes_gaps_of.map(Packed::PassingGaps).into_iter().chain(rewinding).chain([packed]);
+        let start = (start != FeedTime::START).then(|| postcard::to_stdvec(&start));
+        let encoded = parts.map(|it| postcard::to_stdvec(&it)).chain(start);
+        let mut bytes = Vec::from_iter(encoded.flat_map(|it| it.expect("a cursor could not be encoded")));
         bytes.extend(checksum(&bytes));
         f.write_str(&BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }

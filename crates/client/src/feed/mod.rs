@@ -3,6 +3,7 @@
 mod cursor;
 mod reading;
 mod rewind;
+mod unplaced;
 
 use std::time::{Duration, SystemTime};
 
@@ -16,7 +17,7 @@ use types::{FeedAnswer, Want};
 pub use self::{
     cursor::FeedCursor,
     reading::{Changes, FeedError, Reading},
-    rewind::{Rewind, RewindByRange},
+    rewind::{ExactRewind, Rewind, RewindByRange},
 };
 use crate::{Ask, Client, Error, Reply, Unknown, ids};
 

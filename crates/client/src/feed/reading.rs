@@ -6,18 +6,23 @@
 //! **Invariant:** a key's place moves only past events that are in the page. All keys that answer end a window at one place, so a
 //! cursor has stretches only for the shards that are being read or are down, however many others there are.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use routing::Routes;
-use types::{FeedAnswer, FeedQuery, FeedTime, Key, Present, Record, Stretch, Want};
+use types::{FeedAnswer, FeedQuery, FeedTime, Key, Present, Record, Stretch, Timestamp, Want};
 
-use super::cursor::{ALTERED, FeedCursor, Source};
+use super::{
+    cursor::{ALTERED, FeedCursor, Source},
+    unplaced::Unplaced,
+};
 use crate::{Ask, Error, Reply, Unknown};
 
 /// The shards that are read at once. Each may leave two stretches in the cursor, and the quiet shards before it a third.
 const MAX_PARALLEL_READS: usize = 16;
 /// The separate ranges of keys that a window may leave out because they do not answer. Each leaves two stretches too.
-pub(super) const MAX_GAPS: usize = 16;
+const MAX_GAPS: usize = 16;
+/// A cursor has room for as many ranges that a rewind has left behind as for those that are down.
+pub(super) const MAX_RANGES: usize = 2 * MAX_GAPS + 1;
 /// A longer window may reach into the archive, so a shard is asked where it should end.
 const MAX_UNMEASURED_WINDOW_MS: u64 = 30_000;
 /// A page with no event ends after this long, or after its wait, if its cursor has moved. A caller that gave up on it would
@@ -29,6 +34,8 @@ const QUIET_PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Changes {
     /// Each has an [id](Record::event_id). An account's are in the order of their commits.
     pub events: Vec<Record>,
+    /// The [era](FeedTime) of them all. None if there are none, or an earlier version has read a part of their window.
+    pub era: Option<u16>,
     /// Where the next page starts.
     pub cursor: FeedCursor,
     /// Whether the cursor has passed every event that was committed before the call.
@@ -65,7 +72,13 @@ pub struct Reading {
     wait: Duration,
     timeout: Duration,
     events: Vec<Record>,
+    /// The eras that the events may be of.
+    eras: BTreeSet<u16>,
+    /// They cover the prefix up to the keys that are `unplaced`.
     parts: Vec<Part>,
+    unplaced: Unplaced,
+    /// How many ranges of those it has placed.
+    placed: usize,
     stage: Stage,
     /// The parts that the last round asked about.
     asked: Vec<usize>,
@@ -81,6 +94,8 @@ pub struct Reading {
 enum Stage {
     /// Between two windows.
     Resting,
+    /// Asking where the next keys go on after a rewind.
+    Placing,
     Probing,
     Measuring,
     Reading,
@@ -137,10 +152,14 @@ impl Reading {
         let was_left_out = |it: Stretch| it.head.is_some() && it.until == it.reach() && Some(it.until) < window_end;
         let part =
             |&stretch: &Stretch| Part { stretch, present: None, is_left_out: was_left_out(stretch), horizon: None };
-        let parts = Vec::from_iter(cursor.stretches.iter().map(part));
+        let (placed, unplaced) = Unplaced::split(&cursor);
+        let parts = Vec::from_iter(placed.iter().map(part));
         Reading {
             stage: if parts.iter().any(Part::is_unread) { Stage::Reading } else { Stage::Resting },
             parts,
+            unplaced,
+            placed: 0,
+            eras: BTreeSet::new(),
             given_by: cursor.source,
             cursor,
             limit: limit.clamp(1, Reading::MAX_LIMIT) as usize,
@@ -163,7 +182,9 @@ impl Reading {
     /// Whether it has passed every event that was committed before it began.
     fn has_caught_up(&self) -> bool {
         let has_passed = |part: &Part| part.horizon.is_some_and(|horizon| horizon <= part.stretch.since);
-        matches!(self.stage, Stage::Resting | Stage::Watching) && self.parts.iter().all(has_passed)
+        matches!(self.stage, Stage::Resting | Stage::Watching)
+            && self.parts.iter().all(has_passed)
+            && self.unplaced.is_empty()
     }
 
     /// Whether a shard has failed to answer for the last window. A driver should then pause between rounds.
@@ -179,6 +200,9 @@ impl Reading {
                 false => self.start_probing(),
             }
         }
+        if let (Stage::Placing, Some(query)) = (self.stage, self.unplaced.query()) {
+            return vec![Ask::Feed(Box::new(query))];
+        }
         self.divide(routes);
         let places = |is_asked: fn(&Part) -> bool| {
             self.parts.iter().enumerate().filter(move |(_, part)| is_asked(part)).map(|(place, _)| place)
@@ -188,7 +212,9 @@ impl Reading {
         let want;
         (self.asked, want) = match self.stage {
             Stage::Resting | Stage::Watching => (places(|_| true).collect(), Want::News),
-            Stage::Probing => (places(|part| part.present.is_none() && !part.is_left_out).collect(), Want::Present),
+            Stage::Placing | Stage::Probing => {
+                (places(|part| part.present.is_none() && !part.is_left_out).collect(), Want::Present)
+            }
             Stage::Measuring => {
                 let furthest_behind = places(has_events).min_by_key(|&place| self.parts[place].stretch.since);
                 (Vec::from_iter(furthest_behind), Want::Window)
@@ -208,6 +234,10 @@ impl Reading {
     /// Takes the reply to each ask of the round, in order. Returns whether it is time to [`finish`](Reading::finish).
     pub fn absorb(&mut self, replies: Vec<Reply>, elapsed: Duration) -> Result<bool, FeedError> {
         let (stage, mut has_news) = (self.stage, false);
+        if stage == Stage::Placing {
+            self.place(replies)?;
+            return Ok(elapsed >= self.wait.saturating_add(self.timeout));
+        }
         // An answer may add a part, which moves only those that have had theirs.
         for (place, reply) in std::mem::take(&mut self.asked).into_iter().zip(replies).rev() {
             let Reply::Feed(answer) = reply else { unreachable!("each ask has its own kind of reply") };
@@ -215,9 +245,7 @@ impl Reading {
                 (Stage::Watching, Ok(FeedAnswer::News(is_news))) => has_news |= is_news,
                 (Stage::Watching, Err(Error::Unknown(_))) => has_news = true,
                 (Stage::Probing, Ok(FeedAnswer::Present(present))) => self.take_present(place, present)?,
-                (Stage::Measuring, Ok(FeedAnswer::Window(until))) => {
-                    self.parts.iter_mut().for_each(|part| part.end_window_at(until.min(part.stretch.until)))
-                }
+                (Stage::Measuring, Ok(FeedAnswer::Window(until))) => self.shorten_window(until),
                 (Stage::Reading, Ok(FeedAnswer::Events { events, rest })) => self.take_events(place, events, rest),
                 (Stage::Reading, Ok(FeedAnswer::EventsPastGap { events, rest })) => {
                     self.check_passes_gaps()?;
@@ -233,7 +261,7 @@ impl Reading {
             _ if has_news => self.start_probing(),
             Stage::Probing if self.parts.iter().all(|it| it.present.is_some() || it.is_left_out) => self.open_window(),
             Stage::Measuring | Stage::Reading => self.pass_quiet_parts(),
-            Stage::Resting | Stage::Probing | Stage::Watching => {}
+            Stage::Resting | Stage::Placing | Stage::Probing | Stage::Watching => {}
         }
         // After a wait, one more window brings the cursor up to date.
         let has_waited = elapsed >= self.wait && self.has_caught_up() && stage != Stage::Watching;
@@ -243,6 +271,31 @@ impl Reading {
             || has_waited
             || is_due && self.has_moved()
             || elapsed >= self.wait.saturating_add(self.timeout))
+    }
+
+    /// Takes the answer about the first keys that are unplaced.
+    fn place(&mut self, mut replies: Vec<Reply>) -> Result<(), FeedError> {
+        let Some(Reply::Feed(answer)) = replies.pop() else { unreachable!("each ask has its own kind of reply") };
+        match answer.map(|answer| *answer) {
+            Ok(FeedAnswer::Inherited { shared: FeedTime::START, .. }) => return Err(FeedError::CursorLost),
+            Ok(FeedAnswer::Inherited { last, shared, end }) => {
+                let stretch = self.unplaced.place(last, shared, end);
+                (self.cursor.start, self.placed) = (self.cursor.start.min(stretch.since), self.placed + 1);
+                self.parts.push(Part { stretch, present: None, is_left_out: false, horizon: None });
+                if self.unplaced.is_empty() || !self.has_room() || self.placed.is_multiple_of(MAX_RANGES) {
+                    self.stage = Stage::Probing;
+                }
+            }
+            Ok(_) => return Err(Error::from(Unknown::Misunderstood).into()),
+            Err(error @ Error::Unknown(_)) => (self.trouble, self.stage) = (Some(error), Stage::Probing),
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    /// Whether the cursor can take one more range. Those that are placed join as windows pass them.
+    fn has_room(&self) -> bool {
+        self.parts.len() <= 1 || self.stretches().len() < MAX_RANGES
     }
 
     /// Fails unless the consumer has been told of this cluster's gaps. No event of the page has been given then.
@@ -257,7 +310,9 @@ impl Reading {
     fn has_moved(&self) -> bool {
         let lowest = |all: &[Stretch]| all.iter().map(|it| (it.since, it.keys.first, it.head)).min();
         self.cursor.source != Source::Now
-            && (!self.events.is_empty() || lowest(&self.stretches()) > lowest(&self.cursor.stretches))
+            && (!self.events.is_empty()
+                || self.placed > 0
+                || lowest(&self.stretches()) > lowest(&self.cursor.stretches))
     }
 
     /// The page as it stands. It fails if trouble has kept it from any event and from any progress.
@@ -266,7 +321,9 @@ impl Reading {
         if self.cursor.source == Source::Now || !caught_up && !self.has_moved() {
             return Err(self.trouble.unwrap_or(Unknown::Silence.into()).into());
         }
-        Ok(Changes { events: self.events, cursor: FeedCursor { stretches, ..self.cursor }, caught_up })
+        let cursor = FeedCursor { stretches, rewinding: self.unplaced.rewinding(), ..self.cursor };
+        let era = self.eras.first().copied().filter(|_| self.eras.len() == 1);
+        Ok(Changes { events: self.events, era, cursor, caught_up })
     }
 
     /// The first unread parts, of which each run of quiet ones counts with the unread part after it, or else as one. Such a run stays in
@@ -298,7 +355,7 @@ impl Reading {
             one.horizon = one.horizon.max(next.horizon.filter(|_| joins));
             joins
         });
-        self.stage = Stage::Probing;
+        self.stage = if !self.unplaced.is_empty() && self.has_room() { Stage::Placing } else { Stage::Probing };
     }
 
     fn take_present(&mut self, place: usize, present: Present) -> Result<(), FeedError> {
@@ -307,7 +364,8 @@ impl Reading {
         if is_foreign && part.stretch.reach() > present.shared {
             return Err(FeedError::CursorLost);
         }
-        let is_own = self.given_by == Source::Cluster(present.cluster);
+        // A key that has just been placed has no window of this cluster in the cursor.
+        let is_own = self.given_by == Source::Cluster(present.cluster) && self.placed == 0;
         if is_own && self.cursor.window_end(part.stretch.keys.first) > Some(present.time) {
             return Err(Error::Invalid(format!("cursor: it is ahead of the ledger; {ALTERED}")).into());
         }
@@ -323,8 +381,11 @@ impl Reading {
     }
 
     fn take_events(&mut self, place: usize, mut events: Vec<Record>, rest: Option<Stretch>) {
-        self.events.append(&mut events);
         let part = &mut self.parts[place];
+        if !events.is_empty() {
+            self.eras.extend([part.stretch.since, FeedTime(part.stretch.until.0 - 1)].map(FeedTime::era));
+        }
+        self.events.append(&mut events);
         match rest {
             None => part.finish(),
             Some(stretch) if stretch.keys.first == part.stretch.keys.first => part.stretch = stretch,
@@ -350,7 +411,7 @@ impl Reading {
         self.stage = Stage::Resting;
         let runs = self.parts.chunk_by(|one, next| one.is_left_out == next.is_left_out);
         let gaps = runs.filter(|run| run[0].is_left_out).count();
-        self.trouble.take_if(|_| gaps == 0);
+        self.trouble.take_if(|_| gaps == 0 && self.unplaced.is_empty());
         let until = self.parts.iter().filter_map(|part| Some(part.present?.time)).min();
         let Some((cluster, until)) = self.cluster.zip(until) else { return };
         let source = self.cursor.source;
@@ -373,6 +434,7 @@ impl Reading {
         if source == Source::Now {
             self.cursor.start = until;
         }
+        self.keep_window_in_one_era();
         if !is_judged {
             self.cursor.era = self.parts.iter().filter_map(|part| Some(part.present?.time.era())).max().unwrap_or(0);
         }
@@ -386,6 +448,18 @@ impl Reading {
         }
     }
 
+    /// A record does not show its era, so its window must.
+    fn keep_window_in_one_era(&mut self) {
+        let unread = self.parts.iter().filter(|part| part.is_unread());
+        if let Some(next) = unread.map(|part| part.stretch.since.era()).min().and_then(|era| era.checked_add(1)) {
+            self.shorten_window(FeedTime::new(next, Timestamp(0)));
+        }
+    }
+
+    fn shorten_window(&mut self, until: FeedTime) {
+        self.parts.iter_mut().for_each(|part| part.end_window_at(until.min(part.stretch.until)))
+    }
+
     /// A quiet part waits for those before it, or every other shard could leave a stretch in the cursor.
     fn pass_quiet_parts(&mut self) {
         let unread = self.parts.iter_mut().filter(|part| part.is_unread());
@@ -395,7 +469,7 @@ impl Reading {
 
     /// The parts, with neighbours at one place joined.
     fn stretches(&self) -> Vec<Stretch> {
-        let mut stretches = Vec::from_iter(self.parts.iter().map(|part| part.stretch));
+        let mut stretches = Vec::from_iter(self.parts.iter().map(|part| part.stretch).chain(self.unplaced.stretches()));
         stretches.dedup_by(|next, one| join(one, *next));
         stretches
     }

@@ -31,6 +31,8 @@ struct Event<'a> {
     /// A node of the previous release leaves it out.
     key: Option<&'a str>,
     time: &'a str,
+    #[serde(rename = "era")]
+    _era: u16,
     sequence: u64,
     transfer: &'a str,
     amount: i64,

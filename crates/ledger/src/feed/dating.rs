@@ -3,7 +3,7 @@
 //! **Invariant:** a key's *present* never falls, and every record has the present as its feed time. So the records before the
 //! present are all there, and no later leader or owner can add to them. The present moves with the key, as a cursor does.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use crate::{Applied, FeedTime, Key, KeyRange, Prefix, Refusal, Shard, Stream, Timestamp};
 
@@ -44,6 +44,13 @@ impl Shard {
             self.set_present(FeedTime::new(era, at.max(self.present.date())));
         }
         Ok(Applied::Done)
+    }
+
+    /// Lets a record that is made again have the era that it first had.
+    pub(crate) fn enter_era_of(&mut self, time: FeedTime) {
+        if self.present.era() < time.era() {
+            self.set_present(time);
+        }
     }
 
     /// The feed time for the records of an entry with this date. An entry dated 0 has no date of its own, and takes the present's.
@@ -116,17 +123,28 @@ impl Shard {
         }
     }
 
-    /// Every record of these keys before this was made by that cluster. After a salvage, some of that one's may be missing.
-    pub(crate) fn inherited_from(&self, cluster: u64, keys: Prefix) -> FeedTime {
-        self.shared_with(cluster, keys).max(FeedTime(self.cursors.lowest(inheritance(cluster), keys)))
+    /// Ends the inheritance of each of these keys at its own, earlier time.
+    pub(crate) fn end_inheritance_of(&mut self, cluster: u64, keys: &BTreeMap<Key, FeedTime>) {
+        self.cursors.lower(inheritance(cluster), keys.iter().map(|(&key, time)| (key, time.0)));
+    }
+
+    /// Every record of the key before this was made by that cluster. After a salvage, some of that one's may be missing.
+    pub(crate) fn inherited_from(&self, cluster: u64, key: Key) -> FeedTime {
+        self.shared_with(cluster, Prefix::of(key, 64)).max(FeedTime(self.cursors.get(inheritance(cluster), key)))
     }
 
     /// The first of these keys, as far as they left that cluster at one time. A merge may have joined ranges that did not.
-    pub(crate) fn with_one_ending(&self, cluster: u64, mut keys: KeyRange) -> KeyRange {
-        while self.shared_with(cluster, keys.cover()).0 != self.cursors.highest(ending(cluster), keys.cover()) {
-            keys.last = Prefix::of(keys.first, keys.cover().depth() + 1).last();
-        }
-        keys
+    pub(crate) fn with_one_ending(&self, cluster: u64, keys: KeyRange) -> KeyRange {
+        self.with_one_cursor(ending(cluster), keys)
+    }
+
+    /// The first of these keys, as far as they have the same inheritance too.
+    pub(crate) fn with_one_inheritance(&self, cluster: u64, keys: KeyRange) -> KeyRange {
+        self.with_one_cursor(inheritance(cluster), self.with_one_ending(cluster, keys))
+    }
+
+    fn with_one_cursor(&self, stream: Stream, keys: KeyRange) -> KeyRange {
+        KeyRange { last: keys.last.min(self.cursors.end_of_step(stream, keys.first)), ..keys }
     }
 
     /// Up to when these keys have the same records as they had in another cluster.

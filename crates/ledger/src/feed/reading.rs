@@ -7,7 +7,9 @@ use super::{
     replay::{Replay, SAMPLED_BUCKETS},
     share::{Lead, Share},
 };
-use crate::{FeedAnswer, FeedQuery, FeedTime, Key, KeyRange, Link, Present, Shard, Stretch, Want, store::Bucket};
+use crate::{
+    FeedAnswer, FeedQuery, FeedTime, Key, KeyRange, Link, Prefix, Present, Shard, Stretch, Want, store::Bucket,
+};
 
 /// The most events in one answer. Collecting them takes the shard's thread about half a millisecond.
 const MAX_EVENTS: u32 = 1024;
@@ -51,12 +53,16 @@ impl Shard {
             _ if self.present.era() == 0 => return FeedProgress::NotYet,
             Want::Present => {
                 let keys = self.with_one_ending(query.cluster, keys);
-                let (latest, shared) = (self.store.latest(keys), self.shared_with(query.cluster, keys.cover()));
+                let (latest, shared) =
+                    (self.store.latest(keys), self.shared_with(query.cluster, Prefix::of(keys.first, 64)));
                 let present = Present { last: keys.last, cluster, time: self.present, latest, shared };
                 return FeedProgress::Done(FeedAnswer::Present(present));
             }
             Want::Inherited => {
-                return FeedProgress::Done(FeedAnswer::Inherited(self.inherited_from(query.cluster, keys.cover())));
+                let keys = self.with_one_inheritance(query.cluster, keys);
+                let shared = self.shared_with(query.cluster, Prefix::of(keys.first, 64));
+                let end = self.inherited_from(query.cluster, keys.first);
+                return FeedProgress::Done(FeedAnswer::Inherited { last: keys.last, shared, end });
             }
             _ if query.cluster != cluster => return FeedProgress::Done(FeedAnswer::OtherCluster),
             _ if self.present < stretch.until => return FeedProgress::NotYet,

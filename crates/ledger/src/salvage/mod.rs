@@ -12,6 +12,7 @@
 mod baseline;
 mod captures;
 mod closings;
+mod doubt;
 mod gaps;
 mod legs;
 mod losses;
@@ -198,9 +199,9 @@ fn attempt<E: Evidence>(
     let archived = replay::gather(&pieces, evidence, baseline)?;
     pieces.allow_for_steps(archived.era, now);
     pairing::check_tails(&pieces, evidence)?;
-    let doubtful = replay::doubtful_since(&pieces, ending.cluster, &archived.late);
+    let doubts = doubt::find(&pieces, ending.cluster, &archived.late);
     let replayed = replay::replay(&mut pieces, &archived.late, evidence)?;
-    pieces.end_inheritance(ending.cluster, archived.era, &doubtful);
+    pieces.end_inheritance(ending.cluster, &doubts);
     let mut report = SalvageReport { replayed: replayed.len() as u64, ..SalvageReport::default() };
     report.unreadable.extend(archived.unreadable);
     gaps::allow_for(&report.unreadable, &mut pieces, baseline, now, evidence).map_err(Setback::Failed)?;

@@ -10,7 +10,8 @@ use std::{
 };
 
 use super::{
-    Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, Setback, baseline::Baseline, legs::Leg, window::Dates,
+    Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, Setback, baseline::Baseline, doubt::Doubt, legs::Leg,
+    window::Dates,
 };
 use crate::{
     Absence, AccountId, Applied, Command, Currency, Cursors, Epoch, FeedTime, FileId, GroupId, HashSecret, Invalid,
@@ -194,16 +195,15 @@ impl Pieces {
         }
     }
 
-    /// Notes that the records so far are the old cluster's, at their old feed times or later. That may not hold for a record of a later
-    /// era than its piece, or from the time on that `doubtful` has for the piece's keys.
-    pub fn end_inheritance(&mut self, cluster: u64, archived_era: u16, doubtful: &BTreeMap<Prefix, FeedTime>) {
+    /// Notes that the records so far are the old cluster's, at their old feed times or later, but for those in doubt.
+    pub fn end_inheritance(&mut self, cluster: u64, doubts: &BTreeMap<Prefix, Doubt>) {
         for Piece { prefix, shard, .. } in &mut self.all {
-            if archived_era <= shard.shared_with(cluster, *prefix).era().max(1) {
-                match doubtful.get(prefix) {
-                    Some(&time) => shard.end_inheritance_at(cluster, time),
-                    None => shard.end_inheritance(cluster),
-                }
+            let doubt = doubts.get(prefix);
+            match doubt.and_then(|it| it.of_all) {
+                Some(time) => shard.end_inheritance_at(cluster, time),
+                None => shard.end_inheritance(cluster),
             }
+            doubt.into_iter().for_each(|it| shard.end_inheritance_of(cluster, &it.of_keys));
         }
     }
 
@@ -217,6 +217,11 @@ impl Pieces {
     pub fn widen_window(&mut self, key: Key, date: Timestamp) {
         let place = self.place(key);
         self.all[place].exposure.iter_mut().for_each(|it| it.since = it.since.min(date));
+    }
+
+    pub fn enter_era_of(&mut self, key: Key, time: FeedTime) {
+        let place = self.place(key);
+        self.all[place].shard.enter_era_of(time);
     }
 
     pub fn is_undecided(&self, (payer, id): PaymentKey) -> bool {

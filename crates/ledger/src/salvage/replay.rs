@@ -3,20 +3,17 @@
 //! **Invariant:** only committed records are archived, so the archive wins over a tail. An entry is taken only if it follows
 //! from its account's last, so it keeps its sequence number, and a statement has no gap.
 
-use std::{
-    cell::LazyCell,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Evidence, Provenance, Setback, WholeFile,
     baseline::Baseline,
     order::{self, Timed},
     pairing::{self, Payments},
-    pieces::{EntryName, Piece, Pieces},
+    pieces::{EntryName, Pieces},
 };
 use crate::{
-    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Prefix, Record, Row, Shares, Timestamp,
+    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Record, Row, Shares, Timestamp,
     TransferId,
     books::Books,
     store::{Found, StoredRecord},
@@ -78,23 +75,6 @@ fn contradicted_tail(pieces: &Pieces, archived: &[Timed]) -> Option<usize> {
         let differs = [event, outcome].iter().flatten().any(|own| own != record);
         (differs && pieces.unproven_tails.contains(&piece.source)).then_some(piece.source)
     })
-}
-
-/// For each piece with a tail that may have been overwritten: the time of the first event of that tail which the archive does not bear out.
-pub(super) fn doubtful_since(pieces: &Pieces, cluster: u64, archived: &[Timed]) -> BTreeMap<Prefix, FeedTime> {
-    let unproven = pieces.all.iter().filter(|piece| pieces.unproven_tails.contains(&piece.source));
-    let proven = LazyCell::new(|| BTreeSet::from_iter(archived.iter().filter_map(|(_, it)| it.event_id())));
-    let first_doubt = |Piece { prefix, shard, .. }: &Piece| {
-        let cut = shard.shared_with(cluster, *prefix);
-        // Only within one era are dates in order.
-        if cut.era() == 0 || cut.era() != shard.present().era() {
-            return Some((*prefix, cut));
-        }
-        let is_doubtful = |it: &Record| it.at >= cut.date() && it.event_id().is_some_and(|id| !proven.contains(&id));
-        let first = pairing::remembered(shard).filter(is_doubtful).map(|it| it.at).min()?;
-        Some((*prefix, FeedTime::new(cut.era(), first).min(shard.present())))
-    };
-    unproven.filter_map(first_doubt).collect()
 }
 
 /// Demotes a tail after which the account is frozen or closed, if the archive shows that it has spent next.
@@ -160,6 +140,7 @@ pub(super) fn replay<E: Evidence>(
     let (mut opened, mut captured) = (BTreeSet::new(), BTreeSet::new());
     for (time, record) in order::for_replay(archived.iter().collect()) {
         let (id, at) = (record.account(), time.date());
+        pieces.enter_era_of(id.key(), time);
         match record.fact {
             Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry) => {
                 let (sequence, balance) =

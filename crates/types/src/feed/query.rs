@@ -74,8 +74,14 @@ pub enum FeedAnswer {
         events: Vec<Record>,
         rest: Option<Stretch>,
     },
-    /// Every record of the keys before this was made by the query's cluster. Some of that one's may be missing.
-    Inherited(FeedTime),
+    /// What the keys up to `last` have from the query's cluster.
+    Inherited {
+        last: Key,
+        /// As in [`Present`].
+        shared: FeedTime,
+        /// Every record before this was made by that cluster, though some of that one's may be missing.
+        end: FeedTime,
+    },
 }
 
 /// How some keys stand.

@@ -73,9 +73,34 @@ fn a_minoritys_tail_counts_as_the_old_ledgers_as_far_as_the_archive_bears_it_out
         cluster.remnants.insert(0, (0, applied, tail, Provenance::Minority));
 
         let ledger = cluster.salvage().unwrap().ledger;
-        let stretch = Stretch { keys: Prefix::ROOT.into(), since: FeedTime::START, until: FeedTime::START, head: None };
-        let answer = ledger.shards()[0].read_feed(FeedQuery { cluster: 1, stretch, want: Want::Inherited }, 9, &mut 0);
-        let FeedProgress::Done(FeedAnswer::Inherited(end)) = answer else { panic!("no answer") };
-        assert_eq!(end.date(), if is_overwritten { unanswered } else { Timestamp(replayed.0 + 1) });
+        let after_all = Timestamp(replayed.0 + 1);
+        let ends = [card, shop, bank].map(|account| inherited_until(&ledger.shards()[0], account).date());
+        assert_eq!(ends, [after_all, after_all, if is_overwritten { unanswered } else { after_all }]);
     }
+}
+
+fn inherited_until(shard: &Shard, account: AccountId) -> FeedTime {
+    let keys = KeyRange { first: account.key(), last: Key(u64::MAX) };
+    let stretch = Stretch { keys, since: FeedTime::START, until: FeedTime::START, head: None };
+    match shard.read_feed(FeedQuery { cluster: 1, stretch, want: Want::Inherited }, 9, &mut 0) {
+        FeedProgress::Done(FeedAnswer::Inherited { end, .. }) => end,
+        _ => panic!("no answer"),
+    }
+}
+
+#[test]
+fn replayed_records_keep_their_eras_and_count_as_the_old_ledgers() {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    cluster.archive_all(0);
+    let applied = cluster.groups[0].log.len();
+    // Another shard's clock has stepped back twice.
+    cluster.now.0 += 10;
+    cluster.pay(0, transfer(100, card, shop, 1).into());
+    cluster.archive_all(0);
+    cluster.commit(0, Command::BeginEra(3)).unwrap();
+    cluster.pay(0, transfer(101, card, shop, 1).into());
+    let paid = FeedTime::new(3, cluster.now);
+    cluster.archive_all(0);
+    cluster.remnants.insert(0, (0, applied, Vec::new(), Provenance::Minority));
+    assert_eq!(inherited_until(&cluster.salvage().unwrap().ledger.shards()[0], card), paid.next());
 }

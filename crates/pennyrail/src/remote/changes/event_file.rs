@@ -53,13 +53,13 @@ impl EventFile {
         self.rewrite(start, |kept| self.lines(start)?.try_for_each(|line| keep_intact(&line?, kept)))
     }
 
-    /// Where the first line starts that is an event whose account's key and date fit.
-    pub fn find(&self, fits: impl Fn(Key, Timestamp) -> bool) -> io::Result<Option<u64>> {
+    /// Where the first line starts that is an event whose account's key, era and date fit.
+    pub fn find(&self, fits: impl Fn(Key, Option<u16>, Timestamp) -> bool) -> io::Result<Option<u64>> {
         self.find_line(0, |line| is_event(line, &fits))
     }
 
     /// Moves those events to [`withdrawn_path`](Self::withdrawn_path), and counts them.
-    pub fn withdraw(&self, fits: impl Fn(Key, Timestamp) -> bool) -> io::Result<u64> {
+    pub fn withdraw(&self, fits: impl Fn(Key, Option<u16>, Timestamp) -> bool) -> io::Result<u64> {
         let (Some(start), mut count) = (self.find(&fits)?, 0) else { return Ok(0) };
         self.rewrite(start, |kept| {
             let mut withdrawn = BufWriter::new(self.open_withdrawn()?);
@@ -189,13 +189,14 @@ fn is_half_an_event(line: &[u8]) -> bool {
     line.iter().zip(EVENT_START).all(|(one, other)| one == other) && serde_json::from_slice::<IgnoredAny>(line).is_err()
 }
 
-fn is_event(line: &[u8], fits: impl Fn(Key, Timestamp) -> bool) -> bool {
+fn is_event(line: &[u8], fits: impl Fn(Key, Option<u16>, Timestamp) -> bool) -> bool {
     #[derive(Deserialize)]
     struct Event<'a> {
         account: &'a str,
         time: &'a str,
+        era: Option<u16>,
     }
-    let Ok(Event { account, time }) = serde_json::from_slice(line) else { return false };
+    let Ok(Event { account, time, era }) = serde_json::from_slice(line) else { return false };
     let event = account.parse::<AccountId>().ok().zip(parse::time("time", time).ok());
-    event.is_some_and(|(account, date)| fits(account.key(), date))
+    event.is_some_and(|(account, date)| fits(account.key(), era, date))
 }

@@ -82,8 +82,8 @@ impl Action for Changes {
             let is_foreign = page.as_ref().is_ok_and(|page| page.cursor.is_of_other_cluster_than(&cursor));
             if (is_lost || is_foreign)
                 && let Some(rewind) = rewind(client, &cursor, !stops_when_caught_up).await?
-                && let withdrawn = &rewind.by_range
-                && (is_lost || !withdrawn.is_to_the_beginning() && output.has_events(&rewind).map_err(cannot_print)?)
+                && (is_lost
+                    || !rewind.by_range.is_to_the_beginning() && output.has_events(&rewind).map_err(cannot_print)?)
             {
                 if !self.rewind || output.is_unreadable_file() {
                     let mut problem = changes::cursor_lost(&rewind);
@@ -93,6 +93,7 @@ impl Action for Changes {
                     };
                     return Err(problem);
                 }
+                let withdrawn = &output.choose(rewind).map_err(cannot_print)?;
                 // No stored cursor may be beyond events that have left. But only the old cluster's shows a rerun that a rewind is due.
                 let shows_rewind = !withdrawn.cursor.is_of_other_cluster_than(&cursor);
                 cursor = withdrawn.cursor.clone();

@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use client::{Rewind, RewindByRange};
+use client::{ExactRewind, Rewind};
 use http::changes;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -77,17 +77,27 @@ impl Output {
 
     /// Whether it is a file with events that the restored ledger may lack.
     pub fn has_events(&self, rewind: &Rewind) -> io::Result<bool> {
-        Ok(self.with_mended_file(|file| file.find(|key, date| rewind.is_beyond_cut(key, date)))?.flatten().is_some())
+        Ok(self.with_mended_file(|file| file.find(|key, _, date| rewind.is_beyond_cut(key, date)))?.flatten().is_some())
+    }
+
+    /// What to take back. If dates are out of order and the file has events with no era, that is all of them.
+    pub fn choose(&self, Rewind { exact, by_range, .. }: Rewind) -> io::Result<ExactRewind> {
+        let lacks_era = |file: &EventFile| file.find(|key, era, date| era.is_none() && by_range.withdraws(key, date));
+        if !by_range.is_to_the_beginning() || self.with_mended_file(lacks_era)?.flatten().is_none() {
+            return Ok(exact);
+        }
+        let ranges = by_range.ranges.iter().map(|&(keys, _)| (keys, ledger::FeedTime::START)).collect();
+        Ok(ExactRewind { ranges, cursor: by_range.cursor })
     }
 
     /// Takes back the events that it withdraws, if it is a file.
-    pub fn withdraw(&self, rewind: &RewindByRange) -> io::Result<()> {
+    pub fn withdraw(&self, rewind: &ExactRewind) -> io::Result<()> {
         eprintln!(
             "the events {} are withdrawn. Drop them from earlier files and wherever else they went, and close their days again",
             changes::withdrawn_by(rewind)
         );
         self.with_mended_file(|file| {
-            let count = file.withdraw(|key, date| rewind.withdraws(key, date))?;
+            let count = file.withdraw(|key, era, date| rewind.withdraws(key, era, date))?;
             eprintln!("{count} have moved to {}", file.withdrawn_path().display());
             Ok(())
         })

@@ -490,17 +490,26 @@ fn a_consumer_from_now_rewinds_no_further_than_its_start() {
     }
 }
 
-/// A salvage cannot vouch for what follows an event of such a tail that the archive lacks, or a step back of the clocks.
 #[test]
-#[should_panic(expected = "events from before its start")]
-fn known_bug_636_a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tail() {
-    let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::now(Prefix::ROOT));
-    ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
-    ledger.pay_some(100);
+fn a_consumer_from_now_rewinds_no_further_than_its_start_in_any_number_of_ranges() {
+    let (mut ledger, mut cursor) = (Ledger::new(9, true), FeedCursor::now(Prefix::ROOT));
+    (0..7).for_each(|_| ledger.split_all());
+    let cluster = ledger.cluster;
+    ledger.shards.values_mut().for_each(|shard| shard.end_feed(cluster));
+    ledger.pay_some(1000);
+    // Every other shard's archive ends here, so what follows is the salvage's work.
+    ledger.shards.values_mut().step_by(2).for_each(|shard| shard.end_inheritance(cluster));
+    let (before, remade) = (ledger.truth(), BTreeSet::from_iter(ledger.shards.keys().step_by(2).copied()));
+    ledger.now.0 += 10;
+    ledger.pay_some(1000);
     assert_eq!(ledger.catch_up(&mut cursor, 1000), []);
+    ledger.shards.values_mut().skip(1).step_by(2).for_each(|shard| shard.end_inheritance(cluster));
+
     ledger.cluster += 2;
+    let (mut expected, before) = (ledger.truth(), BTreeSet::from_iter(before.iter().map(Record::event_id)));
+    expected.retain(|it| !before.contains(&it.event_id()) && remade.contains(&ledger.owner(it.account().key())));
     let rewind = ledger.rewind(&cursor).by_range;
-    assert!(rewound(&mut ledger, Vec::new(), rewind).is_empty(), "it has events from before its start");
+    assert!(!expected.is_empty() && rewound(&mut ledger, Vec::new(), rewind) == expected);
 }
 
 #[test]
@@ -535,11 +544,67 @@ fn as_one_time_if_offered(Rewind { since, by_range, .. }: Rewind) -> RewindByRan
     RewindByRange { ranges: since.map_or(by_range.ranges, |since| vec![(Prefix::ROOT.into(), since)]), ..by_range }
 }
 
-/// A cursor has no room for so many ranges, so all go back to one time.
 #[test]
-#[should_panic(expected = "withdrawn events have not come again")]
-fn known_bug_557_a_rewind_of_over_33_ranges_reads_no_file_of_a_healthy_shard_again() {
+fn a_rewind_of_over_33_ranges_reads_no_file_of_a_healthy_shard_again() {
     rewind_without_files(6, 0x5555_5555_5555_5555, |rewind| rewind.by_range);
+}
+
+/// Pages of events, each with its era.
+type Pages = Vec<(Option<u16>, Vec<Record>)>;
+
+/// Reads this many pages, or until it has caught up.
+fn read_pages(ledger: &mut Ledger, cursor: &mut FeedCursor, most: usize, pages: &mut Pages) {
+    for _ in 0..most {
+        let page = ledger.page(cursor, 100).unwrap();
+        assert!(page.cursor.to_string().len() <= 2000 && page.era.is_some() != page.events.is_empty());
+        pages.push((page.era, page.events));
+        *cursor = page.cursor;
+        if page.caught_up {
+            break;
+        }
+    }
+}
+
+/// A salvage leaves 256 shards with cuts of their own. The files from before those are all given up, and a second salvage may
+/// come while the consumer is still going back.
+#[test]
+fn an_exact_rewind_needs_no_event_from_before_a_cut_whatever_the_clocks_did() {
+    for (step_back, pages_between) in [(0, None), (3_600_000, None), (0, Some(0)), (0, Some(3)), (3_600_000, Some(2))] {
+        let (mut ledger, mut cursor) = (Ledger::new(9, true), FeedCursor::beginning(Prefix::ROOT));
+        (0..8).for_each(|_| ledger.split_all());
+        let mut pages = Pages::new();
+        for read in [Some(usize::MAX), pages_between].into_iter().flatten() {
+            ledger.now.0 += step_back;
+            ledger.pay_some(300);
+            ledger.now.0 -= step_back;
+            for (place, key) in Vec::from_iter(ledger.shards.keys().copied()).into_iter().enumerate() {
+                ledger.run(key, Command::BeginEra(if step_back > 0 { 3 } else { 1 }));
+                ledger.now.0 += 1;
+                if place % 3 > 0 {
+                    ledger.run(key, Command::Cut(1));
+                    ledger.shards.get_mut(&key).unwrap().end_feed(ledger.cluster);
+                }
+            }
+            let early_files = ledger.files.len() + ledger.shards.len();
+            ledger.archive(true);
+            ledger.pay_some(1000);
+            read_pages(&mut ledger, &mut cursor, read, &mut pages);
+            ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
+            if pages_between.is_none() {
+                ledger.given_up.extend(0..early_files);
+            }
+
+            ledger.cluster += 2;
+            let exact = ledger.rewind(&cursor).exact;
+            for (era, events) in &mut pages {
+                events.retain(|it| !exact.withdraws(it.account().key(), *era, it.at));
+            }
+            cursor = exact.cursor;
+        }
+        read_pages(&mut ledger, &mut cursor, usize::MAX, &mut pages);
+        let events = by_account(pages.into_iter().flat_map(|(_, events)| events).collect());
+        assert!(events == ledger.truth(), "{step_back} ms back, and {pages_between:?} pages between two salvages");
+    }
 }
 
 fn rewind_without_the_healthy_shards_files(choose: fn(Rewind) -> RewindByRange) {
