@@ -133,6 +133,7 @@ Older entries also use these words:
 - [format-6.md](decisions/format-6.md): records that can gain a field, and one command that pays.
 - [reinstating.md](decisions/reinstating.md): a salvage applies what callers were told.
 - [given-up-files.md](decisions/given-up-files.md): what follows when a file of history is lost.
+- [exact-rewinds.md](decisions/exact-rewinds.md): why a rewind goes by era, and how its cursor stays small.
 - [remade-forks.md](decisions/remade-forks.md): a lost file hides no other.
 - [restoring-paused.md](decisions/restoring-paused.md): no lost key is judged before it is listed.
 - [log-mark-tree.md](decisions/log-mark-tree.md): how log marks are filed.

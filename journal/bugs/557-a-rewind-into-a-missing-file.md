@@ -23,3 +23,7 @@ The rewind to one time stays, since events do not show their keys, and it is rig
 
 **The rewind to one time is gone too,** since a second reader showed that it dropped events of which a copy existed. Events show their key. `since` and `cursor` are given only where one range does, so a program that knows only those stops after a salvage, and loses nothing.
 What is left: with over 33 ranges, or dates out of order, every key goes back together. `known_bug_557_a_rewind_of_over_33_ranges_*` shows the first.
+
+## The rest
+
+**Fixed** by [exact rewinds](../decisions/exact-rewinds.md).

@@ -29,3 +29,7 @@ These lost by argument:
 
 **The tests** are `a_consumer_from_now_rewinds_no_further_than_its_start`, `a_rewind_gives_a_chain_from_now_nothing_from_before_its_start`, and `a_consumer_from_now_misses_no_payment_*`, which is unchanged. `a_minoritys_tail_counts_as_the_old_ledgers_*` has a tail that the archive bears out, and one that it does not.
 `known_bug_636_*` shows the first case that is left.
+
+## The rest
+
+**Fixed** by [exact rewinds](../decisions/exact-rewinds.md).

@@ -72,6 +72,8 @@ pub struct Reading {
     wait: Duration,
     timeout: Duration,
     events: Vec<Record>,
+    /// Whether a shard has been read, even if it had no event.
+    has_read: bool,
     /// The eras that the events may be of.
     eras: BTreeSet<u16>,
     /// They cover the prefix up to the keys that are `unplaced`.
@@ -159,6 +161,7 @@ impl Reading {
             parts,
             unplaced,
             placed: 0,
+            has_read: false,
             eras: BTreeSet::new(),
             given_by: cursor.source,
             cursor,
@@ -310,9 +313,7 @@ impl Reading {
     fn has_moved(&self) -> bool {
         let lowest = |all: &[Stretch]| all.iter().map(|it| (it.since, it.keys.first, it.head)).min();
         self.cursor.source != Source::Now
-            && (!self.events.is_empty()
-                || self.placed > 0
-                || lowest(&self.stretches()) > lowest(&self.cursor.stretches))
+            && (self.has_read || self.placed > 0 || lowest(&self.stretches()) > lowest(&self.cursor.stretches))
     }
 
     /// The page as it stands. It fails if trouble has kept it from any event and from any progress.
@@ -386,6 +387,7 @@ impl Reading {
             self.eras.extend([part.stretch.since, FeedTime(part.stretch.until.0 - 1)].map(FeedTime::era));
         }
         self.events.append(&mut events);
+        self.has_read = true;
         match rest {
             None => part.finish(),
             Some(stretch) if stretch.keys.first == part.stretch.keys.first => part.stretch = stretch,

@@ -581,8 +581,9 @@ fn an_exact_rewind_needs_no_event_from_before_a_cut_whatever_the_clocks_did() {
                 ledger.run(key, Command::BeginEra(if step_back > 0 { 3 } else { 1 }));
                 ledger.now.0 += 1;
                 if place % 3 > 0 {
-                    ledger.run(key, Command::Cut(1));
-                    ledger.shards.get_mut(&key).unwrap().end_feed(ledger.cluster);
+                    let shard = ledger.shards.get_mut(&key).unwrap();
+                    shard.apply_all(ledger.now, Vec::new(), drop);
+                    shard.end_feed(ledger.cluster);
                 }
             }
             let early_files = ledger.files.len() + ledger.shards.len();
