@@ -13,8 +13,7 @@ use super::{
     pieces::{EntryName, Pieces},
 };
 use crate::{
-    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Record, Row, Shares, Timestamp,
-    TransferId,
+    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Record, Row, Shares, Timestamp, TransferId,
     books::Books,
     store::{Found, StoredRecord},
 };

@@ -569,16 +569,19 @@ fn read_pages(ledger: &mut Ledger, cursor: &mut FeedCursor, most: usize, pages: 
 /// come while the consumer is still going back.
 #[test]
 fn an_exact_rewind_needs_no_event_from_before_a_cut_whatever_the_clocks_did() {
+    const ALL: usize = 3000;
     for (step_back, pages_between) in [(0, None), (3_600_000, None), (0, Some(0)), (0, Some(3)), (3_600_000, Some(2))] {
         let (mut ledger, mut cursor) = (Ledger::new(9, true), FeedCursor::beginning(Prefix::ROOT));
         (0..8).for_each(|_| ledger.split_all());
         let mut pages = Pages::new();
-        for read in [Some(usize::MAX), pages_between].into_iter().flatten() {
+        for read in [Some(ALL), pages_between].into_iter().flatten() {
             ledger.now.0 += step_back;
             ledger.pay_some(300);
             ledger.now.0 -= step_back;
+            ledger.shards.values_mut().for_each(|shard| shard.apply_all(ledger.now, Vec::new(), drop));
+            let era = ledger.shards.values().map(|shard| shard.present().era()).max().unwrap();
             for (place, key) in Vec::from_iter(ledger.shards.keys().copied()).into_iter().enumerate() {
-                ledger.run(key, Command::BeginEra(if step_back > 0 { 3 } else { 1 }));
+                ledger.run(key, Command::BeginEra(era));
                 ledger.now.0 += 1;
                 if place % 3 > 0 {
                     let shard = ledger.shards.get_mut(&key).unwrap();
@@ -602,7 +605,7 @@ fn an_exact_rewind_needs_no_event_from_before_a_cut_whatever_the_clocks_did() {
             }
             cursor = exact.cursor;
         }
-        read_pages(&mut ledger, &mut cursor, usize::MAX, &mut pages);
+        read_pages(&mut ledger, &mut cursor, ALL, &mut pages);
         let events = by_account(pages.into_iter().flat_map(|(_, events)| events).collect());
         assert!(events == ledger.truth(), "{step_back} ms back, and {pages_between:?} pages between two salvages");
     }
