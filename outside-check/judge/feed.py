@@ -54,10 +54,11 @@ def judge_page(line: dict, known: dict, verdicts: Verdicts) -> None:
     verdicts.expect("N26", CURSOR.fullmatch(reply["cursor"]) and len(reply["events"]) <= line["limit"], "a page or its cursor is too long", line)
     for event in reply["events"]:
         first = known.setdefault(event["id"], event)
-        # During an upgrade, only the newer nodes show an event's key.
+        # During an upgrade, only the newer nodes show an event's key and era.
         key = {"key": f"{key_of(event['account']):016x}"}
         verdicts.expect("N24", key | event == event | key, "an event has another key than its account", event)
-        verdicts.expect("N24", key | first == key | event and len(event["id"]) <= MAX_ID, "one id names two events", first, event)
+        shown = key | {"era": first.get("era", event.get("era"))}
+        verdicts.expect("N24", shown | first == shown | event and len(event["id"]) <= MAX_ID, "one id names two events", first, event)
 
 
 def judge_order(chain: dict, pages: list[dict], upgraded: float, verdicts: Verdicts) -> dict[str, list[dict]]:
@@ -90,7 +91,7 @@ def judge_entries(chain: dict, events: dict, statements: dict, from_now: bool, r
         verdicts.expect("N24", all(a + 1 == b for a, b in pairwise(numbers)), f"the entries of {account} skip or repeat", chain, numbers)
         for event in entries:
             stated = statements.get(account, {}).get(event["sequence"])
-            fields = {name: value for name, value in event.items() if name not in ("id", "type", "account", "key")}
+            fields = {name: value for name, value in event.items() if name not in ("id", "type", "account", "key", "era")}
             verdicts.expect("N23", fields == stated, "an event is not the statement's entry", chain, event, stated)
 
 

@@ -143,7 +143,7 @@ class Books:
         owed = Counter()
         for account in statements.keys() | asked.keys():
             events = feed[account]
-            entries = [{name: value for name, value in event.items() if name not in ("id", "type", "account", "key")} for event in events if event["type"] == "entry"]
+            entries = [{name: value for name, value in event.items() if name not in ("id", "type", "account", "key", "era")} for event in events if event["type"] == "entry"]
             self.expect("N23 N44", entries == [entry for _, entry in sorted(statements[account].items())], f"the feed of {account} is not its statement")
             for name, chain in self.chains.items():
                 self.expect("N24 N44", chain[account] == events, f"chain {name} has other events of {account}")

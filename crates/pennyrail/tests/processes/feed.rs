@@ -58,7 +58,7 @@ fn assert_entries_are_the_statements(bench: &Bench, events: &[Value]) {
             event
                 .as_object_mut()
                 .unwrap()
-                .retain(|field, _| !["id", "type", "account", "key"].contains(&field.as_str()));
+                .retain(|field, _| !["id", "type", "account", "key", "era"].contains(&field.as_str()));
             event
         });
         let request = format!("GET /v1/accounts/{account}/entries?limit=60");
