@@ -18,6 +18,7 @@ tests:
       - { series: 'pennyrail_archive_budget_records{instance="n1"}', values: 1000x10 }
       - { series: 'pennyrail_archive_up{instance="n1"}', values: 1x10 }
       - { series: 'pennyrail_lease_seconds{instance="n1"}', values: 900x10 }
+      - { series: 'pennyrail_cut_age_seconds{instance="n1"}', values: 2x10 }
       - { series: 'pennyrail_lease_left_seconds{instance="n1"}', values: 870x10 }
       - { series: 'pennyrail_disk_free_bytes{instance="n1"}', values: 2000-100x10 }
       - { series: 'pennyrail_disk_wanted_bytes{instance="n1"}', values: 1000x10 }
@@ -49,6 +50,7 @@ tests:
       - { series: 'pennyrail_archive_budget_records{instance="n1"}', values: 1000x10 }
       - { series: 'pennyrail_archive_up{instance="n1"}', values: 0x10 }
       - { series: 'pennyrail_lease_seconds{instance="n1"}', values: 900x10 }
+      - { series: 'pennyrail_cut_age_seconds{instance="n1"}', values: 0+60x10 }
       - { series: 'pennyrail_lease_left_seconds{instance="n1"}', values: 600x10 }
       - { series: 'pennyrail_disk_free_bytes{instance="n1"}', values: 999x10 }
       - { series: 'pennyrail_disk_wanted_bytes{instance="n1"}', values: 1000x10 }
@@ -78,6 +80,7 @@ tests:
           - { labels: '{alertname="ArchiveBudgetHalfSpent"}', value: 1 }
           - { labels: '{alertname="ArchiveDown"}', value: 1 }
           - { labels: '{alertname="LeaseEnding"}', value: 1 }
+          - { labels: '{alertname="CutOverdue"}', value: 1 }
           - { labels: '{alertname="DiskFilling"}', value: 1 }
           - { labels: '{alertname="NodeDead"}', value: 1 }
           - { labels: '{alertname="ShortOfReplicas"}', value: 1 }

@@ -76,6 +76,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot renew its lease on the fence, and serves nothing once that ends."
 
+      - alert: CutOverdue
+        expr: pennyrail_cut_age_seconds > 30
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The shipped log has no recent cut. The loss of every node would lose {{ $value | humanizeDuration }} of requests."
+
       - alert: DiskFilling
         # It is short of room, or will be within four hours at the last hour's pace.
         expr: >

@@ -45,6 +45,10 @@ pub enum Error {
     BadBackup(BackupName, String),
     #[error("backup {0} lacks history that it needs: {1}")]
     LacksHistory(BackupName, String),
+    #[error("the shipped log {0}")]
+    BadLog(String),
+    #[error("the shipped log {0}")]
+    LogOfLaterFormat(String),
     #[error("backup {0} has the name of another")]
     NameTaken(BackupName),
     #[error("archive file {0} is missing; restore it from a backup")]
@@ -131,6 +135,7 @@ impl Error {
             Error::NoBackup(..) | Error::BadBackup(..) | Error::LacksHistory(..) => {
                 "a backup is missing, incomplete or damaged"
             }
+            Error::BadLog(_) | Error::LogOfLaterFormat(_) => "the shipped log is incomplete, damaged or unreadable",
             Error::Missing(_) => "an archive file is missing",
             Error::Damaged(..) => "an archive file is damaged",
             Error::RuinedLogMark(..) => "a log mark in the archive is damaged",

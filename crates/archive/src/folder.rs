@@ -44,7 +44,7 @@ const SKIPPED_INODES: Range<usize> = 32..160;
 /// An old copy's marks would hide that a shard has been rolled back, so they are not even read.
 const MARKS: &str = "marks";
 /// What would be lost if a copy took it. The rest is written by commands that may be meant for a copy, such as a restore.
-const WRITTEN_BY_NODES: [&str; 5] = [HISTORY, MARKS, "backups/", "revoked/", "probes/"];
+const WRITTEN_BY_NODES: [&str; 6] = [HISTORY, MARKS, "backups/", "log/", "revoked/", "probes/"];
 const ONLY_A_COPY: &str = "this folder is only a copy of the archive. Mount the original, or if the archive has been moved \
                            here, run `pennyrail fence --move-to` with the fence's place";
 

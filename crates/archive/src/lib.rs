@@ -42,6 +42,7 @@ mod rules;
 mod scan;
 mod sealed;
 mod search;
+mod shipped;
 #[cfg(test)]
 mod simulation;
 mod store;
@@ -71,6 +72,7 @@ use crate::{
 pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
 pub use lookout::{Bearings, Lookout, Verdict};
+pub use shipped::LOG_BLOCK;
 pub use succession::{FencePlan, Succession};
 
 /// Holds the id of the cluster that the archive belongs to.

@@ -24,6 +24,11 @@ const MAX_UNANSWERED: u32 = 12;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Client {
+    /// What a node of a cluster in format 6 knows of the shipped log.
+    pub async fn shipped(&self, node: Addr) -> Result<wire::Shipped, Error> {
+        ask!(self, Ask::Shipped(node), Reply::Shipped)
+    }
+
     /// The hints of one node, or of any.
     pub async fn routes(&self, node: Option<Addr>) -> Result<Vec<Arc<Route>>, Error> {
         ask!(self, Ask::Routes(node), Reply::Routes)

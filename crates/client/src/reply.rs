@@ -55,6 +55,8 @@ pub enum Reply {
     Whole(Result<bool, Error>),
     /// The policy, and the number of replicas.
     Policy(Result<Box<crate::Ordered>, Error>),
+    /// For [`Ask::Shipped`].
+    Shipped(Result<wire::Shipped, Error>),
     /// A change with no result has been made.
     Done(Result<(), Error>),
     /// How many replicas may now vote.
@@ -402,6 +404,7 @@ pub(crate) enum Kind {
     Reached,
     Whole,
     Policy,
+    Shipped,
     Done,
     Trusted,
     Audited,
@@ -485,6 +488,7 @@ impl Kind {
             }
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
             (Kind::Rebuild, Answer::Rebuild(progress)) => Reply::Rebuild(Ok(progress)),
+            (Kind::Shipped, Answer::Shipped(shipped)) => Reply::Shipped(Ok(*shipped)),
             (Kind::Backup, Answer::Backup(progress)) => Reply::Backup(Ok(progress)),
             (Kind::Salvage, Answer::Salvage(answer)) => Reply::Salvage(Ok(answer)),
             (Kind::Tokens, Answer::Tokens(tokens)) => Reply::Tokens(Ok(tokens)),
@@ -523,6 +527,7 @@ impl Kind {
             Kind::Trusted => Reply::Trusted(Err(error)),
             Kind::Audited => Reply::Audited(Err(error)),
             Kind::Rebuild => Reply::Rebuild(Err(error)),
+            Kind::Shipped => Reply::Shipped(Err(error)),
             Kind::Backup => Reply::Backup(Err(error)),
             Kind::Salvage => Reply::Salvage(Err(error)),
             Kind::Tokens => Reply::Tokens(Err(error)),

@@ -140,6 +140,8 @@ pub enum Ask {
     Admit(Box<types::Admission>),
     /// `Salvage`: the paused shards that this node leads.
     Paused(Addr),
+    /// Ends in [`Reply::Shipped`]. Since format 6.
+    Shipped(Addr),
     /// Ends in [`Reply::Salvage`], from that node, or from any.
     Salvage(Option<Addr>, Box<wire::SalvageStep>),
     /// Ends in [`Reply::Tokens`]: a page of them, from any node.
@@ -211,6 +213,7 @@ impl Ask {
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) | Ask::StatusThrough(..) => Kind::Status,
             Ask::Census(_) => Kind::Whole,
+            Ask::Shipped(_) => Kind::Shipped,
             Ask::Policy => Kind::Policy,
             Ask::PolicyVersion | Ask::NodeVersion(_) | Ask::ClearCap(_) => Kind::Done,
             Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
@@ -292,6 +295,7 @@ impl Ask {
             Ask::Pause(key) => (Op::Admin(AdminOp::Pause(key)), None),
             Ask::Resume(key) => (Op::Admin(AdminOp::Resume(key)), None),
             Ask::Admit(ref line) => (Op::Admin(AdminOp::Admit(line.clone())), None),
+            Ask::Shipped(node) => (Op::Admin(AdminOp::Shipped), Some(node)),
             Ask::Paused(node) => (Op::Admin(AdminOp::Paused), Some(node)),
             Ask::Salvage(node, step) => (Op::Admin(AdminOp::Salvage(step)), node),
             Ask::Backup(node, request) => (Op::Admin(AdminOp::Backup(request)), Some(node)),

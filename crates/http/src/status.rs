@@ -153,5 +153,9 @@ pub async fn metrics(
         Some(itself) => own.node_records_at(itself.clone()).await?,
         None => Vec::new(),
     };
-    Ok(([(CONTENT_TYPE, METRICS_MEDIA_TYPE)], monitor::metrics(node, nodes, feed.refusals())).into_response())
+    let shipped = match own.seeds().first().filter(|_| monitor::lists_nodes(&node) && node.format >= wire::Format::V6) {
+        Some(itself) => Some(own.shipped(itself.clone()).await?),
+        None => None,
+    };
+    Ok(([(CONTENT_TYPE, METRICS_MEDIA_TYPE)], monitor::metrics(node, nodes, shipped, feed.refusals())).into_response())
 }

@@ -150,6 +150,22 @@ impl Shard {
         Ok(Outline { marker: sums.marker, accounts: self.accounts(), size: self.size(), sums, cursors })
     }
 
+    /// The range that it has sealed, as a shard that serves it. That is for a cut at which its receiver has not been activated.
+    pub fn sealed_range(&mut self) -> Option<Shard> {
+        let handoff = self.giving().filter(|giving| giving.is_sealed())?.handoff();
+        let marker = match handoff.is_split() {
+            true => {
+                Marker { prefix: handoff.moving(), epoch: handoff.giver.epoch.next(), group: handoff.receiving_group() }
+            }
+            false => handoff.giver,
+        };
+        let mut range = self.duplicate();
+        range.orders = Default::default();
+        range.keep_only(marker);
+        range.adopt_present();
+        Some(range)
+    }
+
     /// The links by which the buckets lead to their archived records, each with its bucket's lowest key.
     pub fn links(&self) -> impl Iterator<Item = (Key, Link)> {
         self.store.keyed_buckets().flat_map(|(key, bucket)| bucket.catalogue.iter().map(move |&link| (key, link)))

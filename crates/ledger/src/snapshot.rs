@@ -101,6 +101,17 @@ impl Shard {
         Slice { contents: self.encode_slice(batch, last), last }
     }
 
+    /// A second shard with the same state.
+    pub fn duplicate(&mut self) -> Shard {
+        let (copy, mut restore) = (self.start_copy(), Restore::new(self.store.depth(), self.store.secret()));
+        loop {
+            let slice = self.next_slice(copy, 1 << 16);
+            if let Some(shard) = restore.absorb(&slice.contents).expect("a shard cannot read its own slice") {
+                return shard;
+            }
+        }
+    }
+
     /// A batch may end a copy only if it brings that copy level with the store.
     pub(crate) fn encode_slice(&self, batch: Batch, ends: bool) -> Bytes {
         let ending = ends.then(|| Ending {

@@ -14,6 +14,7 @@ mod readiness;
 mod refusals;
 mod shards;
 mod shared;
+mod shipped;
 mod status;
 mod survey;
 mod trend;

@@ -22,11 +22,15 @@ pub fn lists_nodes(node: &NodeStatus) -> bool {
     node.replicas.iter().any(|it| it.role == Role::Leader && it.anchor == types::Key(0))
 }
 
-/// `nodes` must be empty unless it [`lists_nodes`].
-pub fn metrics(node: NodeStatus, nodes: Vec<NodeRecord>, feed_refusals: u64) -> String {
+/// `nodes` and `shipped` must be empty unless it [`lists_nodes`].
+pub fn metrics(node: NodeStatus, nodes: Vec<NodeRecord>, shipped: Option<wire::Shipped>, feed_refusals: u64) -> String {
     let (mut registry, mut page) = (Registry::with_prefix("pennyrail"), String::new());
     let help = "Requests for the change feed that were beyond their token's share of the node";
     registry.register("feed_refusals", help, ConstCounter::new(feed_refusals));
+    if let Some(shipped) = shipped {
+        let help = "Since the shipped log's newest whole cut, or since this node began to expect one";
+        registry.register("cut_age_seconds", help, ConstGauge::new(shipped.exposure().as_secs_f64()));
+    }
     registry.register_collector(Box::new(Metrics(node, nodes)));
     text::encode(&mut page, &registry).expect("metrics could not be encoded");
     page

@@ -24,6 +24,8 @@ pub struct Status {
     pub archive_budget: u64,
     /// The newest backup that a node has taken since it started, or that the schedule has found.
     pub backup: Option<Backup>,
+    /// The age of the shipped log's newest whole cut: the loss of every node would lose the requests since. Null if none is known.
+    pub cut_age_ms: Option<u64>,
     /// If this cluster is only a rehearsal of a restore: the backup that it was founded with.
     pub rehearsal_of: Option<String>,
     /// The format that the cluster writes. Null if no node that answered has joined it.
@@ -61,6 +63,7 @@ impl Status {
             receipts: shards.iter().map(|shard| shard.receipts).sum(),
             archive_budget: survey.up().map(|node| node.archive_budget).min().unwrap_or(u64::MAX),
             backup: survey.newest_backup().map(|(name, age)| Backup { name: name.to_string(), age_s: age.as_secs() }),
+            cut_age_ms: survey.shipped.and_then(|it| it.cut_age).map(|age| age.as_millis() as u64),
             rehearsal_of: survey.cluster_config().and_then(|cluster_config| match cluster_config.origin {
                 Origin::Rehearsal(backup) => Some(backup.to_string()),
                 Origin::Empty | Origin::Replacement(_) => None,

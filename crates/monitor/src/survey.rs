@@ -20,7 +20,7 @@ use wire::{
 use crate::refusals::Refusals;
 
 /// A node that takes longer than this to speak of itself is asked through others, and is taken to be dead if they get no answer either.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// For each step of a new connection to a silent node.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(400);
 /// Nodes asked at once. Each may need a new connection.
@@ -52,6 +52,8 @@ pub struct Survey {
     pub untried_links: usize,
     /// The shards that have paused accounts.
     pub paused: BTreeSet<types::Prefix>,
+    /// None before format 6, or if the node that was asked gave no answer.
+    pub shipped: Option<wire::Shipped>,
     pub(crate) refusals: Refusals,
     /// Refusals a second. It takes two readings, as [`Survey::measure_refusals`] makes.
     pub(crate) refusal_rates: BTreeMap<Unavailable, f64>,
@@ -102,6 +104,7 @@ impl Survey {
             refusals: Refusals::of(statuses.values(), asked_at),
             refusal_rates: BTreeMap::new(),
             paused: find_paused(client, &statuses).await,
+            shipped: crate::shipped::find(client, &statuses).await,
             node_records,
             statuses,
             other_versions,

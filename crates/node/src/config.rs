@@ -54,7 +54,7 @@ pub struct Limits {
     pub outbox_receipts: u64,
     /// The records in one parcel, or one slice of a snapshot. This bounds how long a copy blocks the event loop.
     pub slice_records: u32,
-    /// The bytes of applied entries that a replica keeps in memory for members that lag. A member further behind needs
+    /// The bytes of applied entries that a replica keeps in memory for members that lag, or until they are shipped. A member further behind needs
     /// a snapshot. All replicas together keep no more than an eighth of the node's memory, or about this if that is more.
     pub tail_bytes: usize,
     /// A checkpoint starts when the log outgrows both this and the snapshots, or sooner if those are far smaller.
@@ -85,6 +85,10 @@ pub struct Limits {
     pub capacity: Option<u32>,
     /// How many payees' currencies a node caches, at 21 bytes each.
     pub cached_payees: usize,
+    /// How often the shipped log gets a cut. With none, nothing is shipped.
+    pub cut_interval: Option<Duration>,
+    /// A shipped log gets a fresh base after so many waybills, which is the most that a replay then reads.
+    pub trail_waybills: u64,
     /// A member that is silent for this long is replaced.
     pub replace_after: Duration,
     /// An unsealed handoff that makes no progress for this long is aborted.
@@ -142,6 +146,8 @@ impl Default for Limits {
             // off because the operator must measure it. See journal/decisions/night.md.
             capacity: None,
             cached_payees: 1 << 20,
+            cut_interval: Some(Duration::from_secs(1)),
+            trail_waybills: 20_000,
             replace_after: Duration::from_secs(10),
             abort_after: Duration::from_secs(5),
         }

@@ -37,11 +37,16 @@ pub(crate) enum Change {
 }
 
 impl Change {
+    /// Whether the entry holds a batch. It decodes nothing.
+    pub fn is_batch(entry: &RaftEntry) -> bool {
+        !(entry.changes_roster || entry.data.is_empty() || is_recall(&entry.data))
+    }
+
     /// It passes over the digest with which an entry of format 5 ends.
     pub fn of(entry: &RaftEntry) -> postcard::Result<Change> {
         match &entry.data[..] {
             data if entry.changes_roster => postcard::from_bytes(data).map(Change::Roster),
-            data if data.is_empty() || is_recall(data) => Ok(Change::Nothing),
+            _ if !Change::is_batch(entry) => Ok(Change::Nothing),
             data => postcard::from_bytes(data).map(Change::Batch),
         }
     }
@@ -119,6 +124,11 @@ impl Group {
     /// A running count of what adds to a copy of the shard: commands applied, and records appended.
     pub fn inflow(&self) -> u64 {
         self.commands + self.shard.appended()
+    }
+
+    /// Whether it has applied this entry, and still has all that follow it in memory.
+    pub fn continues(&self, tip: wire::Tip) -> bool {
+        tip.index <= self.applied.index && self.consensus.term_at(tip.index).is_some() && self.consensus.holds(tip)
     }
 
     pub fn snapshot_end(&self) -> SnapshotEnd {

@@ -174,6 +174,12 @@ pub enum ArchiveTask {
     WriteManifest(Box<Manifest>),
     /// The newest complete backup that began no later than this.
     FindBackup(Timestamp),
+    /// Entries for the shipped log, or slices of a copy that begins a trail.
+    WriteSegment(wire::SegmentId, Vec<Bytes>),
+    /// Stores it, unless another has its number.
+    WriteWaybill(std::sync::Arc<wire::Waybill>),
+    /// Reads the newest.
+    ReadWaybill,
     /// Notes that the tokens with these fingerprints are revoked, and finds which others are.
     WriteRevocations(Vec<Fingerprint>),
     /// Stores these revocations at the fence's place, lists that, and then finds the fence open.
@@ -241,6 +247,12 @@ pub enum ArchiveResult {
     /// False if another backup has the name.
     ManifestWritten(Result<bool, String>),
     BackupFound(Result<Option<(BackupName, wire::Format)>, String>),
+    /// Whether it is durable.
+    SegmentWritten(wire::SegmentId, bool),
+    /// False if another has its number. None if the write has failed.
+    WaybillWritten(Option<bool>),
+    /// The highest number that is taken, or 0, and that waybill unless it is damaged. None if the read has failed.
+    WaybillRead(Option<(u64, Option<std::sync::Arc<wire::Waybill>>)>),
     /// With those that the archive had before.
     RevocationsWritten(Result<BTreeSet<Fingerprint>, String>),
     /// All the revocations that were listed there. None if the fence is away, or closed.

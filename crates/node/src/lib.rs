@@ -12,7 +12,7 @@
 //! | the node | `node` | hands each event to its feature, and runs the features in order |
 //! | replicas | `replica` | applying the log, snapshots and recovery; making and deleting replicas |
 //! | a leader | `leader` | one leadership's part of each feature, and the order in which they run |
-//! | whole shards | `handoff`, `backup` | splits and merges; copies of all shards at one cut |
+//! | whole shards | `handoff`, `backup`, `shipping` | splits and merges; copies of all shards at one cut; their logs in the archive |
 //! | membership | `membership` | operators' orders, repair, and who leads |
 //! | access | `tokens` | the tokens, and the checks that none has been revoked |
 //! | after a payment | `receipts`, `holds`, `history`, `feed`, `finding`, `audit` | credits; expiry; the archive; the change feed; lists and searches; sums |
@@ -48,6 +48,7 @@ mod node;
 mod payments;
 mod receipts;
 mod replica;
+mod shipping;
 #[cfg(test)]
 mod testing;
 mod time;
@@ -68,4 +69,5 @@ pub use replica::{
     recovery::Recovery,
     replay::{CaughtUp, Damaged, Replay},
 };
+pub use shipping::replay::{Follower, ledger_at};
 pub use tokens::store::{KeyedHash, Tokens};

@@ -35,7 +35,13 @@ enum Command {
     List,
     /// Read a whole backup and all the history that it needs, and check that its money adds up
     Check { name: BackupName },
-    /// Delete all but the newest backups. It never deletes history
+    /// Replay the shipped log to its last whole cut, and write that as a backup. It needs no node, and prints the name last
+    Roll {
+        /// Stop at the last cut that has nothing from after this time, such as 2027-01-05T06:18:00Z
+        #[arg(long, value_name = "TIME", value_parser = crate::typed::time)]
+        until: Option<SystemTime>,
+    },
+    /// Delete all but the newest backups, and the shipped log from before those. It never deletes history
     Prune {
         /// How many complete backups to keep. Each is read, and one that is damaged does not count
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
@@ -55,6 +61,7 @@ impl Args {
             match self.command {
                 Command::List => list(&archive).await,
                 Command::Check { name } => check(&archive, name).await,
+                Command::Roll { until } => crate::roll::run(&archive, until).await,
                 Command::Prune { keep } => prune(&archive, keep).await,
                 Command::Lost { name } => lost::list(&archive, name).await,
                 Command::Cut { name } => cut(&archive, name).await,
@@ -157,7 +164,7 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
     let now = Timestamp(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
     // When each of the kept backups was written that can stand in for the next.
     let mut substitutes: Vec<Timestamp> = Vec::new();
-    let (mut kept, mut later) = (0, None);
+    let (mut kept, mut later, mut oldest) = (0, None, None::<Timestamp>);
     // One that is dated in the future shows that some clock is wrong, and is left for the operator to judge.
     for (name, state) in inspect_all(archive).await?.into_iter().rev().filter(|(name, _)| name.0 <= now) {
         let written = match archive.first_written(name).await {
@@ -176,6 +183,7 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
             if intact.is_some() && !archive.is_salvaged(name).await? {
                 substitutes.push(written);
                 kept += 1;
+                oldest = Some(oldest.map_or(name.0, |other| other.min(name.0)));
             }
         } else if state.is_ok()
             || archive.manifest(name).await.is_ok()
@@ -185,6 +193,12 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
             writeln!(stdout(), "deleted {name}")?;
         }
         later = intact.or(later);
+    }
+    // The log is kept for a roll to any time since the oldest backup, once there are enough of those.
+    if let Some(oldest) = oldest.filter(|_| kept >= keep)
+        && let deleted @ 1.. = archive.trim_log(oldest).await?
+    {
+        writeln!(stdout(), "deleted {} objects of the shipped log", HumanCount(deleted))?;
     }
     writeln!(stdout(), "Complete backups kept: {kept}.")?;
     note_missing_origin(archive).await.context("the object `origin-links` is missing, and cannot be made")

@@ -241,7 +241,7 @@ fn cap_text(Cap { name, period, max }: &Cap) -> String {
     format!("{name}:{period}:{}", max.get())
 }
 
-fn rfc3339(time: Timestamp) -> String {
+pub fn rfc3339(time: Timestamp) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0)).to_string()
 }
 

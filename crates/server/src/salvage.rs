@@ -17,15 +17,14 @@ use ledger::{
     Shard, Timestamp, Total, Wanted, WholeFile,
 };
 use tokio::{runtime::Handle, task::block_in_place};
-use wire::{BackupName, Format, Manifest, Origin, PartId, ShardCopy, StoredCopy};
+use wire::{BackupName, Format, Manifest, Origin, StoredCopy};
 
 use crate::{
     copies::{read_copy, usable},
+    new_backup::write_shards,
     restore::Progress,
 };
 
-/// A part holds one slice of this many records, which makes it 3 to 4 MB.
-const PART_RECORDS: u32 = 1 << 17;
 /// The files of history that are fetched at once, for each core.
 const FILES_PER_CORE: usize = 2;
 
@@ -157,13 +156,8 @@ impl Plan {
         let cluster_config = wire::ClusterConfig { replicas, ..cluster_config };
 
         let (accounts, totals) = (ledger.shards().iter().map(Shard::accounts).sum(), ledger.totals().to_vec());
-        let (count, mut shards) = (ledger.shards().len() as u64, Vec::new());
-        let writes = stream::iter(ledger.into_shards()).map(|shard| write_shard(archive, name, shard));
-        let mut writes = writes.buffered(crate::cores());
-        while let Some(shard) = writes.try_next().await? {
-            shards.push(shard);
-            progress("shards written", shards.len() as u64, count);
-        }
+        let write_part = async |part, slices| archive.write_part(part, slices).await;
+        let shards = write_shards(ledger, name, write_part, progress).await?;
         // No earlier version may restore what it would misread. But a restore knows a cluster that has no leases by its format.
         let format =
             Some(format(&halted)).filter(|&served| served < Format::V4).unwrap_or(wire::Formats::OF_THIS_BUILD.newest);
@@ -296,17 +290,4 @@ impl Evidence for Stored<'_> {
         };
         Ok(Handle::current().block_on(try_join_all(parts.into_iter().map(read)))?)
     }
-}
-
-async fn write_shard(archive: &Archive, backup: BackupName, mut shard: Shard) -> Result<ShardCopy> {
-    let marker = shard.marker().context("a salvaged shard has no marker")?;
-    let (copy, id) = (shard.start_copy(), rand::random());
-    for number in 0.. {
-        let slice = shard.next_slice(copy, PART_RECORDS);
-        archive.write_part(PartId { backup, copy: id, number }, vec![slice.contents]).await?;
-        if slice.last {
-            return Ok(ShardCopy { marker, id, parts: number + 1 });
-        }
-    }
-    unreachable!("a shard has more parts than can be numbered")
 }

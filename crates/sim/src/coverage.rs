@@ -114,6 +114,11 @@ pub enum Path {
     FeedForkRead,
     FeedPageInTrouble,
     FeedCompletenessFell,
+
+    WholeCut,
+    CutNotWhole,
+    TrailRenewed,
+    TrailFromBirth,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

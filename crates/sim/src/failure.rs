@@ -34,6 +34,8 @@ pub enum Failure {
     FalselyOutdated(GroupId),
     #[error("a wrong backup, {0}: {1}")]
     BadBackup(BackupName, String),
+    #[error("a wrong cut in the shipped log, at waybill {0}: {1}")]
+    BadCut(u64, String),
     #[error("a packet in format {0} holds a message or a command of a later one")]
     EarlyCommand(Format),
     #[error("n{0} restarted in an earlier format than it had reached")]

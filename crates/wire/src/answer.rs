@@ -166,6 +166,10 @@ pub enum Answer {
     FullCut(Box<FullCut>),
     /// `Audited`, with each total's `customers`. Since format 6.
     AuditedInFull(Vec<(Total, Option<u64>)>),
+    /// Since format 6.
+    Logs(Vec<(types::GroupId, crate::ReplicaId, crate::LogReport)>),
+    /// Since format 6.
+    Shipped(Box<crate::Shipped>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

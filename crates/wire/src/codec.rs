@@ -109,6 +109,7 @@ table! {
         63 Find(query: Box<types::FindQuery>) in DataOp,
         64 SetLabels(change: Box<types::SetLabels>) in DataOp,
         65 AuditInFull,
+        66 Shipped in AdminOp,
     }
     write {
         Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() && line.3.is_empty() => Flat::Admit(&(line.0, line.1).into()),
@@ -180,6 +181,7 @@ table! {
         16 Lull(key: Key) in PeerOp,
         17 LogToken { key: Key, token: Arc<Token> } in PeerOp,
         18 ConfirmRevocation(token: Arc<Token>) in PeerOp,
+        19 Poll(poll: Arc<crate::Poll>) in PeerOp,
     }
     write {
         PeerOp::KeepForLeader(order) => Flat::Keep(order),

@@ -44,6 +44,7 @@ pub use peer::packet::{
     Birth, Create, Envelope, Gossip, Jumps, LatestBoot, MemoryQuota, Packet, Payload, PeerMessage, RaftEntry,
     RaftMessage, SnapshotEnd, SnapshotSlice,
 };
+pub use peer::shipping::{Duty, LeadReport, LogReport, Poll, Shipped, Stand};
 pub use request::{Op, Relay, Request, Response};
 pub use stored::backup::{
     BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy, StoredCopy,
@@ -58,3 +59,4 @@ pub use stored::settings::{
 };
 pub use stored::standing_order::{StandingOrder, Subject};
 pub use stored::token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};
+pub use stored::waybill::{Base, Leg, SegmentId, Stretch, TokenList, Trail, Waybill, WholeCut};

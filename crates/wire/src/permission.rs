@@ -118,7 +118,7 @@ impl AdminOp {
         use AdminOp::*;
         match self {
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit
-            | AuditInFull | Paused | Policy => Scope::Read,
+            | AuditInFull | Paused | Shipped | Policy => Scope::Read,
             Backup(_) | Split(_) | Merge(_) | AssignIf(..) | EditPolicyIf(..) | Upgrade(_) => Scope::Admin,
             ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) | SetReplicasIf(..) | Salvage(_) | Resume(_)
             | Pause(_) | Admit(_) => Scope::Admin,

@@ -1,7 +1,8 @@
 //! Raft's `Storage`: the latest entries of one replica's log, in memory. The disk is read only at start-up.
 //!
-//! **Invariant:** the applied entries that all of a node's replicas keep for lagging members fit in one budget, however
-//! long a member is away. Replicas divide it by the rule of [`Share`]. A member that is further behind gets a snapshot.
+//! **Invariant:** the applied entries that all of a node's replicas keep for lagging members, or until they are shipped, fit in one
+//! budget, however long a member or the archive is away. Replicas divide it by the rule of [`Share`]. A member that is further behind gets
+//! a snapshot, and so does the archive.
 
 use std::collections::VecDeque;
 
@@ -17,6 +18,9 @@ use crate::env::Env;
 
 /// The budget is one part in this many of the node's memory, or what one replica may keep if that is more.
 const MEMORY_PER_BUDGET: u64 = 8;
+
+/// A leader may keep so many times as much for the archive. A new group imports a whole shard within seconds.
+const UNSHIPPED_PER_LIMIT: usize = 4;
 
 /// A tail keeps room for so many entries, which is more than it holds while every member keeps up.
 const MIN_SLOTS: usize = 256;
@@ -40,11 +44,21 @@ pub(super) struct Tail {
     bytes: usize,
     /// Its part of the node's budget.
     claim: Option<Claim>,
+    /// The archive needs no entry up to this one.
+    pub shipped: u64,
 }
 
 impl Tail {
     pub fn new(initial: RaftState, trimmed: Position) -> Tail {
-        Tail { initial, trimmed, trimmed_digest: Digest::default(), entries: VecDeque::new(), bytes: 0, claim: None }
+        Tail {
+            initial,
+            trimmed,
+            trimmed_digest: Digest::default(),
+            entries: VecDeque::new(),
+            bytes: 0,
+            claim: None,
+            shipped: 0,
+        }
     }
 
     /// Appends an entry, first truncating any entries at or after its index.
@@ -63,14 +77,17 @@ impl Tail {
         }
     }
 
-    /// Drops applied entries from the front: those that every member has, and then any that exceed its share of the budget.
-    pub fn trim(&mut self, applied: u64, replicated: u64, env: &Env) {
+    /// Drops applied entries from the front: those that every member and the archive have, and then any that exceed its share of the budget.
+    pub fn trim(&mut self, applied: u64, replicated: u64, leads: bool, env: &Env) {
         self.claim = None;
         let (most, memory) = (env.config.limits.tail_bytes, env.config.memory_bytes);
         let capacity = Share::capacity_for(most).max((memory / MEMORY_PER_BUDGET) as usize);
-        let budget_bytes = most.min(Share::max_alone(capacity.saturating_sub(env.kept_log.held())));
+        let share = Share::max_alone(capacity.saturating_sub(env.kept_log.held()));
+        let shipped = if env.ships_log() { self.shipped } else { u64::MAX };
         while let Some(first) = self.entries.pop_front_if(|first| {
-            first.0.index <= applied && (first.0.index <= replicated || self.bytes > budget_bytes)
+            let index = first.0.index;
+            let most = if leads && index > shipped { most.saturating_mul(UNSHIPPED_PER_LIMIT) } else { most };
+            index <= applied && (index <= replicated.min(shipped) || self.bytes > most.min(share))
         }) {
             let (entry, digest) = *first;
             self.bytes -= size(&entry);
@@ -183,7 +200,8 @@ mod tests {
         let mut tail = Tail::new(RaftState::default(), Position::default());
         (1..=100_000).for_each(|index| tail.push(Entry { index, term: 1, ..Entry::default() }));
         for (replicated, most) in [(90_000, 40_000), (100_000, MIN_SLOTS)] {
-            tail.trim(100_000, replicated, &env);
+            tail.shipped = replicated;
+            tail.trim(100_000, replicated, false, &env);
             assert!(tail.entries.capacity() <= most, "it keeps {} slots", tail.entries.capacity());
         }
     }

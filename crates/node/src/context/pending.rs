@@ -170,6 +170,8 @@ pub(crate) enum RpcTag {
     /// Which of the running audits asks.
     Audit(usize),
     Backup,
+    /// The poll about the shipped log with this number, to this node.
+    Poll(u64, Box<Addr>),
     /// A call that times the way to another zone, begun at this moment.
     RoundTrip(std::time::Duration),
     /// The answer does not matter.

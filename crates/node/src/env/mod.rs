@@ -165,6 +165,10 @@ impl Env {
         }
     }
 
+    pub fn ships_log(&self) -> bool {
+        self.format >= Format::V6 && self.config.limits.cut_interval.is_some()
+    }
+
     pub fn use_archive(&mut self, task: ArchiveTask) {
         let cluster = self.cluster_config().cluster;
         self.output.effects.push(Effect::Archive(cluster, task));

@@ -102,6 +102,9 @@ impl Node {
             ArchiveResult::BackupFound(Err(_)) => {
                 self.backups.not_found(self.cx.archive.is_reached(), &self.cx.clock, network!(self.cx))
             }
+            ArchiveResult::SegmentWritten(segment, is_durable) => self.segment_written(segment, is_durable),
+            ArchiveResult::WaybillWritten(is_ours) => self.rounds.written(is_ours, self.cx.env.now),
+            ArchiveResult::WaybillRead(newest) => self.rounds.read(newest, &self.cx.clock, self.cx.env.now),
             ArchiveResult::RevocationsWritten(result) => self.tokens.archived(result.ok(), &mut self.cx.env),
             ArchiveResult::RebuildRecorded(Ok(rebuilt)) => self.cx.rebuilds.recorded(rebuilt, &mut self.cx.env),
             ArchiveResult::RebuildRecorded(Err(reason)) => self.cx.archive.write_failed(reason, &self.cx.env),

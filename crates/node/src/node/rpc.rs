@@ -6,6 +6,7 @@ use crate::{
     Node,
     context::{RpcTag, network},
     replica::Replica,
+    shipping::rounds::Surroundings,
     tokens::confirmation,
 };
 
@@ -60,6 +61,10 @@ impl Node {
             RpcTag::Census(round, rpc) => self.census.answered(round, rpc, answer, network!(self.cx)),
             RpcTag::Audit(slot) => self.auditor.answered(slot, answer, &mut self.cx.cut, network!(self.cx)),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx.cut, network!(self.cx)),
+            RpcTag::Poll(poll, node) => {
+                let around = Surroundings { clock: &self.cx.clock, tokens: &self.tokens, cut: &mut self.cx.cut };
+                self.rounds.answered(poll, *node, answer, around, network!(self.cx))
+            }
             RpcTag::RoundTrip(began) => self.other_zones.note_round_trip(began, answer, &mut self.cx),
             RpcTag::Nobody => {}
             RpcTag::Reserve(reserve) => self.payees.heard_of_reserve(reserve, answer),

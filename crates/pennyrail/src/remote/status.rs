@@ -39,15 +39,17 @@ fn overview(status: &Status) -> String {
     let moving = handoffs.iter().filter(|handoff| !handoff.has_ended()).count();
     let credits = if *receipts == 1 { "credit" } else { "credits" };
     let backup = status.backup.as_ref().map(|backup| format!("\nbackup    {}, {} s old", backup.name, backup.age_s));
+    let cut = status.cut_age_ms.map(|age| format!("\nshipped   a whole cut, {:.1} s old", age as f64 / 1000.0));
     let format = status.format.map(|format| format!("\nformat    {format}"));
     let zones = String::from_iter(status.zones.iter().map(zone));
     format!(
         "nodes     {up} of {} up\n{zones}shards    {}, with {moving} splitting or merging\naccounts  {accounts}\n\
-         load      {ops} transfers and reads a second, {receipts} {credits} in flight{}{}",
+         load      {ops} transfers and reads a second, {receipts} {credits} in flight{}{}{}",
         nodes.len(),
         shards.len(),
         format.unwrap_or_default(),
         backup.unwrap_or_default(),
+        cut.unwrap_or_default(),
     )
 }
 

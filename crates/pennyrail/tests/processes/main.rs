@@ -44,6 +44,7 @@ mod releases;
 mod replica_counts;
 mod revocation;
 mod rival_commands;
+mod roll;
 mod rollback;
 mod rotation;
 mod salvage;

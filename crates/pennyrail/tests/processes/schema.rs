@@ -29,7 +29,8 @@ pub fn schema() -> BTreeSet<String> {
         wire::{SalvageStep, SalvageAnswer},
         wire::{Incomplete, RebuildProgress},
         wire::{StandingOrder, Subject},
-        wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest}
+        wire::{Base, Stretch, TokenList},
+        wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest, Waybill}
     );
     // An extensible record has a line for each field, so that a new field changes no line.
     let mut fields = Vec::new();
@@ -52,6 +53,16 @@ pub fn schema() -> BTreeSet<String> {
     trace_fields!(ledger::Reading, ledger::Timekeeper, ledger::Anchor, ledger::Timeline, ledger::HoldLimit);
     trace_fields!(wire::Rebuilt);
     trace_fields!(wire::LogMark, wire::Crew);
+    trace_fields!(
+        wire::Leg,
+        wire::Trail,
+        wire::Poll,
+        wire::Duty,
+        wire::Stand,
+        wire::LeadReport,
+        wire::LogReport,
+        wire::Shipped
+    );
     let text = |name: String, shape: serde_json::Value| format!("{name} {shape}").replace('"', "");
     let lines = |(name, shape)| match shape {
         ContainerFormat::Enum(variants) => Vec::from_iter(

@@ -17,8 +17,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use archive::{Archive, Location, WRITE_TIMEOUT};
-use ledger::{Bookmark, Errand, Excerpt, FeedAnswer, FileId, FindAnswer, Key, Place, Query, Replay, Wanted};
+use archive::{Archive, LOG_BLOCK, Location, WRITE_TIMEOUT};
+use ledger::{Bookmark, Errand, Excerpt, FeedAnswer, FileId, FindAnswer, Key, Place, Query, Replay, Timestamp, Wanted};
 use monitor::LogMarkOutcome;
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
@@ -48,6 +48,8 @@ const TASK_TIMEOUT: Duration = Duration::from_secs(300);
 const PART_TIMEOUT: Duration = Duration::from_secs(WRITE_TIMEOUT.as_secs() * 3 / 2);
 /// Making `origin-links` reads a whole backup, so only one node tries in each such span of time.
 const ORIGIN_TURN: Duration = Duration::from_secs(600);
+/// A roll can go back so far. Older parts of the shipped log are deleted.
+const LOG_KEPT: Duration = Duration::from_secs(7 * 86_400);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
@@ -137,6 +139,8 @@ struct Store {
     /// Signalled when the archive has revocations that the fence's place may lack.
     has_revocations: Notify,
     whereabouts: watch::Sender<Whereabouts>,
+    /// No roll to an earlier time need be possible. It moves when this node begins a block of waybills.
+    trimmable: watch::Sender<Timestamp>,
     /// Set once the store has refused a second write of one name. The node's address for it may have changed since the last run.
     is_fit: OnceCell<()>,
     /// In microseconds.
@@ -187,6 +191,7 @@ impl Archiver {
                 self.writing.runtime.spawn(self.writing.store.clone().gather_revocations(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().mirror_revocations(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().tidy_history(cluster));
+                self.writing.runtime.spawn(self.writing.store.clone().trim_log(cluster));
                 self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
             });
         }
@@ -234,6 +239,7 @@ impl WorkerPool {
             probe_from: Mutex::default(),
             has_revocations: Notify::new(),
             whereabouts: watch::Sender::new(Whereabouts::Unasked),
+            trimmable: watch::Sender::new(Timestamp(0)),
             is_fit: OnceCell::new(),
             slowest_mark: AtomicU64::new(0),
             lost,
@@ -357,6 +363,17 @@ impl Store {
         while origin != Origin::Empty && !attempt().await.unwrap_or(false) {
             sleep(pause).await;
             pause = ORIGIN_TURN.min(2 * pause);
+        }
+    }
+
+    /// What one attempt leaves goes in the next.
+    async fn trim_log(self: Arc<Store>, cluster: ClusterId) {
+        let mut trimmable = self.trimmable.subscribe();
+        while trimmable.changed().await.is_ok() {
+            let keep_from = *trimmable.borrow_and_update();
+            if let Err(reason) = async { self.patient(cluster)?.trim_log(keep_from).await }.await {
+                tracing::warn!(event = "log_untrimmed", "the old part of the shipped log cannot be deleted: {reason}");
+            }
         }
     }
 
@@ -484,6 +501,31 @@ impl Store {
                     }
                 };
                 ArchiveResult::ManifestWritten(self.probe_if_failed(self.within(TASK_TIMEOUT, write).await))
+            }
+            ArchiveTask::WriteSegment(segment, contents) => {
+                let write = async {
+                    self.check_whereabouts(cluster).await?;
+                    self.archive(cluster)?.write_segment(segment, contents).await
+                };
+                ArchiveResult::SegmentWritten(
+                    segment,
+                    self.probe_if_failed(self.within(PART_TIMEOUT, write).await).is_ok(),
+                )
+            }
+            ArchiveTask::WriteWaybill(waybill) => {
+                let write = async {
+                    self.check_whereabouts(cluster).await?;
+                    self.archive(cluster)?.write_waybill(&waybill).await
+                };
+                let is_ours = self.probe_if_failed(self.within(PART_TIMEOUT, write).await).ok();
+                if is_ours == Some(true) && waybill.number.is_multiple_of(LOG_BLOCK) {
+                    self.trimmable.send_replace(waybill.time.minus(LOG_KEPT));
+                }
+                ArchiveResult::WaybillWritten(is_ours)
+            }
+            ArchiveTask::ReadWaybill => {
+                let newest = self.within(TASK_TIMEOUT, async { self.archive(cluster)?.newest_waybill().await }).await;
+                ArchiveResult::WaybillRead(newest.ok().map(|(number, waybill)| (number, waybill.map(Arc::new))))
             }
             ArchiveTask::WriteRevocations(revoked) => {
                 let write = async { self.archive(cluster)?.write_revocations(&revoked).await };

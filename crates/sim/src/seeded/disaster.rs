@@ -52,6 +52,15 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
         operator.insist(&mut old)?;
     }
 
+    // A rolled backup is judged like any other, and may be the one that is restored.
+    let healed = old.now();
+    old.await_whole_cut()?;
+    let cuts = Vec::from_iter(old.waybills().iter().filter_map(|waybill| Some(waybill.whole_cut()?.waybill)));
+    operator.done.insert(old.roll(cuts[cuts.len() - 1])?, healed);
+    for _ in 0..3 {
+        old.roll(pick(rng, &cuts))?;
+    }
+
     // Nobody asked for a scheduled backup, so nothing is known to have been confirmed before it.
     let began = |name| operator.done.get(&name).copied().unwrap_or_default();
     for name in old.backups() {

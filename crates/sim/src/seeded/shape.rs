@@ -70,6 +70,7 @@ pub fn healthy(rng: &mut SmallRng) -> Shape {
             // No run comes near these, but nodes that have limits tell each other of their room.
             max_accounts: node::max_accounts(1 << 30),
             max_unarchived: node::max_unarchived(1 << 30),
+            trail_waybills: if nodes.is_multiple_of(2) { 6 } else { Limits::default().trail_waybills },
             ..Limits::default()
         },
         sizes: Sizes { first_segment_bytes: 2 << 10, largest_segment_bytes: pick(rng, &[4 << 10, 32 << 10]) },

@@ -118,7 +118,12 @@ impl World {
         let mut carried = self.shape.capacity.archive_bandwidth.map_or(self.now, |bandwidth| {
             self.archive_pipe.carry(self.now, self.rows_moved(&request) as u64 * ROW_BYTES, bandwidth)
         });
-        if carried > deadline && matches!(request.task, ArchiveTask::Write { .. } | ArchiveTask::WritePart(..)) {
+        if carried > deadline
+            && matches!(
+                request.task,
+                ArchiveTask::Write { .. } | ArchiveTask::WritePart(..) | ArchiveTask::WriteSegment(..)
+            )
+        {
             (self.archive_pipe, carried, request.times_out) = (queued.busy_until(deadline), deadline, true);
         }
         if self.has_slow_store {
@@ -237,6 +242,9 @@ impl World {
                 }
                 ArchiveResult::ManifestWritten(result.map(|()| true))
             }
+            ArchiveTask::WriteSegment(..) | ArchiveTask::WriteWaybill(_) | ArchiveTask::ReadWaybill => {
+                self.shipped.carry_out(task, result.is_ok())
+            }
             ArchiveTask::KeepAtFence(revoked) => ArchiveResult::KeptAtFence(
                 result.ok().filter(|()| !self.fence_refuses_revocations).map(|()| self.keep_at_fence(revoked)),
             ),
@@ -333,6 +341,8 @@ impl World {
             | ArchiveTask::ReadLogMark(_)
             | ArchiveTask::WriteLogMark(..)
             | ArchiveTask::WriteManifest(_)
+            | ArchiveTask::WriteWaybill(_)
+            | ArchiveTask::ReadWaybill
             | ArchiveTask::WriteRevocations(_)
             | ArchiveTask::KeepAtFence(_)
             | ArchiveTask::RecordRebuild(_)
@@ -342,7 +352,9 @@ impl World {
             ArchiveTask::ReadPart(part) => {
                 self.backups.inherited[part].iter().map(Bytes::len).sum::<usize>() / ROW_BYTES as usize
             }
-            ArchiveTask::WritePart(_, slices) => slices.iter().map(Bytes::len).sum::<usize>() / ROW_BYTES as usize,
+            ArchiveTask::WritePart(_, slices) | ArchiveTask::WriteSegment(_, slices) => {
+                slices.iter().map(Bytes::len).sum::<usize>() / ROW_BYTES as usize
+            }
             ArchiveTask::Write { files, .. } => files.iter().map(|(_, contents)| contents.rows().count()).sum(),
             ArchiveTask::Read { parts, .. } => {
                 self.archive.get(&parts[*part].0).map_or(0, |contents| contents.rows().take(GROUP_ROWS).count())
@@ -356,6 +368,11 @@ impl World {
             ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) | ArchiveTask::FindRebuilds { .. }
         ) {
             &mut self.leases.rng
+        } else if matches!(
+            task,
+            ArchiveTask::WriteSegment(..) | ArchiveTask::WriteWaybill(_) | ArchiveTask::ReadWaybill
+        ) {
+            &mut self.shipped.rng
         } else {
             &mut self.rng
         }
@@ -387,6 +404,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::WriteMark { mark, .. } => ArchiveResult::MarkWritten(mark, Err(fenced())),
         ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
+        ArchiveTask::WriteWaybill(_) => ArchiveResult::WaybillWritten(None),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
         ArchiveTask::KeepAtFence(_) => ArchiveResult::KeptAtFence(None),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
@@ -397,6 +415,8 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         | ArchiveTask::ReadLogMark(_)
         | ArchiveTask::WriteLogMark(..)
         | ArchiveTask::ReadPart(_)
+        | ArchiveTask::WriteSegment(..)
+        | ArchiveTask::ReadWaybill
         | ArchiveTask::Read { .. }
         | ArchiveTask::Find { .. }
         | ArchiveTask::Replay { .. } => {

@@ -18,11 +18,13 @@ fn since(message: &PeerMessage) -> Format {
         | PeerMessage::Marked { .. }
         | PeerMessage::Stopping { .. }
         | PeerMessage::Request(Request {
-            op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_)), ..
+            op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_) | PeerOp::Poll(_)),
+            ..
         })
         | PeerMessage::Request(Request { op: Op::Data(DataOp::Find(_) | DataOp::SetLabels(_)), .. })
         | PeerMessage::Response(Response {
-            answer: Answer::Find(_) | Answer::FullCut(_) | Answer::Logged(_), ..
+            answer: Answer::Find(_) | Answer::FullCut(_) | Answer::Logged(_) | Answer::Logs(_),
+            ..
         }) => return Format::V6,
         _ => {}
     }

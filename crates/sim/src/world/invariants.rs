@@ -161,6 +161,11 @@ impl Invariants {
         Ok(())
     }
 
+    /// That of the group's shard after this entry, if any replica has been seen there.
+    pub fn digest_at(&self, group: GroupId, index: u64) -> Option<u64> {
+        self.digests.get(&(group, index)).copied().filter(|_| !self.are_void)
+    }
+
     /// Forgets where a replica that no longer exists had got to.
     pub fn forget(&mut self, node: usize, replica: ReplicaId) {
         self.seen.remove(&(node, replica));

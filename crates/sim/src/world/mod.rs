@@ -23,6 +23,7 @@ mod rebuild;
 mod resizing;
 mod restore;
 mod salvage;
+mod shipped;
 mod slow_store;
 mod sockets;
 mod tokens;
@@ -147,6 +148,7 @@ pub struct World {
     /// Whether the write of a log mark may fail, and take effect all the same.
     pub may_failed_marks_land: bool,
     backups: archive::Backups,
+    shipped: shipped::Shipped,
     unsynced: unsynced::Unsynced,
     /// None unless it was restored from another world's backup.
     inheritance: Option<restore::Inheritance>,
@@ -231,6 +233,7 @@ impl World {
             damaged_log_marks: Vec::new(),
             may_failed_marks_land: true,
             backups: archive::Backups::default(),
+            shipped: shipped::Shipped::new(seed),
             unsynced: unsynced::Unsynced::new(seed),
             inheritance: None,
             fence: None,

@@ -391,7 +391,9 @@ fn a_node_that_is_stopped_is_recorded_as_out_before_it_goes() {
         while world.status(node).is_some() {
             world.run_for(MS)?;
         }
-        assert!(pays_within(5 * MS, &mut world), "with seed {seed} a payment waits");
+        // No payment that needs the archive can pass now. A caller that tries the stopped leader first takes two more round trips.
+        world.inject(cut(Parties::NODES))?;
+        assert!(pays_within(7 * MS, &mut world), "with seed {seed} a payment waits");
         Ok(world)
     });
 }

@@ -84,10 +84,12 @@ fn a_rebooted_node_is_sent_only_the_entries_that_it_lacks_if_the_log_has_them() 
     }
 }
 
-/// The leader has dropped the entry that the disk acknowledged and then lost.
+/// The leader has dropped the entry that the disk acknowledged and then lost. It would keep that until it was shipped.
 #[test]
 fn a_disk_that_has_lost_its_last_sync_is_copied_afresh() {
-    assert_eq!(reboot(cluster(0), Some(Damage::EraseLastSync)).0, [false; 0]);
+    let mut shape = shape(1 << 20);
+    shape.limits.cut_interval = None;
+    assert_eq!(reboot(funded(World::new(shape, 0, 0).unwrap()), Some(Damage::EraseLastSync)).0, [false; 0]);
 }
 
 #[test]

@@ -57,6 +57,7 @@ mod rollback;
 mod salvage;
 mod scripts;
 mod seeds;
+mod shipping;
 mod sleepers;
 mod slow_disks;
 mod small_disks;

@@ -133,6 +133,8 @@ fn the_log_that_is_kept_for_a_dead_node_is_an_eighth_of_the_memory_however_many_
     }
     // Entries that are not applied yet are outside the budget.
     assert!((MEMORY / 10..MEMORY / 8 + 8192).contains(&most), "a node kept {most} bytes of log");
+    // The last entries are kept until they are known to be shipped.
+    world.run_for(3000 * MS).unwrap();
     assert!(world.log_bytes(0) + world.log_bytes(1) < 16_384, "the log is of no more use to the dead node");
     world.finish(Vec::new()).unwrap();
 }

@@ -41,6 +41,8 @@ pub enum AdminOp {
     Admit(Box<types::Admission>),
     /// `Salvage`, with `Paused`. Since [`Format::V5`].
     Paused,
+    /// `Shipped`, from the node that is asked. Since [`Format::V6`].
+    Shipped,
 
     /// `Begun` or `Conflict`. The prefix must be exactly a shard's.
     Split(Prefix),
@@ -107,7 +109,7 @@ impl AdminOp {
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Paused => {
                 None
             }
-            Audit | AuditInFull | Backup(_) | Salvage(_) | ProbeAssign(..) => None,
+            Audit | AuditInFull | Backup(_) | Shipped | Salvage(_) | ProbeAssign(..) => None,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,
             TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Rebuild(_) | Retired => None,
         }

@@ -4,3 +4,4 @@ pub(crate) mod health;
 pub(crate) mod mail;
 pub(crate) mod op;
 pub(crate) mod packet;
+pub(crate) mod shipping;

@@ -57,6 +57,8 @@ pub enum PeerOp {
     /// `Done`, once every shard has logged this revocation, and it is at the fence. It goes to the leader of the first key.
     /// Since format 6.
     ConfirmRevocation(Arc<Token>),
+    /// `Logs`, of all the replicas on the node that is asked. Since format 6.
+    Poll(Arc<crate::Poll>),
 }
 
 impl PeerOp {
@@ -71,7 +73,7 @@ impl PeerOp {
             Copy { key, .. } | EndCopy { key, .. } | LogToken { key, .. } => Some(*key),
             Release { .. } | ConfirmRevocation(_) => Some(Key(0)),
             Expect(_) | Import { .. } | CheckedImport { .. } => None,
-            Capacity | Keep(_) | KeepForLeader(_) | Census(_) => None,
+            Capacity | Keep(_) | KeepForLeader(_) | Census(_) | Poll(_) => None,
         }
     }
 

@@ -10,3 +10,4 @@ pub(crate) mod settings;
 mod settings_format5;
 pub(crate) mod standing_order;
 pub(crate) mod token;
+pub(crate) mod waybill;

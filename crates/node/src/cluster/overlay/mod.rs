@@ -168,7 +168,7 @@ impl Overlay {
             Op::Peer(PeerOp::Deliver(delivery)) => delivery.receipts.len() <= MAX_GATHERED_ITEMS,
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.len() <= MAX_GATHERED_ITEMS,
             Op::Peer(PeerOp::CurrencyOf(_) | PeerOp::Cut { .. } | PeerOp::Cursors { .. })
-            | Op::Peer(PeerOp::Lull(_) | PeerOp::Copy { .. } | PeerOp::EndCopy { .. })
+            | Op::Peer(PeerOp::Lull(_) | PeerOp::Copy { .. } | PeerOp::EndCopy { .. } | PeerOp::Poll(_))
             | Op::Data(DataOp::WhoLeads { .. }) => is_large,
             _ if is_first_attempt => self.relayed.binary_search(&request.id).is_ok(),
             op => op.is_routine(),

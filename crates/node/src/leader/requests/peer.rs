@@ -62,6 +62,7 @@ impl Leader {
             PeerOp::CheckedImport { .. }
             | PeerOp::Census(_)
             | PeerOp::Capacity
+            | PeerOp::Poll(_)
             | PeerOp::Keep(_)
             | PeerOp::KeepForLeader(_)
             | PeerOp::Release { .. }

@@ -66,7 +66,7 @@ fn need_of_data(op: &DataOp) -> Need {
 fn need_of_admin(op: &AdminOp) -> Need {
     use AdminOp::*;
     match op {
-        Status | StatusAndFacts | NodeRecords | ReceiverRoster(_) | Salvage(_) | Paused => Need::Nothing,
+        Status | StatusAndFacts | NodeRecords | ReceiverRoster(_) | Salvage(_) | Paused | Shipped => Need::Nothing,
         Rebuild(_) => Need::Membership,
         TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Retired => Need::Nothing,
         StatusOf(_) | Reach(_) | Census | Backup(_) | TokensAfter(_) | TokenAt(..) | Policy => Need::Membership,
@@ -84,7 +84,7 @@ fn need_of_peer(op: &PeerOp) -> Need {
         Capacity => Need::Nothing,
         CurrencyOf(_) | CurrenciesOf(_) | Deliver(_) | Load(_) | Census(_) | Lull(_) => Need::Membership,
         Expect(_) | Import { .. } | CheckedImport { .. } => Need::Membership,
-        Cut { .. } | Cursors { .. } | InFlight { .. } | Copy { .. } | EndCopy { .. } => Need::Membership,
+        Cut { .. } | Cursors { .. } | InFlight { .. } | Copy { .. } | EndCopy { .. } | Poll(_) => Need::Membership,
         Keep(_) | KeepForLeader(_) | Release { .. } | LogToken { .. } | ConfirmRevocation(_) => Need::Membership,
     }
 }
@@ -101,12 +101,12 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
         Redirect(_) | Retry(_) | Invalid(_) | Denied(_) | Unaudited(_) => false,
         Routes(_) | Cluster(_) | StillLeads { .. } | NodeRecords(_) | Tokens(_) => false,
         Status(_) | StatusAndFacts(..) | ReceiverRoster(_) | Reached(_) | Whole(_) | Capacity(_) => false,
-        Trusted(_) | Rebuild(_) | Backup(_) | Salvage(_) | Policy(..) => false,
+        Trusted(_) | Rebuild(_) | Backup(_) | Shipped(_) | Salvage(_) | Policy(..) => false,
         // Only nodes get these, and what they conclude passes their own gates.
         Holds(_) | Currencies { .. } | Delivered(_) | Load { .. } | Logged(_) => false,
         FullCut(_) => false,
         Staged { .. } | Spoiled { .. } | SpoiledInPart { .. } => false,
-        Cut { .. } | Copy { .. } | Cursors(_) | Backlog { .. } | InFlight(_) => false,
+        Cut { .. } | Copy { .. } | Cursors(_) | Backlog { .. } | InFlight(_) | Logs(_) => false,
     }
 }
 

@@ -14,6 +14,7 @@ until grep -s "$lost" lost.csv; do
 done
 guide analytics 'backups cut' "s/NAME/$backup/"
 test -s cut.csv
+until guide backup 'backups roll'; do sleep 1; done
 
 # Steps 4 to 6 on these machines, with a further edit of step 4.
 restore() {

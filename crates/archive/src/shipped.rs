@@ -1,0 +1,148 @@
+//! The shipped log: `log/waybills/BLOCK/NUMBER`, and `log/segments/BLOCK/NUMBER-NAME`. A *block* has a thousand numbers, so no listing
+//! is long. Each object is [sealed].
+//!
+//! **Invariant:** no object is ever replaced. Trimming deletes only whole blocks, oldest first, and none that a whole cut needs which
+//! is to be kept.
+
+use bytes::Bytes;
+use ledger::Timestamp;
+use object_store::path::Path;
+use wire::{Format, Formats, SegmentId, Waybill};
+
+use crate::{
+    Archive, Error, compute,
+    folder::Pace,
+    sealed::{self, seal},
+};
+
+const WAYBILLS: &str = "log/waybills";
+const SEGMENTS: &str = "log/segments";
+/// The waybills in one block.
+pub const LOG_BLOCK: u64 = 1000;
+
+impl Archive {
+    pub async fn write_segment(&self, id: SegmentId, contents: Vec<Bytes>) -> Result<(), Error> {
+        let contents = compute(move || seal(&segment_path(id), &contents)).await;
+        let is_ours = self.store.create_at(Pace::InPieces, &segment_path(id), contents).await?;
+        is_ours.then_some(()).ok_or_else(|| Error::BadLog(format!("has another {}", segment_path(id))))
+    }
+
+    pub async fn segment(&self, id: SegmentId) -> Result<Vec<Bytes>, Error> {
+        let contents = self.store.get(&segment_path(id)).await?.ok_or_else(|| missing(&segment_path(id)))?;
+        compute(move || sealed::unseal(&segment_path(id), &contents).map_err(damaged)).await
+    }
+
+    /// Returns false if another has its number. It is safe to repeat.
+    pub async fn write_waybill(&self, waybill: &Waybill) -> Result<bool, Error> {
+        self.verify().await?;
+        let path = waybill_path(waybill.number);
+        self.store.create(&path, seal(&path, waybill)).await
+    }
+
+    /// It fails with [`Error::BadLog`] if that is missing or damaged.
+    pub async fn waybill(&self, number: u64) -> Result<Waybill, Error> {
+        let path = waybill_path(number);
+        let contents = self.store.get(&path).await?.ok_or_else(|| missing(&path))?;
+        let format: Format = sealed::unseal(&path, &contents).map_err(damaged)?;
+        Formats::OF_THIS_BUILD.check_stored(format).map_err(|why| Error::LogOfLaterFormat(why.to_string()))?;
+        sealed::unseal(&path, &contents).map_err(damaged)
+    }
+
+    /// The highest number that is taken, or 0, and that waybill unless it is damaged. It will outlast a power cut.
+    pub async fn newest_waybill(&self) -> Result<(u64, Option<Waybill>), Error> {
+        for block in self.numbers(WAYBILLS).await?.into_iter().rev() {
+            if let Some(&number) = self.numbers(&folder(WAYBILLS, block)).await?.last() {
+                self.store.sync(&waybill_path(number)).await?;
+                return Ok((number, if_sound(self.waybill(number).await)?));
+            }
+        }
+        Ok((0, None))
+    }
+
+    /// The newest sound waybill whose time is no later than `until`. It takes the times to rise with the numbers. Where a clock has
+    /// gone back, it may give an earlier one.
+    pub async fn waybill_at(&self, until: Timestamp) -> Result<Option<Waybill>, Error> {
+        for block in self.numbers(WAYBILLS).await?.into_iter().rev() {
+            let (mut numbers, mut found) = (self.numbers(&folder(WAYBILLS, block)).await?, None);
+            // A binary search, after one look at the first, since most blocks are wholly too late.
+            let mut place = 0;
+            while let Some(&number) = numbers.get(place) {
+                match if_sound(self.waybill(number).await)? {
+                    Some(waybill) if waybill.time <= until => {
+                        found = Some(waybill);
+                        numbers.drain(..=place);
+                    }
+                    Some(_) => numbers.truncate(place),
+                    None => _ = numbers.remove(place),
+                }
+                place = numbers.len() / 2;
+            }
+            if found.is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The waybill of the newest whole cut that has nothing from after `until`.
+    pub async fn whole_cut_at(&self, mut until: Timestamp) -> Result<Option<Waybill>, Error> {
+        while let Some(waybill) = self.waybill_at(until).await? {
+            match (waybill.newest_cut, waybill.time.0.checked_sub(1)) {
+                (Some(cut), _) => return self.waybill(cut.waybill).await.map(Some),
+                // The log begins afresh after a damaged waybill.
+                (None, Some(earlier)) => until = Timestamp(earlier),
+                (None, None) => break,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Deletes what no roll to this time, or to a later one, needs. Returns how many objects that was.
+    pub async fn trim_log(&self, keep_from: Timestamp) -> Result<u64, Error> {
+        let Some(oldest) = if_sound(self.whole_cut_at(keep_from).await)?.flatten() else { return Ok(0) };
+        let mut deleted = 0;
+        for area in [WAYBILLS, SEGMENTS] {
+            for block in self.numbers(area).await?.into_iter().filter(|&it| it < oldest.first_needed() / LOG_BLOCK) {
+                let objects = self.store.objects(&folder(area, block).into()).await?;
+                deleted += objects.len() as u64;
+                self.store.delete_all(objects.into_iter().map(|object| object.path).collect()).await?;
+            }
+        }
+        Ok(deleted)
+    }
+
+    /// The names under a prefix that are numbers, in order.
+    async fn numbers(&self, prefix: &str) -> Result<Vec<u64>, Error> {
+        let mut numbers =
+            Vec::from_iter(self.store.names(&prefix.into()).await?.iter().flat_map(|name| name.parse::<u64>()));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+}
+
+fn if_sound<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::BadLog(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn folder(area: &str, block: u64) -> String {
+    format!("{area}/{block:09}")
+}
+
+fn waybill_path(number: u64) -> Path {
+    format!("{}/{number:012}", folder(WAYBILLS, number / LOG_BLOCK)).into()
+}
+
+fn segment_path(SegmentId { waybill, name }: SegmentId) -> Path {
+    format!("{}/{waybill:012}-{name:016x}", folder(SEGMENTS, waybill / LOG_BLOCK)).into()
+}
+
+fn missing(path: &Path) -> Error {
+    Error::BadLog(format!("lacks {path}"))
+}
+
+fn damaged(how: String) -> Error {
+    Error::BadLog(format!("is damaged: {how}"))
+}

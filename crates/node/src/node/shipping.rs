@@ -1,0 +1,51 @@
+//! Shows the node's replicas to its dock, and hands the archive's results about the shipped log to whoever asked.
+
+use wire::{Poll, SegmentId, Shipped};
+
+use crate::{Node, context::Context, env::profile::Work, group::Groups, replica::Replica, shipping::dock::Berth};
+
+impl Node {
+    pub fn shipped(&self) -> Shipped {
+        let (now, cut) = (self.cx.env.now, self.rounds.newest_cut().or(self.dock.newest_cut));
+        Shipped { cut_age: cut.map(|it| it.at(now)), expected_for: self.rounds.expected_for(now) }
+    }
+
+    pub(super) fn serve_polls(&mut self) {
+        for held in self.dock.take_due(&mut self.cx.env) {
+            // Payments slow down once history is far behind, so that comes first on a link that cannot carry both.
+            let most = self.cx.env.config.limits.unarchived_records / 2;
+            let may_store = self.cx.archive.is_reached()
+                && self.replicas.with_lead(true).all(|it| it.shard.served_unarchived() <= most);
+            let berths =
+                Vec::from_iter(self.replicas.values_mut().filter_map(|it| it.berth(&held.1, may_store, &mut self.cx)));
+            self.dock.serve(held, &berths, may_store, &mut self.cx.env);
+            self.cx.env.profiler.charge(Work::Archive);
+        }
+    }
+
+    pub(super) fn segment_written(&mut self, segment: SegmentId, is_durable: bool) {
+        self.dock.segment_written(segment, is_durable, &self.cx.env);
+        for Replica { leader, group, .. } in self.replicas.values_mut() {
+            leader
+                .iter_mut()
+                .for_each(|it| it.shipping.segment_written(segment, is_durable, &mut group.shard, &self.cx.env));
+        }
+    }
+}
+
+impl Replica {
+    /// None if its group has ended, or has no state yet that is its own.
+    fn berth(&mut self, poll: &Poll, may_store: bool, cx: &mut Context) -> Option<Berth<'_>> {
+        let Replica { group, leader, origin, .. } = self;
+        let route = cx.hints.routes().get(group.shard.anchor().0);
+        if group.shard.loading().is_some() || route.is_some_and(|route| group.shard.is_superseded_by(route.marker)) {
+            return None;
+        }
+        let leading = leader.as_mut().and_then(|leader| leader.answer_poll(poll, may_store, group, &mut cx.env));
+        if let Some((tip, _)) = poll.duties.get(&group.id).and_then(|duty| duty.trail) {
+            let copy_end = leader.as_ref().and_then(|leader| leader.shipping.copy_end());
+            group.consensus.note_shipped(copy_end.map_or(tip.index, |end| end.min(tip.index)));
+        }
+        Some(Berth { group, birth: origin.birth, leading })
+    }
+}

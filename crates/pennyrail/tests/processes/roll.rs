@@ -1,0 +1,183 @@
+//! `pennyrail backups roll`, after every node has been lost.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use client::{Bulk, Commit, Wait};
+use ledger::{AccountId, Prefix, Transfer};
+
+use crate::{
+    backups::{archive, back_up, backups, contents, forgetful, rehearse, said},
+    harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up},
+    leases::copy,
+    tokens::grant,
+};
+
+/// Gives the backup's name, and the time from which requests may be lost.
+fn roll(archive: &Path, args: &[&str]) -> (String, SystemTime) {
+    let said = said(backups(archive, &[&["roll"], args].concat()));
+    let from = said.split("Requests from ").nth(1).and_then(|rest| rest.split(' ').next()).unwrap();
+    (said.lines().last().unwrap().into(), humantime::parse_rfc3339(from).unwrap())
+}
+
+/// Waits until the archive has a whole cut with all that has been confirmed, and then gives the time.
+fn await_cut(bench: &Bench) -> String {
+    let began = SystemTime::now();
+    eventually(|| {
+        let asked = began.elapsed().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&bench.run(["status", "--json"]).stdout).ok()?;
+        (Duration::from_millis(status["cut_age_ms"].as_u64()? + 1) < asked).then_some(())
+    });
+    thread::sleep(Duration::from_millis(10));
+    let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    thread::sleep(Duration::from_millis(10));
+    now
+}
+
+fn wipe(bench: &mut Bench) {
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data).unwrap());
+}
+
+fn waybills(archive: &Path) -> Vec<PathBuf> {
+    let paths = contents(&archive.join("log/waybills")).into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.file_name().unwrap().len() == 12).collect()
+}
+
+#[test]
+#[ignore = "long"]
+fn the_loss_of_every_node_under_load_and_handoffs_costs_only_the_last_seconds() {
+    const PAYERS: u64 = 500;
+    const FUNDS: u64 = 1_000_000;
+    let mut old = forgetful(3);
+    let bulk = Bulk { accounts: 2000..2000 + PAYERS, currency: currency(), balance: Some(FUNDS.try_into().unwrap()) };
+    old.runtime.block_on(old.client.load(bulk, |_| {})).unwrap();
+    old.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+    let payers = Vec::from_iter((2000..2000 + PAYERS).map(|id| AccountId::from(u128::from(id))));
+
+    let (is_done, hasty) = (AtomicBool::new(false), old.client.with_timeout(Duration::from_secs(2)));
+    let (runtime, cluster) = (&old.runtime, &mut old.cluster);
+    let (sent, wiped) = thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            let mut sent: Vec<(Transfer, Option<(Commit, SystemTime)>)> = Vec::new();
+            while !is_done.load(Relaxed) {
+                let round = Vec::from_iter(payers.iter().map(|&from| Transfer { from, ..top_up() }));
+                let outcomes = runtime.block_on(hasty.transfer_batch(&round, Wait::Committed));
+                let now = SystemTime::now();
+                sent.extend(round.into_iter().zip(outcomes.into_iter().map(|it| Some((it.ok()?, now)))));
+                thread::sleep(Duration::from_millis(100));
+            }
+            sent
+        });
+        scope.spawn(|| {
+            let upper: Prefix = "1".parse().unwrap();
+            while !is_done.load(Relaxed) {
+                _ = runtime.block_on(hasty.split(upper));
+                thread::sleep(Duration::from_millis(300));
+                _ = runtime.block_on(hasty.merge(upper.halves().unwrap()[1]));
+            }
+        });
+        thread::sleep(Duration::from_millis(rand::random_range(7000..8000)));
+        let wiped = SystemTime::now();
+        cluster.nodes.iter_mut().for_each(|node| node.kill());
+        is_done.store(true, Relaxed);
+        (load.join().unwrap(), wiped)
+    });
+    wipe(&mut old);
+
+    // The cluster has never taken a backup.
+    let (name, lost_from) = roll(&archive(&old), &[]);
+    let window = wiped.duration_since(lost_from).unwrap();
+    assert!(window <= Duration::from_secs(5), "the last {window:?} may be lost");
+    assert!(said(backups(&archive(&old), &["check", &name])).contains("is sound"));
+    let new = rehearse(&old, &name, 3);
+    assert!(said(new.run(["audit"])).contains("supply 1000000000 ="));
+    let accounts = new.runtime.block_on(new.client.account_batch(&payers));
+    let sequences = Vec::from_iter(accounts.into_iter().map(|it| it.unwrap().unwrap().sequence));
+    let mut kept = 0;
+    for round in sent.chunks(PAYERS as usize) {
+        let transfers = Vec::from_iter(round.iter().map(|(transfer, _)| *transfer));
+        let retries = new.runtime.block_on(new.client.transfer_batch(&transfers, Wait::Committed));
+        for (((transfer, first), retry), &at_cut) in round.iter().zip(retries).zip(&sequences) {
+            let (retry, Some((first, confirmed))) = (retry.unwrap(), first) else { continue };
+            assert!(first.sequence <= at_cut || *confirmed >= lost_from, "{transfer:?} is lost");
+            if first.sequence <= at_cut {
+                assert_eq!((retry.replayed, retry.sequence, retry.balance), (true, first.sequence, first.balance));
+                kept += 1;
+            }
+        }
+    }
+    assert!(kept >= PAYERS, "only {kept} payments were judged");
+    // Each has now been paid once, whether it was kept, lost, or in flight between two shards.
+    eventually(|| (new.balance() == sent.len() as u64).then_some(()));
+    let left = FUNDS - sent.len() as u64 / PAYERS;
+    assert!(
+        new.runtime
+            .block_on(new.client.account_batch(&payers))
+            .iter()
+            .all(|it| it.as_ref().unwrap().unwrap().balance == left)
+    );
+}
+
+#[test]
+fn a_roll_to_an_earlier_time_undoes_payments_and_new_tokens_but_no_revocation() {
+    let mut old = Bench::start(1);
+    let [(kept, _), (stolen, id)] = [(); 2].map(|()| old.token(grant(&["admin"], None)));
+    old.pay(3);
+    let earlier = await_cut(&old);
+    let (later, _) = old.token(grant(&["admin"], None));
+    said(old.run(["token", "revoke", &format!("{id:016x}")]));
+    old.pay(4);
+    await_cut(&old);
+    wipe(&mut old);
+
+    for (args, balance, later_gets) in [(&["--until", &earlier][..], 3, 401), (&[], 7, 200)] {
+        let (name, _) = roll(&archive(&old), args);
+        assert_eq!(roll(&archive(&old), args).0, name);
+        let new = rehearse(&old, &name, 1);
+        assert_eq!(new.balance(), balance);
+        assert_eq!([&kept, &stolen, &later].map(|it| new.http(0, it, "GET /v1/tokens", "").0), [200, 401, later_gets]);
+    }
+    assert_fails(&backups(&archive(&old), &["roll", "--until", "2020-01-01T00:00:00Z"]), "no whole cut as early as");
+}
+
+#[test]
+fn a_copy_of_the_archive_is_rolled_and_damage_names_the_time_that_can_be_reached() {
+    let mut old = Bench::start(1);
+    let mut counts = Vec::new();
+    for _ in 0..3 {
+        old.pay(1);
+        await_cut(&old);
+        counts.push(waybills(&archive(&old)).len());
+    }
+    wipe(&mut old);
+    roll(&copy(&archive(&old)), &[]);
+
+    let paths = waybills(&archive(&old));
+    let newest = fs::read(paths.last().unwrap()).unwrap();
+    fs::write(paths.last().unwrap(), "damaged").unwrap();
+    assert!(said(backups(&archive(&old), &["roll"])).contains("is damaged, and has been passed over"));
+    fs::remove_file(&paths[counts[0]]).unwrap();
+    fs::write(paths.last().unwrap(), newest).unwrap();
+    let refusal = backups(&archive(&old), &["roll"]);
+    assert_fails(&refusal, "the shipped log lacks log/waybills/");
+    let advice = String::from_utf8(refusal.stderr).unwrap();
+    let (name, _) = roll(&archive(&old), &["--until", advice.trim().rsplit(' ').next().unwrap()]);
+    assert_eq!(rehearse(&old, &name, 1).balance(), 1);
+}
+
+#[test]
+fn a_restored_cluster_ships_a_log_of_its_own() {
+    let old = Bench::start(1);
+    old.pay(2);
+    let mut new = rehearse(&old, &back_up(&old), 1);
+    new.pay(3);
+    await_cut(&new);
+    wipe(&mut new);
+    assert_eq!(rehearse(&new, &roll(&archive(&new), &[]).0, 1).balance(), 5);
+}

@@ -1,0 +1,135 @@
+//! Rolls the shipped log forward to a whole cut, and writes that as a backup. It needs no node.
+//!
+//! **Invariant:** it changes nothing but the folder of its backup, and writes there only once the cut has been replayed and audited.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use archive::{Archive, Error};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use ledger::{GroupId, HashSecret, Invalid, Restored, Timestamp};
+use node::{Follower, ledger_at};
+use tokio::task::spawn_blocking;
+use wire::{BackupName, Formats, Leg, Manifest, SegmentId, Token, TokenList, Waybill, WholeCut};
+
+use crate::{new_backup::write_shards, restore::Progress};
+
+/// The waybills that are fetched ahead. They are small, and a quiet ledger has little else.
+const WAYBILLS_AHEAD: usize = 64;
+/// The waybills whose segments are fetched ahead, and the parts of a copy.
+const SEGMENTS_AHEAD: usize = 4;
+
+type Segments = Arc<BTreeMap<SegmentId, Vec<Bytes>>>;
+
+/// A whole cut that has been replayed, and whose money adds up.
+pub struct Rolled {
+    waybill: Waybill,
+    pub cut: WholeCut,
+    pub ledger: Restored,
+    tokens: Vec<Arc<Token>>,
+}
+
+/// Why a roll has failed.
+pub struct Stopped {
+    pub error: Error,
+    /// The time of the last whole cut that it had passed.
+    pub passed: Option<Timestamp>,
+}
+
+impl Rolled {
+    /// `target` must have a whole cut. All of its shards are held in memory.
+    pub async fn replay(archive: &Archive, target: Waybill, progress: Progress<'_>) -> Result<Rolled, Stopped> {
+        let mut passed = None;
+        let rolled = Rolled::replay_noting(archive, target, &mut passed, progress).await;
+        rolled.map_err(|error| Stopped { error, passed })
+    }
+
+    async fn replay_noting(
+        archive: &Archive,
+        target: Waybill,
+        passed: &mut Option<Timestamp>,
+        progress: Progress<'_>,
+    ) -> Result<Rolled, Error> {
+        let cut = target.whole_cut().ok_or_else(|| unsound(Invalid("the cut is not whole")))?;
+        let TokenList::Here(tokens) = archive.waybill(target.tokens_in()).await?.tokens else {
+            return Err(unsound(Invalid("a waybill lacks the tokens")));
+        };
+        let first = target.trails.values().map(|trail| trail.since).min().unwrap_or(target.number);
+        let waybills =
+            stream::iter(first..=target.number).map(|number| archive.waybill(number)).buffered(WAYBILLS_AHEAD);
+        let fetch = async |waybill: Result<Waybill, Error>| {
+            let waybill = waybill?;
+            let ids = BTreeSet::from_iter(waybill.legs_for(&target).flat_map(|(_, leg)| leg.segments()));
+            let segments =
+                try_join_all(ids.into_iter().map(async |id| Ok::<_, Error>((id, archive.segment(id).await?))));
+            Ok::<_, Error>((Segments::new(segments.await?.into_iter().collect()), waybill))
+        };
+        let mut followers = BTreeMap::new();
+        {
+            let mut fetched = std::pin::pin!(waybills.map(fetch).buffered(SEGMENTS_AHEAD));
+            let (depth, secret) = (target.cluster_config.max_depth, HashSecret::new(rand::random()));
+            while let Some((segments, waybill)) = fetched.try_next().await? {
+                let steps = Vec::from_iter(waybill.legs_for(&target).map(|(group, leg)| {
+                    let follower = Follower::begin(leg, depth, secret).or(followers.remove(&group));
+                    follow(archive, group, follower, leg.clone(), segments.clone())
+                }));
+                followers.extend(stream::iter(steps).buffer_unordered(crate::cores()).try_collect::<Vec<_>>().await?);
+                *passed = waybill.whole_cut().map(|_| waybill.time).or(*passed);
+                progress("waybills replayed", waybill.number + 1 - first, target.number + 1 - first);
+            }
+        }
+        *passed = None;
+        let audit = move || ledger_at(&target, followers).map(|ledger| Rolled { waybill: target, cut, ledger, tokens });
+        spawn_blocking(audit).await.expect("auditing a cut has panicked").map_err(unsound)
+    }
+
+    /// Writes the backup, unless an earlier roll has. Its name is the time before which it has every confirmed request.
+    pub async fn write(self, archive: &Archive, progress: Progress<'_>) -> Result<BackupName, Error> {
+        let Rolled { waybill: Waybill { cluster_config, policy, .. }, cut, ledger, tokens } = self;
+        let (taken, mut name) = (archive.backups().await?, BackupName(cut.began));
+        while taken.contains(&name) {
+            let is_same = archive.manifest(name).await.is_ok_and(|manifest| manifest.cut == cut.number);
+            if is_same && archive.check_parts(name).await.is_ok() {
+                return Ok(name);
+            }
+            name = BackupName(Timestamp(name.0.0 - 1));
+        }
+        let write_part = async |part, slices| archive.write_rolled_part(part, slices).await;
+        let shards = write_shards(ledger, name, write_part, progress).await?;
+        let format = Formats::OF_THIS_BUILD.newest;
+        archive
+            .write_rolled_manifest(&Manifest { format, name, cluster_config, cut: cut.number, shards, policy, tokens })
+            .await?;
+        Ok(name)
+    }
+}
+
+async fn follow(
+    archive: &Archive,
+    group: GroupId,
+    follower: Option<Follower>,
+    leg: Leg,
+    segments: Segments,
+) -> Result<(GroupId, Follower), Error> {
+    async fn apply(
+        mut follower: Follower,
+        step: impl FnOnce(&mut Follower) -> Result<(), Invalid> + Send + 'static,
+    ) -> Result<Follower, Error> {
+        let applied = spawn_blocking(move || step(&mut follower).map(|()| follower));
+        applied.await.expect("replaying a log has panicked").map_err(unsound)
+    }
+    let mut follower = follower.ok_or_else(|| unsound(Invalid("a log has no base")))?;
+    let parts = leg.base.into_iter().flat_map(|base| base.segments());
+    let mut parts = stream::iter(parts).map(|id| archive.segment(id)).buffered(SEGMENTS_AHEAD);
+    while let Some(slices) = parts.try_next().await? {
+        follower = apply(follower, move |it| it.load(&slices)).await?;
+    }
+    Ok((group, apply(follower, move |it| it.follow(&leg, &segments)).await?))
+}
+
+fn unsound(Invalid(why): Invalid) -> Error {
+    Error::BadLog(format!("cannot be replayed: {why}"))
+}

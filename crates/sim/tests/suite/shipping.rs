@@ -1,0 +1,170 @@
+//! What the shipped log costs, and how soon it has a whole cut again. The world itself replays and judges every cut.
+
+use std::time::Duration;
+
+use client::{Ask, Wait};
+use ledger::{AccountId, Key, Prefix, Transfer, TransferId};
+use node::Limits;
+use sim::{Fault, Parties, Party, Shape, World};
+use wire::{Base, Failpoint, Role, Stage};
+
+use crate::fixtures::{ask_at_once, fund, trace_level};
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+const ACCOUNTS: u128 = 64;
+
+/// Six nodes with `2 ^ depth` shards, all shipped.
+fn cluster(depth: u8, limits: Limits) -> World {
+    let mut world = World::new(Shape { max_depth: 6, limits, ..Shape::plain(6) }, 1, trace_level()).unwrap();
+    fund(&mut world, 1..=ACCOUNTS, 1_000_000, ask_at_once);
+    for depth in 0..depth {
+        let prefix = |number: u64| Prefix::of(Key(number.unbounded_shl(64 - u32::from(depth))), depth);
+        ask_at_once(&mut world, (0..1 << depth).map(|number| Ask::Split(prefix(number))).collect());
+    }
+    world.run_for(15 * SECOND).unwrap();
+    world.await_whole_cut().unwrap();
+    world
+}
+
+fn pay(world: &mut World, from: u128, to: u128) {
+    let id = TransferId::new(world.date(), world.calls().len() as u128);
+    let transfer = Transfer { id, from: from.into(), to: to.into(), amount: 1.try_into().unwrap() };
+    world.ask(0, Ask::Pay(transfer, Wait::Committed)).unwrap();
+}
+
+/// Pays every 10 ms among all accounts. Returns the greatest age that the newest whole cut has had.
+fn pay_for(world: &mut World, span: Duration) -> Duration {
+    let (end, mut oldest) = (world.now() + span, Duration::ZERO);
+    let start = world.date();
+    while world.now() < end {
+        let from = world.calls().len() as u128 % ACCOUNTS + 1;
+        pay(world, from, from % ACCOUNTS + 1);
+        world.run_for(10 * MS).unwrap();
+        let cut = world.waybills().last().unwrap().newest_cut.unwrap();
+        oldest = oldest.max(Duration::from_millis(world.date().0.saturating_sub(cut.began.max(start).0)));
+    }
+    oldest
+}
+
+fn copies_since(world: &World, waybills: usize) -> usize {
+    let legs = world.waybills()[waybills..].iter().flat_map(|waybill| waybill.legs_for(waybill));
+    legs.filter(|(_, leg)| matches!(leg.base, Some(Base::Copy { .. }))).count()
+}
+
+fn leader_of(world: &World, key: Key) -> usize {
+    let leads =
+        |it: &wire::ReplicaStatus| it.role == Role::Leader && it.marker.is_some_and(|it| it.prefix.contains(key));
+    world.nodes().find(|&node| world.replicas(node).iter().any(leads)).unwrap()
+}
+
+#[test]
+fn an_idle_cluster_writes_nothing_even_while_a_voter_is_away() {
+    let mut world = cluster(2, Limits { replace_after: 3600 * SECOND, ..Limits::default() });
+    for fault in [None, Some(Fault::Crash { node: 1, loses_power: false, damage: None })] {
+        fault.into_iter().for_each(|fault| _ = world.inject(fault).unwrap());
+        pay_for(&mut world, SECOND);
+        // The shards log that they have archived and forgotten those.
+        world.run_for(100 * SECOND).unwrap();
+        let before = (world.waybills().len(), world.segments_shipped());
+        world.run_for(30 * SECOND).unwrap();
+        assert_eq!((world.waybills().len(), world.segments_shipped()), before);
+    }
+}
+
+#[test]
+fn one_busy_shard_costs_one_object_a_second_and_the_idle_ones_no_entry() {
+    let mut world = cluster(4, Limits::default());
+    let is_idle = |marker: ledger::Marker| [1, 2].iter().all(|&id| !marker.prefix.contains(AccountId::from(id).key()));
+    let idle_logs = |world: &World| {
+        Vec::from_iter(world.groups().values().filter(|it| it.serving.is_some_and(is_idle)).map(|it| it.applied))
+    };
+    let before = (idle_logs(&world), world.waybills().len(), world.segments_shipped());
+    // A file of history would make every shard log its level.
+    for _ in 0..4 {
+        pay(&mut world, 1, 2);
+        world.run_for(SECOND).unwrap();
+    }
+    assert!(world.await_whole_cut().unwrap() <= SECOND);
+    assert!(before.0.len() >= 14 && idle_logs(&world) == before.0, "{:?} became {:?}", before.0, idle_logs(&world));
+    assert!((3..=5).contains(&(world.waybills().len() - before.1)) && world.segments_shipped() == before.2);
+}
+
+#[test]
+fn splits_merges_and_failovers_need_no_copy_and_delay_no_cut_for_long() {
+    let mut world = cluster(2, Limits::default());
+    world.use_slow_store();
+    let (before, upper) = (world.waybills().len(), "11".parse::<Prefix>().unwrap());
+    assert!(pay_for(&mut world, 5 * SECOND) < 2 * SECOND);
+    for ask in [Ask::Split(upper), Ask::Merge(upper.halves().unwrap()[1])] {
+        world.ask(0, ask).unwrap();
+        assert!(pay_for(&mut world, 5 * SECOND) < 3 * SECOND);
+    }
+    for key in [Key(0), Key(u64::MAX)] {
+        let pause = world.inject(Fault::Pause { node: leader_of(&world, key), suspended: false }).unwrap();
+        assert!(pay_for(&mut world, 6 * SECOND) < 5 * SECOND);
+        world.heal(pause).unwrap();
+        pay_for(&mut world, 3 * SECOND);
+    }
+    assert_eq!(copies_since(&world, before), 0);
+}
+
+#[test]
+fn a_range_that_stays_sealed_is_in_every_cut() {
+    for ask in [Ask::Split("1".parse().unwrap()), Ask::Merge("1".parse().unwrap())] {
+        let mut world = cluster(1, Limits::default());
+        world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed })).unwrap();
+        world.ask(0, ask).unwrap();
+        assert!(pay_for(&mut world, 10 * SECOND) < 5 * SECOND);
+        assert!(world.groups().values().any(|group| group.is_sealed));
+        let newest = world.waybills().last().unwrap().newest_cut.unwrap();
+        world.roll(newest.waybill).unwrap();
+    }
+}
+
+#[test]
+fn an_outage_of_the_archive_keeps_memory_bounded_and_is_healed_by_fresh_copies() {
+    const TAIL_BYTES: usize = 8 << 10;
+    let mut world = cluster(1, Limits { tail_bytes: TAIL_BYTES, ..Limits::default() });
+    let outage = world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+    pay_for(&mut world, 30 * SECOND);
+    for node in world.nodes() {
+        assert!(world.log_bytes(node) <= world.replicas(node).len() * 5 * TAIL_BYTES, "{}", world.log_bytes(node));
+    }
+    let before = world.waybills().len();
+    world.heal(outage).unwrap();
+    assert!(world.await_whole_cut().unwrap() < 5 * SECOND);
+    assert_eq!(copies_since(&world, before), 2);
+}
+
+#[test]
+fn a_long_trail_gets_a_fresh_base_and_no_cut_waits_for_that() {
+    let mut world = cluster(2, Limits { trail_waybills: 10, ..Limits::default() });
+    assert!(pay_for(&mut world, 60 * SECOND) < 2 * SECOND);
+    let newest = world.waybills().last().unwrap().clone();
+    assert!(newest.number - newest.first_needed() <= 25, "{} needs {}", newest.number, newest.first_needed());
+    world.roll(newest.newest_cut.unwrap().waybill).unwrap();
+}
+
+/// It goes on saying that its shard is idle, while another leader commits payments there.
+#[test]
+fn a_deposed_leader_makes_no_cut_whole() {
+    for offset in (0..1000).step_by(125) {
+        let mut world = cluster(2, Limits::default());
+        let in_charge = leader_of(&world, Key(0));
+        let payers = (1..=ACCOUNTS).map(|id| (id, leader_of(&world, AccountId::from(id).key())));
+        let (payer, deposed) = payers.into_iter().find(|&(_, leader)| leader != in_charge).unwrap();
+        world.run_for(offset * MS).unwrap();
+        // Its clock stands still, so it does not step down. Its successor's answers do not reach the node that is in charge.
+        let others = Vec::from_iter(world.nodes().filter(|node| ![deposed, in_charge].contains(node)));
+        world.inject(Fault::Clock { node: deposed, skew_ms: 0, rate: 1 }).unwrap();
+        for &other in &others {
+            let [from, to] = [deposed, other].map(|node| Parties::from(Party::Node(node)));
+            world.inject(Fault::Cut { from, to, both_ways: true }).unwrap();
+        }
+        for _ in 0..300 {
+            pay(&mut world, payer, payer % ACCOUNTS + 1);
+            world.run_for(10 * MS).unwrap();
+        }
+    }
+}
