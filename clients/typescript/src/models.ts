@@ -116,6 +116,8 @@ export interface components {
             counterparty?: string;
             /** @description Of an `entry`, and of `opened`. */
             currency?: string;
+            /** @description It rises whenever the ledger's dates step back. A rewind goes by it, and then by `time`. An earlier version leaves it out. */
+            era?: number;
             /** @description Of `held`, in RFC 3339. */
             expires_at?: string;
             /** @description The same whenever this event is delivered again, and no other event's. */
@@ -234,6 +236,19 @@ export interface components {
             time: string;
             /** @description The transfer's idempotency key. A reserve's first entry, its supply, has the nil UUID. */
             transfer: string;
+        };
+        /** @description Drop or undo the events whose `key` is from `first` to `last`, if their `era` is later, or is the same and their `time` is `since` or later. */
+        ExactRange: {
+            era: number;
+            first: string;
+            last: string;
+            since: string;
+        };
+        /** @description The events that are withdrawn, for each range of keys. */
+        ExactRewind: {
+            /** @description It gives what this ledger has in their place. */
+            cursor: string;
+            ranges: components["schemas"]["ExactRange"][];
         };
         Fee: {
             amount: number;
@@ -428,13 +443,16 @@ export interface components {
         RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open" | "unknown_pocket";
         /** @description What a consumer of the change feed must undo after a restore, and where it goes on. */
         Rewind: {
+            /** @description For events that were stored without their `era`. It may withdraw more. */
             by_range: components["schemas"]["RewindByRange"];
             /** @description Only with `since`. It is that of `by_range`. */
             cursor?: string;
+            /** @description It withdraws no more than it must. An earlier version leaves it out. */
+            exact?: components["schemas"]["ExactRewind"];
             /** @description In RFC 3339, and only if one time does for every key: the events whose `time` is this or later are withdrawn. */
             since?: string;
         };
-        /** @description The events that are withdrawn, for each range of keys. */
+        /** @description The same by dates alone. */
         RewindByRange: {
             /** @description It gives what this ledger has in their place. */
             cursor: string;
@@ -665,6 +683,8 @@ export type Currency = components['schemas']['Currency'];
 export type CurrencyCode = components['schemas']['CurrencyCode'];
 export type NewCurrency = components['schemas']['NewCurrency'];
 export type Entry = components['schemas']['Entry'];
+export type ExactRange = components['schemas']['ExactRange'];
+export type ExactRewind = components['schemas']['ExactRewind'];
 export type Fee = components['schemas']['Fee'];
 export type NewFee = components['schemas']['NewFee'];
 export type FoundStatus = components['schemas']['FoundStatus'];

@@ -244,6 +244,29 @@ class NewCurrency(TypedDict):
     """
 
 
+class ExactRange(TypedDict):
+    """
+    Drop or undo the events whose `key` is from `first` to `last`, if their `era` is later, or is the same and their `time` is `since` or later.
+    """
+
+    era: int
+    first: str
+    last: str
+    since: str
+
+
+class ExactRewind(TypedDict):
+    """
+    The events that are withdrawn, for each range of keys.
+    """
+
+    cursor: str
+    """
+    It gives what this ledger has in their place.
+    """
+    ranges: list[ExactRange]
+
+
 class Fee(TypedDict):
     amount: int
     to: str
@@ -672,6 +695,10 @@ class ChangeEvent(Terms):
     """
     Of an `entry`, and of `opened`.
     """
+    era: NotRequired[int]
+    """
+    It rises whenever the ledger's dates step back. A rewind goes by it, and then by `time`. An earlier version leaves it out.
+    """
     expires_at: NotRequired[str]
     """
     Of `held`, in RFC 3339.
@@ -863,7 +890,7 @@ PastTransfer = TypedDict(
 
 class RewindByRange(TypedDict):
     """
-    The events that are withdrawn, for each range of keys.
+    The same by dates alone.
     """
 
     cursor: str
@@ -964,9 +991,16 @@ class Rewind(TypedDict):
     """
 
     by_range: RewindByRange
+    """
+    For events that were stored without their `era`. It may withdraw more.
+    """
     cursor: NotRequired[str]
     """
     Only with `since`. It is that of `by_range`.
+    """
+    exact: NotRequired[ExactRewind]
+    """
+    It withdraws no more than it must. An earlier version leaves it out.
     """
     since: NotRequired[str]
     """
