@@ -34,6 +34,15 @@ Within a file, three bytes for each key or reference say which row group to read
 
 That is 9 to 24 requests in a row with nothing cached. The runs number the sum of the octal digits of the entries, so they grow with the logarithm of the ledger.
 
+**A billion was not measured.** `examples/time_search.rs` made 40 searches of each kind beside the slow store, with a reference on every payment. It was a debug build on three shared cores. Each cell is the median, the worst, and the requests, with nothing cached.
+
+| payments | by key | by reference | an unused reference |
+| --- | --- | --- | --- |
+| 200,000 in 1 shard | 300 ms, 918 ms, 8 | 264 ms, 524 ms, 8 | 113 ms, 506 ms, 4 |
+| 30 million in 16 shards | 531 ms, 846 ms, 72 | 411 ms, 673 ms, 27 | 276 ms, 515 ms, 23 |
+
+The larger index had 258 MB beside 1,266 MB of history. Keeping it took 327 s for 1,500 s of payments.
+
 ### What it costs
 
 - **3 bytes** for each key and reference in a file, which takes a transfer from 99.8 bytes to 102.8. Without them a search reads the whole of each candidate, up to 13 MB. Files of format 5 are read so.
@@ -70,3 +79,17 @@ The export's `in_flight` row is the supply less the balances. To count it indepe
 A bucket keeps its accounts in the order of their opening, and a page sorts each bucket that it reaches. A caller can crowd one bucket, so an answer scans 16,384 slots at most, and the library merges the slices.
 
 Labels could have shared the version of freezes. But then a change of labels would make a racing freeze of a lost card fail. Each record has all the labels, so a salvage needs only the newest.
+
+## Timings of the commands
+
+These are the slower of two runs of a debug build, with three nodes and four shards on three shared cores. The archive was a folder, the ledger was idle, and few entries followed the time asked for.
+
+| command, ms | 1,000 accounts | a million |
+| --- | --- | --- |
+| `accounts` | 33 | 56 |
+| `accounts --label`, with one match | 69 | 199 |
+| `find KEY`, `find --reference` | 75, 62 | 28, 72 |
+| `balance --at` | 41 | 31 |
+| `balances --at` | 83 | 2,648 |
+
+Their effect on the latency of payments was not measured.
