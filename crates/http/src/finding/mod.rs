@@ -35,7 +35,8 @@ pub(crate) const SEARCH: &str = "/v1/transfers/search";
     get, path = "/v1/accounts",
     params(
         ("currency" = Option<schema::CurrencyCode>, Query, description = "Only the accounts of this currency"),
-        ("label" = Option<String>, Query, description = "Only the accounts with this label, as name=value"),
+        ("label" = Option<String>, Query, pattern = "^[a-z][a-z0-9_.-]{0,31}=",
+            description = "Only the accounts with this label, as name=value"),
         ("prefix" = Option<schema::Prefix>, Query, description = "Only the accounts whose keys start with these bits"),
         ("limit" = Option<u16>, Query, minimum = 1, maximum = 4000, description = "At most this many; 100 if left out"),
         ("cursor" = Option<String>, Query, description = "The `next` of the page before. It never expires"),
@@ -63,7 +64,8 @@ pub(crate) async fn list_accounts(
     params(
         ("at" = schema::Time, Query, description = "Entries before this time count"),
         ("currency" = Option<schema::CurrencyCode>, Query, description = "Only the accounts of this currency"),
-        ("label" = Option<String>, Query, description = "Only the accounts that now have this label, as name=value"),
+        ("label" = Option<String>, Query, pattern = "^[a-z][a-z0-9_.-]{0,31}=",
+            description = "Only the accounts that now have this label, as name=value"),
         ("prefix" = Option<schema::Prefix>, Query, description = "Only the accounts whose keys start with these bits"),
         ("limit" = Option<u16>, Query, minimum = 1, maximum = 4000, description = "At most this many; 4000 if left out"),
         ("cursor" = Option<String>, Query, description = "The `next` of the page before. It never expires"),

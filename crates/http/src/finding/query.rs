@@ -23,6 +23,10 @@ impl Parameters<'_> {
 
     /// The grant must have the scope `read`.
     pub fn accounts(&self, grant: &Grant, default_limit: u16) -> Result<AccountList, Problem> {
+        // A caller's unset variable must not list everybody.
+        if let Some((name, _)) = pairs(self.0).find(|pair| matches!(pair, ("currency" | "label", ""))) {
+            return Err(Problem::invalid(format!("{name}: give one, or leave it out")));
+        }
         Ok(AccountList {
             prefix: self.parsed("prefix")?.unwrap_or(Prefix::ROOT),
             filter: AccountFilter { currency: self.parsed("currency")?, label: self.parsed("label")? },

@@ -2,7 +2,7 @@
 
 import re
 import uuid
-from datetime import datetime
+from datetime import datetime, timezone
 from urllib.parse import unquote
 
 import schemathesis
@@ -10,6 +10,8 @@ from schemathesis.core.failures import AcceptedNegativeData
 from schemathesis.openapi.checks import RejectedPositiveData
 
 RESERVES = 0x5245_5345_5256_0045
+CASHIERS = 0x4341_5348
+SEARCH = "GET /v1/transfers/search"
 CLOSING = "POST /v1/accounts/{id}/close"
 POCKET = "PUT /v1/accounts/{id}/pockets/{name}"
 
@@ -22,6 +24,25 @@ def number(account):
 
 def named(case):
     return number(unquote(case.path_parameters["id"]))
+
+
+def is_the_ledgers_own(account):
+    return account >> 64 == RESERVES or account >> 96 == CASHIERS
+
+
+def breaks_a_rule_of_finding(case):
+    query, body = case.query or {}, case.body if isinstance(case.body, dict) else {}
+    labels = body.get("labels") or {}
+    values = [*labels.values(), (query.get("label") or "").partition("=")[2]]
+    return (
+        (query.get("at") and datetime.fromisoformat(query["at"].upper()) >= datetime.now(timezone.utc))
+        or (case.operation.label == SEARCH and sum(bool(query.get(it)) for it in ("key", "reference", "rejected")) != 1)
+        or len((query.get("reference") or "").encode()) > 64
+        or any(len(value.encode()) > 128 for value in values)
+        # The description gives these two in words only.
+        or len(labels) > 8
+        or not all(re.fullmatch("[a-z][a-z0-9_.-]{0,31}", name) for name in labels)
+    )
 
 
 def breaks_a_rule(case):
@@ -58,7 +79,8 @@ def breaks_a_rule(case):
         or (needs_a_paying_scope and not {"pay", "reserve"} & set(body.get("scopes", [])))
         or ("from" in body and any(number(body["from"]) == number(leg["to"]) for leg in [body, *fees]))
         or sum(leg.get("amount", 0) for leg in [body, *fees]) >> 53
-        or (case.operation.label in ("PUT /v1/accounts/{id}", POCKET, CLOSING) and named(case) >> 64 == RESERVES)
+        or (case.operation.label in ("PUT /v1/accounts/{id}", POCKET, CLOSING) and is_the_ledgers_own(named(case)))
+        or breaks_a_rule_of_finding(case)
         or (case.operation.label == CLOSING and named(case) == number(body["sweep_to"]))
     )
 
