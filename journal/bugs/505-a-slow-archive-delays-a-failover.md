@@ -11,3 +11,6 @@ two requests to read, and two each for the vote, the first entry and the first p
 So an archive that takes half a second breaks promise 8 in any design that keeps promise 1. Fewer requests would only move that bound.
 
 **Test.** `known_bug_505_*`.
+
+**With [crews](../decisions/crews.md),** `--faults single-slow-store` still failed under 22 seeds of 57. The two worst were traced, with waits of 4.3 and 5.0 s. No fault was in force during either.
+Both were refunds, among shards that split and merged twice a second. So look-ups in the archive are the likely cause of most that is left, and not log marks.

@@ -19,3 +19,5 @@ It gives up after 5 s, and tries again 20 s later, since only a winner can be ov
 **What is left,** by independent testing of the fix, with `scripts/stand-ins/reboot.py`. `known_bug_621_*` in the simulator shows the hang and the empty disk. `158f405f` served at once in both cases of the script.
 Beside a store that hangs, the holdout waits for a request's timeout, so payments stop for 6 to 8 s. Beside one that answers after 40 s they stopped for over 35 s. To hold out once a mark has stalled has not been tried.
 And a folder from before a split has no replica of the new half, which therefore waits for the archive, as it does beside an empty disk.
+
+In format 6 such a request fails after 1.5 s. Three reboots on six real nodes, beside a store that hung, stopped payments for 3.2 to 3.4 s. Crews do not help, since their record needs the store.

@@ -4,4 +4,7 @@
 
 **Cause.** Probably the requests for [log marks](../decisions/log-marks.md). It has not been traced.
 
-**Open,** with no test. It has not been run again since log marks were changed in format 6.
+**Traced** on six real nodes, with crews. A mark is two requests in turn, so 6 s. A commit's mark was under way before the voter counted as out, and each step of its replacement then took another, since a crew was recorded only under a settled roster.
+Payments waited 14 s, and once over 30. A crew may now be recorded during a replacement, and with the first mark that is due.
+
+**Open,** with no test. A first mark that is too early still makes it 12 s.

@@ -34,6 +34,8 @@ A replica has caught up when a round of catching up takes 12 ms, or is no shorte
 
 A leader that is itself being cut off could record the last voter that it hears, and so stop the other two. So each member must have answered since the evidence, and must keep up.
 
+A crew was first recorded only under a settled roster. But a rebooted voter's replacement begins at once, and each of its steps then took a mark of its own. It may now be recorded under any roster that it fits.
+
 An idle shard records too, or it would stop if the store went next. It waits out the second even after a broken connection, since a replica that has missed nothing could still be a rebuild's survivor.
 
 A stopping node tells its leaders, and waits up to 0.8 s for the record. Commits have all three voters meanwhile, so a planned restart waits for the store nowhere.
@@ -47,7 +49,7 @@ A stopping node tells its leaders, and waits up to 0.8 s for the record. Commits
 | a first mark checks the bucket beside its listing | 4 |
 | the leader tells its voters of the newest mark, so the winner does not wait for its reading | 2 |
 
-The listing after the write cannot go, since old numbers are freed again.
+The listing after the write cannot go, since old numbers are freed again. What is left is the store's tail, so a mark that elects a leader or records a crew sends each request twice at once.
 
 A candidate with such hearsay first made no reading at all. But that reading is also how a node learns that it cannot reach the archive, and leaders then kept giving way to a laggard that said it could.
 
@@ -62,13 +64,18 @@ Each of its 17 flaws fails, most within a few thousand random histories. It deci
 
 Its first two failures were its own: it let a leader endorse, and follow, a second winner of its term.
 
+The simulator's search reverts a minority twice, among faults that last long enough to be recorded. One seed of 1,000 stalled with five replicas: two members were blank, and so could endorse only by a vote. A winner now steps down if a member that it waits for answers.
+
 Reading found one more. A leader committed entries of an earlier term once every voter had them, though only a majority had its own first entry. That is Raft's figure 8 with a revert, so backing now counts only entries of the leader's term.
 
 ## The way out
 
 `rebuild` already lets one sound replica lead on an operator's word, so it needed only a test: the survivor belongs to every open crew. An overruling gets past a crew on its word too.
 
-But both leave the crew's other member unfenced. If it was only cut off, and the survivor is later reverted to when it led that crew, the two commit and ask no archive. That is one harmed machine.
+Machines never lose power at one instant, so a power cut often leaves a crew on record. If one of its members never returned, `trust` was then not enough, and a test of real processes failed 3 runs of 4.
+A disk that `trust` has given up is one of the minority that may be harmed, so it now counts towards meeting a crew. To have `trust` begin a rebuild lost on paper: the member of the crew may lack what an overruled pair has committed.
+
+But all three leave the crew's other member unfenced. If it was only cut off, and the survivor is later reverted to when it led that crew, the two commit and ask no archive. That is one harmed machine.
 So the fence records such a bypass as it does [a rebuild](rebuild.md#the-old-roster), and with the same limit: an older lease, out of reach of every store. The model lacks this, since it never harms a survivor. It was found by reading.
 
 ## Room for scribes
@@ -78,6 +85,7 @@ A `Crew` and a `LogMark` can gain fields. `Crew::is_met_by` is the only place th
 ## What is not covered
 
 - **A member whose disk is wiped while another is out** needs `rebuild`, where the shard used to mend itself. The fault model would allow going on, since the last member must then be sound. But an empty folder may only be mounted late.
-- If that survivor's log also ends in a broken record, `rebuild` refuses it. `trust --without-archive` then gets past the crew, on its usual word.
+- A group's 33rd mark moves [to the tree](log-mark-tree.md), which costs one failover in its life four requests more.
+- A paused leader is not recorded as out by its successor's first mark, since it may be a straggler. So its failover takes three marks.
 - Old copies of every folder used to be refused if a payment had been confirmed without a voter. That now holds only for the first payment of a crew, and otherwise from the archive's next file, as for a whole shard.
 - With five replicas, a change of crew takes a recall and one or two marks, and commits wait for those.

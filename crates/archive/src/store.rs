@@ -76,8 +76,11 @@ impl Store {
     /// For requests that payments wait for. A bucket that is silent then fails soon, so that a leader can give way to another.
     /// A folder keeps its time, since a busy disk is as slow for the other.
     pub fn urgent(&self) -> Store {
-        let is_bucket = matches!(self.place, Place::Bucket(_));
-        Store { min_timeout: if is_bucket { URGENT_TIMEOUT } else { self.min_timeout }, ..self.clone() }
+        Store { min_timeout: if self.is_bucket() { URGENT_TIMEOUT } else { self.min_timeout }, ..self.clone() }
+    }
+
+    pub fn is_bucket(&self) -> bool {
+        matches!(self.place, Place::Bucket(_))
     }
 
     /// This store, which is at `location`, made as prompt or as patient as the one that led to it.

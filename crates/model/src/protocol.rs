@@ -261,8 +261,12 @@ impl State {
 
     /// The crews that a leader in office may record, and 0 for none.
     fn recordable(&self, w: &World, log: u8, commit: u8) -> impl Iterator<Item = Set> + use<> {
-        let is_settled = self.entry(log).roster == self.entry(commit).roster;
-        self.roster(w, commit).crews().filter(move |_| is_settled).chain([0])
+        let rosters = [commit, log].map(|it| self.roster(w, it));
+        let size = rosters[0].0[0].count_ones();
+        let fits = move |&crew: &Set| {
+            rosters.iter().flat_map(|it| it.0).all(|half| contains(half, crew) && half.count_ones() == size)
+        };
+        rosters[0].crews().filter(fits).chain([0])
     }
 
     pub fn steps(&self, w: &World, out: &mut Vec<Step>) {
@@ -452,7 +456,7 @@ impl State {
     fn store_mark(&mut self, leader: u8, term: u8, tip: u8, members: Set, roster: Roster) -> Option<Crew> {
         let tip = if self.holds(self.mark.tip, tip) { self.mark.tip } else { tip };
         let (number, tips_term) = (self.mark.number + 1, self.entry(tip).term);
-        let new = (members != 0).then_some(Crew { term, number, members, voters: roster.voters().count_ones() as u8 });
+        let new = (members != 0).then_some(Crew { term, number, members, voters: roster.0[0].count_ones() as u8 });
         let is_covered =
             |old: &Crew| new.is_some_and(|it| it.voters >= old.voters && contains(old.members, it.members));
         let carried = self.mark.crews.iter().filter(|old| old.term >= tips_term && !is_covered(old));

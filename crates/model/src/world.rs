@@ -32,10 +32,9 @@ impl Roster {
         self.0.iter().all(|half| 2 * (set & half).count_ones() < half.count_ones())
     }
 
-    /// Those that a mark may record. A joint roster has none.
+    /// The bare majorities, and larger ones short of everybody.
     pub fn crews(self) -> impl Iterator<Item = Set> {
-        (1..self.voters())
-            .filter(move |&it| self.0[0] == self.0[1] && contains(self.voters(), it) && self.is_quorum(it))
+        (1..self.voters()).filter(move |&it| contains(self.0[0], it) && it != self.0[0] && self.is_quorum(it))
     }
 }
 

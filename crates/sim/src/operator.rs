@@ -44,7 +44,9 @@ impl World {
     /// has never had all of its voters.
     fn replicas_to_trust(&self) -> Vec<(usize, Key)> {
         let census = self.census();
-        let is_led = |group| census.iter().any(|(_, it)| it.group == group && it.role == Role::Leader);
+        let is_led = |group| {
+            census.iter().any(|(_, it)| it.group == group && matches!(it.role, Role::Leader | Role::AwaitsCrew))
+        };
         let is_gone = |voter: &Member| self.harm().has_lost(voter) && find(&census, voter).is_none();
         let peers = |of: &ReplicaStatus| {
             let (group, version) = (of.group, of.roster.version);

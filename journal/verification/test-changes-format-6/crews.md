@@ -13,8 +13,10 @@ From format 6 on, a shard waits if a replica is recorded as out and a second fai
 | `shards_made_while_a_zone_is_out_outlast_the_loss_of_a_second` | It plays in both formats. In format 6 the operator rebuilds after the wipe. | The same. Format 5 is as it was. |
 | `a_shard_made_while_a_zone_was_out_serves_without_another_...`, `nor_does_it_stop_a_bare_majority_...`, `leaving-voter-is-needed` | They play in format 5. | In format 6 each is two outages in turn. `crews.rs` has the first with the zone taken back in between. |
 | `hung-new-leader` | The old leader is paused, and not killed. | A killed one is recorded as out by the winner whose disk hangs. The winner hangs at the same step, with the same limit. |
-| `shard-was-overruled-while-the-survivor-was-down` | The archive is cut just before the survivor is killed, and not just after. | Otherwise it is recorded as out, and refused for that. The order takes no time. |
+| `shard-was-overruled-while-the-survivor-was-down` | The archive is cut just before the survivor is killed, and not just after, and failed marks never land. | Otherwise it is recorded as out, and refused for that. The order takes no time. |
 | The stories of `old_rosters.rs` in which the pair runs on without the archive | Its failed marks never land. | One that did would record the survivor as out, and the rebuild would rightly be refused. |
+| `metrics_count_log_marks_...` | A follower is 400 ms late, and not killed. | A killed one takes one mark in all. The counts and the log line are as before. |
+| `a_survivor_that_was_late_is_refused_...` | The reason may also be that it was recorded as out, and both others return. | One would not do, after two outages in turn. It is still refused, and the shard still has every payment. |
 | `a_failed_sync_or_a_full_disk_...`, `nodes_that_do_not_share_the_archive_...` | They wait until a restarted node has been taken back, before they kill the next. | It is still half of the majority then. |
 
 Two tests passed by the luck of their seed, and failed once a founder's extra reading had shifted the draws. Neither has a replica out when it goes wrong.

@@ -16,12 +16,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::future::{Either, OptionFuture, select};
+use futures_util::future::{Either, FutureExt, OptionFuture, select, select_ok};
 use ledger::GroupId;
 use object_store::path::Path;
 use wire::{Format, LogMark};
 
-use crate::{Archive, Error, listings::await_listing, sealed};
+use crate::{Archive, Error, listings::await_listing, sealed, store::Store};
 
 /// How many of a group's marks are kept. They fill a listing's first page, which so passes over no deleted versions.
 const KEPT: u64 = 32;
@@ -66,7 +66,10 @@ impl Archive {
     pub async fn put_log_mark(&self, group: GroupId, mark: &LogMark, format: Format) -> Result<bool, Error> {
         let series = Series::of(group, mark.number);
         let contents = encode(&series.path(mark.number), mark).repeat(2).into();
-        let is_newest = self.append(series, mark.number, contents).await?;
+        // A whole shard stands still for such a mark, and they are few. Two requests are seldom both slow.
+        let is_awaited = mark.tip.term < mark.term || mark.crews.iter().any(|crew| crew.number == mark.number);
+        let copies = if is_awaited && format >= Format::V6 && self.store.is_bucket() { 2 } else { 1 };
+        let is_newest = self.append(series, mark.number, contents, copies).await?;
         if is_newest && format >= Format::V6 && series == Series::Flat(group) && mark.number + 1 >= KEPT {
             let store = self.store.clone();
             // No payment waits for this. If it fails, the next mark tries again.
@@ -79,24 +82,33 @@ impl Archive {
     pub async fn try_log_mark(&self) -> Result<(), Error> {
         let Trials(id, next) = &self.marks.trials;
         let (series, number) = (Series::Trials(*id), next.fetch_add(1, Relaxed));
-        self.append(series, number, "a trial".into()).await?;
+        self.append(series, number, "a trial".into(), 1).await?;
         self.store.urgent().get(&series.path(number)).await.map(drop)
     }
 
-    async fn append(&self, series: Series, number: u64, contents: Bytes) -> Result<bool, Error> {
+    /// Makes each request so many times at once.
+    async fn append(&self, series: Series, number: u64, contents: Bytes, copies: usize) -> Result<bool, Error> {
         let (store, own) = (self.store.urgent(), series.path(number));
-        let is_ours = match number % FAN_OUT {
-            0 => store.probe(&own, contents).await?,
-            _ => store.probe_again(&own, contents).await?,
+        let write = || {
+            let (store, own, contents) = (store.clone(), own.clone(), contents.clone());
+            async move {
+                match number % FAN_OUT {
+                    0 => store.probe(&own, contents).await,
+                    _ => store.probe_again(&own, contents).await,
+                }
+            }
         };
-        if !is_ours {
+        if !first_of(copies, write).await? {
             return Ok(false);
         }
         let lacks_it = |listed: &Result<Vec<u64>, Error>| listed.as_ref().is_ok_and(|it| it.first() < Some(&number));
         // A series' first mark has no predecessor, so its check need not wait for the listing.
         let is_first = number == 0 || number == FIRST_IN_TREE;
         let early_check = OptionFuture::from(is_first.then(|| self.verify_through(&store)));
-        let (listed, early_check) = tokio::join!(await_listing(|| self.two_newest(series), lacks_it), early_check);
+        let (listed, early_check) = tokio::join!(
+            await_listing(|| first_of(copies, || two_newest(store.clone(), series)), lacks_it),
+            early_check
+        );
         match listed?[..] {
             // Its predecessor shows that this is still the archive in which that was found. So shards share no object.
             [newest, before] if newest == number && before + 1 == number => {}
@@ -120,7 +132,8 @@ impl Archive {
 
     /// A mark in the tree settles it, without a wait for a flat folder that format 5 may have made slow.
     async fn find_newest(&self, group: GroupId) -> Result<Option<Newest>, Error> {
-        let (tree, flat) = (pin!(self.two_newest(Series::Tree(group))), pin!(self.two_newest(Series::Flat(group))));
+        let list = |series| two_newest(self.store.urgent(), series);
+        let (tree, flat) = (pin!(list(Series::Tree(group))), pin!(list(Series::Flat(group))));
         let (tree, flat) = match select(tree, flat).await {
             Either::Left((tree, flat)) => (tree, Either::Left(flat)),
             Either::Right((flat, tree)) => (tree.await, Either::Right(std::future::ready(flat))),
@@ -135,14 +148,27 @@ impl Archive {
             [] => None,
         })
     }
+}
 
-    async fn two_newest(&self, series: Series) -> Result<Vec<u64>, Error> {
-        let parse = |name: &str| {
-            let digits = Some(name.replace('/', "")).filter(|digits| digits.len() == 16)?;
-            u64::from_str_radix(&digits, 16).ok().map(|it| !it)
-        };
-        self.store.urgent().leading(&series.folder().into(), 2, parse).await
+async fn two_newest(store: Store, series: Series) -> Result<Vec<u64>, Error> {
+    let parse = |name: &str| {
+        let digits = Some(name.replace('/', "")).filter(|digits| digits.len() == 16)?;
+        u64::from_str_radix(&digits, 16).ok().map(|it| !it)
+    };
+    store.leading(&series.folder().into(), 2, parse).await
+}
+
+/// The first success of so many requests, or else the last failure. The others run to their end, which keeps their connections open.
+async fn first_of<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+    copies: usize,
+    request: impl Fn() -> F,
+) -> Result<T, Error> {
+    if copies == 1 {
+        return request().await;
     }
+    let start =
+        |_| tokio::spawn(request()).map(|ended| ended.unwrap_or_else(|it| Err(Error::Unreachable(it.to_string()))));
+    select_ok((0..copies).map(start)).await.map(|(first, _)| first)
 }
 
 /// A mark with crews is sealed under another name. A build that would pass over them thus finds it damaged, and waits for every voter.

@@ -11,7 +11,7 @@ use archive::Archive;
 use futures_util::future::try_join_all;
 use ledger::{ArchiveMark, GroupId, Key, MarkQuery, Prefix};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
-use wire::{Crew, Format, LogMark, ReplicaId};
+use wire::{Crew, Format, LogMark, ReplicaId, Tip};
 
 use crate::{CLUSTER, in_folder, memory::Memory};
 
@@ -308,11 +308,24 @@ async fn no_log_mark_waits_for_a_request_that_hangs() {
     assert_eq!(tokio::time::timeout(limit, archive.newest_log_mark(group)).await.unwrap().unwrap(), Some(mark));
 }
 
+/// It is well within the delay after which any other request is sent again.
+#[tokio::test]
+async fn a_winners_mark_does_not_wait_for_the_slower_of_two_requests() {
+    let (memory, group) = (Memory::start().await, GroupId(1));
+    let archive = memory.archive();
+    let vote = LogMark { number: 1, term: 2, ..put_next(&archive, 1, Format::V6).await };
+    memory.state().hangs = 1;
+    let put = archive.put_log_mark(group, &vote, Format::V6);
+    assert!(tokio::time::timeout(std::time::Duration::from_millis(290), put).await.unwrap().unwrap());
+    assert!(!archive.put_log_mark(group, &LogMark { term: 3, ..vote }, Format::V6).await.unwrap());
+}
+
 /// Stores the successor of the newest mark, as a leader does.
 async fn put_next(archive: &Archive, term: u64, format: Format) -> LogMark {
     loop {
         let number = archive.newest_log_mark(GroupId(1)).await.unwrap().map_or(0, |newest| newest.number + 1);
-        let mark = LogMark { number, term, leader: ReplicaId(1), ..LogMark::default() };
+        let mark =
+            LogMark { number, term, leader: ReplicaId(1), tip: Tip { term, ..Tip::default() }, crews: Vec::new() };
         if archive.put_log_mark(GroupId(1), &mark, format).await.unwrap() {
             return mark;
         }

@@ -41,6 +41,10 @@ impl LostDisks {
         self.merge(DiskFate { disk: DiskId(quota.accounts), version: quota.replicas });
     }
 
+    pub fn includes(&self, disk: DiskId) -> bool {
+        self.versions.get(&tag(disk)).is_some_and(|version| version % 2 == 1)
+    }
+
     pub fn give_up(&mut self, disk: DiskId, env: &mut Env) {
         self.learn(DiskFate { disk, version: self.versions.get(&tag(disk)).unwrap_or(&0) | 1 }, env);
     }

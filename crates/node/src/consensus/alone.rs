@@ -9,7 +9,7 @@
 use wire::Roster;
 
 use super::{
-    Consensus,
+    Consensus, codec,
     state::{Bypass, Mandate},
     timeouts::CHECK_QUORUM_TICKS,
 };
@@ -18,7 +18,9 @@ use crate::env::Env;
 impl Consensus {
     /// The last roster in its log, which may not be committed.
     pub fn last_roster(&self) -> Roster {
-        let pending = self.iter_after(self.raw.raft.raft_log.applied).filter(|entry| entry.changes_roster).last();
+        let log = &self.raw.raft.raft_log;
+        let unapplied = (log.applied + 1..=log.last_index()).rev().filter_map(|index| self.entry(index));
+        let pending = unapplied.map(codec::encode_entry).find(|entry| entry.changes_roster);
         let decode = |entry: wire::RaftEntry| postcard::from_bytes(&entry.data).expect("a roster could not be decoded");
         pending.map_or_else(|| self.roster.clone(), decode)
     }

@@ -9,11 +9,12 @@
 //! A recall is an entry that no leader writes while it uses the crew. Once a sound member has that, even a leader that is reverted
 //! to before it can commit nothing more with the crew. So a mark whose tip includes the recall may drop the record.
 //!
-//! One member will do where an operator has declared that it has forgotten nothing. The crew is then *bypassed*. If that member were
-//! reverted later, it could commit with the others again, and would ask no archive. So the fence records that as it does a rebuild,
-//! before the survivor gets a majority or the overruling ends. Until then each mark carries the crew forward.
+//! One member will do where an operator has declared that it has forgotten nothing, or has given up the other's disk. The crew is then
+//! *bypassed*. If that member were reverted later, it could commit with the others again, and would ask no archive. So the fence records
+//! that as it does a rebuild, before the survivor gets a majority, the overruling ends, or the disk is replaced.
+//! Until then each mark carries the crew forward.
 
-use wire::{Crew, ReplicaId, Roster, Tip};
+use wire::{Crew, DiskId, ReplicaId, Roster, Tip};
 
 use super::{
     Consensus,
@@ -78,7 +79,7 @@ impl Consensus {
         let is_met = |crew: &Crew| match () {
             _ if self.leads_alone() => crew.has(self.id()),
             _ if self.is_overruled() && !self.is_in_doubt() => crew.members.iter().any(|&member| self.endorses(member)),
-            _ => crew.is_met_by(|voter| self.endorses(voter)),
+            _ => crew.is_met_by(|voter| self.endorses(voter) || self.is_given_up(voter)),
         };
         self.backing.is_unopposed || self.open_among(crews).all(is_met)
     }
@@ -98,10 +99,21 @@ impl Consensus {
 
     /// Whether this leader is in office only on an operator's word, as far as this crew goes, and the fence has no record of that.
     pub fn has_bypassed(&self, crew: &Crew) -> bool {
-        (self.leads_alone() || self.is_overruled())
+        (self.leads_alone() || self.is_overruled() || crew.members.iter().any(|&member| self.is_given_up(member)))
             && self.backing.bypass != Bypass::Recorded
             && crew.term < self.term()
             && self.of_own_term(self.last_meeting(crew)) == 0
+    }
+
+    pub fn note_given_up(&mut self, is_given_up: impl Fn(DiskId) -> bool) {
+        let voters = self.roster.voters.iter().filter(|voter| is_given_up(voter.disk));
+        self.absences.given_up = voters.map(|voter| voter.replica).collect();
+    }
+
+    /// Such a disk is one of the minority that may be harmed, so it leaves one less among the others. A majority of them shows nothing.
+    fn is_given_up(&self, voter: ReplicaId) -> bool {
+        let given_up = &self.absences.given_up;
+        given_up.contains(&voter) && 2 * given_up.len() < self.roster.old_voters().len()
     }
 
     pub fn review_bypass(&mut self, crews: &[Crew]) {

@@ -11,7 +11,7 @@ impl Consensus {
     pub(super) fn assert_invariants(&self) {
         let (raft, log) = (&self.raw.raft, &self.raw.raft.raft_log);
         self.assert_commit_was_granted();
-        if let Some(backing) = self.backing().filter(|it| it.is_withheld) {
+        if let Some(backing) = self.backing().filter(|_| self.is_victory_withheld()) {
             assert_eq!(log.last_index(), backing.won_with.index, "a winner wrote an entry before it was endorsed");
         }
         if self.is_contradicted() {

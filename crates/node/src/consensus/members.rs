@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ledger::Invalid;
-use raft::eraftpb::{ConfChange, ConfChangeV2, EntryType};
+use raft::eraftpb::{ConfChange, ConfChangeV2};
 use wire::{Addr, Member, ReplicaId, Roster};
 
 use super::{
@@ -107,13 +107,6 @@ impl Consensus {
         };
         let wait = self.silence(voter, env).max(self.stall(voter, env));
         self.leads() && (wait.as_secs() >= 1 || voter != self.id() && is_behind())
-    }
-
-    /// Whether its roster is not joint, and its log holds no later one.
-    pub fn has_settled_roster(&self) -> bool {
-        let log = &self.raw.raft.raft_log;
-        let changes_roster = |index| self.entry(index).is_some_and(|it| it.entry_type != EntryType::EntryNormal);
-        self.roster.joint.is_none() && !(log.applied + 1..=log.last_index()).any(changes_roster)
     }
 
     pub fn can_change_roster(&self) -> bool {

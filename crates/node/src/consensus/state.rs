@@ -81,6 +81,8 @@ pub(super) struct Absences {
     pub known: Vec<Absence>,
     /// The members whose connections have broken since they last spoke.
     pub cut_off: Vec<ReplicaId>,
+    /// The voters whose disks an operator has given up.
+    pub given_up: Vec<ReplicaId>,
     pub next_report: Duration,
 }
 
@@ -131,7 +133,50 @@ pub(super) enum Bypass {
     Recorded,
 }
 
-/// What a candidate or a leader has gathered in one term.
+/// Whether a winner may write.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Tenure {
+    /// So it is at its victory too, but only until the end of that turn, unless its log is endorsed by then.
+    #[default]
+    InOffice,
+    /// It only sends heartbeats, and its log to a successor.
+    Withheld,
+}
+
+/// What the archive has said of a winner.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum ArchiveVote {
+    #[default]
+    None,
+    /// The winner could only read the newest mark. That lets its first entry be committed, and does not back it.
+    /// Any marks that it has stored in this term reach `acknowledged`.
+    Read { acknowledged: u64 },
+    /// It has stored marks, up to this entry.
+    Stored { acknowledged: u64 },
+}
+
+impl ArchiveVote {
+    pub fn acknowledged(self) -> u64 {
+        match self {
+            ArchiveVote::None => 0,
+            ArchiveVote::Read { acknowledged } | ArchiveVote::Stored { acknowledged } => acknowledged,
+        }
+    }
+}
+
+/// What a candidate or a leader has gathered in one term. These states change apart from each other:
+///
+/// | state | from | to | when |
+/// | --- | --- | --- | --- |
+/// | [`Tenure`] | `InOffice` | `Withheld` | It has just won, and lacks an endorsement. |
+/// | | `Withheld` | `InOffice` | Every voter endorses it, or a majority and the archive. |
+/// | [`ArchiveVote`] | any | `Read` | It may be an old copy, and the newest mark has nothing against it. |
+/// | | `None` | `Stored` | Its first mark is stored. |
+/// | [`Duty`] | any | `Crew` | Its own mark has recorded one. |
+/// | | any | `Recalled` | It proposes a recall. |
+/// | [`Mandate`] | `Alone` | `Quorum` | A survivor has a majority again, and owes the fence nothing. |
+/// | [`Bypass`] | `None` | `Owed` | Its voters meet a crew only on an operator's word. |
+/// | | `Owed` | `Recorded`, `None` | The fence has that, or enough members have returned. |
 #[derive(Default)]
 pub(super) struct Backing {
     pub term: u64,
@@ -140,8 +185,9 @@ pub(super) struct Backing {
     pub bypass: Bypass,
     /// The members of any crew of this term that may be on the archive's record.
     pub recorded: Vec<ReplicaId>,
+    pub tenure: Tenure,
+    /// It is false for a leader that follows plain Raft.
     pub is_required: bool,
-    pub is_withheld: bool,
     /// Where its log ended when it won.
     pub won_with: Position,
     /// Whether each voter that has said where its own log ends endorses that.
@@ -157,10 +203,7 @@ pub(super) struct Backing {
     pub successors: Vec<ReplicaId>,
     /// The last entry of this term that a majority has synced.
     pub on_quorum: u64,
-    /// The last entry that the archive has acknowledged. None until it has voted.
-    pub archived: Option<u64>,
-    /// Whether the archive's vote is only a reading, which lets the first entry be committed and does not back it.
-    pub has_read: bool,
+    pub archive: ArchiveVote,
     /// The commit index as of its victory, or of the last check of its backing.
     pub granted: u64,
     /// The last entry that it has committed without backing.

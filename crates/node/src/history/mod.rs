@@ -2,7 +2,6 @@
 
 pub(crate) mod archiving;
 pub(crate) mod key_ages;
-mod muster;
 pub(crate) mod rollback;
 pub(crate) mod rounds;
 pub(crate) mod stand_in;

@@ -29,7 +29,8 @@ pub(crate) fn check_alone(group: &Group, gossiped: Option<&Roster>) -> Result<()
         Err(Incomplete::OldCopy)
     } else if consensus.is_overruled() {
         Err(Incomplete::Overruled)
-    } else if consensus.has_broken_log() {
+    } else if consensus.has_broken_log() && !consensus.is_vouched() {
+        // Only an election, or an operator who accepts that loss, has vouched for such a log.
         Err(Incomplete::BrokenLog)
     } else if consensus.last_index() == 0 || !is_needed {
         Err(Incomplete::NoVoter)
@@ -73,7 +74,7 @@ pub(crate) fn check_archive_marks(group: &Group, marks: &[ArchiveMark]) -> Resul
 /// A survivor leaves a joint roster, and so gets a majority without the lost voters, only once that roster's tip has been recorded.
 /// An earlier tip would not do, since a copy of the survivor might hold that and still have the old voters.
 pub(crate) fn awaits_record(group: &mut Group, rebuilds: &mut Rebuilds, env: &mut Env) -> bool {
-    if group.consensus.leads_alone() && awaits_record_of_bypass(group, rebuilds, env) {
+    if !group.consensus.is_overruled() && awaits_record_of_bypass(group, rebuilds, env) {
         return group.consensus.roster().joint.is_some();
     }
     let consensus = &group.consensus;

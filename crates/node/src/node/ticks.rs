@@ -74,6 +74,7 @@ impl Node {
         cx.load.recount(self.replicas.values_mut().map(|replica| load::replica_load(replica, cx.env.now)));
         let has_heartbeat = self.replicas.values().any(|replica| replica.group.consensus.is_due_heartbeat());
         for replica in self.replicas.values_mut() {
+            replica.group.consensus.note_given_up(|disk| self.lost_disks.includes(disk));
             replica.tick(cx);
             if has_heartbeat {
                 replica.group.consensus.join_heartbeat();

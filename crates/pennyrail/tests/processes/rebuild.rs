@@ -75,9 +75,14 @@ fn a_survivor_that_was_late_is_refused_and_its_shard_is_left_as_it_was() {
     assert!(!bench.is_readable());
     let refusal = rebuild(&bench, "n1");
     assert_fails(&refusal, "have not been rebuilt");
-    assert!(String::from_utf8(refusal.stdout).unwrap().contains("is refused, because it was late"));
+    // If it led, the mark that recorded it as out has no entry that it lacks.
+    let said = String::from_utf8(refusal.stdout).unwrap();
+    assert!(
+        ["late", "recorded as out"].iter().any(|why| said.contains(&format!("is refused, because it was {why}"))),
+        "{said}"
+    );
 
-    bench.cluster.nodes[1].start().unwrap();
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());
     assert_eq!(bench.balance(), 5);
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use client::Wait;
 use drill::{SlowStore, StoreConditions};
-use server::local::Plan;
+use server::{drill::Faults, local::Plan};
 
 use crate::{
     harness::{Bench, PROGRAM, eventually, top_up},
@@ -19,18 +19,15 @@ fn start(nodes: usize, conditions: StoreConditions, retry_window: Option<Duratio
     let dir = tempfile::tempdir().unwrap();
     let store = SlowStore::start(dir.path().join("archive"), conditions).unwrap();
     let (archive, variables) = (Some(store.location()), SlowStore::variables());
-    let plan = Plan { archive, variables, retry_window, ..Plan::new(PROGRAM, dir.path().into(), nodes) };
+    let plan = Plan { archive, variables, retry_window, drill: true, ..Plan::new(PROGRAM, dir.path().into(), nodes) };
     (store, Bench::start_as(&plan, dir))
 }
 
-/// Returns the leader's place among the nodes that are left.
-fn kill_a_follower(bench: &mut Bench) -> usize {
-    let leader = bench.leader();
-    let follower = (leader + 1) % 3;
+fn kill_a_follower(bench: &mut Bench) {
+    let follower = (bench.leader() + 1) % 3;
     let mut gone = bench.cluster.nodes.remove(follower);
     gone.kill();
     gone.remove_witness().unwrap();
-    leader - usize::from(follower < leader)
 }
 
 fn is_ready(bench: &Bench) -> bool {
@@ -92,7 +89,8 @@ fn payments_and_backups_go_on_without_a_replica_though_the_store_lists_late() {
 #[ignore = "long"]
 fn metrics_count_log_marks_and_the_log_names_the_store_that_payments_wait_for() {
     let (_store, mut bench) = start(3, StoreConditions::steady(40), None);
-    let leader = kill_a_follower(&mut bench);
+    let (leader, late) = (bench.leader(), Faults { delay: Duration::from_millis(400), ..Default::default() });
+    bench.cluster.nodes[(leader + 1) % 3].remote().set_faults(&late).unwrap();
     let before = total(&bench, "log_marks_total{outcome=\"stored\"");
     (0..5).for_each(|_| bench.pay(1));
     assert!(total(&bench, "log_marks_total{outcome=\"stored\"") >= before + 5.0);

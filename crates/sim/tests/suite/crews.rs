@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use client::{Ask, Reply};
 use ledger::Prefix;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rayon::prelude::*;
 use sim::{Damage, Failure, Fault, FaultId, Parties, Shape, World};
 use wire::{Incomplete, Note, RebuildProgress, Role};
 
@@ -11,7 +13,7 @@ use crate::{
     archive_access::{cut, leader, open_account, pay},
     forks::{isolate, pays_within},
     placement::{Cluster, shape},
-    reverted_machines::{assert_spends_once, crash, pays, waive},
+    reverted_machines::{assert_spends_once, crash, has_spent_twice, pays, waive},
 };
 
 const MS: Duration = Duration::from_millis(1);
@@ -180,6 +182,26 @@ fn or_for_a_rebuild_from_the_member_of_the_crew() {
         assert_eq!(rebuilt, [(Prefix::ROOT, Some(RebuildProgress::Done))], "with seed {seed}");
         assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard does not serve again");
         world.settle()?;
+        Ok(world)
+    });
+}
+
+/// The machines lose power one after another, so the first is recorded as out. One of the others never returns.
+#[test]
+fn trust_is_enough_after_a_power_cut_that_takes_a_member_of_the_crew() {
+    assert_spends_once(|seed| {
+        let (mut world, nodes) = cluster::<3>(seed)?;
+        let [out, survivor, lost] = [0, 1, 2].map(|place| nodes[(place + seed as usize) % 3]);
+        let power_cut = |node| Fault::Crash { node, loses_power: true, damage: None };
+        let first = world.inject(power_cut(out))?;
+        pay_for(2 * SECOND, &mut world)?;
+        assert_eq!(records(&mut world), [1]);
+        let second = world.inject(power_cut(lost)).and_then(|_| world.inject(power_cut(survivor)))?;
+        world.heal(first).and_then(|()| world.heal(second)).and_then(|()| world.run_for(3 * SECOND))?;
+        for node in [out, survivor] {
+            world.ask(0, world.trust(node, Prefix::ROOT, false))?;
+        }
+        assert!(pays(&mut world)?, "with seed {seed} the shard waits for its crew");
         Ok(world)
     });
 }
@@ -417,4 +439,74 @@ fn a_shard_that_is_made_while_a_zone_is_out_does_without_it_and_then_takes_it_ba
         cluster.strike_zone(1, stop);
         assert!(cluster.p99(SECOND) < SECOND, "with seed {seed} a shard waits");
     }
+}
+
+/// Pays among faults that last long enough to be recorded, and that end at any moment of a recall.
+fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Result<(), Failure> {
+    for _ in 0..rng.random_range(1..8) {
+        let node = rng.random_range(0..world.nodes().count());
+        match rng.random_range(0..14) {
+            0 => faults.push(isolate(world, node)),
+            1 | 2 => faults.push(crash(world, node)?),
+            3 => faults.push(world.inject(Fault::Stop(node))?),
+            4 => faults.push(world.inject(Fault::Lag(node))?),
+            5 => faults.push(world.inject(cut(Parties::NODES))?),
+            6 => faults.push(world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing: 0.3 })?),
+            _ if !faults.is_empty() => world.heal(faults.remove(rng.random_range(0..faults.len())))?,
+            _ => {}
+        }
+        if rng.random_ratio(3, 4) {
+            pay(world);
+        }
+        world.run_for(MS.mul_f64(2500f64.powf(rng.random::<f64>().sqrt())))?;
+    }
+    Ok(())
+}
+
+/// A minority of the machines go back to one moment, and then to another. Gives whether a crew was recorded before that.
+fn revert_twice_at_random<const N: usize>(seed: u64) -> Result<bool, Failure> {
+    let after = |stirs| {
+        let (mut world, mut faults, mut rng) = (cluster::<N>(seed)?.0, Vec::new(), SmallRng::seed_from_u64(seed));
+        (0..stirs).try_for_each(|_| stir(&mut world, &mut faults, &mut rng)).map(|()| (world, faults, rng))
+    };
+    let (mut world, mut faults, mut rng) = after(3)?;
+    let (has_had_crew, first) = (!records(&mut world).is_empty(), rng.random_range(0..N));
+    world.allow_forks();
+    for _ in 0..2 {
+        if rng.random() {
+            faults.drain(..).try_for_each(|fault| world.heal(fault))?;
+            faults.push(isolate(&mut world, rng.random_range(0..N)));
+        }
+        for node in (first..first + N / 2).map(|node| node % N) {
+            world.revert_machine(node, after(rng.random_range(1..3))?.0)?;
+        }
+        stir(&mut world, &mut faults, &mut rng)?;
+    }
+    faults.into_iter().try_for_each(|fault| world.heal(fault))?;
+    world.run_for(5 * SECOND)?;
+    let serves = pays(&mut world)?;
+    // Each replica is away in turn, so that the others show what they hold.
+    for node in 0..N {
+        let absence = isolate(&mut world, node);
+        pays(&mut world).and_then(|_| world.heal(absence)).and_then(|()| world.run_for(SECOND))?;
+    }
+    assert!(!has_spent_twice(&world), "seed {seed}: a balance was spent twice");
+    let states = || {
+        Vec::from_iter(world.nodes().flat_map(|node| world.replicas(node)).map(|it| (it.role, it.term, it.outdated)))
+    };
+    assert!(serves, "seed {seed}: the shard does not serve again: {:?}", states());
+    Ok(has_had_crew)
+}
+
+#[test]
+#[ignore = "long"]
+fn a_minority_may_be_reverted_twice_while_crews_come_and_go() {
+    let play =
+        |seed: u64| if seed % 4 == 3 { revert_twice_at_random::<5>(seed) } else { revert_twice_at_random::<3>(seed) };
+    let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..1000).into_par_iter();
+    let end = |seed| std::panic::catch_unwind(|| play(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"))).ok();
+    let ends: Vec<_> = seeds.map(|seed| (seed, end(seed))).collect();
+    let failed = Vec::from_iter(ends.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+    assert!(failed.is_empty(), "it failed under the seeds {failed:?}");
+    assert!(ends.iter().filter(|it| it.1 == Some(true)).count() >= ends.len() / 2, "few seeds have had a crew");
 }

@@ -37,7 +37,7 @@ pub fn pays(world: &mut World) -> Result<bool, Failure> {
 }
 
 /// All payments have one payer, so two with one number have spent the same balance.
-fn has_spent_twice(world: &World) -> bool {
+pub fn has_spent_twice(world: &World) -> bool {
     let mut numbers = BTreeSet::new();
     let mut replies = world.calls().iter().map(|call| &call.reply);
     replies.any(|reply| matches!(reply, Some((_, Reply::Paid(Ok(commit)))) if !numbers.insert(commit.sequence)))

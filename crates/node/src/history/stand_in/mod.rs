@@ -3,11 +3,7 @@
 //! **Invariant:** a leader stores a mark only as the successor of one whose term is no later than its own, and whose tip its log holds.
 //! So the marks of a group describe one log, whatever its replicas have forgotten, and a winner's mark fences every earlier leader.
 //!
-//! A mark may also record a [crew](crate::consensus::crew) of the voters that the [`muster`](super::muster) does not find out. Each mark
-//! carries the earlier crews forward, until its tip covers all that they can ever commit.
-//!
-//! A leader tells its voters of the newest mark, so that a successor can write the next one without a reading. Such hearsay may be
-//! stale, and then the write fails. It never counts as a reading.
+//! A mark may also record [`crews`], and may follow one that is known only by [`hearsay`].
 //!
 //! The timers here decide only when to ask, and who asks. None of them lets anything go ahead without an answer.
 //!
@@ -19,13 +15,17 @@
 //! that may be such a copy's therefore *checks* the newest mark before it takes office. It does without only if the archive fails,
 //! since a shard must outlast a reboot then. `context::rebuilds` does not rest on this one reading.
 
+mod crews;
+mod hearsay;
+mod muster;
+
 use std::time::Duration;
 
 use placement::Peers as _;
-use wire::{Crew, Format, LogMark, Member, Note, PeerMessage, ReplicaId};
+use wire::{Crew, Format, LogMark, Member, Note, ReplicaId};
 
+use self::muster::Muster;
 use super::{
-    muster::Muster,
     rollback::Comparison,
     timeouts::{CREW_PAUSES, STALL_TIMEOUT, STAND_IN_PAUSES, VOTER_TIMEOUT},
 };
@@ -138,19 +138,19 @@ impl StandIn {
         let commit = consensus.hard_state().commit;
         let held_back = self.held_back.filter(|&(index, _)| index == commit).unwrap_or((commit, env.now));
         self.held_back = (consensus.is_victory_withheld() || consensus.last_on_quorum() > commit).then_some(held_back);
-        let crew = if is_condemned { None } else { self.review_crew(is_archive_failing, group, env) };
+        let is_wanted = !is_condemned && self.is_wanted(group, peers, env);
+        let crew = if is_condemned { None } else { self.review_crew(is_wanted, is_archive_failing, group, env) };
 
         let (is_failing, lacks_crew) = (self.failing_since.is_some(), self.lacks_crew(group));
         if lacks_crew {
             group.consensus.note_lack_of_crew();
         }
-        if is_condemned || !(self.is_wanted(group, peers, env) || crew.is_some() || self.must_drop_crew(group)) {
+        if is_condemned || !(is_wanted || crew.is_some() || self.must_drop_crew(group)) {
             self.failing_since = None;
         } else if let Some(voter) = group.consensus.dissenter(lacks_crew).filter(|_| is_failing || self.is_stalled(env))
         {
             group.consensus.give_way_to(voter);
-        } else if lacks_crew && self.is_stalled(env) && !group.consensus.is_victory_withheld() {
-            // That frees the calls that it holds, and a member that has rebooted can take part only in an election.
+        } else if lacks_crew && self.is_stalled(env) && self.needs_election(group, env) {
             group.consensus.step_down_to(0);
         } else {
             let stuck_since = self.failing_since.zip(self.held_back).map(|(failing, (_, held))| failing.max(held));
@@ -163,131 +163,6 @@ impl StandIn {
 
     fn newest(&self) -> Option<&LogMark> {
         self.latest.as_ref()?.as_ref()
-    }
-
-    fn crews(&self) -> &[Crew] {
-        self.newest().map_or(&[], |mark| &mark.crews)
-    }
-
-    /// The crew of this term that is on record. There is never a second.
-    fn own_crew(&self) -> Option<&Crew> {
-        self.crews().iter().find(|crew| crew.term == self.term)
-    }
-
-    /// Recalls a crew that is no longer the right one. Gives the members of the crew that the next mark should record.
-    fn review_crew(&mut self, is_archive_failing: bool, group: &mut Group, env: &mut Env) -> Option<Vec<ReplicaId>> {
-        if env.format < Format::V6 && self.own_crew().is_none() {
-            return None;
-        }
-        let crews = self.latest.iter().flatten().next().map_or(&[][..], |mark| &mark.crews);
-        self.muster.review(crews, group, env);
-        group.consensus.review_bypass(crews);
-        let recorded = self.own_crew().into_iter().chain(&self.proposed);
-        group.consensus.note_recorded(recorded.flat_map(|crew| crew.members.iter().copied()));
-        if let Some(crew) = self.own_crew() {
-            // Only a mark can finish a recall, so a crew that works is kept for as long as the archive is away.
-            let is_kept =
-                group.consensus.crew().is_some_and(|it| is_archive_failing || self.muster.is_served_by(it, group));
-            let consensus = &mut group.consensus;
-            if !is_kept && !consensus.has_recalled(crew.number) && consensus.can_propose() {
-                consensus.recall(crew.number);
-            }
-            if !consensus.has_disbanded(crew, consensus.last_on_quorum()) {
-                return None;
-            }
-        }
-        let consensus = &group.consensus;
-        let is_plain = !consensus.is_in_doubt() && !consensus.is_overruled() && !consensus.leads_alone();
-        self.muster.crew_to_record(group, env).filter(|_| is_plain && self.ruined.is_none())
-    }
-
-    /// Whether a crew that does not commit is, or may come to be, on record, and the next mark would see to that.
-    fn must_drop_crew(&self, group: &Group) -> bool {
-        let consensus = &group.consensus;
-        self.proposed.is_some()
-            || self.own_crew().is_some_and(|crew| consensus.has_disbanded(crew, consensus.last_on_quorum()))
-    }
-
-    /// Whether this leader could go on with a mark, were it not for a crew that its voters do not meet.
-    fn lacks_crew(&self, group: &Group) -> bool {
-        let consensus = &group.consensus;
-        let commit = consensus.hard_state().commit;
-        match self.crews() {
-            [] => false,
-            crews if consensus.is_victory_withheld() => {
-                !consensus.has_archives_vote() && !consensus.do_endorsers_meet(crews)
-            }
-            crews => consensus.last_on_quorum() > commit && consensus.last_markable(crews) <= commit,
-        }
-    }
-
-    /// The members of open crews that this winner has long been waiting for.
-    pub fn awaited_crew(&self, group: &Group, env: &Env) -> Vec<ReplicaId> {
-        let consensus = &group.consensus;
-        let waits = consensus.is_victory_withheld() && self.is_stalled(env) && self.lacks_crew(group);
-        let members = consensus.open_among(self.crews()).flat_map(|crew| crew.members.iter().copied());
-        members.filter(|&member| waits && !consensus.endorses(member)).collect()
-    }
-
-    /// Whether this replica leads, and its successor would need a crew that does without this voter.
-    pub fn has_recorded_as_out(&self, voter: ReplicaId, group: &Group) -> bool {
-        let mut crews = self.crews().iter().chain(&self.proposed);
-        group.consensus.leads() && crews.any(|crew| crew.is_open_after(group.applied.term) && !crew.has(voter))
-    }
-
-    /// Whether this replica's leader would have to wait for the archive, if its node stopped now.
-    pub fn awaits_relief(&self, group: &Group, env: &Env) -> bool {
-        let (consensus, voters) = (&group.consensus, &group.consensus.roster().voters);
-        let relieves = |crew: &Crew| crew.term == consensus.term() && !crew.has(consensus.id());
-        env.format >= Format::V6
-            && voters.len() > 2
-            && voters.iter().any(|voter| voter.replica == consensus.id())
-            && consensus.is_vouched()
-            && !self.crews().iter().any(relieves)
-    }
-
-    /// A leader tells its voters of the newest mark, and a follower tells its leader if its node is stopping.
-    pub fn tick(&mut self, is_stopping: bool, group: &Group, env: &mut Env) {
-        let consensus = &group.consensus;
-        let Some(leader) = consensus.leader().filter(|_| env.format >= Format::V6) else { return };
-        if let Some(office) = group.office().filter(|it| it.term == self.term && consensus.has_entry_of_term()) {
-            let has_others = consensus.roster().voters.len() > 1;
-            if has_others && self.latest.is_none() && self.read_at.is_none() {
-                self.begin_reading(office, env);
-            }
-            self.tell_voters(group, env);
-        } else if let Some(addr) = consensus.addr_of(leader).filter(|_| is_stopping && !consensus.leads()) {
-            env.output.send(addr, PeerMessage::Stopping { from: consensus.id(), to: leader });
-        }
-    }
-
-    fn tell_voters(&mut self, group: &Group, env: &mut Env) {
-        let Some(latest) = self.latest.as_ref().filter(|_| self.ruined.is_none()) else { return };
-        let consensus = &group.consensus;
-        for voter in consensus.roster().voters.iter().filter(|it| it.replica != consensus.id()) {
-            if consensus.is_cut_off(voter.replica) || !group.is_responsive(voter, env) {
-                // It may restart, and forget.
-                self.told.retain(|&told| told != voter.replica);
-            } else if !self.told.contains(&voter.replica) {
-                self.told.push(voter.replica);
-                env.output
-                    .send(&voter.addr, PeerMessage::Marked { to: voter.replica, mark: latest.clone().map(Box::new) });
-            }
-        }
-    }
-
-    pub fn hear_of_mark(&mut self, mark: Option<&LogMark>) {
-        let number = |mark: Option<&LogMark>| mark.map(|it| it.number);
-        if self.latest.is_none() || number(mark) > number(self.newest()) {
-            self.latest = Some(mark.cloned());
-            if matches!(self.state, State::Known) {
-                self.state = State::Unread;
-            }
-        }
-    }
-
-    pub fn hear_of_stop(&mut self, voter: ReplicaId, env: &Env) {
-        self.muster.hear_of_stop(voter, env);
     }
 
     /// Whether a majority goes on alone. That takes an operator's word, which a majority has logged, and an archive that is away.
@@ -401,18 +276,7 @@ impl StandIn {
         let is_offered = consensus.awaits_backing()
             || !consensus.is_victory_withheld() && (members.is_some() || !self.crews().is_empty());
         let tip = if is_offered && index > earlier.index { consensus.offer_tip(index) } else { earlier };
-        let voters = consensus.roster().voters.len() as u8;
-        let new = members.map(|members| Crew { term: office.term, number, members, voters });
-        let is_carried = |crew: &&Crew| {
-            (crew.is_open_after(tip.term) || consensus.has_bypassed(crew))
-                && !consensus.has_disbanded(crew, tip.index)
-                && (crew.term == office.term || new.as_ref().is_none_or(|new| !new.covers(crew)))
-        };
-        let mut crews = Vec::from_iter(self.crews().iter().filter(is_carried).cloned());
-        if let Some(new) = new {
-            assert!(crews.iter().all(|crew| crew.term < new.term), "a second crew was to be recorded in one term");
-            crews.push(self.proposed.insert(new).clone());
-        }
+        let crews = self.next_crews(number, tip, members, consensus);
         let mark = LogMark { number, term: office.term, leader: office.leader, tip, crews };
         env.use_archive(ArchiveTask::WriteLogMark(office, mark.clone()));
         self.state = State::Writing(mark);

@@ -9,8 +9,11 @@ use std::time::Duration;
 
 use wire::{Crew, Member, ReplicaId};
 
-use super::timeouts::{MEMBER_TIMEOUT, OUT_TIMEOUT, STOPPING_TTL, VOTER_TIMEOUT};
-use crate::{env::Env, group::Group};
+use crate::{
+    env::Env,
+    group::Group,
+    history::timeouts::{MEMBER_TIMEOUT, OUT_TIMEOUT, STOPPING_TTL, VOTER_TIMEOUT},
+};
 
 #[derive(Default)]
 pub(super) struct Muster {
@@ -74,14 +77,20 @@ impl Muster {
         roster.old_voters().iter().all(is_right)
     }
 
-    /// The members of the crew to record now, if any.
-    pub fn crew_to_record(&self, group: &Group, env: &mut Env) -> Option<Vec<ReplicaId>> {
+    /// The members of the crew to record now, if any. It waits a moment for more evidence, unless a mark is due in any case.
+    pub fn crew_to_record(&self, is_mark_due: bool, group: &Group, env: &mut Env) -> Option<Vec<ReplicaId>> {
         let (consensus, since) = (&group.consensus, self.out.iter().map(|it| it.since).max()?);
         let roster = consensus.roster();
-        if !consensus.has_settled_roster() || !roster.is_quorum(|voter| !self.is_out(voter)) {
+        let members = Vec::from_iter(roster.old_voters().iter().map(|it| it.replica).filter(|&it| !self.is_out(it)));
+        let crew = Crew { members, voters: roster.old_voters().len() as u8, ..Crew::default() };
+        if !roster.is_quorum(|voter| crew.has(voter))
+            || crew.members.len() == roster.old_voters().len()
+            || !crew.fits(roster)
+            || !crew.fits(&consensus.last_roster())
+        {
             return None;
         }
-        let members = Vec::from_iter(roster.voters.iter().map(|it| it.replica).filter(|&it| !self.is_out(it)));
+        let members = crew.members;
         if consensus.is_victory_withheld() {
             return members.iter().all(|&member| consensus.endorses(member)).then_some(members);
         }
@@ -98,7 +107,7 @@ impl Muster {
                 || consensus.absence(it.voter, env) >= OUT_TIMEOUT
         };
         let is_ripe = members.iter().all(keeps_up) && self.out.iter().all(is_missed);
-        (env.is_due(since + VOTER_TIMEOUT) && is_ripe).then_some(members)
+        ((is_mark_due || env.is_due(since + VOTER_TIMEOUT)) && is_ripe).then_some(members)
     }
 }
 
