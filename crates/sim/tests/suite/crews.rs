@@ -272,6 +272,8 @@ fn a_winner_that_dies_before_its_first_entry_leaves_the_earlier_crew_on_record()
         assert!(pays(&mut world)?);
         let marks = world.log_marks_written();
         slow_archive(&mut world, 5 * MS)?;
+        // The one that was out then endorses the winner before this member does, and so belongs to the new crew.
+        world.inject(Fault::Distant { node: members[seed as usize % 3], delay: 10 * MS })?;
         crash(&mut world, first).and_then(|_| world.heal(absence))?;
         while world.log_marks_written() == marks && world.step(Duration::MAX)? {}
         let has_won = |&node: &usize| node != first && world.replicas(node)[0].role == Role::Leader;
