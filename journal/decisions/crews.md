@@ -53,6 +53,28 @@ The listing after the write cannot go, since old numbers are freed again. What i
 
 A candidate with such hearsay first made no reading at all. But that reading is also how a node learns that it cannot reach the archive, and leaders then kept giving way to a laggard that said it could.
 
+## Measured
+
+Six nodes in three zones, with four shards, took 300 payments a second over HTTP. They shared five cores of a busy host with the load, and with MinIO behind a median of 25 ms and a p99 of 150. It is a development build, and each row is one run.
+The figures of `7e23de0a` are from an earlier run, at 1,000 a second with TLS. Times are in ms.
+
+| | `7e23de0a` | crews |
+| --- | --- | --- |
+| all up: p50, p99 | 1.7, 6 | 2.2, 3.6; in another run 2.1, 9.8 |
+| one node down: p50, p99 | 150 and about 600, on its shards | 2.1, 3.1, on all |
+| a rolling restart: p99, longest | 258 to 368 | 8.4, 48; in that other run 14.8, 33 |
+| a killed leader: the median and worst of the longest waits | 446, 892 | 102, 258 of 12 |
+| the same, with each request sent twice | | 77, 197 of 16, two of them over 150 |
+| a paused leader, before that | 603, 918 | 466, 728 of 12 |
+| a zone down: p50, p99 | | 2.1, 5.6 |
+| and then the store is down, or hangs | nothing is paid | 2.1, 21.5; 2.2, 4.7 |
+| requests to the store each second: all up, and with a zone down | 14, 200 | 19, 12 |
+| a zone's return: p99, longest | | 15, 22 |
+
+So a killed leader still misses 150 ms about one time in eight. A straggler costs what it did.
+
+In the paused runs a winner sometimes handed its lead on at once, for balance, which was a second failover. Leads are no longer balanced while a voter is silent and not yet out. That has not been measured by itself.
+
 ## The model
 
 `crates/model` has rosters as raft-rs applies them, reads, a group without a leader, the rebuild, and harm that begins at any moment and moves on as disks are replaced. A reboot on an old disk is such harm.
