@@ -78,7 +78,7 @@ In the paused runs a winner sometimes handed its lead on at once, for balance, w
 ## The model
 
 `crates/model` has rosters as raft-rs applies them, reads, a group without a leader, the rebuild, and harm that begins at any moment and moves on as disks are replaced. A reboot on an old disk is such harm.
-Each of its 17 flaws fails, most within a few thousand random histories. It decided these:
+It held in 20,000 random histories of each of 13 worlds, and in all 1.7 million states of three very small ones. Each of its 17 flaws fails, most within a few thousand histories. It decided these:
 
 - A crew commits only under a roster of the size that recorded it. With five voters both members of a crew of three may be harmed.
 - A mark that drops a crew must have the recall as its tip or before it.

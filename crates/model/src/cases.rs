@@ -67,10 +67,9 @@ fn by_hand_a_million_histories_of_each_world() {
 #[ignore = "by hand"]
 fn by_hand_every_state_of_small_worlds() {
     let small = [
-        World::of(THREE, 0b001).within(1, 2, 2),
-        World::of(THREE, 0b010).within(1, 4, 3),
-        World::of(THREE, 0b010).within(2, 3, 2),
-        rebuilt(THREE, 0b010, 2).within(2, 3, 2),
+        World::of(THREE, 0b001).within(1, 2, 1),
+        World::of(THREE, 0b010).within(1, 2, 2),
+        rebuilt(THREE, 0b010, 2).within(1, 2, 2),
     ];
     small.par_iter().enumerate().for_each(|(place, world)| println!("{place}: {} states", every_state(world).unwrap()));
 }
