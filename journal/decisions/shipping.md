@@ -1,1 +1,44 @@
-# Shipping
+# Shipping the log
+
+## The problem
+
+The loss of every node took the ledger back to its last backup, which is daily by default. In one trial that lost all 27,680 later payments, though the archive's history held 22,821 of them. The history is no redo log: its rows name no cut, and lack cursors, timers and tokens. A throwaway replayer had shown that the groups' Raft logs are one: 214 of 214 cuts of real logs balanced, and 116 of 117 stops at no cut did not.
+
+[The internals page](../../docs/internals/shipping.md) has the design. The options below were weighed on paper, and only the chosen ones were built, unless a number is given.
+
+## Who says what the log is
+
+| option | why not |
+| --- | --- |
+| Each leader writes `log/GROUP/N` | 1,000 shards write 1,000 objects a second. |
+| Each node writes its leaders' entries, and a replay lists them all | Two leaders, or old copies, write other entries in the same places. The replay must choose, and can tell a wrong choice only by a digest at the end. Nobody knows the newest whole cut, so status needs a collector anyway. |
+| Each segment points back to the one before | A replay must walk back through an outage's segments before it can go forward. |
+| **One node writes numbered waybills** | It adds one write to each cut, and ships nothing while the first shard has no leader. In return leaders keep no state, a replay or a standby only reads the next number, and small legs ride in the waybill. |
+
+## Idle shards
+
+If every leader logs every cut, one payment a second makes 1,000 shards sync 3,000 entries a second, and each needs a log mark while a voter is away. So an idle shard only reports.
+
+The first idea was to trust a leader that had heard its voters since the cut was drawn. That fails: the cut's number is not logged, so a voter that restarts and wins can commit without it. The double collect needs no memory of the number. It takes every voter, since one of a majority may have been reverted.
+
+A logged cut is itself an entry after the cut, so it would be news for the next round, for ever. Entries that hold only cuts or reads are therefore no news, up to 64 of them.
+
+## Bases
+
+Backups could have been the bases. But a gap in one shard would then need a backup of all, a cluster with no schedule would never trim its log, and a backup ends in the middle of an entry. So trails have copies of their own. The price is about one more copy of the ledger for each 20,000 waybills, and the backups and the log need nothing of each other.
+
+A new group's trail begins at its birth, with its parcels. A copy after the activation would stop whole cuts for seconds at each split.
+
+A sealed range could be finished by giving the receiver the giver's parcels. Taking it from the giver's frozen records needs no parcel, and works after a repack.
+
+## What failed
+
+- **A floor of 512 KiB on a round's bytes.** Behind a link that carries 300 KB in an upload's time, the same segment timed out for ever, and starved the history. The floor is now 64 KiB, and segments and copies wait while a shard has half its budget of unarchived records.
+- **Polls beside a seal.** With machines that become 1,000 times slower at the seal, 7 of 15 seeds were activated within 2 s without shipping, and 2 with it. Polling silent nodes less changed nothing. Nor did putting off a round for a second while a seal is near, which would have cost that second at every split. Holding each poll while the node has a sealed range gave 5.
+
+## Not done
+
+- A salvage does not start from the shipped log.
+- Nothing is compressed or skipped. Ids are random, and parcels could be made again from the giver's log.
+- Nodes do not notice that an older object has been lost. Rolls beyond it then fail until every trail has a later base.
+- A poll names every replica, so its cost at the first shard's leader grows with the cluster. It has been run with 16 shards at most.
