@@ -146,3 +146,43 @@ fn missing(path: &Path) -> Error {
 fn damaged(how: String) -> Error {
     Error::BadLog(format!("is damaged: {how}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use ledger::GroupId;
+    use wire::{ClusterConfig, ClusterId, Policy, TokenList, Trail, WholeCut};
+
+    use super::*;
+    use crate::Location;
+
+    #[tokio::test]
+    async fn trimming_keeps_what_the_cut_at_that_time_needs() {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = Archive::new(Location::Folder(folder.path().into()), 1).unwrap();
+        archive.claim().await.unwrap();
+        let segment = |waybill| SegmentId { waybill, name: 1 };
+        // Each is dated by its number. Those of block 3 have no whole cut.
+        for (number, since, whole) in
+            [(1, 1, 1), (1500, 1, 1500), (2100, 1500, 2100), (3100, 3100, 2100), (4100, 3100, 4100)]
+        {
+            let waybill = Waybill {
+                format: Format::V6,
+                number,
+                time: Timestamp(number),
+                newest_cut: Some(WholeCut { waybill: whole, number: whole, began: Timestamp(whole) }),
+                trails: [(GroupId(1), Trail { since, ..Trail::default() })].into(),
+                cluster_config: ClusterConfig::new(ClusterId(1), 1, 1),
+                policy: Policy::default(),
+                tokens: TokenList::Here(Vec::new()),
+            };
+            assert!(archive.write_waybill(&waybill).await.unwrap());
+            assert!(!archive.write_waybill(&Waybill { time: Timestamp(0), ..waybill }).await.unwrap());
+            archive.write_segment(segment(number), Vec::new()).await.unwrap();
+        }
+        for (time, deleted, oldest) in [(0, 0, 1), (2099, 0, 1), (4099, 2, 1500), (u64::MAX, 4, 3100)] {
+            assert_eq!(archive.trim_log(Timestamp(time)).await.unwrap(), deleted, "up to {time}");
+            assert!(archive.waybill(oldest).await.is_ok() && archive.segment(segment(oldest)).await.is_ok());
+        }
+        assert_eq!(archive.newest_waybill().await.unwrap().0, 4100);
+    }
+}

@@ -59,4 +59,4 @@ pub use stored::settings::{
 };
 pub use stored::standing_order::{StandingOrder, Subject};
 pub use stored::token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};
-pub use stored::waybill::{Base, Leg, SegmentId, Stretch, TokenList, Trail, Waybill, WholeCut};
+pub use stored::waybill::{Base, Leg, LegPart, SegmentId, TokenList, Trail, Waybill, WholeCut};

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use ledger::{Command, GroupId};
 use rand::Rng;
-use wire::{Answer, Base, Birth, Duty, Leg, LogReport, Poll, RaftEntry, ReplicaId, SegmentId, Stretch, Tip};
+use wire::{Answer, Base, Birth, Duty, Leg, LegPart, LogReport, Poll, RaftEntry, ReplicaId, SegmentId, Tip};
 
 use super::{Age, SEGMENT_BYTES, lead::Leading};
 use crate::{
@@ -148,8 +148,8 @@ impl Dock {
         let mut packer = Packer::new(SegmentId { waybill: poll.waybill, name: 0 });
         for (replica, mut shipped, entries) in cargo {
             match is_inline {
-                true => shipped.leg.stretches.extend((!entries.is_empty()).then_some(Stretch::Inline(entries))),
-                false if may_store => shipped.leg.stretches = packer.add(entries, env),
+                true => shipped.leg.parts.extend((!entries.is_empty()).then_some(LegPart::Inline(entries))),
+                false if may_store => shipped.leg.parts = packer.add(entries, env),
                 false => shipped.has_failed = true,
             }
             self.legs.insert(replica, shipped);
@@ -228,7 +228,7 @@ fn gather(Plan { base, after, through }: Plan, group: &Group, room: &mut u64) ->
         }
     }
     *room = room.saturating_sub(bytes);
-    (Leg { base, after: after.index, stretches: Vec::new(), end: group.consensus.tip_at(end), bytes }, entries)
+    (Leg { base, after: after.index, parts: Vec::new(), end: group.consensus.tip_at(end), bytes }, entries)
 }
 
 /// Whether the entries that have been applied since this one do more than read, take cuts, and change rosters or leaders.
@@ -257,15 +257,15 @@ impl Packer {
         Packer { id, open: Vec::new(), open_bytes: 0, closed: Vec::new() }
     }
 
-    fn add(&mut self, entries: Vec<Bytes>, env: &mut Env) -> Vec<Stretch> {
-        let mut stretches = Vec::new();
+    fn add(&mut self, entries: Vec<Bytes>, env: &mut Env) -> Vec<LegPart> {
+        let mut parts = Vec::new();
         for entry in entries {
             if self.open.is_empty() {
                 self.id.name = env.rng.random();
             }
-            match stretches.last_mut() {
-                Some(Stretch::Stored { segment, count, .. }) if *segment == self.id => *count += 1,
-                _ => stretches.push(Stretch::Stored { segment: self.id, first: self.open.len() as u32, count: 1 }),
+            match parts.last_mut() {
+                Some(LegPart::Stored { segment, count, .. }) if *segment == self.id => *count += 1,
+                _ => parts.push(LegPart::Stored { segment: self.id, first: self.open.len() as u32, count: 1 }),
             }
             self.open_bytes += entry.len();
             self.open.push(entry);
@@ -273,7 +273,7 @@ impl Packer {
                 self.close(env);
             }
         }
-        stretches
+        parts
     }
 
     fn close(&mut self, env: &mut Env) {

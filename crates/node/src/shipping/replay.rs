@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ledger::{Command, GroupId, HashSecret, Invalid, Restore, Restored, Shard, Timestamp};
-use wire::{Base, Leg, SegmentId, Stretch, Waybill};
+use wire::{Base, Leg, LegPart, SegmentId, Waybill};
 
 use crate::group::Batch;
 
@@ -52,10 +52,10 @@ impl Follower {
         if std::mem::replace(&mut self.index, leg.end.index) != leg.after {
             return Err(Invalid("a log has a gap"));
         }
-        for stretch in &leg.stretches {
-            let entries = match *stretch {
-                Stretch::Inline(ref entries) => Some(&entries[..]),
-                Stretch::Stored { segment, first, count } => {
+        for part in &leg.parts {
+            let entries = match *part {
+                LegPart::Inline(ref entries) => Some(&entries[..]),
+                LegPart::Stored { segment, first, count } => {
                     segments.get(&segment).and_then(|it| it.get(first as usize..)?.get(..count as usize))
                 }
             };

@@ -29,7 +29,7 @@ pub fn schema() -> BTreeSet<String> {
         wire::{SalvageStep, SalvageAnswer},
         wire::{Incomplete, RebuildProgress},
         wire::{StandingOrder, Subject},
-        wire::{Base, Stretch, TokenList},
+        wire::{Base, LegPart, TokenList},
         wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest, Waybill}
     );
     // An extensible record has a line for each field, so that a new field changes no line.

@@ -53,12 +53,10 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     }
 
     // A rolled backup is judged like any other, and may be the one that is restored.
-    let healed = old.now();
     old.await_whole_cut()?;
     let cuts = Vec::from_iter(old.waybills().iter().filter_map(|waybill| Some(waybill.whole_cut()?.waybill)));
-    operator.done.insert(old.roll(cuts[cuts.len() - 1])?, healed);
-    for _ in 0..3 {
-        old.roll(pick(rng, &cuts))?;
+    for waybill in [cuts[cuts.len() - 1], pick(rng, &cuts), pick(rng, &cuts), pick(rng, &cuts)] {
+        operator.done.insert(old.roll(waybill)?, old.before_round(waybill));
     }
 
     // Nobody asked for a scheduled backup, so nothing is known to have been confirmed before it.

@@ -19,8 +19,8 @@ pub struct Shipped {
     segments: BTreeMap<SegmentId, Vec<Bytes>>,
     /// From number 1 on.
     waybills: Vec<Arc<Waybill>>,
-    /// How many of them have been judged.
-    followed: usize,
+    /// When each was stored, as far as they have been judged.
+    stored: Vec<Duration>,
     followers: BTreeMap<GroupId, Follower>,
     /// The newest whole cut.
     ledger: Option<Restored>,
@@ -30,8 +30,8 @@ pub struct Shipped {
 
 impl Shipped {
     pub fn new(seed: u64) -> Shipped {
-        let (segments, waybills, followed, followers, ledger) = Default::default();
-        Shipped { segments, waybills, followed, followers, ledger, rng: SmallRng::seed_from_u64(seed ^ 1 << 61) }
+        let (segments, waybills, stored, followers, ledger) = Default::default();
+        Shipped { segments, waybills, stored, followers, ledger, rng: SmallRng::seed_from_u64(seed ^ 1 << 61) }
     }
 
     /// A write that fails may have been stored all the same.
@@ -87,8 +87,8 @@ impl World {
 
     /// Follows and judges the waybills that are new.
     pub(super) fn follow_shipped_log(&mut self) -> Result<(), Failure> {
-        while let Some(waybill) = self.shipped.waybills.get(self.shipped.followed).cloned() {
-            self.shipped.followed += 1;
+        while let Some(waybill) = self.shipped.waybills.get(self.shipped.stored.len()).cloned() {
+            self.shipped.stored.push(self.now);
             let cut = waybill.whole_cut();
             self.trace(|| format!("waybill {} has {cut:?}", waybill.number));
             self.count_waybill(&waybill);
@@ -112,7 +112,7 @@ impl World {
                 } else {
                     Duration::ZERO
                 };
-                if let Some(call) = self.first_lacking(&ledger, began) {
+                if let Some(call) = self.first_lacking(&ledger, began.max(self.before_round(waybill.number))) {
                     return Err(Failure::BadCut(waybill.number, format!("it lacks {call:?}")));
                 }
                 check_payees(&ledger).map_err(bad)?;
@@ -123,8 +123,13 @@ impl World {
         Ok(())
     }
 
+    /// A time before this waybill's round began, whatever the clocks say.
+    pub(crate) fn before_round(&self, waybill: u64) -> Duration {
+        waybill.checked_sub(2).map_or(Duration::ZERO, |place| self.shipped.stored[place as usize])
+    }
+
     fn count_waybill(&mut self, waybill: &Waybill) {
-        let before = self.shipped.followed.checked_sub(2).map(|place| &self.shipped.waybills[place]);
+        let before = self.shipped.stored.len().checked_sub(2).map(|place| &self.shipped.waybills[place]);
         self.coverage.count(if waybill.whole_cut().is_some() { Path::WholeCut } else { Path::CutNotWhole });
         for (group, leg) in waybill.legs_for(waybill) {
             let had_trail = before.is_some_and(|it| it.trails.contains_key(&group));

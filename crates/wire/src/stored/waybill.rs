@@ -44,7 +44,7 @@ impl SegmentId {
 
 /// Entries that follow each other in one log. Those that hold no commands are left out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Stretch {
+pub enum LegPart {
     /// They are few, so the waybill itself has them.
     Inline(Vec<Bytes>),
     Stored {
@@ -62,7 +62,7 @@ types::extensible! {
         pub base: Option<Base>,
         /// The entry that it follows, or at which its base stands.
         pub after: u64,
-        pub stretches: Vec<Stretch>,
+        pub parts: Vec<LegPart>,
         pub end: Tip,
         pub bytes: u64,
     }
@@ -70,9 +70,7 @@ types::extensible! {
 
 impl Leg {
     pub fn segments(&self) -> impl Iterator<Item = SegmentId> {
-        self.stretches
-            .iter()
-            .filter_map(|it| if let Stretch::Stored { segment, .. } = it { Some(*segment) } else { None })
+        self.parts.iter().filter_map(|it| if let LegPart::Stored { segment, .. } = it { Some(*segment) } else { None })
     }
 }
 
