@@ -35,6 +35,21 @@ A sealed range could be finished by giving the receiver the giver's parcels. Tak
 
 - **A floor of 512 KiB on a round's bytes.** Behind a link that carries 300 KB in an upload's time, the same segment timed out for ever, and starved the history. The floor is now 64 KiB, and segments and copies wait while a shard has half its budget of unarchived records.
 - **Polls beside a seal.** With machines that become 1,000 times slower at the seal, 7 of 15 seeds were activated within 2 s without shipping, and 2 with it. Polling silent nodes less changed nothing. Nor did putting off a round for a second while a seal is near, which would have cost that second at every split. Holding each poll while the node has a sealed range gave 5.
+- **Seeds as the test of planted bugs.** About a hundred seeds caught none of four bugs about durability and the place of a cut, since their load is light and their segments few. One script with slow segments and late polls catches all four.
+
+## What it costs
+
+One run, of the dev profile on 4 shared cores: `small-rush` at about 40% of its rates, with 1,040,000 accounts, 6 nodes and a folder for the archive, under `perf record`. The shares are of all samples, the drill's own included, whose threads may share names with the nodes'.
+
+| | |
+| --- | --- |
+| the archive's writing threads, history included | 1.7% |
+| counting each cut on every replica, audits included | 0.17% |
+| shipping's own functions on the event loop | under 0.1% |
+| the log, with the loading of the accounts | 39 waybills of 4 KB on disk, and 203 MB of segments |
+| a roll of all that | 3.8 s |
+
+**The full rush, a release build and the p99 have not been measured.** In the simulator, beside a store with real delays, the newest whole cut stays under 2 s old, under 3 s through a split or a merge, and under 5 s through the pause of a leader.
 
 ## Not done
 

@@ -9,4 +9,4 @@ None of these has had a second reading yet.
 | `head_starts::a_disk_that_has_lost_its_last_sync_is_copied_afresh` | Shipping is off. | Its premise is that the leader has dropped an entry. It now keeps that for a second or two, and the head start rightly matches. |
 | `memory::the_log_that_is_kept_for_a_dead_node_is_an_eighth_of_the_memory_however_many_shards_there_are` | It waits 3 s before its last assertion. The node is still dead then. | The last second's entries are kept until they are shipped. The bound under load is unchanged, and has shipping on. |
 
-The seeds of `disaster` and `fence` also judge four rolled backups, and may restore one. Every seed replays every whole cut, and must end with a cut that has every payment.
+The seeds of `disaster` and `fence` also judge four rolled backups, and may restore one. A consumer's cursor must survive one if it is from before the waybill that precedes the cut's own. Every seed replays every whole cut, and must end with a cut that has every payment.

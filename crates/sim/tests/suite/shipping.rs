@@ -168,3 +168,18 @@ fn a_deposed_leader_makes_no_cut_whole() {
         }
     }
 }
+
+/// The node that writes the waybills has a quick archive, so they overtake the others' segments. Polls come after other packets.
+#[test]
+fn every_cut_is_sound_though_segments_are_slow_or_fail_and_polls_are_late() {
+    let mut world = cluster(2, Limits { tail_bytes: 8 << 10, trail_waybills: 2, ..Limits::default() });
+    let nodes = Parties::NODES.without(Parties::node(leader_of(&world, Key(0))));
+    world.inject(Fault::Weather(sim::Weather { loss: 0.0, duplication: 0.0, lateness: 0.3, delay: 40 * MS })).unwrap();
+    let before = world.waybills().len();
+    for (delay, failing) in [(MS, 0.05), (MS, 0.05), (MS, 0.1), (MS, 0.1), (900 * MS, 0.0), (MS, 0.0)] {
+        let trouble = world.inject(Fault::Archive { nodes, delay, failing }).unwrap();
+        pay_for(&mut world, 25 * SECOND);
+        world.heal(trouble).unwrap();
+    }
+    assert!(world.waybills()[before..].iter().filter(|waybill| waybill.whole_cut().is_some()).count() >= 20);
+}
