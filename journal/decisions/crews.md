@@ -88,6 +88,9 @@ Its first two failures were its own: it let a leader endorse, and follow, a seco
 
 The simulator's search reverts a minority twice, among faults that last long enough to be recorded. One seed of 1,000 stalled with five replicas: two members were blank, and so could endorse only by a vote. A winner now steps down if a member that it waits for answers.
 
+The search with reboots stalled under one seed of 2,500. A reverted leader had given the voter that was out a longer rival log, which no mark contradicted, so the crew's sound member never won.
+A winner that lacks a crew now drops an entry once a ballot shows that its rival is committed.
+
 Reading found one more. A leader committed entries of an earlier term once every voter had them, though only a majority had its own first entry. That is Raft's figure 8 with a revert, so backing now counts only entries of the leader's term.
 
 ## The way out

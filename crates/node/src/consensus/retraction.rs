@@ -66,6 +66,7 @@ impl Consensus {
         {
             // Raft would learn of a commit from this ballot.
             message.commit_term = 0;
+            self.yield_to_crews_commit(message.commit);
         }
         let is_blind = message.msg_type == MessageType::MsgHeartbeat && message.log_term == 0;
         if is_blind && message.commit <= self.last_index() && self.log_end().term != message.term {
@@ -87,6 +88,18 @@ impl Consensus {
             self.step_down_to(message.term);
             self.retract_uncommitted();
             self.truncate(place.index);
+        }
+    }
+
+    /// A ballot shows that a rival of this entry is committed. A crew's commit has no mark that would make this replica renounce,
+    /// and its longer log would keep the crew's from ever winning.
+    fn yield_to_crews_commit(&mut self, index: u64) {
+        let commit = self.raw.raft.raft_log.committed;
+        if self.holdout.crew_lacked_at == Some(commit) && index > commit && self.is_vouched() && !self.is_contradicted()
+        {
+            self.step_down_to(self.term());
+            self.retract_uncommitted();
+            self.truncate(index);
         }
     }
 

@@ -652,6 +652,12 @@ fn known_bug_742_any_machine_may_be_reverted_among_reboots_without_the_archive()
     search(0..2500, true);
 }
 
+/// The crew's leader is reverted, and gives the voter that was out a longer rival of what the crew has committed.
+#[test]
+fn a_rival_log_gives_way_to_a_crews_commits() {
+    assert!(revert_at_random(1872, true).unwrap());
+}
+
 /// With reboots, it leaves its shard with no leader, though no replica is outdated.
 const STALLING_SEED: u64 = 1889;
 
