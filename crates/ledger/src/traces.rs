@@ -1,4 +1,4 @@
-//! What a debit's credits keep of it, for a [salvage](crate::salvage) that has lost the payer's side.
+//! What a debit's credits keep of it, for a [salvage](mod@crate::salvage) that has lost the payer's side.
 
 use crate::{Breakdown, Terms, Traces, Transfer, books::Books};
 
