@@ -73,7 +73,7 @@ pub struct Lookout {
     /// The fence's last link, and when this run first saw it. A fence that is made anew may use a number again.
     seen: Option<(FenceState, Instant)>,
     /// Reconciles that link's place with the archive. No look waits for it.
-    copying: Option<JoinHandle<Result<(), Error>>>,
+    copying: Option<(Instant, JoinHandle<Result<(), Error>>)>,
     /// The revocations at the fence's place that the node has yet to be told. None until they have been read.
     inherited: Option<BTreeSet<Fingerprint>>,
 }
@@ -167,17 +167,22 @@ impl Lookout {
         }
     }
 
-    /// If it fails, the next look tries again.
+    /// Most looks are only for the store's clock. So this is done for each new link, and otherwise once in a renewal of the lease.
     fn copy_link(&mut self, bearings: &Bearings) {
         if let Some(fence) = &self.fence
-            && self.copying.as_ref().is_none_or(JoinHandle::is_finished)
+            && let is_due = (|began: Instant| {
+                self.seen.is_some_and(|(_, at)| began < at)
+                    || began.elapsed() >= wire::renewal_interval(fence.state().lease)
+            })
+            && self.copying.as_ref().is_none_or(|(began, task)| task.is_finished() && is_due(*began))
         {
             let (bearings, archive, fence) = (bearings.clone(), self.archive.clone(), fence.for_task());
-            self.copying = Some(tokio::spawn(async move {
+            let task = tokio::spawn(async move {
                 let archive = archive.get_or_try_init(|| bearings.connect(bearings.archive.clone())).await?;
                 fence.reconcile(archive).await?;
                 fence.note_archive(archive).await
-            }));
+            });
+            self.copying = Some((Instant::now(), task));
         }
     }
 }

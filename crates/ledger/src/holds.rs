@@ -157,7 +157,8 @@ impl Books<'_> {
             if self.served.contains(account.key()) && self.timelines.covers(account, end.timeline) {
                 self.change_restrictions(account, HoldEnd::Expired, |Restrictions { holds, timers, .. }| {
                     timers.retain(|timer| timer.id != id);
-                    for hold in holds.iter_mut().filter(|hold| hold.id == id && hold.end.is_none()) {
+                    let is_elsewhere = |old: Moment| old.timeline != end.timeline;
+                    for hold in holds.iter_mut().filter(|it| it.id == id && it.end.is_none_or(is_elsewhere)) {
                         (hold.end, hold.delay_ms) = (Some(end), 0);
                     }
                 });

@@ -41,7 +41,8 @@ extensible! {
         pub timekeepers: Vec<Timekeeper>,
         /// What the clock of the fence's store shows, less the count.
         pub store_origin: Millis,
-        /// Whether that clock has been read. If not, `store_origin` comes from the date.
+        /// Whether that clock has been read since each hold on the timeline was opened. If not, the machines may have been frozen
+        /// before an opening, which would pass for part of their next reboot. `store_origin` may then come from the date.
         pub has_read_store: bool,
     }
 }
@@ -79,7 +80,7 @@ pub enum TimeStep {
     Retire(Prefix, TimelineId),
     /// Closes these holds.
     Expire(Vec<(AccountId, TransferId)>),
-    /// Gives an end to each of these holds that has none, in place of its deadline or its timer.
+    /// Gives each of these holds an end, in place of its deadline, its timer, or its end on another timeline.
     Count(Vec<(AccountId, TransferId, Moment)>),
 }
 

@@ -3,12 +3,16 @@
 //! **Invariant:** a hold starts at a count that its timeline had not passed when its request came, and is closed only at a count
 //! that has been [reached](super::measure). So it lasts its lifetime whatever the dates do. No hold starts on a timeline that
 //! an earlier outage may yet move ahead.
+//!
+//! Unless a look at the store has followed an opening, its machines may just have been frozen with all their clocks. After a reboot that freeze would
+//! look like part of the outage. So such a hold starts on a timeline that counts no reboot. Its leader *closes* that timeline to new
+//! holds, awaits a look at the store, and then moves its holds to one that does, each for the time that it has left.
 
 use std::{collections::BTreeSet, num::NonZeroU32, time::Duration};
 
 use ledger::{
     AccountId, Command, HoldStart, Millis, Moment, Prefix, Shard, TimeStep, Timeline, TimelineId, Timelines, Timestamp,
-    Transfer,
+    Transfer, TransferId,
 };
 use rand::Rng;
 use wire::Addr;
@@ -27,6 +31,9 @@ use crate::{
 /// Holds in one command: about a millisecond's work, so that many which expire together delay no payment.
 const MAX_HOLDS: usize = 1024;
 
+/// In a larger cluster, new holds cause no looks of their own. Those could get the fence throttled, and so end its leases.
+const MAX_NODES_THAT_FOLLOW_UP: usize = 100;
+
 /// What [`Counting`] works with.
 pub(crate) struct Parts<'a> {
     pub shard: &'a Shard,
@@ -38,13 +45,20 @@ pub(crate) struct Parts<'a> {
 /// The starts of holds that are opened in one turn.
 pub(crate) struct Starts<'a> {
     poll: &'a Poll,
+    /// Whether the poll has a reading of the store's clock from after each opening.
+    has_read_store: bool,
     moments: Vec<(Prefix, Moment)>,
 }
 
 impl Starts<'_> {
     /// The poll must have begun after each of their requests came.
-    pub fn new(poll: &Poll) -> Starts<'_> {
-        Starts { poll, moments: Vec::new() }
+    pub fn new(poll: &Poll, has_read_store: bool) -> Starts<'_> {
+        Starts { poll, has_read_store: has_read_store && poll.store.is_some(), moments: Vec::new() }
+    }
+
+    /// For holds that were open before the poll's reading of the store's clock, if it has one.
+    fn of_open_holds(poll: &Poll) -> Starts<'_> {
+        Starts::new(poll, true)
     }
 }
 
@@ -53,6 +67,14 @@ pub(crate) struct Counting {
     /// How many of its commands are not applied yet, and what the timelines will be after them.
     outstanding: Option<(usize, Timelines)>,
     anchored: Option<Anchored>,
+    closed: Closed,
+}
+
+/// Timelines that count no reboot, and on which no hold has started since this moment.
+#[derive(Default)]
+struct Closed {
+    ids: BTreeSet<TimelineId>,
+    since: Duration,
 }
 
 /// No anchor of these keys has readings from after this moment, so a later poll can be compared with them.
@@ -89,7 +111,7 @@ impl Counting {
         let (served, date) = parts.shard.served().zip(clock.date(parts.env.now))?;
         let known = batch.moments.iter().find(|(keys, _)| keys.contains(account.key())).copied();
         let (_, moment) = known.unwrap_or_else(|| {
-            let chosen = self.choose_timeline(account, served, batch.poll, clock, parts);
+            let chosen = self.choose_timeline(account, served, batch, clock, parts);
             batch.moments.push(chosen);
             chosen
         });
@@ -101,16 +123,16 @@ impl Counting {
         &mut self,
         account: AccountId,
         served: Prefix,
-        poll: &Poll,
+        &Starts { poll, has_read_store, .. }: &Starts,
         clock: &Clock,
         parts: &mut Parts,
     ) -> (Prefix, Moment) {
         let evidence = Evidence { poll, members: parts.members.nodes };
         let known = self.timelines(parts.shard).under(served).filter(|(keys, _)| keys.contains(account.key()));
-        let (keys, known): (Vec<_>, Vec<_>) = known.unzip();
-        let (keys, is_changed, timeline) = match evidence.choose(&known) {
+        let (keys, known): (Vec<_>, Vec<_>) = known.filter(|(_, it)| !self.closed.ids.contains(&it.id)).unzip();
+        let (keys, is_changed, timeline) = match evidence.choose(&known, has_read_store) {
             Some((place, timeline)) => (keys[place], timeline != *known[place], timeline),
-            None => (served, true, evidence.begin(TimelineId(parts.env.rng.random::<NonZeroU32>()))),
+            None => (served, true, evidence.begin(TimelineId(parts.env.rng.random::<NonZeroU32>()), has_read_store)),
         };
         let count = evidence.not_passed(&timeline.anchor) + (clock.seen() - poll.at).max(0);
         let moment = Moment { timeline: timeline.id, count };
@@ -124,7 +146,11 @@ impl Counting {
         let (shard, members) = (parts.shard, parts.members.nodes);
         let Some(served) = shard.served() else { return };
         let fresh = Anchored { keys: served, seen: clock.seen(), at: parts.env.now };
-        let anchored = Anchored { keys: served, ..self.anchored.filter(|it| it.keys.covers(served)).unwrap_or(fresh) };
+        // A merge may bring another leader's readings, and holds that it has started on a closed timeline.
+        if self.anchored.take_if(|it| !it.keys.covers(served)).is_some() {
+            self.closed = Closed::default();
+        }
+        let anchored = Anchored { keys: served, ..self.anchored.unwrap_or(fresh) };
         self.anchored = Some(anchored);
         let has_uncounted = shard.uncounted_holds().next().is_some();
         if self.outstanding.is_some() || shard.timelines().under(served).next().is_none() && !has_uncounted {
@@ -154,13 +180,47 @@ impl Counting {
             None if has_uncounted => clock.want_poll([]),
             None => {}
         }
+        self.witness(served, since, clock, parts);
+    }
+
+    /// Closes the timelines that count no reboot, and moves their holds once the store has been read. A poll may be of readings `since`.
+    fn witness(&mut self, served: Prefix, since: Duration, clock: &mut Clock, parts: &mut Parts) {
+        let (shard, members) = (parts.shard, parts.members.nodes);
+        // One that an outage may yet move ahead keeps its holds until that is settled.
+        let is_due = |(_, it): &(Prefix, &Timeline)| !it.anchor.has_read_store && it.earlier.is_none();
+        let due = || shard.timelines().under(served).filter(is_due);
+        let Some((keys, timeline)) = due().find(|(_, it)| self.closed.ids.contains(&it.id)) else {
+            self.closed = Closed { ids: due().map(|(_, it)| it.id).collect(), since: parts.env.now };
+            return;
+        };
+        if !clock.has_read_store_after(self.closed.since) {
+            if members.len() <= MAX_NODES_THAT_FOLLOW_UP {
+                clock.follow_up_with_store(self.closed.since);
+            }
+            return;
+        }
+        let since = since.max(self.closed.since);
+        if self.outstanding.is_some()
+            || !clock.has_readings_since(since, || self.timekeepers(shard, members), parts.env)
+        {
+            return;
+        }
+        let poll = clock.poll_since(since, parts.members, parts.env);
+        let evidence = Evidence { poll: &poll, members };
+        if evidence.revise(timeline, false).earlier.is_none() {
+            // A start adds the poll's age, so the two timelines are compared at the poll itself.
+            let reached = evidence.reached(timeline) + (clock.seen() - poll.at).max(0);
+            let holds = shard.ended_holds(keys, Moment { timeline: timeline.id, count: Millis::MAX });
+            let left = holds.filter_map(|(account, hold)| Some((account, hold.id, hold.end?.count - reached)));
+            self.count(left, &poll, clock, parts);
+        }
     }
 
     /// Logs the anchors that should follow from a whole poll, and asks for what the next one needs.
     fn revise(&mut self, keys: Prefix, timeline: &Timeline, poll: &Poll, clock: &mut Clock, parts: &mut Parts) {
         let evidence = Evidence { poll, members: parts.members.nodes };
         clock.include_in_polls(timekeepers(timeline, evidence.members));
-        if poll.store.is_none() && (timeline.earlier.is_some() || !timeline.anchor.has_read_store) {
+        if poll.store.is_none() && timeline.earlier.is_some() {
             clock.follow_up_with_store(parts.env.now);
         }
         if evidence.is_too_narrow(timeline) {
@@ -201,11 +261,24 @@ impl Counting {
     fn count_older_holds(&mut self, poll: &Poll, clock: &mut Clock, parts: &mut Parts) {
         clock.want_check();
         let shard = parts.shard;
-        let mut starts = Starts::new(poll);
-        let ends = Vec::from_iter(shard.uncounted_holds().take(MAX_HOLDS).map_while(|(account, hold)| {
-            let left = time_left(account, &hold, shard, clock)?;
+        let holds = shard.uncounted_holds().take(MAX_HOLDS);
+        let left = holds
+            .map_while(|(account, hold)| Some((account, hold.id, millis(time_left(account, &hold, shard, clock)?))));
+        self.count(left, poll, clock, parts);
+    }
+
+    /// Gives open holds new ends, by the time that each has left.
+    fn count(
+        &mut self,
+        holds: impl Iterator<Item = (AccountId, TransferId, Millis)>,
+        poll: &Poll,
+        clock: &Clock,
+        parts: &mut Parts,
+    ) {
+        let mut starts = Starts::of_open_holds(poll);
+        let ends = Vec::from_iter(holds.take(MAX_HOLDS).map_while(|(account, id, left)| {
             let start = self.start(account, &mut starts, clock, parts)?.moment;
-            Some((account, hold.id, Moment { count: start.count + millis(left), ..start }))
+            Some((account, id, Moment { count: start.count + left, ..start }))
         }));
         if !ends.is_empty() {
             self.propose(TimeStep::Count(ends), parts);

@@ -4,6 +4,8 @@
 //! store's clock does not jump ahead together with most of theirs while their nodes are down. Each stopwatch is compared only with
 //! its own logged reading, so no date, and nothing that one node has taken from another, can end a hold.
 //!
+//! A timeline whose holds have not been [followed by a look](super::counting) at the store gains no outage but what uptimes show.
+//!
 //! | since the anchor | the timeline has gained |
 //! | --- | --- |
 //! | Some timekeepers have run on. | The median of what those have seen, but no more than most of the others allow. |
@@ -20,7 +22,7 @@ use crate::time::{Answer, Interval, MAX_UNWITNESSED, Poll, millis};
 
 /// As many as a check of the clocks usually compares, so that holds need no questions of their own.
 pub(super) const MAX_TIMEKEEPERS: usize = 7;
-/// A key with so many timelines gets another only if none of them can do without the clocks that are away.
+/// A key with so many timelines gets another only if none of its kind can do without the clocks that are away.
 const USUAL_TIMELINES: usize = 4;
 
 /// A poll, and the nodes that are meant to be on.
@@ -202,22 +204,25 @@ impl<'a> Evidence<'a> {
         Measure { count: Interval { low: count, high: count }, is_settled: shown.is_some() || !anchor.has_read_store }
     }
 
-    pub fn begin(self, id: TimelineId) -> Timeline {
-        Timeline { id, anchor: self.follow(&Anchor::default(), Interval::default(), true), earlier: None }
+    pub fn begin(self, id: TimelineId, has_read_store: bool) -> Timeline {
+        let empty = Anchor { has_read_store, ..Anchor::default() };
+        Timeline { id, anchor: self.follow(&empty, Interval::default(), true), earlier: None }
     }
 
     /// Which of a key's timelines a new hold may start on, and what that must first become.
     /// Timekeepers that have not answered, or the store's clock, may have left the count behind. So they must be unable to raise it.
-    pub fn choose(self, timelines: &[&'a Timeline]) -> Option<(usize, Timeline)> {
+    /// `has_read_store` says whether the poll's reading of that clock is from after the hold's opening.
+    pub fn choose(self, timelines: &[&'a Timeline], has_read_store: bool) -> Option<(usize, Timeline)> {
+        assert!(!has_read_store || self.poll.store.is_some(), "a hold is witnessed by no reading");
         let revised = timelines.iter().map(|it| self.revise(it, false)).enumerate().rev();
         let mut settled = revised.filter(|(place, new)| timelines[*place].earlier.is_none() && new.earlier.is_none());
         let fits = |(place, new): &(usize, Timeline)| {
-            self.has_majority(&timelines[*place].anchor) && new.anchor.has_read_store == self.poll.store.is_some()
+            self.has_majority(&timelines[*place].anchor) && new.anchor.has_read_store == has_read_store
         };
         settled.clone().find(fits).or_else(|| {
-            let (place, mut new) = settled.next().filter(|_| timelines.len() >= USUAL_TIMELINES)?;
+            let alike = settled.find(|(_, new)| new.anchor.has_read_store == has_read_store);
+            let (place, mut new) = alike.filter(|_| timelines.len() >= USUAL_TIMELINES)?;
             new.anchor.timekeepers.retain(|it| self.poll.answers.contains_key(&Addr::from(&*it.node)));
-            new.anchor.has_read_store = self.poll.store.is_some();
             Some((place, new))
         })
     }
@@ -258,8 +263,7 @@ impl<'a> Evidence<'a> {
         ranked.sort_by_key(|&(rank, _)| rank);
         let mut timekeepers = Vec::from_iter(ranked.into_iter().take(MAX_TIMEKEEPERS).map(|(_, it)| it));
         timekeepers.sort_by(|one, other| one.node.cmp(&other.node));
-        let has_read_store = anchor.has_read_store || self.poll.store.is_some();
-        Anchor { count: anchor.count, timekeepers, store_origin: self.store_origin(anchor, count), has_read_store }
+        Anchor { timekeepers, store_origin: self.store_origin(anchor, count), ..*anchor }
     }
 
     /// A store may tell only whole seconds, so the date stands for its clock wherever it can.

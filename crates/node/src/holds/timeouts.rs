@@ -6,6 +6,9 @@ use ledger::Millis;
 
 /// A request waits no longer for a check of the clocks, or for the store's clock.
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
+/// A key that is ahead of the node's time may be the first sign of a freeze, so it waits this long for the store's clock.
+/// A longer wait could not be answered within a second.
+pub(super) const EARLY_KEY_TIMEOUT: Duration = Duration::from_millis(900);
 /// A new hold waits no longer for a quorum's stopwatches. A shard cannot work with a longer round trip.
 pub(super) const READINGS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A clock that is further than this from a timeline's count gets a new anchor. It is about how late drift can make a hold.

@@ -82,7 +82,7 @@ impl Node {
         }
         load::probe_links(cx);
         self.other_zones.tick(self.http.connections > 0, &self.replicas, cx);
-        cx.clock.wanted_look().into_iter().for_each(|pause| cx.lease.look_after(pause));
+        cx.lease.look_after(cx.clock.wanted_look());
         cx.lease.tick(&mut cx.hints, &cx.peers, &mut cx.env);
         self.replays.tick(&mut cx.env);
         self.finder.tick(&mut cx.env);

@@ -251,7 +251,12 @@ impl Clock {
         self.store.want_after(moment)
     }
 
-    /// The same, but nothing waits for it.
+    /// Whether a look that began after this moment has read that clock.
+    pub fn has_read_store_after(&self, moment: Duration) -> bool {
+        self.store.was_read_after(moment)
+    }
+
+    /// Has it read soon after this moment, though nothing waits for that.
     pub fn follow_up_with_store(&mut self, moment: Duration) {
         self.store.follow_up = Some(moment).filter(|_| !self.store.has_no_clock());
     }
@@ -274,8 +279,8 @@ impl Clock {
         }
     }
 
-    /// How soon after the last look at the fence it wants the next. None if it needs none.
-    pub fn wanted_look(&self) -> Option<Duration> {
+    /// How soon after the last look at the fence it wants the next.
+    pub fn wanted_look(&self) -> Duration {
         self.store.wanted_pause()
     }
 
@@ -338,6 +343,10 @@ impl Clock {
         self.advance_polls(members, env);
         assert!(!self.is_tied() || self.standing() != Standing::Confirmed, "tied clocks have confirmed the time");
         self.compare_store();
+        // Only the other nodes can then show a freeze.
+        if !self.store.was_read_after(env.now.saturating_sub(IDLE_INTERVAL)) {
+            self.want_check();
+        }
         if self.is_tied() {
             self.want_urgent_check();
         }
@@ -445,8 +454,11 @@ impl Clock {
             return;
         }
         let needs_store = self.store.contradicts() || !majority.is_some_and(|it| is_vouched(it.time, &readings));
-        let is_patient = self.store.contradicts()
-            || !self.estimate.may_have_reached(own) && !readings.iter().any(|it| is_vouched(it.wall, &readings));
+        // Right clocks need not wait for a store that hangs. But an answer from before a leap says nothing of the clocks that have leapt,
+        // and an outage explains a time only if no node has counted through it.
+        let is_explained = self.estimate.may_have_reached(own) && readings.iter().all(|it| it.kept.is_none());
+        let has_witness = majority.is_none() && readings.iter().any(|it| is_vouched(it.wall, &readings));
+        let is_patient = self.store.contradicts() || !is_explained && !has_witness;
         if needs_store && (is_over || self.standing() != Standing::Confirmed) && self.store.want(is_patient, env.now) {
             return;
         }

@@ -8,7 +8,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use ledger::Timestamp;
 
 use super::{
-    limits::{BUSY_INTERVAL, CHECK_TIMEOUT, FOLLOW_UP_INTERVAL, MAX_SKEW, MAX_UNWITNESSED, VOTE_TTL},
+    limits::{CHECK_TIMEOUT, FOLLOW_UP_INTERVAL, LOOK_INTERVAL, MAX_SKEW, MAX_UNWITNESSED, VOTE_TTL},
     origin::{Bounds, Running, millis},
 };
 use crate::Now;
@@ -43,6 +43,8 @@ struct Reading {
     earliest: Running,
     latest: Running,
     fresh_until: Duration,
+    /// When its look began.
+    since: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -82,13 +84,18 @@ impl StoreClock {
         if let Some(shown) = shown.filter(|_| since.elapsed >= self.doubted_at) {
             let earliest = Running { origin: shown.start().minus(now), own };
             let latest = Running { origin: shown.end().minus(since.elapsed), own: since.wall.minus(since.elapsed) };
-            (self.reading, self.wanted_at) = (Some(Reading { earliest, latest, fresh_until: now + VOTE_TTL }), None);
+            let reading = Reading { earliest, latest, fresh_until: now + VOTE_TTL, since: since.elapsed };
+            (self.reading, self.wanted_at) = (Some(reading), None);
             self.has_been_read = true;
         }
     }
 
+    pub fn was_read_after(&self, moment: Duration) -> bool {
+        !self.is_silent && self.reading.is_some_and(|it| it.since >= moment)
+    }
+
     pub fn time(&self, own: Timestamp, now: Duration) -> Option<StoreTime> {
-        let Reading { earliest, latest, fresh_until } = self.reading?;
+        let Reading { earliest, latest, fresh_until, .. } = self.reading?;
         let time = Bounds { low: earliest.at(own).low, high: latest.at(own).high };
         let has_vote = now < fresh_until && self.offset_ms >= -millis(MAX_SKEW);
         Some(StoreTime { time, lead: self.lead(), has_vote, contradicts: self.contradicts() })
@@ -151,9 +158,9 @@ impl StoreClock {
         self.is_silent
     }
 
-    /// The least pause between two looks, while one is wanted.
-    pub fn wanted_pause(&self) -> Option<Duration> {
-        let pause = self.wanted_at.map(|_| Duration::ZERO).or(self.follow_up.map(|_| FOLLOW_UP_INTERVAL))?;
-        Some(if self.is_silent { BUSY_INTERVAL } else { pause })
+    /// The pause before the next look.
+    pub fn wanted_pause(&self) -> Duration {
+        let pause = self.wanted_at.map(|_| Duration::ZERO).or(self.follow_up.map(|_| FOLLOW_UP_INTERVAL));
+        pause.filter(|_| !self.is_silent).unwrap_or(LOOK_INTERVAL)
     }
 }

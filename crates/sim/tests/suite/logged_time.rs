@@ -122,6 +122,46 @@ fn a_hold_from_the_moment_of_a_thaw_outlasts_a_power_cut_just_after_it() {
     }
 }
 
+/// Nothing tells that from a hold that was opened under right clocks just before a long power cut, so it is late by the outage.
+#[test]
+fn so_does_it_whatever_the_store_does_and_however_many_nodes_there_are() {
+    let stores = [(MS, 0.0), (900 * MS, 0.0), (MS, 1.0)];
+    let cases = [3, 12].into_iter().flat_map(|nodes| stores.map(|store| (nodes, store)));
+    for ((nodes, (delay, failing)), after) in cases.flat_map(|it| [0, 30, 300, 3000].map(|ms| (it, ms * MS))) {
+        let (mut world, all) = (cluster(0, nodes), Vec::from_iter(0..nodes));
+        open(&mut world, Duration::ZERO, 10);
+        world.keep_fence_in_the_archive();
+        world.run_for(2100 * MS).and_then(|()| world.freeze_all(&all, 25 * SECOND)).unwrap();
+        let trouble = world.inject(Fault::Archive { nodes: Parties::NODES, delay, failing }).unwrap();
+        let (id, amount) = (TransferId::new(world.date().minus(25 * SECOND), 99), 200.try_into().unwrap());
+        let hold = Hold { id, account: RIDER.into(), amount, expires_in: 30.try_into().unwrap() };
+        world.ask(0, Ask::Hold(hold)).and_then(|_| world.run_for(30 * MS + after)).unwrap();
+        let outages = Vec::from_iter(all.iter().map(|&node| unplug(&mut world, node)));
+        outages.into_iter().chain([trouble]).for_each(|fault| world.heal(fault).unwrap());
+        world.run_for(29 * SECOND - after).unwrap();
+        assert!(held(&mut world) >= 200, "the hold is short: {nodes} nodes, {delay:?}, {failing}, {after:?}");
+        world.run_for(40 * SECOND).unwrap();
+        assert_eq!(held(&mut world), 0, "the hold is long: {nodes} nodes, {delay:?}, {failing}, {after:?}");
+    }
+}
+
+/// Holds keep coming, so there is never a moment at which the store has been read since all of them.
+#[test]
+fn a_power_cut_makes_late_only_the_holds_of_its_last_moments() {
+    let mut world = cluster(0, 12);
+    for _ in 0..8 {
+        open(&mut world, Duration::ZERO, 20);
+        world.run_for(100 * MS).unwrap();
+    }
+    let outages = Vec::from_iter((0..12).map(|node| unplug(&mut world, node)));
+    world.run_for(30 * SECOND).unwrap();
+    outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+    world.run_for(3 * SECOND).unwrap();
+    assert!(held(&mut world) <= 600, "a hold from over 600 ms before the power cut is late");
+    world.run_for(19 * SECOND).unwrap();
+    assert_eq!(held(&mut world), 0, "a hold is late by more than the outage");
+}
+
 #[test]
 fn a_hold_is_on_time_after_a_pause_that_only_a_node_outside_its_anchor_has_counted() {
     for runs in 0..12 {

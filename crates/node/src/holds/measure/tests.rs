@@ -197,9 +197,13 @@ impl History {
             let Some(poll) = self.poll() else { continue };
             let evidence = Evidence { poll: &poll, members: &members };
             if self.now < FAULTS_END && self.rng.random_ratio(1, 10) {
-                let (place, chosen) = evidence.choose(&Vec::from_iter(&timelines)).unwrap_or_else(|| {
-                    (timelines.len(), evidence.begin(TimelineId(NonZeroU32::new(self.now as u32).unwrap())))
-                });
+                let (place, chosen) =
+                    evidence.choose(&Vec::from_iter(&timelines), poll.store.is_some()).unwrap_or_else(|| {
+                        (
+                            timelines.len(),
+                            evidence.begin(TimelineId(NonZeroU32::new(self.now as u32).unwrap()), poll.store.is_some()),
+                        )
+                    });
                 let lifetime = *[3000, 30_000, 90_000].choose(&mut self.rng).unwrap();
                 let end = evidence.not_passed(&chosen.anchor) + lifetime;
                 holds.push(Hold { timeline: chosen.id, end, over: self.now + lifetime });

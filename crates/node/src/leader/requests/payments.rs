@@ -56,11 +56,10 @@ impl Leader {
             members.chain(self.counting.timekeepers(&group.shard, cx.hints.nodes())).collect()
         };
         let checked = Vec::from_iter(std::iter::from_fn(|| self.confirmations.pop(nodes, &mut cx.clock, &mut cx.env)));
-        let Some(last) = checked.last() else { return };
+        let Some(since) = checked.iter().map(|it| it.since).max() else { return };
         let members = Members { nodes: cx.hints.nodes(), records: cx.hints.node_records() };
-        let mut poll = cx.clock.poll_since(last.since, &members, &cx.env);
-        poll.store.take_if(|_| checked.iter().any(|it| it.lacks_store));
-        let mut starts = Starts::new(&poll);
+        let poll = cx.clock.poll_since(since, &members, &cx.env);
+        let mut starts = Starts::new(&poll, cx.clock.has_read_store_after(since));
         for it in checked {
             let opening = match it.is_date_confirmed {
                 _ if cx.env.format >= Format::V6 => Opening::Counted(&mut starts),
@@ -96,7 +95,9 @@ impl Leader {
         if !is_in_turn && has_holds(transfer.from, &self.proposals, &group.shard) {
             return Some(Wait::Turn);
         }
-        (terms.opens_hold().is_some() || is_ahead(transfer.id, &cx.clock)).then_some(Wait::ClockCheck)
+        // The retry of a key that has had its wait would otherwise wait as long again.
+        let is_new = || group.shard.remembered_outcome(transfer.from, transfer.id).is_none();
+        (terms.opens_hold().is_some() || is_ahead(transfer.id, &cx.clock) && is_new()).then_some(Wait::ClockCheck)
     }
 
     fn propose_payment(&mut self, mut request: PendingRequest, opening: Opening, group: &Group, cx: &mut Context) {

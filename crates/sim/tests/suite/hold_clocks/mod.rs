@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod late_captures;
+mod leaps;
 mod minorities;
 pub(crate) mod out_of_reach;
 mod overdue;

@@ -248,10 +248,41 @@ fn a_key_that_is_ahead_of_frozen_clocks_is_neither_dated_nor_refused_by_them() {
     }
 }
 
+/// Until then it has seen just what it would if no time had passed, and a healthy shard's payment never waits for the store.
 #[test]
-#[should_panic(expected = "clocks that had stood still")]
-fn known_bug_178_nor_does_it_date_anything_before_that_check() {
-    assert_no_old_key_is_paid(&mut thaw_unawares(cluster(0, 7)));
+fn nor_does_it_a_second_after_its_thaw_if_the_store_or_any_other_node_answers() {
+    for (phase, (nodes, has_store)) in (0..12).zip([(3, true), (7, true), (7, false)].into_iter().cycle()) {
+        let mut world = cluster(u64::from(phase % 2), nodes);
+        let _outage = (!has_store).then(|| cut_off_the_store(&mut world));
+        world.run_for(4 * SECOND + phase * 270 * MS).unwrap();
+        let holders = holders(&world);
+        let _cuts = has_store.then(|| out_of_reach::cut_off(&mut world, &holders));
+        world.freeze_all(&holders, 60 * SECOND).and_then(|()| world.run_for(1050 * MS)).unwrap();
+        if has_store {
+            assert_no_old_key_is_paid(&mut world);
+        } else {
+            // The other nodes tell it the time, so it goes on paying.
+            let (key, sent) = (world.date().minus(60 * SECOND), world.date());
+            let call = send(&mut world, key, None);
+            world.run_for(SECOND).unwrap();
+            let date = world.date_of_last_entry(leader(&world));
+            assert!(is_paid(&world, call) && date >= sent.minus(SECOND), "phase {phase}: {date:?} for {sent:?}");
+        }
+    }
+}
+
+#[test]
+fn a_key_that_is_ahead_of_frozen_clocks_waits_for_a_slow_store() {
+    for seed in 0..8 {
+        let mut world = cluster(seed, 3);
+        world.keep_fence_in_the_archive();
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 450 * MS, failing: 0.0 }).unwrap();
+        world.freeze_all(&[0, 1, 2], 8 * SECOND).unwrap();
+        let date = world.date();
+        let call = send(&mut world, date, None);
+        world.run_for(3 * SECOND).unwrap();
+        assert!(!is_paid(&world, call), "seed {seed}: the payment was dated by clocks that had stood still");
+    }
 }
 
 /// With the store away, that is just like a run in which no time has passed.
