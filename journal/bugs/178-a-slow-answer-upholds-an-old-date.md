@@ -1,8 +1,6 @@
 # 178. A slow answer upheld a date from before a freeze
 
-**Open beside a store that answers promptly.** A look after each call would tell, at the price of a request to the store for each batch. With the store away it is in the fault model.
-
-The rest is as it stood before.
+The last section has how it ended.
 
 **Fixed, by [waiting](#waiting-replaces-the-guesses).** Entries were dated early by the length of a short freeze. No balance was wrong.
 
@@ -111,3 +109,16 @@ A look that is too slow gives the hold no timer, since that would bring back bug
 2. Every machine is frozen for a minute, and it comes a second after they wake. Promise 30 forbids the date that they would give it.
 
 Each node has the same memory, disk, clocks and packets in both. A question before every payment would end only the runs in which somebody can answer it, at the costs above.
+
+## A look each second, and holds that wait to count a reboot
+
+- Every node looks at the fence each second, where it was every 30, and checks its peers each second while the store is silent. A look is three reads, so that is 3,000 a second at 1,000 nodes. Making it cheaper is left to do.
+- A key that is ahead waits 900 ms for the store, where it was 200.
+- A hold that no look has followed starts on a timeline that counts no reboot, and is moved once one has. So none is short. The price is that such a hold is late by an outage, which among over seven nodes is new.
+
+What is left is case 5 of the fault model. A model that wrote none of that code read the argument, and could not refute it: a question to another node before each answer only moves the limit. The verdict is model-labelled.
+
+**What lost.** At first no hold waited for the store, which would have ended bug 928 too. Three tests of small clusters then failed: a hold from just before a backup was late after the restore, and kept a payment waiting. So up to seven nodes still wait.
+The test of a power cut's last holds then moved from 3 nodes to 12, and from 300 ms to 600.
+
+A move first added the poll's age to a hold, 50 ms in the simulator, and among 80 nodes that made one miss a poll and end a second later. Both timelines are now compared at the poll itself.

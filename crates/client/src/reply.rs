@@ -55,7 +55,7 @@ pub enum Reply {
     Whole(Result<bool, Error>),
     /// The policy, and the number of replicas.
     Policy(Result<Box<crate::Ordered>, Error>),
-    /// For [`Ask::Shipped`].
+    /// For [`Ask::Shipped`](crate::Ask::Shipped).
     Shipped(Result<wire::Shipped, Error>),
     /// A change with no result has been made.
     Done(Result<(), Error>),

@@ -45,7 +45,7 @@ impl HoldLimit {
 }
 
 impl Books<'_> {
-    /// Opens the hold that the transfer asks for. [`judge_spending`](crate::spending::judge_spending) must have allowed it.
+    /// Opens the hold that the transfer asks for. [`judge_spending`] must have allowed it.
     pub(crate) fn open_hold(
         &mut self,
         payer: &Found,
