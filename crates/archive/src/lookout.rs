@@ -169,12 +169,12 @@ impl Lookout {
 
     /// Most looks are only for the store's clock. So this is done for each new link, and otherwise once in a renewal of the lease.
     fn copy_link(&mut self, bearings: &Bearings) {
+        let is_due = |began: Instant, fence: &Fence| {
+            self.seen.as_ref().is_some_and(|(_, at)| began < *at)
+                || began.elapsed() >= wire::renewal_interval(fence.state().lease)
+        };
         if let Some(fence) = &self.fence
-            && let is_due = (|began: Instant| {
-                self.seen.is_some_and(|(_, at)| began < at)
-                    || began.elapsed() >= wire::renewal_interval(fence.state().lease)
-            })
-            && self.copying.as_ref().is_none_or(|(began, task)| task.is_finished() && is_due(*began))
+            && self.copying.as_ref().is_none_or(|(began, task)| task.is_finished() && is_due(*began, fence))
         {
             let (bearings, archive, fence) = (bearings.clone(), self.archive.clone(), fence.for_task());
             let task = tokio::spawn(async move {
