@@ -38,6 +38,11 @@ impl Latencies {
         Percentiles { p50: at(0.5), p99: at(0.99), p999: at(0.999), max: at(1.0), count: histogram.len() }
     }
 
+    /// The share of them that were longer than this.
+    pub fn share_over(&self, wait: Duration) -> f64 {
+        self.0.as_ref().map_or(0.0, |histogram| 1.0 - histogram.quantile_below(Time::from(wait).0))
+    }
+
     pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Latencies>) -> Latencies {
         let mut sum = Latencies::default();
         parts.into_iter().for_each(|part| sum.add(part));

@@ -1,6 +1,6 @@
 //! How soon after each fault the p99 of a second was back, and stayed back until the next fault or the end.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use serde::Serialize;
 
@@ -13,6 +13,9 @@ const SECONDS_BEFORE: usize = 10;
 /// A tap at a fare gate must be answered within this, in milliseconds.
 const TAP_MS: f64 = super::latencies::TAP.as_millis() as f64;
 
+/// A commit that takes longer than this counts as late.
+const LATE: Duration = Duration::from_millis(100);
+
 #[derive(Debug, Serialize)]
 pub struct Recovery {
     /// The second in which one or more faults landed.
@@ -21,6 +24,8 @@ pub struct Recovery {
     /// Counted from the start of that second. Null if the last second before the next fault, or the end, was still over.
     pub under_300_ms_after_s: Option<usize>,
     pub within_twice_after_s: Option<usize>,
+    /// The seconds' worth of commits that were late, until the next fault or the end.
+    pub late_s: f64,
 }
 
 pub fn recoveries(occurrences: &[Occurrence], tally: &Tally) -> Vec<Recovery> {
@@ -33,7 +38,8 @@ pub fn recoveries(occurrences: &[Occurrence], tally: &Tally) -> Vec<Recovery> {
         let p99_before_ms = before.get(before.len() / 2).copied().unwrap_or_default();
         let [under_300_ms_after_s, within_twice_after_s] =
             [TAP_MS, 2.0 * p99_before_ms].map(|limit| back_after(&p99s, second..end, limit));
-        Recovery { second, p99_before_ms, under_300_ms_after_s, within_twice_after_s }
+        let late_s = tally.seconds.iter().take(end).skip(second).map(|it| it.commit.share_over(LATE)).sum();
+        Recovery { second, p99_before_ms, under_300_ms_after_s, within_twice_after_s, late_s }
     };
     starts.iter().zip(starts.iter().copied().skip(1).chain([p99s.len()])).map(recovery).collect()
 }

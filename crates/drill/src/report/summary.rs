@@ -37,11 +37,12 @@ impl Report {
             writeln!(f, "the others' p99 went from {:.1} to {:.1} ms", others_before_ms.p99, others_ms.p99)?;
         }
         heading(f, "Recoveries", &self.recoveries)?;
-        for Recovery { second, p99_before_ms, under_300_ms_after_s, within_twice_after_s } in &self.recoveries {
+        for Recovery { second, p99_before_ms, under_300_ms_after_s, within_twice_after_s, late_s } in &self.recoveries {
             let [tap, twice] = [under_300_ms_after_s, within_twice_after_s]
                 .map(|after| after.map_or("at no time".into(), |seconds| format!("from {seconds} s on")));
             write!(f, "  {second:7} s  the p99 stayed under 300 ms {tap}, ")?;
-            writeln!(f, "and within twice its {p99_before_ms:.1} ms {twice}")?;
+            write!(f, "and within twice its {p99_before_ms:.1} ms {twice}; ")?;
+            writeln!(f, "{late_s:.2} seconds' worth of commits took over 100 ms")?;
         }
         heading(f, "Backups", &self.backups)?;
         for BackedUp { name, at, seconds, during_ms, before_ms } in &self.backups {

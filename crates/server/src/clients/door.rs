@@ -21,7 +21,8 @@ use crate::{
         frames::Frames,
         handshakes::Handshakes,
         http::Http,
-        unauthenticated::{ACCEPT_RETRY_INTERVAL, Unauthenticated},
+        ration::{EAGER, Ration},
+        unauthenticated::{ACCEPT_RETRY_INTERVAL, Stranger, Unauthenticated},
     },
     net::{
         socket::jitter_keepalive,
@@ -44,6 +45,8 @@ const MAX_LAST_ACCEPTS: usize = 256;
 pub struct Door {
     /// The binary protocol's, and HTTP's.
     ports: [Port; 2],
+    /// Of HTTP's handshakes. Other nodes come to the binary port, and its callers open no spare connections.
+    ration: Ration,
     accepted: Serial,
     /// Counts the HTTP listener as a connection, so that the node does not stop before its backlog has been taken.
     listening: Option<Claim>,
@@ -78,7 +81,8 @@ impl Door {
                 handshakes: Handshakes::default(),
             })
         };
-        Ok(Door { ports: [port(frames)?, port(http)?], accepted: 0, listening: Some(edge.http_connections.claim(1)) })
+        let (ration, listening) = (Ration::new(Instant::now()), Some(edge.http_connections.claim(1)));
+        Ok(Door { ports: [port(frames)?, port(http)?], ration, accepted: 0, listening })
     }
 
     pub fn knock(&mut self) {
@@ -93,7 +97,7 @@ impl Door {
             true => Some(Duration::ZERO),
             false => port.is_knocked_at.then_some(ACCEPT_RETRY_INTERVAL),
         };
-        self.ports.iter().filter_map(wait).min()
+        self.ports.iter().filter_map(wait).chain(self.ration.next_release(now)).min()
     }
 
     pub fn accept(&mut self, edge: &Edge, now: Instant) -> Arrivals {
@@ -144,22 +148,37 @@ impl Door {
     }
 
     /// Queues an unauthenticated connection that has input.
-    pub fn queue(&mut self, connection: &Connection) {
+    pub fn queue(&mut self, connection: &Connection, edge: &Edge, now: Instant) {
         let Port { unauthenticated, handshakes, .. } = &mut self.ports[usize::from(connection.is_http())];
-        if let Some((from, steps)) = unauthenticated.count_step(connection.serial) {
+        let Some(Stranger { from, steps, .. }) = unauthenticated.count_step(connection.serial, now) else { return };
+        let is_rationed =
+            steps == 0 && connection.is_http() && connection.stream.awaits_hello() && edge.pressure.is_busy();
+        if !is_rationed || self.ration.admit(connection.serial, unauthenticated.count_from(from) == 1, now) {
             handshakes.push(from, connection.serial, steps, |other| unauthenticated.contains(other));
         }
     }
 
     /// The connections to read in this pass.
-    pub fn next_steps(&mut self, edge: &Edge) -> Vec<Serial> {
+    pub fn next_steps(&mut self, edge: &Edge, now: Instant) -> Vec<Serial> {
+        let [_, Port { unauthenticated, handshakes, .. }] = &mut self.ports;
+        while let Some(serial) = self.ration.release(now) {
+            if let Some(stranger) = unauthenticated.get(serial) {
+                handshakes.push(stranger.from, serial, 0, |other| unauthenticated.contains(other));
+            }
+        }
         let count = STEPS_PER_THREAD * edge.max_serving();
         self.ports.iter_mut().flat_map(|port| std::iter::from_fn(|| port.handshakes.pop()).take(count)).collect()
     }
 
     /// The connection has shown a token, or has been closed.
-    pub fn leave(&mut self, connection: &Connection) {
-        self.ports[usize::from(connection.is_http())].unauthenticated.leave(connection.serial);
+    pub fn leave(&mut self, connection: &Connection, edge: &Edge) {
+        let unauthenticated = &mut self.ports[usize::from(connection.is_http())].unauthenticated;
+        // The second step is the handshake's last message, and may have the request too.
+        let is_eager = unauthenticated.get(connection.serial).is_some_and(|it| it.steps <= 2 || it.pause < EAGER);
+        if is_eager && connection.is_http() && connection.is_known() && !edge.pressure.is_behind() {
+            self.ration.reward();
+        }
+        unauthenticated.leave(connection.serial);
     }
 
     /// The next connection to close because its time is up.

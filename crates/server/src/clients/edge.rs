@@ -18,6 +18,7 @@ use wire::{Histogram, HttpStatus, Request, Response, Share, TokenId};
 use crate::{
     clients::{
         auth::Auth,
+        ration::Pressure,
         router::{Piece, Router},
     },
     control::Faults,
@@ -107,6 +108,7 @@ pub struct Edge {
     /// The calls that have been mailed to the relay and have not ended, and those of them that wait for a shard in trouble.
     pub open_calls: AtomicUsize,
     pub stalled_calls: AtomicUsize,
+    pub pressure: Pressure,
     /// Whether the node hears no other zone. The relay then waits for nothing, so that callers soon try another.
     pub is_cut_off: AtomicBool,
     /// Whether the node has heard that the cluster writes format 6.

@@ -24,9 +24,18 @@ pub const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Connections go by numbers, which must rise.
 pub struct Unauthenticated {
     capacity: usize,
-    /// Each one's address, when it came, and how often it has had input.
-    waiting: BTreeMap<u64, (IpAddr, Instant, u32)>,
+    waiting: BTreeMap<u64, Stranger>,
     by_address: HashMap<IpAddr, BTreeSet<u64>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Stranger {
+    pub from: IpAddr,
+    since: Instant,
+    /// How often it has had input, when it last had, and how long that was after the time before.
+    pub steps: u32,
+    last_step: Instant,
+    pub pause: Duration,
 }
 
 impl Unauthenticated {
@@ -38,12 +47,12 @@ impl Unauthenticated {
     pub fn is_open(&self, now: Instant) -> bool {
         let grace = GRACE_PER_PLACE * self.capacity as u32;
         self.waiting.len() < self.capacity
-            || self.waiting.values().next().is_none_or(|&(_, since, _)| now >= since + grace)
+            || self.waiting.values().next().is_none_or(|oldest| now >= oldest.since + grace)
     }
 
     /// Returns the connection to close, if one must make way. An address with over half of the places loses its own.
     pub fn enter(&mut self, connection: u64, from: IpAddr, now: Instant) -> Option<u64> {
-        self.waiting.insert(connection, (from, now, 0));
+        self.waiting.insert(connection, Stranger { from, since: now, steps: 0, last_step: now, pause: Duration::ZERO });
         let same_address = self.by_address.entry(from).or_default();
         same_address.insert(connection);
         if self.waiting.len() <= self.capacity {
@@ -61,14 +70,23 @@ impl Unauthenticated {
         self.waiting.contains_key(&connection)
     }
 
-    /// Gives the connection's address, and how many steps it had taken before this one.
-    pub fn count_step(&mut self, connection: u64) -> Option<(IpAddr, u32)> {
-        let (from, _, steps) = self.waiting.get_mut(&connection)?;
-        Some((*from, std::mem::replace(steps, steps.saturating_add(1))))
+    pub fn get(&self, connection: u64) -> Option<&Stranger> {
+        self.waiting.get(&connection)
+    }
+
+    pub fn count_from(&self, address: IpAddr) -> usize {
+        self.by_address.get(&address).map_or(0, BTreeSet::len)
+    }
+
+    /// Gives the connection as it was before this step.
+    pub fn count_step(&mut self, connection: u64, now: Instant) -> Option<Stranger> {
+        let stranger = self.waiting.get_mut(&connection)?;
+        let (steps, pause) = (stranger.steps.saturating_add(1), now - stranger.last_step);
+        Some(std::mem::replace(stranger, Stranger { steps, last_step: now, pause, ..*stranger }))
     }
 
     pub fn leave(&mut self, connection: u64) {
-        let Some((from, ..)) = self.waiting.remove(&connection) else { return };
+        let Some(Stranger { from, .. }) = self.waiting.remove(&connection) else { return };
         let same_address = self.by_address.get_mut(&from).expect("a connection is missing from its address's list");
         same_address.remove(&connection);
         if same_address.is_empty() {
@@ -78,7 +96,7 @@ impl Unauthenticated {
 
     /// The next connection to close because its time is up.
     pub fn overdue(&mut self, now: Instant) -> Option<u64> {
-        let (&oldest, _) = self.waiting.first_key_value().filter(|(_, (_, since, _))| now > *since + AUTH_TIMEOUT)?;
+        let (&oldest, _) = self.waiting.first_key_value().filter(|(_, it)| now > it.since + AUTH_TIMEOUT)?;
         self.leave(oldest);
         Some(oldest)
     }
