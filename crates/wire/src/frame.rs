@@ -35,6 +35,8 @@ pub enum Hello {
     Node(Addr, Secret),
     /// Like `Client`, from one that has used this cluster, and must be refused by any other.
     ClientOf(ClusterId, Secret),
+    /// Like `ClientOf`, from a node that relays its HTTP callers' calls. Since format 6.
+    Relay(ClusterId, Secret),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

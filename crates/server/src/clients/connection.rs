@@ -7,7 +7,7 @@ use wire::Claim;
 use crate::{
     clients::{
         desk::Desk,
-        edge::{Edge, Serial},
+        edge::{Edge, RELAYED, Serial, WorkerId},
         frames::Frames,
         http::Http,
     },
@@ -54,11 +54,26 @@ impl Connection {
         }
     }
 
+    /// The worker that should have it. If it is elsewhere it moves when it next has input, so an idle one costs nothing.
+    pub fn home(&self, edge: &Edge) -> WorkerId {
+        match &self.protocol {
+            Protocol::Frames(frames) if frames.is_light_relay() => RELAYED,
+            _ => edge.worker_for(self.serial),
+        }
+    }
+
     /// Whether another worker could take it over now.
     pub fn may_move(&self) -> bool {
         match &self.protocol {
             Protocol::Frames(frames) => frames.token().is_some(),
             Protocol::Http(http) => http.is_known() && http.is_between_requests(),
+        }
+    }
+
+    /// Prefetches what it keeps outside its own block, which should be in the cache by now.
+    pub fn prefetch_rest(&self) {
+        if let Protocol::Http(http) = &self.protocol {
+            http.prefetch_auth();
         }
     }
 

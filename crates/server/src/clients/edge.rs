@@ -37,8 +37,11 @@ pub type WorkerId = u8;
 
 /// It has the listeners, and keeps a connection only until that has shown a token.
 pub const DOOR: WorkerId = 0;
-/// It has the relay, and is the one that the event loop may run.
-pub const FIRST: WorkerId = 1;
+/// It has the links from other nodes' relays. The event loop always runs it, so their calls and answers wait for no other
+/// thread, and wake none.
+pub const RELAYED: WorkerId = 1;
+/// It has the relay. The event loop runs it too, while that has time to spare.
+pub const FIRST: WorkerId = 2;
 
 /// Connections are numbered from 1, in the order in which they were accepted.
 pub type Serial = u64;
@@ -166,8 +169,8 @@ impl Edge {
         self.posts.len() - usize::from(FIRST)
     }
 
-    /// The worker that should have a connection. One that is elsewhere moves when it next has input, so an idle one costs nothing.
-    pub fn home_of(&self, serial: Serial) -> WorkerId {
+    /// The worker for a caller's connection.
+    pub fn worker_for(&self, serial: Serial) -> WorkerId {
         FIRST + (serial % self.serving.load(Relaxed) as u64) as WorkerId
     }
 }

@@ -12,7 +12,7 @@ use std::{
 use access::{ConnectionPermit, Refusal, Tls, TokenState};
 use wire::{
     Addr, AdminOp, Answer, ClusterId, DataOp, Denial, FrameError, Hello, Op, Request, RequestDecoder, Response, Scope,
-    Unavailable,
+    TokenId, Unavailable,
 };
 
 use crate::{
@@ -40,6 +40,10 @@ const BYTES_PER_REFUSAL: usize = 32;
 /// A client has this many reviews, a second apart, to finish a frame that it has begun.
 const REVIEWS_PER_FRAME: u8 = 10;
 
+/// A relay that brings more requests than this between two reviews has frames so full that a hop between threads costs
+/// them little, and decoding them would take the event loop's time.
+const MAX_LIGHT_REQUESTS: usize = 16_000;
+
 #[derive(Default)]
 enum Caller {
     #[default]
@@ -53,6 +57,9 @@ pub struct Frames {
     caller: Caller,
     /// The only cluster that the caller will use, if it has said.
     cluster: Option<ClusterId>,
+    is_relay: bool,
+    /// The requests since the last review, and between the two before.
+    request_counts: [usize; 2],
     has_asked_cluster: bool,
     /// It asked before the node had joined one. It is closed once the node has, so that its client asks again.
     was_told_no_cluster: bool,
@@ -96,6 +103,11 @@ impl Frames {
         if let Caller::Node(node) = &self.caller { Some(node) } else { None }
     }
 
+    /// Whether the caller is another node's relay, and has lately brought few enough requests for the event loop to read them itself.
+    pub fn is_light_relay(&self) -> bool {
+        self.is_relay && self.request_counts.iter().all(|&count| count <= MAX_LIGHT_REQUESTS)
+    }
+
     /// What a node has sent after its hello.
     pub fn take_unread(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.partial)
@@ -121,6 +133,7 @@ impl Frames {
     /// Once a second. Fails if it is too slow to send a frame, or its token has been revoked.
     pub fn review(&mut self) -> io::Result<()> {
         self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty() && !self.has_backlog));
+        self.request_counts = [0, self.request_counts[0]];
         let must_close = self.reviews > REVIEWS_PER_FRAME || self.token().is_some_and(|token| token.must_disconnect());
         if must_close { Err(ErrorKind::TimedOut.into()) } else { Ok(()) }
     }
@@ -146,6 +159,7 @@ impl Frames {
         let Caller::Client(permit) = &self.caller else { return Ok(0) };
         let (token, mut decoded, mut refusals) = (permit.token(), 0, 0);
         let is_unjudged = !requests.is_empty() && auth.keyring.cannot_judge(token);
+        self.request_counts[0] += requests.len();
         let mut allowed = Vec::with_capacity(requests.len());
         for (request, bytes) in requests {
             decoded += bytes;
@@ -258,9 +272,14 @@ impl Frames {
             match &self.caller {
                 Caller::Unknown => match wire::decode(&mut bytes, HELLO_BYTES)? {
                     Some(hello) => {
-                        self.cluster = if let Hello::ClientOf(cluster, _) = hello { Some(cluster) } else { None };
+                        self.cluster = match hello {
+                            Hello::ClientOf(cluster, _) | Hello::Relay(cluster, _) => Some(cluster),
+                            Hello::Client(_) | Hello::Node(..) => None,
+                        };
+                        let claims_to_relay = matches!(hello, Hello::Relay(..));
                         self.check_cluster(auth)?;
                         self.caller = identify(hello, auth, stream.tls.as_ref())?;
+                        self.is_relay = claims_to_relay && self.token().is_some_and(|token| token.id == TokenId::NONE);
                         // The rest is left for the thread that the connection now moves to.
                         self.has_backlog = !bytes.is_empty();
                         return Ok(bytes);
@@ -295,7 +314,7 @@ fn identify(hello: Hello, auth: &Auth, tls: Option<&Tls>) -> Result<Caller, Answ
             Ok(Caller::Node(addr))
         }
         Hello::Node(..) => Err(Answer::Denied(Denial::NotAMember)),
-        Hello::Client(secret) | Hello::ClientOf(_, secret) => {
+        Hello::Client(secret) | Hello::ClientOf(_, secret) | Hello::Relay(_, secret) => {
             keyring.admit(&secret, free).map(Caller::Client).map_err(|refusal| match refusal {
                 Refusal::Denied(denial) => Answer::Denied(denial),
                 Refusal::CannotTell => Answer::Retry(Unavailable::NoOwner),
