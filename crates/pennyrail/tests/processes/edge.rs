@@ -11,11 +11,11 @@ use std::{
 use ledger::{AccountId, Transfer};
 use serde_json::{Value, json};
 use server::local::Plan;
-use wire::{DataOp, Op};
+use wire::{Answer, DataOp, Hello, Op};
 
 use crate::{
     fairness::{batch_of, connect},
-    harness::{Bench, PROGRAM, TEST_TIMEOUT, currency, eventually, top_up},
+    harness::{Bench, PROGRAM, TEST_TIMEOUT, currency, eventually, top_up, wallet},
     sockets::{frame, hello, responses},
 };
 
@@ -169,6 +169,33 @@ fn a_streamed_batch_gives_the_other_outcomes_while_one_shard_is_silent() {
     bench.cluster.nodes[1 - own].resume().unwrap();
     assert_eq!(first, Some(json!([prompt.id.to_string(), 201])));
     assert_eq!(Vec::from_iter(outcomes), [json!([slow.id.to_string(), 422])]);
+}
+
+/// The link leaves the event loop in its flood, and comes back two reviews later. It has requests unanswered at both moves.
+#[test]
+fn a_relays_requests_are_answered_once_while_its_link_moves_between_threads() {
+    let bench = Bench::start(1);
+    let (mut asking, mut link, mut greeting) = (connect(&bench, false), connect(&bench, false), Vec::new());
+    asking.write_all(&[hello(&bench), frame(0..1, &Op::Data(DataOp::Cluster))].concat()).unwrap();
+    let Answer::Cluster(Some(cluster)) = responses(&mut asking, 1).remove(0).answer else {
+        panic!("it has no cluster")
+    };
+    wire::encode(&Hello::Relay(cluster, bench.nodes_secret().secret().clone()), &mut greeting);
+    link.set_nodelay(true).and_then(|()| link.write_all(&greeting)).unwrap();
+    let mut round = |frame_length: u64| {
+        for first in (0..8).map(|number| number * frame_length) {
+            link.write_all(&frame(first..first + frame_length, &Op::Data(DataOp::Read(wallet())))).unwrap();
+            thread::sleep(Duration::from_micros(200));
+        }
+        let mut ids = Vec::from_iter(responses(&mut link, 8 * frame_length as usize).iter().map(|it| it.id));
+        ids.sort_unstable();
+        assert!(ids.into_iter().eq(0..8 * frame_length));
+    };
+    (0..10).for_each(|_| round(500));
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_millis(2500) {
+        round(1);
+    }
 }
 
 /// Batches whose last transfer is malformed are all parsing. They come and go, and threads with them, while other

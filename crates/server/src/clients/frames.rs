@@ -322,3 +322,19 @@ fn identify(hello: Hello, auth: &Auth, tls: Option<&Tls>) -> Result<Caller, Answ
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_is_light_again_only_after_a_whole_interval_of_few_requests() {
+        let mut frames = Frames { is_relay: true, ..Frames::default() };
+        let states = [MAX_LIGHT_REQUESTS, MAX_LIGHT_REQUESTS + 1, 0, 0].map(|count| {
+            frames.review().unwrap();
+            frames.request_counts[0] += count;
+            frames.is_light_relay()
+        });
+        assert_eq!(states, [true, false, false, true]);
+    }
+}
