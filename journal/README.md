@@ -100,6 +100,7 @@ Older entries also use these words:
 - [node-by-feature.md](decisions/node-by-feature.md), [operations-by-audience.md](decisions/operations-by-audience.md) and [states-and-words.md](decisions/states-and-words.md): moves that changed no trace.
 - [bundles.md](decisions/bundles.md): batches that stay whole, and what a million a second breaks.
 - [edge.md](decisions/edge.md): one edge for both protocols.
+- [handshake-ration.md](decisions/handshake-ration.md): spreading the handshakes that follow a stall, and relay links on the event loop.
 - [engine.md](decisions/engine.md): a cheaper engine.
 - [gathering-packages.md](decisions/gathering-packages.md): packages that gather.
 - [handshakes.md](decisions/handshakes.md): no handshake in a payment's way.
