@@ -75,5 +75,8 @@ On 9 nodes with a thread for callers, three windows each. As shipped, the nodes 
 
 The generator's own CPU moved by as much between these windows, so none is a finding. A second thread for callers cost 2 to 10 µs a call more, in a spoilt run.
 
+Longer rests between a thread's passes looked like a gain of 6% on 9 nodes. On 3 nodes at 60,000 a second, with seven windows each, rests of 400, 800 and 1,200 µs gave the nodes 1.64, 1.66 and 1.63 times the generator's CPU, and a p50 of 11.6, 12.1 and 12.8 ms.
+So they stay at 400. Within that one run the nodes took from 34 to 68 µs a call, as the machine's other cores came and went.
+
 Not built: timing the relay's rounds to arrive just before the leader's beat. It would send a third as many frames (*estimated*), but a frame that misses its beat waits a whole one.
 Nor does an HTTP answer name the leader yet. Nodes do not know each other's HTTP addresses, and a caller would need the hash from accounts to keys.
