@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use types::{AccountId, Hold, Outcome, Rejection, TransferId};
 
-use crate::{Promise, Run, Time, Violation, attempts::Fate, mention::Mention, moment::Moment};
+use crate::{Promise, Run, Time, Violation, attempts::Fate, mention::Mention, moment::Moment, pockets};
 
 /// What callers saw of one hold, which was opened or may have been.
 struct Life<'a> {
@@ -19,6 +19,8 @@ struct Life<'a> {
     expires: Time,
     /// Each operation that may have closed it.
     closers: Vec<Closer<'a>>,
+    /// Each capture that has kept a rest of it, or may have.
+    parts: Vec<(Moment<'a>, &'a Fate<'a>)>,
 }
 
 struct Closer<'a> {
@@ -62,7 +64,7 @@ pub fn judge<'a>(
         }
     }
     moments.iter().try_for_each(|moment| {
-        let Some((promise, what)) = fault(moment, &lives) else { return Ok(()) };
+        let Some((promise, what)) = fault(moment, &lives, &moments) else { return Ok(()) };
         let near = lives.iter().filter(|life| life.may_be_open(moment)).map(|life| life.opening.by);
         Err(Violation::new(promise, format!("account {id} {what}"), [moment.by].into_iter().chain(near)))
     })
@@ -98,13 +100,36 @@ impl<'a> Life<'a> {
             Mention::Release(release) if release.id == id => {
                 Some(Closer { at, is_proven: matches!(release.answer, Some((_, true))) })
             }
-            Mention::Payer(fate) if fate.payment.terms().captures_hold() == Some(id) => match fate.outcome() {
+            Mention::Payer(fate) if fate.payment.terms().uses_hold() == Some(id) => match fate.outcome() {
                 Some(Outcome::Rejected(_)) => None,
+                Some(_) if fate.payment.terms().effects().still_held > 0 => None,
                 outcome => Some(Closer { at, is_proven: outcome.is_some() }),
             },
             _ => None,
         });
-        Some(Life { id, amount: fate.payment.total(), opening: at, expires, closers: closers.collect() })
+        let parts = moments.iter().filter_map(|&at| {
+            let Mention::Payer(fate) = at.by else { return None };
+            let (terms, is_unanswered) = (fate.payment.terms(), fate.outcome().is_none());
+            let keeps = terms.effects().still_held > 0 || terms.extras().keep_rest && is_unanswered;
+            (terms.captures_hold() == Some(id) && keeps).then_some((at, fate))
+        });
+        Some(Life {
+            id,
+            amount: fate.payment.total(),
+            opening: at,
+            expires,
+            closers: closers.collect(),
+            parts: parts.collect(),
+        })
+    }
+
+    /// The least and the most that it reserves just before this moment, if it is open.
+    fn reserves(&self, moment: &Moment) -> (u64, u64) {
+        let is_own = |fate: &Fate| matches!(moment.by, Mention::Payer(own) if std::ptr::eq(own.payment, fate.payment));
+        let parts = self.parts.iter().filter(|(at, fate)| !moment.precedes(at) && !is_own(fate));
+        let left = |fate: &Fate| fate.payment.terms().effects().still_held;
+        let least = parts.clone().map(|(_, fate)| left(fate)).fold(self.amount, u64::min);
+        (least, parts.filter(|(at, _)| at.precedes(moment)).map(|(_, fate)| left(fate)).fold(self.amount, u64::min))
     }
 
     fn is_surely_open(&self, moment: &Moment) -> bool {
@@ -121,16 +146,19 @@ impl<'a> Life<'a> {
 }
 
 /// What is wrong with this operation's answer, if anything.
-fn fault(moment: &Moment, lives: &[Life]) -> Option<(Promise, &'static str)> {
+fn fault(moment: &Moment, lives: &[Life], moments: &[Moment]) -> Option<(Promise, &'static str)> {
     let own = match moment.by {
-        Mention::Payer(fate) => fate.payment.terms().captures_hold().or(Some(fate.payment.transfer.id)),
+        Mention::Payer(fate) => fate.payment.terms().uses_hold().or(Some(fate.payment.transfer.id)),
         Mention::Release(release) => Some(release.id),
         _ => None,
     };
-    let others = lives.iter().filter(|life| Some(life.id) != own);
-    let weigh = |(count, sum), life: &Life| (count + 1, sum + life.amount);
-    let (fewest, least) = others.clone().filter(|life| life.is_surely_open(moment)).fold((0, 0), weigh);
-    let (most_holds, most) = others.filter(|life| life.may_be_open(moment)).fold((0, 0), weigh);
+    let is_its_opening = |life: &Life| matches!(moment.by, Mention::Payer(fate) if fate.payment.transfer.id == life.id);
+    let others = lives.iter().filter(|life| Some(life.id) != own && !is_its_opening(life));
+    let weigh = |(count, sum), amount| (count + 1, sum + amount);
+    let surely = others.clone().filter(|life| life.is_surely_open(moment));
+    let (fewest, least) = surely.map(|life| life.reserves(moment).0).fold((0, 0), weigh);
+    let (most_holds, most) =
+        others.filter(|life| life.may_be_open(moment)).map(|life| life.reserves(moment).1).fold((0, 0), weigh);
     let own = lives.iter().find(|life| Some(life.id) == own);
     let (may_be_open, is_open) = own.map_or((false, false), |it| (it.may_be_open(moment), it.is_surely_open(moment)));
 
@@ -149,14 +177,23 @@ fn fault(moment: &Moment, lives: &[Life]) -> Option<(Promise, &'static str)> {
     };
     let (total, terms) = (payment.least_total(), payment.terms());
     let is_capture = terms.captures_hold().is_some();
+    let (covered, most_covered) = own.map_or((0, 0), |life| life.reserves(moment));
+    let (kept, reachable) =
+        (terms.effects().still_held, |balance| pockets::least_reachable(payment, moment, moments, balance));
     match outcome {
+        Outcome::Committed { .. } if kept > 0 && may_be_open && kept + payment.total() > most_covered => {
+            broken("captured a part of a hold twice")
+        }
+        Outcome::Held { .. } if terms.uses_hold().is_some() && !may_be_open => {
+            broken("replaced a hold that was not open")
+        }
         Outcome::Committed { .. } if is_capture && !may_be_open => broken("captured a hold that was not open"),
-        Outcome::Committed { balance, .. } if balance < least => broken("spent money that was held"),
+        Outcome::Committed { balance, .. } if balance < least + kept => broken("spent money that was held"),
         Outcome::Committed { balance, .. }
-            if balance > most
+            if reachable(balance) > most + kept
                 && terms.rules().ruling.unpaid > 0
-                && terms.rules().cap.is_none()
-                && own.is_none_or(|life| life.amount != payment.total()) =>
+                && terms.caps().is_empty()
+                && !(covered..=most_covered).contains(&payment.total()) =>
         {
             Some((Promise::Conditional, "paid less than was available"))
         }
@@ -164,10 +201,10 @@ fn fault(moment: &Moment, lives: &[Life]) -> Option<(Promise, &'static str)> {
             unjust("had no open hold")
         }
         Outcome::Held { .. } if fewest >= Hold::MAX_OPEN => broken("had too many holds"),
-        Outcome::Rejected(Rejection::HoldNotOpen) if is_open || !is_capture => {
+        Outcome::Rejected(Rejection::HoldNotOpen) if is_open || terms.uses_hold().is_none() => {
             unjust("did not find a hold that was open")
         }
-        Outcome::Rejected(Rejection::FundsHeld { balance, .. }) if balance >= most + total => {
+        Outcome::Rejected(Rejection::FundsHeld { balance, .. }) if reachable(balance) >= most + total => {
             unjust("had enough that was not held")
         }
         Outcome::Rejected(Rejection::TooManyHolds) if most_holds < Hold::MAX_OPEN || terms.opens_hold().is_none() => {
@@ -175,9 +212,7 @@ fn fault(moment: &Moment, lives: &[Life]) -> Option<(Promise, &'static str)> {
         }
         Outcome::Rejected(
             Rejection::AccountFrozen | Rejection::InsufficientFunds { .. } | Rejection::FundsHeld { .. },
-        ) if is_capture && own.is_some_and(|life| total <= life.amount) => {
-            unjust("refused a capture that its hold covered")
-        }
+        ) if is_capture && total <= covered => unjust("refused a capture that its hold covered"),
         _ => None,
     }
 }

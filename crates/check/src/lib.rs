@@ -12,6 +12,7 @@ mod isolation;
 mod matching;
 mod mention;
 mod moment;
+mod pockets;
 mod progress;
 mod refunds;
 mod rules;
@@ -28,7 +29,7 @@ use types::{AccountId, Outcome};
 
 use crate::{attempts::Fate, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
 pub use crate::{
-    feed::{Chain, FeedPage, check_chain, check_chains_agree},
+    feed::{Chain, FeedPage, Pocketbook, check_chain, check_chains_agree},
     finding::{Finding, Inquiry, check_findings},
     history::{Audit, Freeze, History, Open, Paid, Payment, Read, Release, Settlement, Time},
     progress::GRACE,
@@ -138,6 +139,7 @@ fn judge_accounts(parts: &[History], fates: &[Vec<Fate>], slice: Slice, run: &Ru
                 let restrictions = [
                     freezes::judge(opening, mentions.clone().filter(|it| !is_rebuilt(it)), run.clock_error),
                     holds::judge(id, mentions.clone(), run),
+                    pockets::judge(mentions.clone().filter(|it| !is_rebuilt(it))),
                     rules::judge(opening, mentions.clone(), run),
                 ];
                 restrictions.into_iter().filter_map(Result::err).for_each(|violation| verdict.report(violation));

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use types::{Account, AccountId, Cap, CapName, Outcome, Rejection, Terms, Transfer, TransferId};
+use types::{Account, AccountId, Cap, CapName, CapTotal, Outcome, Rejection, Terms, Transfer, TransferId};
 
-use crate::{Payment, Promise, Rebuilt, Retry, Run, Violation, mention::Mention, moment::Moment};
+use crate::{Payment, Promise, Rebuilt, Retry, Run, Violation, mention::Mention, moment::Moment, pockets};
 
 type Fault = (Promise, &'static str);
 
@@ -28,7 +28,9 @@ impl Rulebook {
         self.count(transfer, terms);
         let refunded = terms.refund_of.filter(|_| rules.partial);
         let refundable = refunded.and_then(|id| self.refundable.insert((transfer.to, id), rules.ruling.refundable));
-        Err(match &rules.cap {
+        let caps = || terms.caps().iter();
+        let owed = terms.effects().owed;
+        Err(match () {
             _ if was_closed && !rules.closes => (Promise::Closed, "paid after it was closed"),
             _ if rules.closes && balance > 0 => (Promise::Closed, "was not swept of all that it had"),
             _ if rules.if_sequence.is_some_and(|named| named + 1 != sequence) => {
@@ -38,8 +40,13 @@ impl Rulebook {
             _ if refundable.is_some_and(|before| before < transfer.amount.get() + rules.ruling.refundable) => {
                 (Promise::RefundedOnce, "overlooked an earlier partial refund")
             }
-            Some(cap) if self.paid_under(cap) > cap.max.get() => (Promise::Capped, "paid more than a cap's max"),
-            Some(cap) if self.is_over(cap) => (Promise::Capped, "paid in a period that was over"),
+            _ if caps().any(|cap| self.paid_under(cap) > cap.max.get()) => {
+                (Promise::Capped, "paid more than a cap's max")
+            }
+            _ if owed > rules.ruling.unpaid || caps().any(|cap| self.paid_under(cap) + owed > cap.max.get()) => {
+                (Promise::Capped, "was told that it owed more than its fare or a cap allowed")
+            }
+            _ if caps().any(|cap| self.is_over(cap)) => (Promise::Capped, "paid in a period that was over"),
             _ if self.paid.len() > Cap::MAX_NAMES => (Promise::Capped, "paid under too many names"),
             _ => return Ok(()),
         })
@@ -47,7 +54,7 @@ impl Rulebook {
 
     fn count(&mut self, transfer: Transfer, terms: &Terms) {
         self.is_closed |= terms.rules().closes;
-        terms.rules().cap.iter().for_each(|cap| self.add(cap, terms.total(transfer.amount)));
+        terms.caps().iter().for_each(|cap| self.add(cap, terms.total(transfer.amount)));
     }
 
     fn add(&mut self, cap: &Cap, total: u64) {
@@ -62,6 +69,15 @@ impl Rulebook {
             debit.counted.iter().filter(|(_, retry)| included(*retry)).for_each(|(cap, _)| book.add(cap, debit.total));
         }
         book
+    }
+
+    /// What a read of the caps should show, in the order of their names.
+    pub fn totals(&self) -> Vec<CapTotal> {
+        let kept = self.paid.iter().flat_map(|(name, periods)| {
+            let highest = periods.iter().skip(periods.len().saturating_sub(2));
+            highest.map(|(&period, &paid)| CapTotal { name: name.clone(), period, paid })
+        });
+        kept.collect()
     }
 
     fn paid_under(&self, cap: &Cap) -> u64 {
@@ -146,8 +162,14 @@ impl Payer<'_> {
             }
             take(&mut book)?;
             let late = |cap| Rulebook::default().with(&self.rebuilt, |retry| retry.start <= at.end).paid_under(cap);
-            let is_under_cap = rules.cap.as_ref().is_none_or(|cap| book.paid_under(cap) + late(cap) < cap.max.get());
-            let has_room = left > 0 && is_under_cap;
+            let (caps, owed) = (payment.terms().caps(), payment.terms().effects().owed);
+            let is_under_caps = |more| caps.iter().all(|cap| book.paid_under(cap) + late(cap) + more < cap.max.get());
+            let has_room = pockets::least_reachable(payment, at, &self.moments, left) > 0 && is_under_caps(0);
+            // Earlier formats never say what is owed, and take no other request that has several caps.
+            let says_owed = owed > 0 || caps.len() > 1;
+            if says_owed && owed < rules.ruling.unpaid && is_under_caps(owed) && is_all_known && rebuilt.is_none() {
+                return Err(self.violation((Promise::Capped, "was let off a part of a fare that no cap covered"), at));
+            }
             if rules.ruling.unpaid > 0 && has_room && is_all_known {
                 return Err(self.violation((Promise::Conditional, "paid less than it could have"), at));
             }
@@ -196,16 +218,16 @@ impl Payer<'_> {
             .iter()
             .filter(|(at, _)| !moment.precedes(at))
             .for_each(|(_, it)| most.count(it.transfer, it.terms()));
-        match (reason, &rules.cap) {
-            (Rejection::SequenceMismatch, _) => {
-                rules.if_sequence.is_some_and(|named| !self.was_surely_at(named, moment))
+        let mut caps = payment.terms().caps().iter();
+        match reason {
+            Rejection::SequenceMismatch => rules.if_sequence.is_some_and(|named| !self.was_surely_at(named, moment)),
+            Rejection::CapExceeded => {
+                caps.any(|cap| most.paid_under(cap).saturating_add(payment.least_total()) > cap.max.get())
             }
-            (Rejection::CapExceeded, Some(cap)) => {
-                most.paid_under(cap).saturating_add(payment.least_total()) > cap.max.get()
-            }
-            (Rejection::CapPeriodOver, Some(cap)) => most.is_over(cap),
-            (Rejection::TooManyCaps, Some(cap)) => {
-                most.paid.keys().filter(|&name| *name != cap.name).count() >= Cap::MAX_NAMES
+            Rejection::CapPeriodOver => caps.any(|cap| most.is_over(cap)),
+            Rejection::TooManyCaps => {
+                let others = most.paid.keys().filter(|&name| caps.clone().all(|cap| *name != cap.name));
+                caps.len() > 0 && others.count() + caps.len() > Cap::MAX_NAMES
             }
             _ => false,
         }

@@ -43,7 +43,7 @@ pub struct Rebuilt {
     /// The most that it may leave if it is a sweep, since it comes after the credits that followed it.
     pub max_leftover: u64,
     /// The first retry that has counted it against a cap.
-    pub counted: Option<(Cap, Retry)>,
+    pub counted: Vec<(Cap, Retry)>,
     /// The first retry that has closed its account.
     pub closed: Option<Retry>,
 }

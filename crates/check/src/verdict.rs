@@ -35,6 +35,7 @@ pub enum Promise {
     Recalled,
     Found,
     Labelled,
+    Pocketed,
 }
 
 impl Promise {
@@ -43,7 +44,7 @@ impl Promise {
         [Promise::FeedDelivers, Promise::FeedInOrder, Promise::FeedCommitted, Promise::FeedComplete];
 
     /// Those of the rules on a payment.
-    pub const OF_RULES: [Promise; 3] = [Promise::Capped, Promise::Conditional, Promise::Closed];
+    pub const OF_RULES: [Promise; 4] = [Promise::Capped, Promise::Conditional, Promise::Closed, Promise::Pocketed];
 
     /// All but those of the change feed, of the rules, and of finding things.
     pub const ALL: [Promise; 13] = [
@@ -91,6 +92,7 @@ impl fmt::Display for Promise {
             Promise::Found => "a search gives every payment that matches, and no other",
             Promise::Labelled => "labels change once from each version, and are never lost",
             Promise::Closed => "a closed account has been swept, and pays nothing more",
+            Promise::Pocketed => "money leaves and enters just the pockets that are due, and none goes negative",
         })
     }
 }

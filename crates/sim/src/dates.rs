@@ -34,7 +34,15 @@ impl World {
         let id = TransferId::new(self.date(), self.calls().len() as u128);
         let transfer = Transfer { id, from, to, amount: 1.try_into().expect("a positive amount") };
         let reads = self.coverage()[Path::FileRead];
-        let call = self.ask(0, Ask::Pay(transfer, Wait::Settled))?;
+        // All its money may be in other pockets than `main`.
+        let made = self.calls().iter().filter_map(|call| match call.ask {
+            Ask::MakePocket(account, name) if account == from => Some(name),
+            _ => None,
+        });
+        let mut draw = Vec::from_iter(BTreeSet::from_iter(made));
+        draw.extend((!draw.is_empty()).then_some(ledger::PocketName::MAIN));
+        let terms = ledger::Terms::default().with_extras(ledger::Extras { draw, ..Default::default() });
+        let call = self.ask(0, Ask::pay(ledger::Instruction { transfer, terms }, Wait::Settled))?;
         self.await_call(call)?;
         let is_committed = matches!(self.calls()[call].reply, Some((_, Reply::Paid(Ok(_)))));
         Ok(is_committed && self.coverage()[Path::FileRead] == reads)

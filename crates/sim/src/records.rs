@@ -7,7 +7,10 @@ use std::{
 
 use check::Rulebook;
 use client::{Ask, Reply};
-use ledger::{AccountId, Bookmark, Fact, Instruction, Outcome, Page, Period, Query, Record, Transfer, TransferId};
+use ledger::{
+    AccountId, Bookmark, Fact, Instruction, Outcome, Page, Period, PocketName, Query, Record, Rejection, Transfer,
+    TransferId, Wallet,
+};
 
 use crate::{Call, Failure, World};
 
@@ -40,7 +43,7 @@ impl World {
         let mut seen = HashSet::new();
         for call in self.calls() {
             let key = match call.ask {
-                Ask::Hold(hold) => (hold.account, hold.id),
+                Ask::Hold(hold) | Ask::HoldWith(hold, _) => (hold.account, hold.id),
                 ref ask if let Some((transfer, ..)) = ask.payment() => (transfer.from, transfer.id),
                 _ => continue,
             };
@@ -67,7 +70,9 @@ impl World {
     fn check_captures(&self, records: &Records) -> Result<(), Failure> {
         let (mut seen, mut holds) = (HashSet::new(), BTreeMap::new());
         for call in self.calls() {
-            if let (Ask::Hold(hold), Some((_, Reply::Held(Ok(held))))) = (&call.ask, &call.reply) {
+            if let (Ask::Hold(hold) | Ask::HoldWith(hold, _), Some((_, Reply::Held(Ok(held))))) =
+                (&call.ask, &call.reply)
+            {
                 holds.entry((hold.account, hold.id)).or_insert(held.expires);
             }
             if let Some((transfer, terms, _)) = call.ask.payment()
@@ -170,19 +175,74 @@ impl Records {
         Some(self.entries.get(&(account, sequence))?.entry()?.balance)
     }
 
+    fn entries_through(&self, account: AccountId, sequence: u64) -> impl Iterator<Item = &Record> {
+        self.entries.range((account, 0)..=(account, sequence)).map(|(_, entry)| entry)
+    }
+
     fn agree_with(&self, call: &Call, calls: &[Call]) -> bool {
         match (&call.ask, call.reply.as_ref().map(|(_, reply)| reply)) {
             (ask, _) if let Some((transfer, terms, _)) = ask.payment() => {
                 let first = self.outcomes.get(&(transfer.from, transfer.id));
                 call.paid().zip(first).is_some_and(|(paid, first)| {
                     let ((outcome, is_its_own), ruling) = (first.answer(&transfer, terms), first.ruling());
-                    paid.outcome == outcome && (!is_its_own || call.remainders() == (ruling.unpaid, ruling.refundable))
+                    let has_pocket = || {
+                        made_before(call, calls)
+                            .any(|(account, name)| (account, Some(name)) == (transfer.to, terms.extras().into))
+                    };
+                    let is_first = || {
+                        !calls.iter().any(|it| {
+                            it.start < call.start && it.ask.payment().is_some_and(|it| it.0.id == transfer.id)
+                        })
+                    };
+                    paid.outcome == outcome
+                        && (!is_its_own
+                            || (call.remainders(), &call.effects())
+                                == ((ruling.unpaid, ruling.refundable), first.effects()))
+                        && !(outcome == Outcome::Rejected(Rejection::UnknownPocket) && has_pocket() && is_first())
                 })
             }
-            (&Ask::Hold(hold), _) => {
-                let (Instruction { transfer, terms }, first) =
-                    (hold.into(), self.outcomes.get(&(hold.account, hold.id)));
-                call.paid().zip(first).is_some_and(|(paid, first)| paid.outcome == first.answer(&transfer, &terms).0)
+            (ask, _) if let Some(Instruction { transfer, terms }) = ask.opening_of_hold() => {
+                call.paid().zip(self.outcomes.get(&(transfer.from, transfer.id))).is_some_and(|(paid, first)| {
+                    let (outcome, is_its_own) = first.answer(&transfer, &terms);
+                    paid.outcome == outcome && (!is_its_own || call.effects() == *first.effects())
+                })
+            }
+            (Ask::ReadWallet(_), Some(Reply::Wallet(Ok(Some(Wallet { account, pockets }))))) => {
+                let mut due = BTreeMap::new();
+                for entry in self.entries_through(account.id, account.sequence) {
+                    let (effects, change) = (entry.effects(), entry.signed_amount());
+                    let shares = if change < 0 { &effects.drawn } else { &effects.credited };
+                    for (name, share) in shares.or_main(change.unsigned_abs()).iter() {
+                        *due.entry(name).or_insert(0) += change.signum() * share as i64;
+                    }
+                }
+                let is_missing = |name| !pockets.iter().any(|it| it.name == name) && name != PocketName::MAIN;
+                let mut made = made_before(call, calls).filter(|(own, _)| *own == account.id).map(|(_, name)| name);
+                pockets.iter().all(|it| due.get(&it.name).copied().unwrap_or(0) == it.balance as i64)
+                    && (pockets.is_empty() || pockets.iter().map(|it| it.available).sum::<u64>() == account.available())
+                    && !due.keys().copied().any(is_missing)
+                    && !made.any(is_missing)
+            }
+            (&Ask::ReadCaps(account), Some(Reply::Caps(Ok(Some(caps))))) => {
+                let (mut book, mut shown) = (Rulebook::default(), caps.totals.clone());
+                let mut debits = self.entries_through(account, caps.sequence).filter(|it| it.signed_amount() < 0);
+                let is_closed = debits.any(|it| {
+                    _ = book.take(it.transfer, it.terms(), 0, 0);
+                    it.terms().rules().closes
+                });
+                // A closing drops the totals, even one that sweeps nothing.
+                let sweeps_nothing =
+                    |it: &Record| it.account() == account && it.fact == Fact::NothingSwept { sequence: caps.sequence };
+                let was_closed = |it: &Record| {
+                    it.account() == account
+                        && matches!(it.fact, Fact::NothingSwept { sequence } if sequence < caps.sequence)
+                };
+                shown.sort_by_key(|it| (it.name.clone(), it.period));
+                if is_closed || self.outcomes.values().any(was_closed) {
+                    shown.is_empty()
+                } else {
+                    shown == book.totals() || shown.is_empty() && self.outcomes.values().any(sweeps_nothing)
+                }
             }
             (Ask::Read(_), Some(Reply::Read(Ok(Some(account))))) => {
                 account.sequence == 0 || self.balance(account.id, account.sequence) == Some(account.balance)
@@ -191,7 +251,7 @@ impl Records {
                 let first = self.outcomes.get(&(payer, id));
                 let has_ended = |other: &Call| {
                     (other.ask.payment().is_some_and(|(transfer, ..)| (transfer.from, transfer.id) == (payer, id))
-                        || matches!(other.ask, Ask::Hold(hold) if (hold.account, hold.id) == (payer, id)))
+                        || matches!(other.ask, Ask::Hold(hold) | Ask::HoldWith(hold, _) if (hold.account, hold.id) == (payer, id)))
                         && other.reply.as_ref().is_some_and(|(at, _)| *at < call.start)
                 };
                 found.as_ref().map(|found| &found.record) == first || found.is_none() && !calls.iter().any(has_ended)
@@ -220,6 +280,16 @@ impl Records {
         let wanted = entries.filter(|entry| entry.is_none_or(|it| period.since <= it.at && it.at < period.until));
         wanted.eq(page.entries.iter().map(Some))
     }
+}
+
+/// The pockets whose making had been answered when this call began.
+fn made_before(call: &Call, calls: &[Call]) -> impl Iterator<Item = (AccountId, PocketName)> {
+    calls.iter().filter_map(|other| match (&other.ask, &other.reply) {
+        (&Ask::MakePocket(account, name), Some((at, Reply::PocketMade(Ok(Some(_)))))) if *at < call.start => {
+            Some((account, name))
+        }
+        _ => None,
+    })
 }
 
 /// The highest sequence number that any caller had been told for the account by this time.

@@ -21,7 +21,9 @@ impl World {
         }
         let mut holding = BTreeSet::from_iter(accounts.iter().filter(|it| it.held > 0).map(|it| it.id));
         let lasting = self.calls().iter().filter_map(|call| match (&call.ask, &call.reply) {
-            (Ask::Hold(hold), Some((_, Reply::Held(Ok(held))))) if holding.contains(&hold.account) => {
+            (Ask::Hold(hold) | Ask::HoldWith(hold, _), Some((_, Reply::Held(Ok(held)))))
+                if holding.contains(&hold.account) =>
+            {
                 // Clocks that were behind date a hold early, and it lasts its lifetime all the same.
                 let first = self.calls().iter().find(|it| it.ask == call.ask)?;
                 let lives_on = first.start + Duration::from_secs(hold.expires_in.seconds()) > self.now() + EXPIRES_SOON;

@@ -5,7 +5,7 @@
 
 use std::{borrow::Cow, collections::BTreeSet};
 
-use types::{AccountId, Fact, HoldEnd, Outcome, Record, Ruling, Terms, Transfer, TransferId, digest};
+use types::{AccountId, Effects, Fact, HoldEnd, Outcome, Record, Ruling, Terms, Transfer, TransferId, digest};
 
 use super::{Chain, FeedPage};
 use crate::{History, Payment, Promise, Settlement, Time, Verdict, Violation};
@@ -17,7 +17,9 @@ enum Cause<'a> {
     Payment(Transfer, Cow<'a, Terms>),
     /// The sequence number and the balance after a debit.
     Outcome(AccountId, TransferId, u64, u64),
-    Credit(Transfer, &'a Terms),
+    Credit(Transfer, Cow<'a, Terms>),
+    /// What a debit, a hold or a credit has done to this account beyond its amount. The other causes leave that out.
+    Effects(AccountId, Transfer, &'a Effects),
     Opening(AccountId, types::Currency),
     Freeze(AccountId, u64, bool),
     Release(AccountId, TransferId),
@@ -30,18 +32,22 @@ impl Cause<'_> {
         let (account, transfer) = (event.account(), event.transfer);
         let own = match event.fact {
             // No answer says how many refunds a payment has had.
-            Fact::Debited(..) if event.ruling().refunds > 0 => {
-                Some(Cause::Payment(transfer, Cow::Owned(event.terms().ruled(Ruling { refunds: 0, ..event.ruling() }))))
-            }
-            Fact::Debited(..) | Fact::Held => Some(Cause::Payment(transfer, Cow::Borrowed(event.terms()))),
+            Fact::Debited(..) if event.ruling().refunds > 0 => Some(Cause::Payment(
+                transfer,
+                Cow::Owned(bare(event.terms()).ruled(Ruling { refunds: 0, ..event.ruling() })),
+            )),
+            Fact::Debited(..) | Fact::Held => Some(Cause::Payment(transfer, bare(event.terms()))),
             Fact::Closed => Some(Cause::Closure(account)),
-            Fact::Credited(_) => Some(Cause::Credit(transfer, event.terms())),
+            Fact::Credited(_) => Some(Cause::Credit(transfer, bare(event.terms()))),
             Fact::Opened(currency) if !account.is_reserve() => Some(Cause::Opening(account, currency)),
             Fact::HoldClosed(HoldEnd::Released) => Some(Cause::Release(account, transfer.id)),
             _ => event.version().map(|version| Cause::Freeze(account, version, event.fact == Fact::Frozen)),
         };
         let debit = event.entry().filter(|_| matches!(event.fact, Fact::Debited(..)));
-        own.into_iter().chain(debit.map(|entry| Cause::Outcome(account, transfer.id, entry.sequence, entry.balance)))
+        let effects = event.terms.as_deref().map(|terms| Cause::Effects(account, transfer, terms.effects()));
+        own.into_iter()
+            .chain(effects)
+            .chain(debit.map(|entry| Cause::Outcome(account, transfer.id, entry.sequence, entry.balance)))
     }
 
     fn account(&self) -> AccountId {
@@ -49,9 +55,17 @@ impl Cause<'_> {
             Cause::Payment(Transfer { from: account, .. }, _) | Cause::Credit(Transfer { to: account, .. }, _) => {
                 account
             }
-            Cause::Outcome(account, ..) | Cause::Opening(account, _) => account,
+            Cause::Outcome(account, ..) | Cause::Effects(account, ..) | Cause::Opening(account, _) => account,
             Cause::Freeze(account, ..) | Cause::Release(account, _) | Cause::Closure(account) => account,
         }
+    }
+}
+
+fn bare(terms: &Terms) -> Cow<'_, Terms> {
+    if terms.effects().is_empty() {
+        Cow::Borrowed(terms)
+    } else {
+        Cow::Owned(terms.clone().with_effects(Effects::NONE))
     }
 }
 
@@ -90,7 +104,9 @@ impl Owed {
     pub fn deliver(&mut self, event: &Record) {
         let page = self.due.len() as u32 - 1;
         // A payment that got no answer explains any outcome.
-        self.delivered.extend(Cause::all(event).map(|it| (digest(&it), page, matches!(it, Cause::Outcome(..)))));
+        self.delivered.extend(
+            Cause::all(event).map(|it| (digest(&it), page, matches!(it, Cause::Outcome(..) | Cause::Effects(..)))),
+        );
     }
 
     pub fn end_page(&mut self, page: &FeedPage) {
@@ -157,9 +173,15 @@ impl Owed {
                 }
             }
         }
-        self.claim(Cause::Payment(transfer, Cow::Borrowed(terms)), debited, verdict);
+        self.claim(Cause::Payment(transfer, bare(terms)), debited, verdict);
+        if !terms.is_empty() {
+            self.claim(Cause::Effects(transfer.from, transfer, terms.effects()), debited, verdict);
+        }
         for (leg, terms) in terms.credits(transfer).filter(|_| terms.opens_hold().is_none()) {
-            self.claim(Cause::Credit(leg, &terms), credited, verdict);
+            self.claim(Cause::Credit(leg, bare(&terms)), credited, verdict);
+            if !terms.is_empty() {
+                self.claim(Cause::Effects(leg.to, leg, terms.effects()), credited, verdict);
+            }
         }
     }
 

@@ -5,11 +5,13 @@
 
 mod delivery;
 mod order;
+mod pockets;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use types::{AccountId, Fact, Prefix, Record, Timestamp};
 
+pub use self::pockets::Pocketbook;
 use self::{delivery::Owed, order::Accounts};
 use crate::{History, Promise, Time, Verdict, Violation};
 
@@ -51,9 +53,9 @@ pub fn check_chain<P: Iterator<Item = FeedPage>>(
             match accounts.take(event) {
                 Ok(true) => owed.deliver(event),
                 Ok(false) => {}
-                Err(what) => {
+                Err((promise, what)) => {
                     owed.deliver(event);
-                    verdict.report(Violation::new(Promise::FeedInOrder, what.into(), [event]));
+                    verdict.report(Violation::new(promise, what.into(), [event]));
                 }
             }
             if let Some(until) = complete_until.filter(|&until| event.at < until && !chain.dates_may_step_back) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use types::{Account, AccountId, EventId, Fact, HoldEnd, Record, TransferId};
 
-use super::Chain;
+use super::{Chain, Pocketbook};
 use crate::Promise;
 
 pub(super) struct Accounts {
@@ -26,6 +26,8 @@ struct State {
     captured: Option<TransferId>,
     is_known_from_opening: bool,
     is_closed: bool,
+    /// From the first event that has to do with pockets, or with a part of a hold.
+    pockets: Option<Box<Pocketbook>>,
 }
 
 impl Accounts {
@@ -34,7 +36,14 @@ impl Accounts {
     }
 
     /// False for a repeat, where those are allowed.
-    pub fn take(&mut self, event: &Record) -> Result<bool, &'static str> {
+    pub fn take(&mut self, event: &Record) -> Result<bool, (Promise, &'static str)> {
+        let state = self.states.get_mut(&event.account()).filter(|_| !self.chain.has_old_history);
+        let pocketed = state.map_or(Ok(()), |state| state.follow_pockets(event));
+        let is_new = self.take_in_order(event).map_err(|what| (Promise::FeedInOrder, what))?;
+        pocketed.map(|()| is_new).map_err(|what| (Promise::Pocketed, what))
+    }
+
+    fn take_in_order(&mut self, event: &Record) -> Result<bool, &'static str> {
         let Chain { prefix, starts_now, has_old_history, .. } = self.chain;
         if has_old_history && !self.seen.insert(event.event_id()) {
             return Ok(false);
@@ -72,6 +81,16 @@ impl Accounts {
 }
 
 impl State {
+    /// It must come before [`State::follow`].
+    fn follow_pockets(&mut self, event: &Record) -> Result<(), &'static str> {
+        // The end of a captured hold is still to be shown to it.
+        let may_begin = self.is_known_from_opening && self.captured.is_none() && event.terms().rules().extras.is_some();
+        if self.pockets.is_none() && may_begin {
+            self.pockets = Some(Pocketbook::in_main(self.entry.map_or(0, |(_, balance)| balance), &self.holds).into());
+        }
+        self.pockets.as_mut().map_or(Ok(()), |pockets| pockets.follow(event))
+    }
+
     fn follow(&mut self, event: &Record, has_old_history: bool) -> Result<(), &'static str> {
         let (hold, captured) = ((event.transfer.id, event.transfer.amount.get()), self.captured.take());
         if let Some(entry) = event.entry() {
@@ -111,9 +130,15 @@ impl State {
             | Fact::PocketMade
             | Fact::Labelled => {}
         }
-        let captures = event.terms().captures_hold();
+        let (captures, kept) = (event.terms().captures_hold(), event.effects().still_held);
+        let rest = self.holds.iter_mut().find(|(id, _)| kept > 0 && Some(*id) == captures);
         require(
-            captures == captured || captured.is_none() && has_old_history,
+            kept == 0 || rest.is_some() || !self.is_known_from_opening || event.is_rebuilt(),
+            "a hold was captured that was not open",
+        )?;
+        rest.into_iter().for_each(|(_, amount)| *amount = kept.min(*amount));
+        require(
+            captures.filter(|_| kept == 0) == captured || captured.is_none() && has_old_history,
             "a capture and its hold's end are apart",
         )?;
         let pays = matches!(event.fact, Fact::Debited(..) | Fact::Held) && !event.terms().rules().closes;

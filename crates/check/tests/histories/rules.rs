@@ -120,7 +120,8 @@ fn an_account_with_an_unanswered_up_to_is_still_judged() {
 /// The first step is a rebuilt debit, and `edit` says what is known of it.
 fn broken_with_rebuilt(history: &History, edit: impl FnOnce(&mut Rebuilt)) -> Vec<Promise> {
     let transfer = history.payments[0].transfer;
-    let mut rebuilt = Rebuilt { transfer, total: transfer.amount.get(), max_leftover: 0, counted: None, closed: None };
+    let mut rebuilt =
+        Rebuilt { transfer, total: transfer.amount.get(), max_leftover: 0, counted: vec![], closed: None };
     edit(&mut rebuilt);
     broken_after_salvage(history, vec![rebuilt])
 }
@@ -142,7 +143,7 @@ fn a_rebuilt_debits_rules_hold_from_its_retry_on_and_not_before() {
         for retry in [before, after] {
             let broken = broken_with_rebuilt(&history, |it| match is_closing {
                 true => it.closed = Some(retry),
-                false => it.counted = capped(5).cap.map(|cap| (cap, retry)),
+                false => it.counted.extend(capped(5).cap.map(|cap| (cap, retry))),
             });
             assert_eq!(broken, Vec::from_iter((retry.start == wrong_retry.start).then_some(promise)), "{history:?}");
         }

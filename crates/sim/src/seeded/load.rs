@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 use super::{
     amount, commuters::Commuters, freezers::Freezers, late::LateCallers, merchants::Merchants, periods, pick,
-    riders::Riders, span,
+    riders::Riders, shoppers::Shoppers, span,
 };
 use crate::{Failure, World};
 
@@ -30,6 +30,7 @@ pub struct Load {
     riders: Riders,
     pub commuters: Commuters,
     pub clerks: Option<super::clerks::Clerks>,
+    shoppers: Shoppers,
     /// The longest time between two bursts of calls, and between two handoffs, in milliseconds.
     pace: (u64, u64),
     calls_due: Duration,
@@ -59,6 +60,7 @@ impl Load {
         let riders = Riders::new(SmallRng::from_rng(&mut copy));
         super::consumers::add_some(world, &Vec::from_iter(accounts.iter().map(|it| it.0)), &mut copy);
         let commuters = Commuters::new(SmallRng::from_rng(&mut copy));
+        let shoppers = Shoppers::new(SmallRng::from_rng(&mut copy));
         Ok(Load {
             rng,
             currencies,
@@ -71,6 +73,7 @@ impl Load {
             riders,
             commuters,
             clerks: None,
+            shoppers,
             pace,
             calls_due,
             handoff_due,
@@ -97,6 +100,7 @@ impl Load {
             .min(self.riders.due())
             .min(self.commuters.due())
             .min(self.clerks.as_ref().map_or(Duration::MAX, |clerks| clerks.due()))
+            .min(self.shoppers.due())
             .min(self.consumers_due)
     }
 
@@ -128,6 +132,7 @@ impl Load {
             .or_else(|| self.riders.call(world, &self.sent))
             .or_else(|| self.merchants.call(world, &self.sent))
             .or_else(|| self.commuters.call(world, &self.sent, self.currencies[0]))
+            .or_else(|| self.shoppers.call(world, self.currencies[0], !self.sent.is_empty()))
         {
             if world.open_calls() < MAX_OPEN_CALLS {
                 world.ask(client, ask)?;

@@ -94,7 +94,8 @@ impl Timely {
                 }
                 Ask::Read(account) | Ask::ReleaseHold(account, _) => vec![account],
                 Ask::SetFrozen(change) => vec![change.account],
-                Ask::Hold(hold) => vec![hold.account],
+                Ask::Hold(hold) | Ask::HoldWith(hold, _) => vec![hold.account],
+                Ask::ReadWallet(account) | Ask::ReadCaps(account) | Ask::MakePocket(account, _) => vec![account],
                 Ask::Open(account, currency) | Ask::EnsureOpen(account, currency) => {
                     vec![account, AccountId::reserve(currency)]
                 }

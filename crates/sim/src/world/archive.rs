@@ -85,6 +85,13 @@ impl World {
                 if commit.replayed { Path::RulingReplayed } else { Path::PaidInPart },
             );
             self.coverage.count_if(rules.closes, if paid > 0 { Path::Swept } else { Path::NothingSwept });
+            let effects = commit.effects();
+            let is_pocketed = !effects.credited.is_empty();
+            self.coverage.count_if(effects.drawn.iter().count() > 1, Path::DrewOnSeveralPockets);
+            self.coverage.count_if(is_pocketed && terms.refund_of.is_some(), Path::RefundedToAPocket);
+            self.coverage.count_if(is_pocketed && rules.closes, Path::SweptPockets);
+            self.coverage.count_if(effects.owed > 0, Path::FareOwed);
+            self.coverage.count_if(effects.still_held > 0, Path::CapturedInPart);
             let is_another =
                 !commit.replayed && terms.refund_of.is_some_and(|id| !self.look_ups.refunded.insert(mark(id)));
             self.coverage.count_if(is_another && was_looked_up, Path::RefundedAgainAfterALookUp);

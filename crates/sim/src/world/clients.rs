@@ -236,7 +236,18 @@ impl World {
             }
             Reply::Paid(Ok(_)) => Path::Committed,
             Reply::Held(Ok(Held { replayed: true, .. })) => Path::HoldReplayed,
+            Reply::Held(Ok(_)) if matches!(&self.calls[call].ask, Ask::HoldWith(_, it) if it.replaces.is_some()) => {
+                Path::HoldReplaced
+            }
             Reply::Held(Ok(_)) => Path::Held,
+            Reply::Wallet(Ok(_)) | Reply::Caps(Ok(_)) | Reply::PocketMade(Ok(_)) => return Ok(()),
+            Reply::PocketMade(Err(Error::Conflict(_)))
+                if self
+                    .may_be_closed()
+                    .any(|it| matches!(self.calls[call].ask, Ask::MakePocket(account, _) if account == it)) =>
+            {
+                return Ok(());
+            }
             Reply::Released(Ok(true)) => Path::HoldReleased,
             Reply::Released(Ok(false)) => return Ok(()),
             Reply::Paid(Err(error)) | Reply::Held(Err(error)) if let Some((reason, _)) = error.rejection() => {
@@ -260,8 +271,9 @@ impl World {
                     Rejection::CapPeriodOver => Path::CapPeriodOver,
                     Rejection::AccountClosed => Path::AccountClosed,
                     Rejection::HoldsOpen => Path::HoldsOpen,
+                    Rejection::UnknownPocket => Path::UnknownPocket,
                     // No seed is long enough to reach these limits.
-                    Rejection::UnknownPocket | Rejection::TooManyCaps | Rejection::TooManyRefunds => return Ok(()),
+                    Rejection::TooManyCaps | Rejection::TooManyRefunds => return Ok(()),
                 }
             }
             Reply::Paid(Err(PayError::Invalid(why))) | Reply::Held(Err(PayError::Invalid(why)))
@@ -368,9 +380,15 @@ impl World {
                     let answer = Some((at, Some(Account::new(id, currency, balance, sequence))));
                     history.statements.push(Read { account: id, start, answer });
                 }
-                Ask::Hold(hold) => {
-                    let Instruction { transfer, terms } = hold.into();
-                    let (terms, answer) = (terms.boxed(), call.paid());
+                Ask::ReadWallet(account) => {
+                    let answer = match reply {
+                        Some((at, Reply::Wallet(Ok(found)))) => Some((at, found.as_ref().map(|it| it.account))),
+                        _ => None,
+                    };
+                    history.reads.push(Read { account, start, answer });
+                }
+                _ if let Some(Instruction { transfer, terms }) = call.ask.opening_of_hold() => {
+                    let (terms, answer) = (terms.with_effects(call.effects()).boxed(), call.paid());
                     history.payments.push(Payment { transfer, terms, start, answer, settlement: Settlement::NotAsked });
                 }
                 Ask::ReleaseHold(account, id) => {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use check::{History, Payment, Rebuilt, Retry, Settlement, Time};
-use ledger::{AccountId, Instruction, Outcome, Rules, SalvageReport, Transfer};
+use ledger::{AccountId, Instruction, Outcome, Rules, SalvageReport, Terms, Transfer};
 
 use crate::Failure;
 
@@ -18,21 +18,22 @@ pub fn describe(old: &History, new: &History, report: &SalvageReport) -> Result<
         }
         let mut replays = Vec::from_iter(attempts(new, transfer).filter(|it| is_committed(it)));
         replays.sort_by_key(|it| it.answered());
-        let span = |of: &dyn Fn(&Rules) -> bool| {
-            let retries = replays.iter().filter(|it| of(it.terms().rules()));
+        let span = |of: &dyn Fn(&Terms) -> bool| {
+            let retries = replays.iter().filter(|it| of(it.terms()));
             Some(Retry {
                 start: retries.clone().map(|it| it.start).min()?,
                 end: retries.map(|it| it.answered()).min()?,
             })
         };
-        let cap = replays.iter().find_map(|it| it.terms().rules().cap.clone());
+        let capped = replays.iter().find(|it| !it.terms().caps().is_empty());
+        let caps = capped.map_or(Vec::new(), |it| it.terms().caps().to_vec());
         let credited = if closes { credits_since_closing(old, transfer.from, report) } else { 0 };
         Ok(Rebuilt {
             transfer,
             total: terms.total(transfer.amount),
             max_leftover: credited.saturating_sub(transfer.amount.get()),
-            counted: cap.zip(span(&|rules| rules.cap.is_some())),
-            closed: span(&|rules| rules.closes),
+            counted: caps.into_iter().filter_map(|cap| Some((cap, span(&|terms| !terms.caps().is_empty())?))).collect(),
+            closed: span(&|terms| terms.rules().closes),
         })
     };
     report.rebuilt.iter().map(describe).collect()

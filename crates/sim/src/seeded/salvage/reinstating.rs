@@ -10,7 +10,9 @@ use std::{
 };
 
 use client::{Ask, PayError, Reply};
-use ledger::{AccountId, Fact, HoldEnd, Instruction, Outcome, Query, SalvageReport, Told, Transfer, TransferId};
+use ledger::{
+    AccountId, Effects, Fact, HoldEnd, Instruction, Outcome, Query, SalvageReport, Told, Transfer, TransferId,
+};
 use rand::{rngs::SmallRng, seq::SliceRandom};
 
 use super::verdict::{MAX_OPEN_CALLS, ask_all, check_statements, instruction, may_be_lost, resume, without_waiting};
@@ -42,7 +44,10 @@ pub fn judge(
     rng: &mut SmallRng,
 ) -> Result<Reinstatement, Failure> {
     new.settle()?;
-    let is_opening = |it: &&Call| matches!(it.reply, Some((_, Reply::Opened(Ok(_))))) && may_be_lost(old, it, report);
+    let is_opening = |it: &&Call| {
+        matches!(it.reply, Some((_, Reply::Opened(Ok(_)) | Reply::PocketMade(Ok(Some(_))))))
+            && may_be_lost(old, it, report)
+    };
     for opening in old.calls().iter().filter(is_opening) {
         ask_all(&mut new, [opening.ask.clone()])?;
     }
@@ -77,7 +82,11 @@ pub fn judge(
         Some(paid) if paid.replayed => lost.check(retry),
         _ => Err(lost.became(retry)),
     })?;
-    let releases = done.iter().filter_map(Lost::captured).map(|(account, hold)| Ask::ReleaseHold(account, hold));
+    let releases = done
+        .iter()
+        .filter(|it| it.first.effects().still_held == 0)
+        .filter_map(Lost::captured)
+        .map(|(account, hold)| Ask::ReleaseHold(account, hold));
     let releases = ask_all(&mut new, releases)?;
     if let Some(open) = new.calls()[releases].iter().find(|it| matches!(it.reply, Some((_, Reply::Released(Ok(true))))))
     {
@@ -142,8 +151,12 @@ fn send_listed(world: &mut World, requests: &[Lost]) -> Result<Vec<usize>, Failu
             }
             if listed_at.is_none_or(|at| world.now() >= at + LISTED_EVERY) {
                 listed_at = Some(world.now());
-                for Lost { transfer, told, .. } in requests {
-                    world.ask(0, Ask::Admit((transfer.from, transfer.id, *told, Default::default()).into()))?;
+                for Lost { transfer, told, first } in requests {
+                    let effects = Effects {
+                        credited: first.effects().credited.or_main(amount_paid(first).unwrap_or(0)),
+                        ..first.effects()
+                    };
+                    world.ask(0, Ask::Admit((transfer.from, transfer.id, *told, effects).into()))?;
                 }
             }
             world.run_for(POLL)?;
@@ -163,7 +176,9 @@ impl Lost<'_> {
 
     fn check(&self, retry: &Call) -> Result<(), Failure> {
         let kind = |call: &Call| call.paid().map(|it| std::mem::discriminant(&it.outcome));
-        let is_same = kind(retry) == kind(self.first) && amount_paid(retry) == amount_paid(self.first);
+        let is_same = kind(retry) == kind(self.first)
+            && amount_paid(retry) == amount_paid(self.first)
+            && retry.effects() == self.first.effects();
         if is_same { Ok(()) } else { Err(self.became(retry)) }
     }
 

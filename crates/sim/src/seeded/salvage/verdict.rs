@@ -251,9 +251,12 @@ fn is_undone(first: &Call, retry: &Call, report: &SalvageReport) -> bool {
     let is_rebuilt = report.rebuilt.iter().any(|it| key == Some((it.transfer.from, it.transfer.id)));
     let is_repeated =
         |outcome| retry.paid().is_some_and(|it| it.outcome == outcome && (it.replayed || outcome == CONFLICT));
-    first
-        .paid()
-        .is_some_and(|paid| is_rebuilt || !is_repeated(paid.outcome) || first.remainders() != retry.remainders())
+    first.paid().is_some_and(|paid| {
+        is_rebuilt
+            || !is_repeated(paid.outcome)
+            || first.remainders() != retry.remainders()
+            || first.effects() != retry.effects()
+    })
 }
 
 /// Whether the report names the call's account, and the time of its answer.
@@ -262,6 +265,7 @@ pub fn may_be_lost(old: &World, call: &Call, report: &SalvageReport) -> bool {
         Ask::Read(account) | Ask::Open(account, _) | Ask::EnsureOpen(account, _) | Ask::ReleaseHold(account, _) => {
             account
         }
+        Ask::ReadWallet(account) | Ask::MakePocket(account, _) => account,
         Ask::SetFrozen(change) => change.account,
         Ask::Issue(currency, _) => AccountId::reserve(currency),
         Ask::Search(query) => query.account(),
@@ -336,10 +340,8 @@ pub fn ask_all(world: &mut World, asks: impl IntoIterator<Item = Ask>) -> Result
 }
 
 pub fn instruction(ask: &Ask) -> Option<Instruction> {
-    match *ask {
-        Ask::Hold(hold) => Some(hold.into()),
-        _ => ask.payment().map(|(transfer, terms, _)| Instruction { transfer, terms: terms.clone() }),
-    }
+    ask.opening_of_hold()
+        .or_else(|| ask.payment().map(|(transfer, terms, _)| Instruction { transfer, terms: terms.clone() }))
 }
 
 pub fn without_waiting(ask: &Ask) -> Ask {
