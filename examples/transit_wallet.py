@@ -23,6 +23,8 @@ CURRENCY = "PNY"
 RIDER, TRAINS, KIOSK, WALLET_FEES = "2001", "2002", "2003", "2004"
 MAX_FARE = 800
 MAX_DAILY_FARES = 400
+MAX_WEEKLY_FARES = 1500
+PROMO_FIRST = ["promo", "main"]
 MAX_AMOUNT = 2**53 - 1
 MAX_TRIP_SECONDS = 3 * 3600
 PURCHASE_FEE = 5
@@ -72,16 +74,21 @@ class Gate:
     def __init__(self, ledger: Client) -> None:
         self.ledger = ledger
 
-    def tap_in(self, tap: Event, card: str) -> None:
+    def tap_in(self, tap: Event, card: str, earlier: Event | None = None) -> None:
+        """A rider who changes trains taps again, and that hold takes the place of the `earlier` one."""
         hold: models.NewHold = {"account": card, "amount": MAX_FARE, "expires_in_s": MAX_TRIP_SECONDS}
+        hold |= {"draw": PROMO_FIRST, "reference": tap.name}
+        if earlier:
+            hold["replaces"] = earlier.key
         resolve(tap, lambda key: self.ledger.hold(key, hold))
 
-    def tap_out(self, tap: Event, card: str, tap_in: Event, fare: int) -> None:
-        """Takes the fare, or what is left of the day's cap. The ledger keeps the total, so gates cannot race."""
-        cap: models.Cap = {"name": "fares", "period": int(f"{tap_in.time:%Y%m%d}"), "max": MAX_DAILY_FARES}
+    def tap_out(self, tap: Event, card: str, tap_in: Event, fare: int, *, rides_on: bool = False) -> None:
+        """Takes the fare, or what the day's and the week's caps leave. The ledger keeps the totals, so gates cannot race."""
+        day: models.Cap = {"name": "fares", "period": int(f"{tap_in.time:%Y%m%d}"), "max": MAX_DAILY_FARES}
+        week: models.Cap = {"name": "week", "period": int(f"{tap_in.time:%G%V}"), "max": MAX_WEEKLY_FARES}
         capture: models.NewTransfer = {"from": card, "to": TRAINS, "amount": fare, "hold": tap_in.key}
-        capture |= {"cap": cap, "up_to": True, "reference": tap.name}
-        if resolve(tap, lambda key: self.ledger.transfer(key, capture)) == "cap_exceeded":
+        capture |= {"caps": [day, week], "up_to": True, "keep_rest": rides_on, "reference": tap.name}
+        if resolve(tap, lambda key: self.ledger.transfer(key, capture)) == "cap_exceeded" and not rides_on:
             # The ride is free, and a rejected capture leaves its hold open.
             self.ledger.release_hold(card, tap_in.key)
 
@@ -104,10 +111,14 @@ class BackOffice:
     def top_up(self, deposit: Event, card: str, amount: int) -> None:
         self._pay(deposit, {"from": self.reserve, "to": card, "amount": amount})
 
+    def grant(self, offer: Event, card: str, amount: int) -> None:
+        """Gives credit that fares and purchases use first, and that no payout can take."""
+        self.ledger.make_pocket(card, "promo")
+        self._pay(offer, {"from": self.reserve, "to": card, "amount": amount, "into": "promo"})
+
     def buy(self, sale: Event, card: str, shop: str, price: int) -> None:
-        self._pay(
-            sale, {"from": card, "to": shop, "amount": price, "fees": [{"to": WALLET_FEES, "amount": PURCHASE_FEE}]}
-        )
+        fee: models.NewFee = {"to": WALLET_FEES, "amount": PURCHASE_FEE}
+        self._pay(sale, {"from": card, "to": shop, "amount": price, "fees": [fee], "draw": PROMO_FIRST})
 
     def refund(self, refund: Event, sale: Event, card: str, shop: str, amount: int) -> None:
         self._pay(refund, {"from": shop, "to": card, "amount": amount, "refund_of": sale.key, "partial": True})
@@ -128,6 +139,13 @@ class BackOffice:
     def print_statement(self, card: str, since: datetime, until: datetime) -> None:
         for entry in self.ledger.entries(card, since=since, until=until):
             print(f"{entry['amount']:+6} {entry['balance']:6}  {entry.get('reference', '')}")
+
+    def print_summary(self, card: str, day: datetime) -> None:
+        account, totals = self.ledger.account(card), self.ledger.caps(card)
+        if account is None or totals is None:
+            raise SystemExit(f"there is no card {card}")
+        today = [cap["paid"] for cap in totals["caps"] if (cap["name"], cap["period"]) == ("fares", int(f"{day:%Y%m%d}"))]
+        print(f"{account['pockets']['promo']} in credit, and {sum(today)} in fares today")
 
     def _pay(self, event: Event, transfer: models.NewTransfer) -> None:
         resolve(event, lambda key: self.ledger.transfer(key, transfer | {"reference": event.name}))
@@ -155,7 +173,9 @@ class Notifier:
     @staticmethod
     def _message(change: models.ChangeEvent) -> str | None:
         match change["type"]:
-            case "entry" if "cap" in change and -change["amount"] < change.get("asked", 0):
+            case "entry" if "owed" in change:
+                return f"{change['amount']:+} for {change['reference']}, and you still owe {change['owed']}"
+            case "entry" if "caps" in change and -change["amount"] < change.get("asked", 0):
                 return f"{change['amount']:+} for {change['reference']}, and today's further rides are free"
             case "entry":
                 return f"{change['amount']:+} for {change.get('reference', 'a payment')}, leaving {change['balance']}"
@@ -173,13 +193,16 @@ def play(day: datetime, office: BackOffice, gate: Gate) -> None:
     for account in [RIDER, TRAINS, KIOSK, WALLET_FEES]:
         office.open(account)
     office.top_up(event("bank deposit 7741"), RIDER, 2000)
+    office.grant(event("welcome offer"), RIDER, 400)
 
-    # The rider goes to work.
-    morning = event("morning tap in")
+    # The rider goes to work, and changes trains on the way. The offer pays for both legs.
+    morning, change = event("morning tap in"), event("change of trains")
     gate.tap_in(morning, RIDER)
-    gate.tap_out(event("morning fare"), RIDER, morning, 250)
+    gate.tap_out(event("first leg"), RIDER, morning, 100, rides_on=True)
+    gate.tap_in(change, RIDER, earlier=morning)
+    gate.tap_out(event("morning fare"), RIDER, change, 150)
 
-    # A coffee is spilt, and the kiosk pays some back, twice. It cannot pay back more than it was paid.
+    # A coffee is spilt, and the kiosk pays some back, twice: first the cash, and then the credit. It cannot pay back more than it was paid.
     coffee = event("coffee")
     office.buy(coffee, RIDER, KIOSK, 300)
     office.refund(event("coffee refund"), coffee, RIDER, KIOSK, 100)
@@ -218,6 +241,7 @@ def play(day: datetime, office: BackOffice, gate: Gate) -> None:
     office.pay_out(event("kiosk payout"), KIOSK)
 
     office.print_statement(RIDER, since=day, until=datetime.now(UTC) + timedelta(minutes=1))
+    office.print_summary(RIDER, day)
 
 
 def main() -> None:

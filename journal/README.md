@@ -126,6 +126,7 @@ Older entries also use these words:
 - [many-leaders.md](decisions/many-leaders.md): traffic among a hundred leaders.
 - [head-starts.md](decisions/head-starts.md): a rebooted node catches up from its own disk.
 - [payment-rules.md](decisions/payment-rules.md): rules on a payment.
+- [pockets-and-fares.md](decisions/pockets-and-fares.md): pockets, several caps, and holds that are replaced or captured in part.
 - [planted-bugs.md](decisions/planted-bugs.md): one build for all the planted bugs.
 - [rotating-credentials.md](decisions/rotating-credentials.md): changing the authority and the nodes' secret with no outage.
 - [long-beats.md](decisions/long-beats.md): a node that is short of CPU proposes half as often.

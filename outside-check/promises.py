@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-LISTED = [f"{source}{n}" for source, count in (("B", 19), ("G", 27), ("D", 32), ("N", 52)) for n in range(1, count + 1)]
+LISTED = [f"{source}{n}" for source, count in (("B", 19), ("G", 27), ("D", 32), ("N", 54)) for n in range(1, count + 1)]
 BEARS_ON = {
     "kept": "B1 B11 B16 B18 G1",
     "funds": "B2 G2",

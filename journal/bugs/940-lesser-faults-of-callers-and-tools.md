@@ -1,6 +1,6 @@
 # 940, and 942 to 945. Lesser faults that callers meet
 
-**Found by** trying `7e23de0a` as a new user would. All are **open**, and none has a test.
+**Found by** trying `7e23de0a` as a new user would. 940 is **fixed** from format 6 on by `owed` ([pockets-and-fares.md](../decisions/pockets-and-fares.md)), and `fares::a_fare_keeps_to_the_least_of_its_caps_and_says_what_the_funds_left_owing` tests that. The others are **open**, and none has a test.
 
 | bug | how it shows |
 | --- | --- |

@@ -11,11 +11,13 @@ from ids import bits_of
 from judge.feed import last_statements
 from judge.history import History
 from judge.lifetimes import seconds
+from judge.pockets import Pockets, units
 from judge.verdicts import Verdicts
 from record import FINAL
 
-RULES = {"if_sequence": "N38", "up_to": "N39", "cap": "N40", "partial": "N41", "closes": "N42"}
-TOLD = ("code", "amount", "asked", "refundable", "swept", "sequence", "balance")
+RULES = {"if_sequence": "N38", "up_to": "N39", "cap": "N40", "partial": "N41", "closes": "N42", "draw": "N52", "into": "N52"}
+RULES |= {"caps": "N53", "keep_rest": "N53", "replaces": "N53"}
+TOLD = ("code", "amount", "asked", "refundable", "swept", "sequence", "balance", "drawn", "credited", "owed", "still_held")
 MAX_HOLDS = 8
 
 
@@ -45,9 +47,21 @@ class State:
     balance: int = 0
     frozen: bool = False
     closed: bool = False
-    holds: dict = field(default_factory=dict)
+    pockets: Pockets = field(default_factory=Pockets)
     caps: dict = field(default_factory=dict)  # by name, what was paid in each of its two highest periods
     refunds: dict = field(default_factory=dict, repr=False)  # by payment, what was refunded and whether in parts
+
+    @property
+    def holds(self) -> dict[str, int]:
+        return {key: sum(shares.values()) for key, shares in self.pockets.holds.items()}
+
+
+def caps_of(terms: dict) -> list[dict]:
+    return [terms["cap"]] if "cap" in terms else terms.get("caps", [])
+
+
+def room_under(state: State, terms: dict) -> float:
+    return min((cap["max"] - state.caps.get(cap["name"], {}).get(cap["period"], 0) for cap in caps_of(terms)), default=inf)
 
 
 def rule(state: State, request: Request, payment: int) -> tuple[set[str], int]:
@@ -55,12 +69,14 @@ def rule(state: State, request: Request, payment: int) -> tuple[set[str], int]:
     terms, codes = request.terms, set()
     if "closes" in terms:
         return {"holds_open"} if state.holds else codes, state.balance
+    if "replaces" in terms and terms["replaces"] not in state.holds:
+        codes.add("hold_not_open")
+    state = replace(state, pockets=state.pockets.without(terms.get("replaces")))
     captured = state.holds.get(terms.get("hold"), 0)
-    funds = captured if state.frozen else state.balance - sum(state.holds.values()) + captured
-    least, room = (1 if "up_to" in terms else request.amount) + request.fees, inf
-    if cap := terms.get("cap"):
+    funds = captured if state.frozen else sum(state.pockets.within_reach(terms).values()) + captured
+    least, room = (1 if "up_to" in terms else request.amount) + request.fees, room_under(state, terms)
+    for cap in caps_of(terms):
         periods = state.caps.get(cap["name"], {})
-        room = cap["max"] - periods.get(cap["period"], 0)
         if len(periods) == 2 and cap["period"] < min(periods):
             codes.add("cap_period_over")
     if min(funds, room) < least:
@@ -78,26 +94,23 @@ def rule(state: State, request: Request, payment: int) -> tuple[set[str], int]:
 
 
 def after(state: State, event: dict, is_rebuilt: bool) -> State:
+    state = replace(state, pockets=state.pockets.after(event))
     match event["type"]:
         case "frozen" | "thawed":
             return replace(state, frozen=event["type"] == "frozen")
         case "closed":
             return replace(state, closed=True)
-        case "held":
-            return replace(state, holds=state.holds | {event["hold"]: event["amount"]})
-        case "hold_closed" if event["reason"] != "captured":
-            return replace(state, holds={key: amount for key, amount in state.holds.items() if key != event["hold"]})
         case "entry":
             state = replace(state, sequence=state.sequence + 1, balance=state.balance + event["amount"])
     if not is_debit(event):
         return state
-    if cap := event.get("cap"):
+    for cap in caps_of(event):
         periods = Counter(state.caps.get(cap["name"], {})) + Counter({cap["period"]: -event["amount"]})
         state = replace(state, caps=state.caps | {cap["name"]: dict(sorted(periods.items())[-2:])})
     if payment := event.get("refund_of"):
         refunded = state.refunds.get(payment, (0,))[0] - event["amount"]
         state = replace(state, refunds=state.refunds | {payment: (refunded, is_rebuilt or "partial" in event)})
-    return replace(state, holds={key: amount for key, amount in state.holds.items() if key != event.get("hold")})
+    return state
 
 
 def is_debit(event: dict) -> bool:
@@ -170,7 +183,11 @@ class Books:
                 is_new = key not in debits and key in self.requests and self.requests[key].payer == account
                 if self.expect("G3 N43", is_new, "a key paid twice, or was never sent", event):
                     debits[key] = states[-1], event
+            if event["type"] == "held" and not self.rebuilt:
+                due = states[-1].pockets.draw(event["amount"], {"draw": event.get("draw", ["main"])})
+                self.expect("N52", event.get("drawn", {"main": event["amount"]}) == due, f"a hold should have reserved {due}", event)
             states.append(after(states[-1], event, key in self.rebuilt))
+            self.expect("G2 N52", min(states[-1].pockets.balances.values()) >= 0, "a pocket is negative", event)
             if event["type"] == "entry":
                 self.expect("G2", (event["sequence"], event["balance"]) == (states[-1].sequence, states[-1].balance) and event["balance"] >= 0, "entries do not add up", event)
         seen = [(line["start"], line["end"], line["reply"]["sequence"], line["reply"]["sequence"]) for line in reads]
@@ -189,7 +206,7 @@ class Books:
         for line in reads:
             told = [line["reply"].get(name, False) for name in ("sequence", "balance", "available", "frozen", "closed")]
             possible = states[-1:] if line.get("last") else between(line["start"], line["end"])
-            is_true = any(told == [one.sequence, one.balance, one.balance - sum(one.holds.values()), one.frozen, one.closed] for one in possible)
+            is_true = any(told == [one.sequence, one.balance, one.balance - sum(one.holds.values()), one.frozen, one.closed] and one.pockets.are_shown_by(line["reply"]) for one in possible)
             self.expect("G4 N42", is_true, "a read shows no state of its time", line, *possible[:3])
         for request in requests:
             if self.expect("N43", request.answers, "a key got no outcome", request):
@@ -215,6 +232,9 @@ class Books:
         elif code == "unknown_payment":
             receipts = (line for line in self.requests[request.terms["refund_of"]].answers if line["status"] == 201)
             self.expect(request.promises, all(line["end"] > request.sent for line in receipts), "a confirmed payment is unknown", first)
+        elif code == "unknown_pocket":
+            made = {event.get("pocket") for chain in self.chains.values() for event in chain.get(request.payee, ())}
+            self.expect("N52", request.terms.get("into", "main") not in made | {"main"}, "a pocket that was made first is unknown", first)
         elif code and payment is not None:
             self.expect(request.promises, any(code in rule(state, request, payment)[0] for state in possible), "a rejection was never true", first, *possible[:3])
         elif "closes" in request.terms:
@@ -232,8 +252,30 @@ class Books:
             told["asked"] = request.amount
         if "partial" in terms and payment is not None:
             told["refundable"] = payment - state.refunds.get(terms["refund_of"], (0,))[0] - due
+        self.judge_effects(request, state, entry, payment)
         is_repeated = all(reply.get(name) == value for name, value in told.items()) and all(entry.get(name) == value for name, value in terms.items())
         self.expect("N43", is_repeated, "an answer or an entry misstates its payment", told, reply, entry)
+
+    def judge_effects(self, request: Request, state: State, entry: dict, payment: int | None) -> None:
+        terms, total = request.terms, -entry["amount"]
+        paid, drawn = total - request.fees, state.pockets.draw(total, terms)
+        credited = {terms["into"]: paid} if "into" in terms else drawn if "closes" in terms else {}
+        if "refund_of" in terms and payment:
+            sale = self.requests[terms["refund_of"]]
+            left = payment - state.refunds.get(terms["refund_of"], (0,))[0]
+            # A payment that a cut has undone may have drawn on other pockets the second time.
+            credited = entry.get("credited", {}) if sale.undone else units(sale.answers[0]["reply"].get("drawn", {}), left - paid, left)
+        elif "refund_of" in terms:
+            credited = entry.get("credited", {})
+        due = {
+            "drawn": drawn if "draw" in terms or drawn.keys() - {"main"} else None,
+            "credited": credited if credited.keys() - {"main"} else None,
+            "owed": (min(request.amount + request.fees, room_under(state, terms)) - total or None) if caps_of(terms) else None,
+            "still_held": max(0, state.holds.get(terms["hold"], 0) - total) if "keep_rest" in terms else None,
+        }
+        told = [entry] if "closes" in terms else [entry, request.answers[0]["reply"]]
+        for name, value in due.items():
+            self.expect("N52" if name in ("drawn", "credited") else "N53", all(one.get(name) == value for one in told), f"{name} should be {value}", request, *told)
 
     def judge_rebuilt(self, request: Request, debit: tuple[State, dict] | None, payment: int | None, possible: list[State]) -> None:
         line = request.answers[0]

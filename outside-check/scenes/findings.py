@@ -13,7 +13,7 @@ from recorder.api import insist
 from scenes.stage import Stage
 from scenes.storms import storm
 
-PROMISES = "N52"
+PROMISES = "N54"
 
 
 async def every_page(stage: Stage, path: str, field: str, **query: object) -> list[dict[str, Any]] | None:

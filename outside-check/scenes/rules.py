@@ -3,7 +3,7 @@
 import time
 from asyncio import sleep
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from functools import partial
 
@@ -13,6 +13,7 @@ from judge.lifetimes import seconds
 from recorder.api import Api, each, insist
 from recorder.commuters import Apart, Commuters
 from recorder.feed import Chain, following
+from recorder.shoppers import Shoppers
 from scenes.restores import SHORT_LEASE, back_up, replace
 from scenes.salvages import Salvage, leave_a_lagging_replica
 from scenes.stage import Stage
@@ -26,9 +27,9 @@ def doors(stage: Stage, nodes: list[Node] | None = None) -> list[Api]:
 
 
 @asynccontextmanager
-async def commuting(stage: Stage) -> AsyncIterator[None]:
+async def commuting(stage: Stage, kind: type[Commuters]) -> AsyncIterator[None]:
     """Commuters and a consumer, beside the other callers and an operator who splits and merges. All books are read afterwards."""
-    commuters = Commuters(doors(stage), stage.rng, rivals=True)
+    commuters = kind(doors(stage), stage.rng, rivals=True)
     await commuters.open()
     chain = Chain(commuters.api, limits=(100, 1000))
     async with stage.rush(await stage.callers(), rate=20), following([chain]), stage.repeating(commuters.act, RATE):
@@ -39,9 +40,9 @@ async def commuting(stage: Stage) -> AsyncIterator[None]:
         await chain.drain()
 
 
-async def rules_through_handoffs(stage: Stage) -> None:
+async def rules_through_handoffs(stage: Stage, kind: type[Commuters] = Commuters) -> None:
     nodes = await stage.found(5)
-    async with commuting(stage):
+    async with commuting(stage, kind):
         for node in nodes:
             await sleep(4)
             with stage.pausing(stage.rng.choice(nodes)):
@@ -54,9 +55,9 @@ async def rules_through_handoffs(stage: Stage) -> None:
         await sleep(4)
 
 
-async def rules_in_a_storm(stage: Stage) -> None:
+async def rules_in_a_storm(stage: Stage, kind: type[Commuters] = Commuters) -> None:
     await stage.found(5)
-    async with commuting(stage):
+    async with commuting(stage, kind):
         await sleep(5)
         await storm(stage)
         await sleep(5)
@@ -79,17 +80,17 @@ async def go_on(stage: Stage, commuters: Commuters, backup: str, **cut) -> None:
     stage.claim("G5", "the books balance", all(total["balanced"] and not total["in_flight"] for total in audit["currencies"]), audit)
 
 
-async def commuters_alone(stage: Stage) -> Commuters:
+async def commuters_alone(stage: Stage, kind: type[Commuters] = Commuters) -> Commuters:
     stage.is_closed = True  # the judges of a ledger that loses nothing do not apply
-    commuters = Commuters(doors(stage), stage.rng, rivals=False)
+    commuters = kind(doors(stage), stage.rng, rivals=False)
     await commuters.open()
     return commuters
 
 
-async def rules_through_a_restore(stage: Stage) -> None:
+async def rules_through_a_restore(stage: Stage, kind: type[Commuters] = Commuters) -> None:
     """The backup is taken under load, just after a merge."""
     await stage.found(4, init=SHORT_LEASE)
-    commuters = await commuters_alone(stage)
+    commuters = await commuters_alone(stage, kind)
     async with stage.repeating(commuters.act, RATE):
         await stage.split_to(2)
         await sleep(12)
@@ -108,9 +109,9 @@ async def salvage_and_go_on(stage: Stage, commuters: Commuters, lost: list[Node]
     await go_on(stage, commuters, report["name"], windows=windows, report=report, **keys)
 
 
-async def rules_salvaged_from_a_lagging_replica(stage: Stage) -> None:
+async def rules_salvaged_from_a_lagging_replica(stage: Stage, kind: type[Commuters] = Commuters) -> None:
     healthy, harmed = await stage.found_two_shards_apart(init=SHORT_LEASE)
-    commuters = await commuters_alone(stage)
+    commuters = await commuters_alone(stage, kind)
     async with stage.repeating(commuters.act, 2 * RATE):
         await sleep(15)
         commuters.apis = doors(stage, healthy)[:1]  # so that no call waits for the node that is cut off
@@ -118,9 +119,9 @@ async def rules_salvaged_from_a_lagging_replica(stage: Stage) -> None:
     await salvage_and_go_on(stage, commuters, harmed[:2])
 
 
-async def rules_salvaged_from_the_archive(stage: Stage) -> None:
+async def rules_salvaged_from_the_archive(stage: Stage, kind: type[Commuters] = Commuters) -> None:
     _, harmed = await stage.found_two_shards_apart(init=SHORT_LEASE)
-    commuters = await commuters_alone(stage)
+    commuters = await commuters_alone(stage, kind)
     async with stage.repeating(commuters.act, 2 * RATE):
         await sleep(10)
         await back_up(stage)
@@ -167,4 +168,11 @@ async def rules_at_their_limits(stage: Stage) -> None:
         stage.claim("G18 N51", "a closing needs a token that allows it, and closes no reserve", status == expected, [scopes, limits, reply])
 
 
-SCENES = [rules_at_their_limits, rules_through_handoffs, rules_in_a_storm, rules_through_a_restore, rules_salvaged_from_a_lagging_replica, rules_salvaged_from_the_archive]
+def with_pockets(scene: Callable) -> Callable:
+    played = partial(scene, kind=Shoppers)
+    played.__name__ = scene.__name__.replace("rules", "pockets")
+    return played
+
+
+RACES = [rules_through_handoffs, rules_in_a_storm, rules_through_a_restore, rules_salvaged_from_a_lagging_replica, rules_salvaged_from_the_archive]
+SCENES = [rules_at_their_limits, *RACES, *map(with_pockets, RACES)]

@@ -49,6 +49,43 @@ class Rules(unittest.TestCase):
         Books(self.lines, verdicts := Verdicts(self.lines)).judge()
         return set(" ".join(verdicts.broken()).split())
 
+    def grant(self, amount: int) -> None:
+        self.events.append({"type": "pocket_made", "account": ANN, "pocket": "promo"})
+        self.enter(ANN, amount, counterparty=ANN, transfer="grant", credited={"promo": amount})
+
+    def spend(self, key: str, amount: int, effects: dict, payer: str = ANN, payee: str = BOB, **terms) -> None:
+        """As `pay`, but the entries and the answer show these effects too."""
+        self.pay(key, amount, effects, payer, payee, **terms)
+        self.entries[payer][-1] |= effects
+        self.events[-2] |= effects
+        for entry in (self.entries[payee][-1], self.events[-1]):
+            entry |= {name: value for name, value in effects.items() if name == "credited"}
+
+    def test_pockets_are_drawn_on_in_order_and_refunded_from_the_end(self) -> None:
+        for drawn, credited, broken in (
+            ({"promo": 40, "main": 10}, {"promo": 5, "main": 10}, set()),
+            ({"promo": 39, "main": 11}, {"promo": 4, "main": 11}, {"N52"}),
+            ({"promo": 40, "main": 10}, {"promo": 15}, {"N52"}),
+            ({"promo": 50}, {"promo": 15}, {"G2", "N52"}),
+        ):
+            self.setUp()
+            self.grant(40)
+            self.spend("a", 50, {"drawn": drawn}, draw=["promo", "main"])
+            self.spend("b", 15, {"credited": credited}, BOB, ANN, refund_of="a")
+            self.assertEqual(self.broken(), broken, drawn)
+
+    def test_a_plain_payment_leaves_a_pocket_alone(self) -> None:
+        self.grant(40)
+        self.pay("a", 120)
+        self.assertLessEqual({"G2", "N52"}, self.broken())
+
+    def test_an_underpaid_fare_says_what_is_owed(self) -> None:
+        caps = [CAP | {"max": 130}, CAP | {"name": "week", "max": 200}]
+        for effects, broken in (({"owed": 30}, set()), ({}, {"N53"}), ({"owed": 50}, {"N53"})):
+            self.setUp()
+            self.spend("a", 100, effects | {"asked": 150}, caps=caps, up_to=True)
+            self.assertEqual(self.broken(), broken, effects)
+
     def test_an_honest_day_passes(self) -> None:
         self.pay("a", 50, cap=CAP, if_sequence=1)
         self.pay("b", 20, {"asked": 50}, cap=CAP, up_to=True)

@@ -75,7 +75,10 @@ fn the_tutorial_pays_by_curl_the_command_line_rust_and_python() {
 /// What the transit wallet prints.
 const THE_DAY: &str = "\
 bank deposit 7741: done
+welcome offer: done
 morning tap in: done
+first leg: done
+change of trains: done
 morning fare: done
 coffee: done
 coffee refund: done
@@ -90,12 +93,15 @@ night fare: cap_exceeded
 visitor's card: done
 visitor's card handed in: done
 kiosk payout: done
-  -150   1495  evening fare
-  +100   1645  second coffee refund
-  +100   1545  coffee refund
-  -305   1445  coffee
-  -250   1750  morning fare
+  -150   1895  evening fare
+  +100   2045  second coffee refund
+  +100   1945  coffee refund
+  -305   1845  coffee
+  -150   2150  morning fare
+  -100   2300  first leg
+  +400   2400  welcome offer
  +2000   2000  bank deposit 7741
+0 in credit, and 400 in fares today
 ";
 
 /// The transit wallet, with events that are older than anything else on the ledger.
@@ -119,9 +125,9 @@ fn finish_the_day(up: &Up, nodes: &[&str]) -> String {
 #[track_caller]
 fn assert_the_day_was_paid_once(up: &Up) {
     let balances = || [2001, 2002, 2003, 2004].map(|account| up.balance(account));
-    eventually("the day's credits have arrived", || (balances() == [1495, 400, 0, 5]).then_some(()));
+    eventually("the day's credits have arrived", || (balances() == [1895, 400, 0, 5]).then_some(()));
     let rider = up.get("/v1/accounts/2001").body;
-    assert_eq!((&rider["available"], &rider["frozen"]), (&1495.into(), &false.into()));
+    assert_eq!((&rider["available"], &rider["frozen"]), (&1895.into(), &false.into()));
 }
 
 #[test]
@@ -209,5 +215,5 @@ fn the_transit_wallet_takes_neither_a_400_nor_a_conflict_to_mean_unpaid() {
     let key = up.says("key --order coffee --created 2026-01-01T00:00:00Z");
     assert_eq!(up.pay(key.trim(), 2001, 2003, 1).status, 201);
     stops_with(up.url(0), "coffee was sent before with other contents");
-    assert_eq!(up.balance(2001), 2000 - 1 - 250);
+    assert_eq!(up.balance(2001), 2000 + 400 - 1 - 250);
 }
