@@ -4,6 +4,7 @@ mod answers;
 mod feed;
 mod isolation;
 mod model;
+mod pockets;
 mod restrictions;
 mod rules;
 mod stalls;

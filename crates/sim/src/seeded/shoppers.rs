@@ -120,7 +120,7 @@ impl Shoppers {
 
     fn hold_and_capture(&mut self, world: &World, Visit { card, shop, .. }: Visit, mut due: Duration) {
         let mut replaces = None;
-        for units in [20, 45].into_iter().take(self.rng.random_range(1..=2)) {
+        for units in [20, 30].into_iter().take(pick(&mut self.rng, &[1, 2, 2])) {
             let expires_in = pick(&mut self.rng, &[1, 3, 60]).try_into().expect("a valid lifetime");
             let hold = Hold { id: self.id(world), account: card, amount: amount(units), expires_in };
             let ask = Ask::hold(hold, HoldOptions { reference: "trip".parse().ok(), draw: self.draw().draw, replaces });
@@ -134,7 +134,7 @@ impl Shoppers {
                 let (transfer, due) = (self.transfer(world, card, shop, units), due + span(&mut self.rng, 60, 2000));
                 self.send(due, Instruction { transfer, terms: terms.with_extras(extras) });
             }
-            (replaces, due) = (Some(hold.id), due + span(&mut self.rng, 30, 1000));
+            (replaces, due) = (Some(hold.id), due + span(&mut self.rng, 100, 500));
         }
     }
 

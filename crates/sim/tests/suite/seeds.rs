@@ -28,6 +28,19 @@ fn a_slice_of_seeds_passes_and_reaches_every_rare_path() {
 
 #[test]
 #[ignore = "long"]
+fn pockets_and_fares_meet_faults_restores_and_salvages() {
+    for faults in [Faults::Passing, Faults::Disaster, Faults::Salvage] {
+        let run =
+            |seed| seeded::run(faults, seed, 0).unwrap_or_else(|failure| panic!("{faults:?} seed {seed}: {failure}"));
+        let mut coverage = Coverage::default();
+        (1000..1060).into_par_iter().map(run).collect::<Vec<_>>().iter().for_each(|it| coverage += &it.coverage);
+        let paths = [Path::DrewOnSeveralPockets, Path::RefundedToAPocket, Path::CapturedInPart, Path::HoldReplaced];
+        assert!(paths.iter().all(|&path| coverage[path] > 0), "{faults:?}: {:?}", paths.map(|path| coverage[path]));
+    }
+}
+
+#[test]
+#[ignore = "long"]
 fn nothing_waits_for_a_fault_that_lasts() {
     // The last five once failed.
     (0..60).into_par_iter().chain([10451, 14428, 1228, 1418, 5345]).for_each(|seed| {
