@@ -93,6 +93,13 @@ def rule(state: State, request: Request, payment: int) -> tuple[set[str], int]:
     return codes | {code for code, is_true in reasons.items() if is_true}, min(request.amount, min(funds, room) - request.fees)
 
 
+def counted(state: State, terms: dict, total: int) -> State:
+    for cap in caps_of(terms):
+        periods = Counter(state.caps.get(cap["name"], {})) + Counter({cap["period"]: total})
+        state = replace(state, caps=state.caps | {cap["name"]: dict(sorted(periods.items())[-2:])})
+    return state
+
+
 def after(state: State, event: dict, is_rebuilt: bool) -> State:
     state = replace(state, pockets=state.pockets.after(event))
     match event["type"]:
@@ -104,9 +111,7 @@ def after(state: State, event: dict, is_rebuilt: bool) -> State:
             state = replace(state, sequence=state.sequence + 1, balance=state.balance + event["amount"])
     if not is_debit(event):
         return state
-    for cap in caps_of(event):
-        periods = Counter(state.caps.get(cap["name"], {})) + Counter({cap["period"]: -event["amount"]})
-        state = replace(state, caps=state.caps | {cap["name"]: dict(sorted(periods.items())[-2:])})
+    state = counted(state, event, -event["amount"])
     if payment := event.get("refund_of"):
         refunded = state.refunds.get(payment, (0,))[0] - event["amount"]
         state = replace(state, refunds=state.refunds | {payment: (refunded, is_rebuilt or "partial" in event)})
@@ -122,6 +127,10 @@ class Books:
         self.lines, self.expect = lines, verdicts.expect
         self.rebuilt = {key for cut in lines["cut"] for key in cut["rebuilt"]}
         self.losses = {key for cut in lines["cut"] for key in cut["losses"]}
+        self.resent = {}  # when each key was first sent after the cut
+        for line in sorted(lines["transfer"], key=lambda line: -line["start"]):
+            if lines["cut"] and line["end"] > lines["cut"][0]["until"]:
+                self.resent[line["key"]] = line["start"]
         self.requests, self.chains = {}, defaultdict(lambda: defaultdict(list))
         for line in sorted(lines["transfer"] + lines["hold"], key=lambda line: line["end"]):
             request = self.requests.setdefault(line["key"], Request(*map(line.get, ("key", "payer", "payee", "amount", "terms", "start"))))
@@ -208,9 +217,26 @@ class Books:
             possible = states[-1:] if line.get("last") else between(line["start"], line["end"])
             is_true = any(told == [one.sequence, one.balance, one.balance - sum(one.holds.values()), one.frozen, one.closed] and one.pockets.are_shown_by(line["reply"]) for one in possible)
             self.expect("G4 N42", is_true, "a read shows no state of its time", line, *possible[:3])
+        def with_retries(state: State, request: Request) -> list[State]:
+            """No event shows a rebuilt debit's caps. They count it from some moment of its first retry on."""
+            variants = [state]
+            for key in self.rebuilt & debits.keys() - {request.key}:
+                retry, entry = self.requests[key], debits[key][1]
+                if caps_of(retry.terms) and entry["sequence"] <= state.sequence and retry.answers and retry.answers[0]["status"] == 201:
+                    late = [counted(one, retry.terms, -entry["amount"]) for one in variants]
+                    if retry.answers[0]["end"] < request.sent:
+                        variants = late
+                    elif self.resent.get(key, inf) < request.answers[0]["end"]:
+                        variants += late
+            return variants
+
         for request in requests:
             if self.expect("N43", request.answers, "a key got no outcome", request):
-                self.judge_request(request, debits.get(request.key), between(request.sent, request.answers[0]["end"]))
+                if debit := debits.get(request.key):
+                    variants, paid = with_retries(debit[0], request), -debit[1]["amount"] - request.fees
+                    debit = next((one for one in variants if rule(one, request, inf) == (set(), paid)), variants[0]), debit[1]
+                possible = [one for state in between(request.sent, request.answers[0]["end"]) for one in with_retries(state, request)]
+                self.judge_request(request, debit, possible)
         places = [place for place, event in enumerate(events) if event["type"] == "closed"]
         sweeps = [place for place, event in enumerate(events) if is_debit(event) and event.get("closes")]
         in_place = all(states[place].balance == 0 and place <= min(sweeps, default=inf) + 1 for place in places)

@@ -31,6 +31,8 @@ struct Whole {
     hold_seconds: Option<Lifetime>,
     #[serde(skip_serializing_if = "Option::is_none")]
     hold_reference: Option<Reference>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold_expires: Option<ledger::Timestamp>,
     /// These two have the members of a `rules` row.
     #[serde(skip_serializing_if = "Option::is_none")]
     hold_rules: Option<Members>,
@@ -57,8 +59,15 @@ pub fn decode(json: &str) -> Option<Vec<Fee>> {
 }
 
 pub fn encode_breakdown(Breakdown { own, fees, refund_of, traces }: &Breakdown) -> Vec<u8> {
-    let Traces { refunded_amount, hold, opening, opening_reference: hold_reference, opening_extras, effects } =
-        traces.clone();
+    let Traces {
+        refunded_amount,
+        hold,
+        opening,
+        opening_reference: hold_reference,
+        opening_extras,
+        effects,
+        opening_expires: hold_expires,
+    } = traces.clone();
     let hold_rules = opening_extras.map(|it| Members::of_extras(*it));
     let effects = effects.map(|it| Members::of_extras(Extras { effects: *it, ..Extras::default() }));
     let legs = [own].into_iter().chain(fees).map(element).collect();
@@ -72,6 +81,7 @@ pub fn encode_breakdown(Breakdown { own, fees, refund_of, traces }: &Breakdown) 
         hold_amount,
         hold_seconds,
         hold_reference,
+        hold_expires,
         hold_rules,
         effects,
     };
@@ -87,6 +97,7 @@ pub fn decode_breakdown(json: &str) -> Option<Breakdown> {
         hold_amount,
         hold_seconds,
         hold_reference,
+        hold_expires,
         hold_rules,
         effects,
     } = serde_json::from_str(json).ok()?;
@@ -96,6 +107,7 @@ pub fn decode_breakdown(json: &str) -> Option<Breakdown> {
         hold: key(hold).ok()?,
         opening: hold_amount.zip(hold_seconds),
         opening_reference: hold_reference,
+        opening_expires: hold_expires,
         opening_extras: opening_extras?.map(Box::new),
         effects: own?.map(|it| it.effects.into()),
     };

@@ -35,6 +35,8 @@ pub(crate) struct Members {
     #[serde(skip_serializing_if = "is_default")]
     replaces: Option<String>,
     #[serde(skip_serializing_if = "is_default")]
+    expires: Option<ledger::Timestamp>,
+    #[serde(skip_serializing_if = "is_default")]
     drawn: Shares,
     #[serde(skip_serializing_if = "is_default")]
     credited: Shares,
@@ -51,7 +53,7 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 impl Members {
     pub fn of(rules: &Rules) -> Members {
         let Rules { if_sequence, up_to, cap, partial, closes, ruling, extras } = rules.clone();
-        let Extras { draw, into, caps, keep_rest, replaces, effects } = *extras.unwrap_or_default();
+        let Extras { draw, into, caps, keep_rest, replaces, effects, expires } = *extras.unwrap_or_default();
         let (Ruling { unpaid, refundable, refunds }, Effects { drawn, credited, owed, still_held }) = (ruling, effects);
         let (refundable, replaces) = ((refunds > 0).then_some(refundable), replaces.map(|id| id.to_string()));
         Members {
@@ -68,6 +70,7 @@ impl Members {
             caps,
             keep_rest,
             replaces,
+            expires,
             drawn,
             credited,
             owed,
@@ -81,10 +84,11 @@ impl Members {
 
     pub fn rules(self) -> Option<Rules> {
         let Members { if_sequence, up_to, cap, partial, closes, unpaid, refundable, refunds, .. } = self;
-        let Members { draw, into, caps, keep_rest, replaces, drawn, credited, owed, still_held, .. } = self;
+        let Members { draw, into, caps, keep_rest, replaces, drawn, credited, owed, still_held, expires, .. } = self;
         let ruling = Ruling { unpaid, refundable: refundable.unwrap_or(0), refunds };
         let (replaces, effects) = (key(replaces).ok()?, Effects { drawn, credited, owed, still_held });
-        let extras = Some(Extras { draw, into, caps, keep_rest, replaces, effects }).filter(|it| !is_default(it));
+        let extras =
+            Some(Extras { draw, into, caps, keep_rest, replaces, effects, expires }).filter(|it| !is_default(it));
         Some(Rules { if_sequence, up_to, cap, partial, closes, ruling, extras: extras.map(Box::new) })
     }
 
@@ -133,6 +137,7 @@ mod tests {
                 caps: vec![cap; 2],
                 keep_rest: true,
                 replaces: Some(transfer.id),
+                expires: Some(Timestamp(5)),
                 effects: Effects { drawn, credited, owed: 3, still_held: 4 },
             };
             let sometimes = if sequence.is_multiple_of(5) { extras.clone() } else { Extras::default() };
@@ -148,6 +153,7 @@ mod tests {
                         refunded_amount: unpaid.try_into().ok(),
                         hold: (unpaid != 1).then_some(transfer.id),
                         opening: (unpaid == 0).then_some((Amount::MAX, ledger::Lifetime::MAX)),
+                        opening_expires: (unpaid == 0).then_some(Timestamp(6)),
                         opening_reference: (unpaid == 0).then(|| "trip".parse().unwrap()),
                         opening_extras: (unpaid == 0).then(|| extras.clone().into()),
                         effects: (unpaid != 1).then(|| extras.effects.clone().into()),

@@ -53,7 +53,7 @@ impl Books<'_> {
         terms: &Terms,
         lifetime: Lifetime,
     ) -> Result<Outcome, Refusal> {
-        let expires = lifetime.end(self.at.date());
+        let expires = terms.extras().expires.unwrap_or(lifetime.end(self.at.date()));
         let end_of = |HoldStart { moment, date }| {
             let is_sound =
                 self.timelines.covers(transfer.from, moment.timeline) && self.at.date() <= date.plus(MAX_OPENING_DELAY);

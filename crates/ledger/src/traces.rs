@@ -20,6 +20,7 @@ impl Books<'_> {
             opening: opening.as_ref().and_then(|it| Some((it.transfer.amount, it.terms().opens_hold()?))),
             opening_reference: opening_terms.reference.clone(),
             opening_extras: opening_terms.rules().extras.clone(),
+            opening_expires: opening.as_ref().map(|it| it.terms().expiry(it.at)),
             effects: (!effects.is_empty()).then(|| effects.clone().into()),
         };
         terms.breakdown_of(transfer, traces)

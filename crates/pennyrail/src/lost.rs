@@ -221,7 +221,7 @@ impl Row {
 
     /// Those that a hold can have too.
     fn with_terms(self, terms: &Terms) -> Row {
-        let ledger::Extras { draw, into, caps, keep_rest, replaces, effects } = terms.extras();
+        let ledger::Extras { draw, into, caps, keep_rest, replaces, effects, .. } = terms.extras();
         Row {
             reference: terms.reference.as_ref().map(|it| as_text(it.to_string())),
             caps: (!caps.is_empty()).then(|| serde_json::Value::from_iter(caps.iter().map(cap_text)).to_string()),

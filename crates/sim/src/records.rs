@@ -147,6 +147,7 @@ impl Records {
                         refunded_amount: claimed.refunded_amount.and(payment).map(|it| it.transfer.amount),
                         hold,
                         opening: opening.and_then(|it| Some((it.transfer.amount, it.terms().opens_hold()?))),
+                        opening_expires: opening.map(|it| it.terms().expiry(it.at)),
                         opening_reference: opening.and_then(|it| it.terms().reference.clone()),
                         opening_extras: opening.and_then(|it| it.terms().rules().extras.clone()),
                         effects: debit.map(Record::effects).filter(|it| !it.is_empty()).map(|it| it.clone().into()),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cap, Invalid, Outcome, PocketName, Ruled, Rules, Shares, Terms, TransferId};
+use crate::{Cap, Invalid, Outcome, PocketName, Ruled, Rules, Shares, Terms, Timestamp, TransferId};
 
 crate::extensible! {
     /// Further rules, which [`Terms::with_extras`] sets. They are part of a request's contents. Since format 6.
@@ -21,6 +21,8 @@ crate::extensible! {
         pub replaces: Option<TransferId>,
         /// The ledger fills this in for the record. A request leaves it at the default.
         pub effects: Effects,
+        /// The date from which a hold is overdue, in the record of an opening that a salvage has rebuilt later. Only the ledger sets it.
+        pub expires: Option<Timestamp>,
     }
 }
 
@@ -75,13 +77,14 @@ impl Extras {
         keep_rest: false,
         replaces: None,
         effects: Effects::NONE,
+        expires: None,
     };
 
     /// The most caps of one payment.
     pub const MAX_CAPS: usize = 4;
 
     pub(crate) fn validate(&self, terms: &Terms) -> Result<(), Invalid> {
-        Err(Invalid(if self.effects != Effects::NONE {
+        Err(Invalid(if self.effects != Effects::NONE || self.expires.is_some() {
             "only the ledger fills in what a payment has done"
         } else if self.draw.len() > PocketName::MAX_POCKETS + 1 {
             "draw names 9 pockets at most"
@@ -163,6 +166,17 @@ impl Terms {
         }
         let extras = Extras { effects, ..self.extras().clone() };
         self.with_extras(extras)
+    }
+
+    /// The same terms, without the extras that the ledger has filled in.
+    pub fn without_effects(self) -> Terms {
+        let extras = Extras { effects: Effects::NONE, expires: None, ..self.extras().clone() };
+        self.with_extras(extras)
+    }
+
+    /// When the hold that they open is overdue, given the date of their record.
+    pub fn expiry(&self, at: Timestamp) -> Timestamp {
+        self.extras().expires.unwrap_or_else(|| self.opens_hold().map_or(at, |lifetime| lifetime.end(at)))
     }
 
     /// All the caps that bear on it.

@@ -144,10 +144,7 @@ impl Record {
             }
             Fact::Rejected(Rejection::SequenceMismatch) if self.terms.is_none() => Some(Outcome::NOT_DUE),
             Fact::Rejected(rejection) => Some(Outcome::Rejected(rejection)),
-            Fact::Held => {
-                let expires = self.terms().opens_hold().map_or(self.at, |lifetime| lifetime.end(self.at));
-                Some(Outcome::Held { expires })
-            }
+            Fact::Held => Some(Outcome::Held { expires: self.terms().expiry(self.at) }),
             Fact::NothingSwept { sequence } => Some(Outcome::NothingSwept { sequence }),
             Fact::Issued(_) | Fact::Credited(_) | Fact::Refunded | Fact::Labelled => None,
             Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) | Fact::Closed => None,
@@ -209,7 +206,7 @@ impl Record {
     }
 
     fn has_contents(&self, transfer: &Transfer, terms: &Terms) -> bool {
-        if self.ruling() == Ruling::NONE && self.effects().is_empty() {
+        if self.ruling() == Ruling::NONE && self.terms().rules().extras.is_none() {
             return self.transfer == *transfer && self.terms() == terms;
         }
         let request = self.request();

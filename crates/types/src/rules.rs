@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, Effects, Extras, Instruction, Invalid, Outcome, Terms, Transfer, TransferId};
+use crate::{AccountId, Amount, Extras, Instruction, Invalid, Outcome, Terms, Transfer, TransferId};
 
 /// They are among a transfer's [terms](Terms::with), and so part of its contents. Since format 4.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -176,10 +176,7 @@ impl Terms {
     /// What was asked for, if these terms have their ruling and the transfer has the amount that was `paid`.
     pub fn request(&self, paid: Transfer) -> Instruction {
         let amount = paid.amount.get().saturating_add(self.rules().ruling.unpaid).try_into().unwrap_or(Amount::MAX);
-        Instruction {
-            transfer: Transfer { amount, ..paid },
-            terms: self.ruled(Ruling::NONE).with_effects(Effects::NONE),
-        }
+        Instruction { transfer: Transfer { amount, ..paid }, terms: self.ruled(Ruling::NONE).without_effects() }
     }
 
     /// The same terms, with this ruling.

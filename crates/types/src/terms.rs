@@ -55,6 +55,8 @@ crate::extensible! {
         pub opening_extras: Option<Box<Extras>>,
         /// The debit's own.
         pub effects: Option<Box<Effects>>,
+        /// What that opening's caller was told.
+        pub opening_expires: Option<crate::Timestamp>,
     }
 }
 

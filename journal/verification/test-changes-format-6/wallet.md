@@ -12,5 +12,6 @@ Each is meant to judge a history without the new terms exactly as before.
 | the simulator, at rest | An account that has pockets shows that it can pay by drawing on all of them. | Its `main` may be empty. |
 | the simulator, salvage | A retry must also repeat its first effects. A hold need not be closed after a capture that has kept a rest. | |
 | outside check, `judge/rules.py` | Holds and funds are kept by pocket. Debits, holds and reads are also judged by their shares. | The `rules_` scenes send what they did. The `pockets_` scenes are new. |
+| outside check, `judge/rules.py` | A rebuilt debit counts under its caps once its retry has been answered, and may do so while that is open. | The judge never counted it, though the ledger does, as the known issues say. `pockets_salvaged_from_a_lagging_replica` was told a true `cap_period_over` that the judge called false. The same record was judged again, and not played again. |
 | the OpenAPI fuzzer's hooks | Six new rules that a schema cannot state may get a 400. | |
 | six planted bugs | Their quotes follow the code. | |

@@ -62,11 +62,7 @@ impl Cause<'_> {
 }
 
 fn bare(terms: &Terms) -> Cow<'_, Terms> {
-    if terms.effects().is_empty() {
-        Cow::Borrowed(terms)
-    } else {
-        Cow::Owned(terms.clone().with_effects(Effects::NONE))
-    }
+    if terms.rules().extras.is_none() { Cow::Borrowed(terms) } else { Cow::Owned(terms.clone().without_effects()) }
 }
 
 /// When a change was committed, as far as its caller knows.

@@ -8,7 +8,7 @@ use super::{
     pairing::Orphan,
     pieces::{Pieces, Recorded},
 };
-use crate::{Hold, HoldEnd, Instruction, Terms, Timestamp};
+use crate::{Extras, Hold, HoldEnd, Instruction, Terms, Timestamp};
 
 impl Pieces {
     /// It must come before the lost debit is funded, which may then spend what was held.
@@ -23,7 +23,8 @@ impl Pieces {
             (Recorded::Yes(_), _) => {}
             (Recorded::No, Some((amount, expires_in))) => {
                 let Instruction { transfer, terms } = Hold { id, account, amount, expires_in }.into();
-                let extras = traces.opening_extras.as_deref().cloned().unwrap_or_default();
+                let extras =
+                    Extras { expires: traces.opening_expires, ..*traces.opening_extras.clone().unwrap_or_default() };
                 let terms = Terms { reference: traces.opening_reference.clone(), ..terms }.with_extras(extras);
                 // No duplicate may open the hold that this one has replaced.
                 if let Some(replaced) = terms.extras().replaces

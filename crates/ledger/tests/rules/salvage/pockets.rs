@@ -47,6 +47,9 @@ fn a_rebuilt_capture_leaves_what_it_had_kept_of_its_hold() {
     assert_eq!(parts.each_ref().map(|it| retry(shard, it).unwrap().still_held), [17, 10]);
     assert_eq!(pockets(shard, card()), "main=8/18 promo=0/0");
     assert_eq!(reinstate(shard, &second, ""), Ok("promo=8 main=12".into()));
+    // The salvage has written the opening later than it was first made, and its retry is told the first date all the same.
+    let opening = shard.remembered_outcome(card(), second.transfer.id).unwrap();
+    assert!(matches!(opening.outcome(), Some(Outcome::Held { expires }) if expires < Lifetime::MAX.end(opening.at)));
     assert_eq!(reinstate(shard, &first, ""), Err(Refusal::Undecided));
 }
 
