@@ -6,4 +6,6 @@
 
 **Fix.** The credits keep the first date too, and the rebuilt opening has it as `Extras::expires`. Dating the record itself back was rejected, since a bucket's records are in the order of their dates. It costs 7 bytes in each credit of a capture.
 
+**Behind it** the same seeds showed a second fault. The salvage ended every captured hold before it made any lost debit, so in the feed a hold's end was not followed by its capture. Each hold now ends with its own debit.
+
 **Tests.** Those seeds, and `salvage::pockets::a_rebuilt_capture_leaves_what_it_had_kept_of_its_hold`.

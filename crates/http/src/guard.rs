@@ -83,7 +83,8 @@ fn need(method: &str, path: &str) -> Need {
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT" | "PATCH", "/v1/accounts/{id}") => Need::Token,
         ("POST", "/v1/transfers" | "/v1/transfers/batch" | "/v1/accounts/batch") => Need::Token,
         ("POST", "/v1/holds") | ("DELETE", "/v1/accounts/{id}/holds/{key}") => Need::Token,
-        ("POST", "/v1/accounts/{id}/close") => Need::Token,
+        ("GET", "/v1/accounts/{id}/caps") => Need::Reader,
+        ("POST", "/v1/accounts/{id}/close") | ("PUT", "/v1/accounts/{id}/pockets/{name}") => Need::Token,
         ("GET", "/v1/currencies/{code}/cashiers/version") => Need::Scope(Scope::Read),
         ("GET", "/v1/changes") => Need::Scope(Scope::Feed),
         ("PUT", "/v1/currencies/{code}/cashiers") => Need::Scope(Scope::Reserve),
@@ -106,7 +107,7 @@ fn weight(need: &Need, path: &str) -> u32 {
     match (need, path) {
         // The handler of a batch or a refill spends for all its transfers at once: a part spent here could leave nothing for the rest.
         (Need::Token, "/v1/transfers/batch" | "/v1/accounts/batch") | (Need::Scope(Scope::Reserve), _) => 0,
-        (Need::Reader, "/v1/accounts/{id}/labels") => 1,
+        (Need::Reader, "/v1/accounts/{id}/labels" | "/v1/accounts/{id}/caps") => 1,
         (Need::Reader | Need::Scope(Scope::Read), path) if path != "/v1/accounts/{id}" => Op::HEAVY,
         (Need::Nothing | Need::Scope(Scope::Feed), _) => Op::HEAVY,
         _ => 1,

@@ -53,7 +53,9 @@ impl Pocketbook {
                 let has_enough = drawn.iter().all(|(name, share)| share <= self.available(name));
                 if event.fact == Fact::Held {
                     self.holds.insert(id, drawn);
-                    return (is_right && has_enough).then_some(()).ok_or(Pocketbook::MISDRAWN);
+                    // A salvage writes a lost opening again before it funds the capture.
+                    let is_rebuilt = terms.extras().expires.is_some();
+                    return (is_right && has_enough || is_rebuilt).then_some(()).ok_or(Pocketbook::MISDRAWN);
                 }
                 for (name, share) in drawn.iter() {
                     self.balances.entry(name).and_modify(|balance| *balance = balance.saturating_sub(share));

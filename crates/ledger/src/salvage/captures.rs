@@ -1,49 +1,80 @@
 //! Ends the hold of a rebuilt capture, or leaves what that had kept of it.
 //!
-//! **Invariant:** a hold that a surviving credit names reserves no more afterwards than its capture left, and no duplicate can open it: its key has an outcome,
-//! or is undecided.
+//! **Invariant:** a hold that a surviving credit names reserves no more afterwards than its capture left, and no duplicate can open
+//! it: its key has an outcome, or is undecided.
+
+use std::collections::BTreeSet;
 
 use super::{
     Evidence, Setback,
     pairing::Orphan,
-    pieces::{Pieces, Recorded},
+    pieces::{PaymentKey, Pieces, Recorded},
 };
-use crate::{Extras, Hold, HoldEnd, Instruction, Terms, Timestamp};
+use crate::{Extras, Hold, HoldEnd, Instruction, Invalid, Terms, Timestamp, store::Restrictions};
 
 impl Pieces {
-    /// It must come before the lost debit is funded, which may then spend what was held.
-    pub(super) fn end_captured_hold<E: Evidence>(
+    /// Gives the captured holds whose openings must be written again. It leaves those undecided of which too little is known.
+    pub(super) fn lost_openings<E: Evidence>(
+        &mut self,
+        orphans: &[Orphan],
+        evidence: &mut E,
+    ) -> Result<BTreeSet<PaymentKey>, Setback<E::Error>> {
+        let mut lost = BTreeSet::new();
+        for Orphan { instruction, traces, .. } in orphans {
+            let account = instruction.transfer.from;
+            let Some(key) = traces.hold.map(|id| (account, id)).filter(|key| !lost.contains(key)) else { continue };
+            match (self.look_up(key, evidence)?, traces.opening) {
+                (Recorded::Yes(_), _) => {}
+                (Recorded::No, Some(_)) => {
+                    lost.insert(key);
+                    // No duplicate may open the hold that this one has replaced.
+                    if let Some(replaced) = traces.opening_extras.as_ref().and_then(|it| Some((account, it.replaces?)))
+                        && !lost.contains(&replaced)
+                        && !matches!(self.look_up(replaced, evidence)?, Recorded::Yes(_))
+                    {
+                        self.leave_undecided(replaced);
+                    }
+                }
+                // Its opening is, or may be, in a file that is lost.
+                (Recorded::No | Recorded::Unknown, _) => self.leave_undecided(key),
+            }
+        }
+        Ok(lost)
+    }
+
+    /// Opens the hold that the lost debit has captured, if that is among the `lost`, and takes it out of those.
+    pub(super) fn reopen_hold(
         &mut self,
         Orphan { instruction, currency, traces, .. }: &Orphan,
+        lost: &mut BTreeSet<PaymentKey>,
         now: Timestamp,
-        evidence: &mut E,
-    ) -> Result<(), Setback<E::Error>> {
-        let (Some(id), account) = (traces.hold, instruction.transfer.from) else { return Ok(()) };
-        match (self.look_up((account, id), evidence)?, traces.opening) {
-            (Recorded::Yes(_), _) => {}
-            (Recorded::No, Some((amount, expires_in))) => {
-                let Instruction { transfer, terms } = Hold { id, account, amount, expires_in }.into();
-                let extras =
-                    Extras { expires: traces.opening_expires, ..*traces.opening_extras.clone().unwrap_or_default() };
-                let terms = Terms { reference: traces.opening_reference.clone(), ..terms }.with_extras(extras);
-                // No duplicate may open the hold that this one has replaced.
-                if let Some(replaced) = terms.extras().replaces
-                    && !matches!(self.look_up((account, replaced), evidence)?, Recorded::Yes(_))
-                {
-                    self.leave_undecided((account, replaced));
-                }
-                let payer = self.open(account, *currency, now)?;
-                let opened = self.books(payer.key, now).open_hold(&payer, transfer, &terms, expires_in);
-                opened.expect("a hold with no start was refused");
-                self.books(payer.key, now).give_timer(account, id, expires_in);
-            }
-            // Its opening is, or may be, in a file that is lost.
-            (Recorded::No | Recorded::Unknown, _) => self.leave_undecided((account, id)),
-        }
-        self.books(account.key(), now).follow_capture(account, &instruction.terms);
-        // The lost ends of other holds may have left no place for this one.
-        let is_extra = self.of(account.key()).shard.open_holds(account).len() > Hold::MAX_OPEN;
-        self.books(account.key(), now).close_holds(account, HoldEnd::Released, |hold| is_extra && hold.id == id);
+    ) -> Result<(), Invalid> {
+        let account = instruction.transfer.from;
+        let opening = traces.hold.zip(traces.opening).filter(|&(id, _)| lost.remove(&(account, id)));
+        let Some((id, (amount, expires_in))) = opening else { return Ok(()) };
+        let Instruction { transfer, terms } = Hold { id, account, amount, expires_in }.into();
+        let extras = Extras { expires: traces.opening_expires, ..*traces.opening_extras.clone().unwrap_or_default() };
+        let terms = Terms { reference: traces.opening_reference.clone(), ..terms }.with_extras(extras);
+        let payer = self.open(account, *currency, now)?;
+        let mut books = self.books(payer.key, now);
+        books.open_hold(&payer, transfer, &terms, expires_in).expect("a hold with no start was refused");
+        books.give_timer(account, id, expires_in);
         Ok(())
+    }
+
+    /// The payer's restrictions as this lost debit will leave them. It may spend what its hold has reserved.
+    pub(super) fn after_capture(&self, Instruction { transfer, terms }: &Instruction) -> Restrictions {
+        let mut restrictions = self.of(transfer.from.key()).shard.store.restrictions_of(transfer.from).clone();
+        terms.captures_hold().into_iter().for_each(|id| restrictions.draw_down(id, terms.effects().still_held));
+        restrictions
+    }
+
+    /// It must come after the lost debit. The lost ends of other holds may have left no place for the rest of its own.
+    pub(super) fn release_if_extra(&mut self, Instruction { transfer, terms }: &Instruction, now: Timestamp) {
+        let account = transfer.from;
+        if self.of(account.key()).shard.open_holds(account).len() > Hold::MAX_OPEN {
+            let is_own = |hold: &crate::OpenHold| Some(hold.id) == terms.captures_hold();
+            self.books(account.key(), now).close_holds(account, HoldEnd::Released, is_own);
+        }
     }
 }

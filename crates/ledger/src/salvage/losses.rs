@@ -3,12 +3,18 @@
 //! **Invariant:** a wallet is debited only for a payment that it made. If what funded that payment is lost, the loss account
 //! advances the difference. It draws on the reserve, then on the cashiers, and raises the supply only once those are empty.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Evidence, SalvageReport, Setback, legs::Leg, pairing::Orphan, pieces::Pieces, refunds};
+use super::{
+    Evidence, SalvageReport, Setback,
+    legs::Leg,
+    pairing::Orphan,
+    pieces::{PaymentKey, Pieces},
+    refunds,
+};
 use crate::{
     Account, AccountId, Amount, Currency, Effects, Fact, Instruction, Invalid, ReceiptId, Rules, Shares, Terms,
-    Timestamp, Transfer, TransferId,
+    Timestamp, Transfer, TransferId, store::Restrictions,
 };
 
 /// For each currency whose money will not add up once the orphans are debited: how much is missing.
@@ -28,6 +34,7 @@ pub(super) fn unexplained(pieces: &Pieces, orphans: &[Orphan]) -> BTreeMap<Curre
 pub(super) fn book<E: Evidence>(
     pieces: &mut Pieces,
     orphans: &[Orphan],
+    mut lost_openings: BTreeSet<PaymentKey>,
     now: Timestamp,
     evidence: &mut E,
     report: &mut SalvageReport,
@@ -55,12 +62,11 @@ pub(super) fn book<E: Evidence>(
     for orphan @ &Orphan { ref instruction, currency, .. } in orphans {
         let instruction = &losses.pieces.as_sweep_if_closed(instruction)?;
         let mark = refunds::rules_of_mark(losses.pieces, orphan, orphans, evidence)?;
-        losses.fund(
-            instruction.transfer.from,
-            currency,
-            &instruction.terms.effects().drawn.or_main(total(instruction)),
-        )?;
+        losses.pieces.reopen_hold(orphan, &mut lost_openings, now)?;
+        let needed = instruction.terms.effects().drawn.or_main(total(instruction));
+        losses.fund_beside(&losses.pieces.after_capture(instruction), instruction.transfer.from, currency, &needed)?;
         losses.pieces.debit(instruction, Some(&mark), currency, now)?;
+        losses.pieces.release_if_extra(instruction, now);
         losses.report.rebuilt.push(instruction.clone());
     }
     losses.pieces.close_postponed(now);
@@ -97,8 +103,19 @@ struct Losses<'a> {
 impl Losses<'_> {
     /// Sees that the account has these shares in its pockets beside its holds, at the loss account's cost.
     fn fund(&mut self, account: AccountId, currency: Currency, needed: &Shares) -> Result<(), Invalid> {
-        let balance = self.pieces.account(account).map_or(0, |it| it.balance);
-        let lacking = self.pieces.of(account.key()).shard.store.restrictions_of(account).shortfalls(balance, needed);
+        let restrictions = self.pieces.of(account.key()).shard.store.restrictions_of(account).clone();
+        self.fund_beside(&restrictions, account, currency, needed)
+    }
+
+    /// Likewise, beside the holds that it has in these `restrictions`.
+    fn fund_beside(
+        &mut self,
+        restrictions: &Restrictions,
+        account: AccountId,
+        currency: Currency,
+        needed: &Shares,
+    ) -> Result<(), Invalid> {
+        let lacking = restrictions.shortfalls(self.pieces.account(account).map_or(0, |it| it.balance), needed);
         let (amount, loss) = (lacking.total(), AccountId::loss(currency));
         if account == loss {
             self.draw(currency, amount, loss)
@@ -193,6 +210,7 @@ impl Pieces {
         let payer = self.open(transfer.from, currency, at)?;
         let receipt = rebuilt.map(|mark| ReceiptId::rebuilt(mark.ruling.refundable));
         let mut books = self.books(payer.key, at);
+        books.follow_capture(transfer.from, terms);
         books.post(payer, payer.account.balance - total(instruction), transfer, terms, |it| Fact::Debited(it, receipt));
         terms
             .refund_of

@@ -207,10 +207,10 @@ fn attempt<E: Evidence>(
     gaps::allow_for(&report.unreadable, &mut pieces, baseline, now, evidence).map_err(Setback::Failed)?;
     let unpaired = (archived.late, archived.payments);
     let orphans = pairing::settle(&mut pieces, unpaired, &replayed, baseline, now, evidence, &mut report)?;
-    orphans.iter().try_for_each(|orphan| pieces.end_captured_hold(orphan, now, evidence))?;
+    let lost_openings = pieces.lost_openings(&orphans, evidence)?;
     report.exposed = pieces.all.iter().filter_map(|piece| piece.exposure).collect();
     report.unexplained = losses::unexplained(&pieces, &orphans);
-    losses::book(&mut pieces, &orphans, now, evidence, &mut report)?;
+    losses::book(&mut pieces, &orphans, lost_openings, now, evidence, &mut report)?;
     for exposure in &mut report.exposed {
         let mut books = pieces.books(exposure.keys.first(), now);
         books.pause(now);

@@ -75,6 +75,11 @@ fn bad_input_moves_nothing_and_a_token_without_balances_is_told_no_shares() {
         answers.iter().all(|it| it["amount"].is_u64() && it["drawn"].is_null() && it["balance"].is_null()),
         "{answers:?}"
     );
+    up.token = admin.clone();
+    let office: Value = up.says("token create office --scopes open,read --payers 2 --json").parse().unwrap();
+    up.token = office["token"].as_str().unwrap().into();
+    assert_eq!(["1", "2"].map(|account| make(&up, account, "p0").status), [403, 201]);
+    assert_eq!([1, 2].map(|account| up.get(&format!("/v1/accounts/{account}/caps")).status), [403, 200]);
     up.token = admin;
     assert_eq!(latest_entry(&up, 1)["drawn"], json!({"p0": 3, "main": 2}));
 }
