@@ -18,7 +18,7 @@ use wire::{Histogram, HttpStatus, Request, Response, Share, TokenId};
 use crate::{
     clients::{
         auth::Auth,
-        ration::Pressure,
+        pressure::Pressure,
         router::{Piece, Router},
     },
     control::Faults,
