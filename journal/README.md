@@ -130,6 +130,7 @@ Older entries also use these words:
 - [planted-bugs.md](decisions/planted-bugs.md): one build for all the planted bugs.
 - [rotating-credentials.md](decisions/rotating-credentials.md): changing the authority and the nodes' secret with no outage.
 - [long-beats.md](decisions/long-beats.md): a node that is short of CPU proposes half as often.
+- [commit-path.md](decisions/commit-path.md): what each step of a commit costs, and why the beat matters most.
 - [cold-callers.md](decisions/cold-callers.md): ten thousand cold callers in the rush.
 - [festival.md](decisions/festival.md): why the festival collapsed.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
