@@ -92,7 +92,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         archive(status, survey),
         lost_files(survey),
         backup_overdue(survey).filter(|_| could_back_up),
-        crate::shipped::overdue(survey).filter(|_| could_back_up),
+        crate::shipped::overdue(survey.shipped).filter(|_| could_back_up),
         receipts(status),
         clocks(status),
         slow(status),

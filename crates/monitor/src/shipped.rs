@@ -5,20 +5,20 @@ use std::{collections::BTreeMap, time::Duration};
 use client::Client;
 use wire::{Addr, Format, NodeStatus, Shipped};
 
-use crate::{Finding, Severity, Survey, lists_nodes, survey::STATUS_TIMEOUT, wording::finding};
+use crate::{Finding, Severity, lists_nodes, wording::finding};
 
 /// A failover or a fresh copy of a large shard is over by then.
 const OVERDUE_AFTER: Duration = Duration::from_secs(30);
 
 /// Asks the leader of the first key, or else any node that it has polled.
-pub(crate) async fn find(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>) -> Option<Shipped> {
+pub(crate) async fn find(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>, timeout: Duration) -> Option<Shipped> {
     let node = statuses.values().max_by_key(|node| (lists_nodes(node), !node.replicas.is_empty()))?;
     let asked = Some(node.addr.clone()).filter(|_| node.format >= Format::V6)?;
-    client.with_timeout(STATUS_TIMEOUT).shipped(asked).await.ok()
+    client.with_timeout(timeout).shipped(asked).await.ok()
 }
 
-pub(crate) fn overdue(survey: &Survey) -> Option<Finding> {
-    let shipped = survey.shipped.filter(|it| it.exposure() >= OVERDUE_AFTER)?;
+pub(crate) fn overdue(shipped: Option<Shipped>) -> Option<Finding> {
+    let shipped = shipped.filter(|it| it.exposure() >= OVERDUE_AFTER)?;
     let summary = match shipped.cut_age {
         Some(age) => format!("The shipped log's newest whole cut is {} s old.", age.as_secs()),
         None => "The shipped log has no whole cut.".into(),

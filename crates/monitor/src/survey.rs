@@ -104,7 +104,7 @@ impl Survey {
             refusals: Refusals::of(statuses.values(), asked_at),
             refusal_rates: BTreeMap::new(),
             paused: find_paused(client, &statuses).await,
-            shipped: crate::shipped::find(client, &statuses).await,
+            shipped: crate::shipped::find(client, &statuses, STATUS_TIMEOUT).await,
             node_records,
             statuses,
             other_versions,

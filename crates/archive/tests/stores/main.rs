@@ -260,6 +260,15 @@ async fn damage_anywhere_is_an_error_and_never_other_rows() {
     let path = folder.path().join(format!("history/date=1970-01-01/{}.parquet", file(1)));
     let whole = std::fs::read(&path).unwrap();
 
+    let term = ledger::SearchTerm::Key((!1u128).into());
+    let search =
+        ledger::PaymentSearch { term, accounts: Vec::new(), period: ledger::Period::ALL, before: None, limit: 9 };
+    archive.complete_index().await.unwrap();
+    let found = archive.find_payments(&search).await.unwrap();
+    // Its fork names a file that was never written.
+    let lost = |page: &ledger::PaymentPage| page.unsearched.as_ref().map(|it| (it.is_indexing, it.lost_files));
+    assert_eq!((found.payments.len(), lost(&found)), (1, Some((false, 1))));
+
     // The first four bytes say "PAR1", and are never read.
     for at in 4..whole.len() {
         let mut flipped = whole.clone();
@@ -273,6 +282,10 @@ async fn damage_anywhere_is_an_error_and_never_other_rows() {
                     Ok(excerpt) => assert_eq!(excerpt, oddities().excerpt(wanted), "byte {at}"),
                     Err(_) => has_failed = true,
                 }
+            }
+            match archive.find_payments(&search).await {
+                Ok(page) if lost(&page) == lost(&found) => assert_eq!(page.payments, found.payments, "byte {at}"),
+                _ => has_failed = true,
             }
             assert!(has_failed, "byte {at}");
         }

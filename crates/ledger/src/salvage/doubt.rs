@@ -16,9 +16,9 @@ use crate::{FeedTime, Key, Prefix};
 #[derive(Default)]
 pub(super) struct Doubt {
     /// The first such event after all that the archive has.
-    pub of_all: Option<FeedTime>,
+    of_all: Option<FeedTime>,
     /// For each account with an earlier one, its first.
-    pub of_keys: BTreeMap<Key, FeedTime>,
+    of_keys: BTreeMap<Key, FeedTime>,
 }
 
 /// For each piece with a tail that may have been overwritten.
@@ -47,4 +47,16 @@ pub(super) fn find(pieces: &Pieces, cluster: u64, archived: &[Timed]) -> BTreeMa
         (*prefix, doubt)
     };
     pieces.all.iter().filter(|piece| pieces.unproven_tails.contains(&piece.source)).map(doubt).collect()
+}
+
+/// Notes that the records so far are the old cluster's, at their old feed times or later, but for those in doubt.
+pub(super) fn end_inheritance(pieces: &mut Pieces, cluster: u64, doubts: &BTreeMap<Prefix, Doubt>) {
+    for Piece { prefix, shard, .. } in &mut pieces.all {
+        let doubt = doubts.get(prefix);
+        match doubt.and_then(|it| it.of_all) {
+            Some(time) => shard.end_inheritance_at(cluster, time),
+            None => shard.end_inheritance(cluster),
+        }
+        doubt.into_iter().for_each(|it| shard.end_inheritance_of(cluster, &it.of_keys));
+    }
 }

@@ -201,7 +201,7 @@ fn attempt<E: Evidence>(
     pairing::check_tails(&pieces, evidence)?;
     let doubts = doubt::find(&pieces, ending.cluster, &archived.late);
     let replayed = replay::replay(&mut pieces, &archived.late, evidence)?;
-    pieces.end_inheritance(ending.cluster, &doubts);
+    doubt::end_inheritance(&mut pieces, ending.cluster, &doubts);
     let mut report = SalvageReport { replayed: replayed.len() as u64, ..SalvageReport::default() };
     report.unreadable.extend(archived.unreadable);
     gaps::allow_for(&report.unreadable, &mut pieces, baseline, now, evidence).map_err(Setback::Failed)?;

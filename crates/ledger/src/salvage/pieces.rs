@@ -10,8 +10,7 @@ use std::{
 };
 
 use super::{
-    Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, Setback, baseline::Baseline, doubt::Doubt, legs::Leg,
-    window::Dates,
+    Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, Setback, baseline::Baseline, legs::Leg, window::Dates,
 };
 use crate::{
     Absence, AccountId, Applied, Command, Currency, Cursors, Epoch, FeedTime, FileId, GroupId, HashSecret, Invalid,
@@ -192,18 +191,6 @@ impl Pieces {
             _ if !shard.is_broken() => Ok(committed.unwrap_or_else(|| shard.cursors.clone())),
             Provenance::Past => Err(Invalid("a surviving shard contradicts itself").into()),
             _ => Err(Setback::Demoted(source, Provenance::Past)),
-        }
-    }
-
-    /// Notes that the records so far are the old cluster's, at their old feed times or later, but for those in doubt.
-    pub fn end_inheritance(&mut self, cluster: u64, doubts: &BTreeMap<Prefix, Doubt>) {
-        for Piece { prefix, shard, .. } in &mut self.all {
-            let doubt = doubts.get(prefix);
-            match doubt.and_then(|it| it.of_all) {
-                Some(time) => shard.end_inheritance_at(cluster, time),
-                None => shard.end_inheritance(cluster),
-            }
-            doubt.into_iter().for_each(|it| shard.end_inheritance_of(cluster, &it.of_keys));
         }
     }
 

@@ -28,9 +28,12 @@ fn it_adds_up_while_money_and_keys_move() {
         }
     });
 
-    let at_rest = json!([{ "code": "PNY", "supply": SUPPLY, "balances": SUPPLY, "in_flight": 0, "balanced": true }]);
+    let at_rest = json!([{ "code": "PNY", "supply": SUPPLY, "balances": SUPPLY, "in_flight": 0, "customers": 10_000, "balanced": true }]);
     eventually("nothing is in flight", || (up.get("/v1/audit").body["currencies"] == at_rest).then_some(()));
-    assert_eq!(up.says("audit"), format!("PNY: supply {SUPPLY} = {SUPPLY} in accounts + 0 in flight\n"));
+    assert_eq!(
+        up.says("audit"),
+        format!("PNY: supply {SUPPLY} = {SUPPLY} in accounts + 0 in flight\nPNY: customers hold 10000\n")
+    );
 }
 
 #[test]

@@ -115,8 +115,13 @@ fn a_gate_holds_no_more_than_its_largest_amount_and_captures_only_for_its_payees
     let post = |path: &str, body: Value| bench.http(0, &gate, &format!("POST /v1/{path}"), &body.to_string());
     let hold = |amount| post("holds", json!({ "account": "1001", "amount": amount, "expires_in_s": 600 }));
     assert_eq!(hold(BALANCE + 1).0, 403);
-    let ((status, held), (_, refused)) = (hold(BALANCE), hold(1));
-    assert_eq!((status, &refused["code"]), (201, &json!("insufficient_funds")));
+    let ((status, held), (_, beyond)) = (hold(BALANCE), hold(1));
+    assert_eq!((status, &beyond["code"]), (201, &json!("too_many_holds")));
+    let (larger, _) = bench.token(Grant { max_amount: (2 * BALANCE).try_into().ok(), ..grant(&["pay"], None) });
+    let one_more = json!({ "account": "1001", "amount": 1, "expires_in_s": 600 });
+    let (_, refused) = bench.http(0, &larger, "POST /v1/holds", &one_more.to_string());
+    assert_eq!(refused["code"], "insufficient_funds");
+    assert!(!beyond.to_string().contains(&BALANCE.to_string()), "{beyond}");
     assert!(!refused.to_string().contains(&BALANCE.to_string()), "{refused}");
 
     let capture =

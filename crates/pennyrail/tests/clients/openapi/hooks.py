@@ -97,4 +97,9 @@ def filter_failure(context, failure, case, response):
     # Schemathesis does not count a 413 as a refusal, though it is the documented one for a batch over 256,000 bytes.
     if isinstance(failure, AcceptedNegativeData) and response.status_code == 413:
         return len(response.request.body) <= 256_000
+    # A batch refuses each transfer by itself, in that transfer's outcome.
+    if isinstance(failure, AcceptedNegativeData) and case.path == "/v1/transfers/batch" and response.status_code == 200:
+        pairs = zip(case.body["transfers"], response.json()["outcomes"], strict=True)
+        crowded = [outcome for transfer, outcome in pairs if len(transfer.get("draw") or []) > 9 or len(transfer.get("caps") or []) > 4]
+        return not crowded or any(outcome["status"] != 400 for outcome in crowded)
     return not (isinstance(failure, RejectedPositiveData) and response.status_code == 400 and breaks_a_rule(case))
