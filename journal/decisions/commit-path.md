@@ -47,3 +47,7 @@ A row's p99s have quartiles 2 to 9 ms apart, so differences of a millisecond the
 ## Wrong guesses
 
 We expected the followers' turns and lingering to be worth over a millisecond, and they are worth half of one. Sending answers first gained nothing.
+
+## The code
+
+`6434d8f6` has followers apply while they sync, `7a65c9ad` sends a drill's delayed packets first, and `f1220e3e` shortens the log's time slice. They are in the history, and none is in force.

@@ -1,36 +1,40 @@
-# What the first changes of format 6 have left open
+# What format 6 has left open
 
 [The known issues](../../docs/reference/known-issues.md) list the open bugs. This page lists the work, and the checks that were not made.
 
-## Before any speed work
+## The main job
 
-Thirteen rows of lost data and wrong answers are open, where there were 25 and twelve new finds. Most are narrow remainders that a second reading
-[would not accept as impossible](what-no-design-can-cover.md), and that page has a fix for most.
+It is the furthest behind. Only [the ration of handshakes](../decisions/handshake-ration.md) and a cheaper relay link have been built.
 
-- **1101 and 1103 are new, and spend a balance twice.** A rebuild leaves the lost voters as a majority of the old roster. Their authors argue that what is left
-  cannot be told apart from an ordinary outage, but nobody has tried to refute that. A winner that fails once to read the log mark serves. Crews build on the same rule, so settle this first.
-- 1104 has no test, since it was never reproduced.
+- **Try beats of 4 ms at full size first.** At a quarter of the size they [took 2.7 ms off the p99](../decisions/commit-path.md). Long beats are now on while cores are idle.
+- Followers that apply while their disk syncs save 0.4 ms. That is `6434d8f6`, which is in the history but not in force.
+- Each node of the rush has one thread for its callers, which may be 75 to 90% busy.
+- Not begun: callers that go to the leader, the packages' pools, gathering holds, reads and openings, batches, payouts, the log of segments, and the overload that never recovered.
+- The segments would change the format.
 
 ## Asked for, and not done
 
 | what | state |
 | --- | --- |
-| No hold waits for the store (928) | Fixed, and then undone, because it reopened a short hold. |
-| Fewer states in `time` | `holds` lost its timers. Dates still use `Estimate`. |
-| The stops 341, 621, 833, 834 and 931 | Not begun. The scripts of 715 and 833 are not ported. |
-| The model of crews, with rosters, splits, reads and reboots | Not begun. |
+| Scribes, the rival of four of six, and deleting boots and head starts | Not begun. [Crews](../decisions/crews.md) are built. A killed leader's longest wait is 197 ms, where 150 is the aim, and `zone-out` has not run at full size. |
+| The fence as one pure state machine | Its shipped code runs in a seeded simulation of its own. The cluster's simulator still has a stand-in. |
+| A restore that takes no longer with age (929), a salvage from the shipped log, and the standby | Not begun. [Shipping](../decisions/shipping.md) has not run on S3, or with 1,000 shards. |
+| Tokens that expire, Go, containers, and transactions | Not begun. |
+| A search among a billion payments | Timed up to 30 million. |
+| No hold waits for the store (928) | Built, and again [left out](../bugs/178-a-slow-answer-upholds-an-old-date.md) for up to seven nodes. |
+| A cheap look at the fence | Each node makes three reads a second, which is 3,000 at 1,000 nodes. |
+| Fewer states in `time`, and named ones in `Consensus` | Only the backing has named states. |
+| The stops 341, 833, 834, 1010, 1060 and 1210 | Not begun. 505, 621 and 931 are shorter, but open. |
 | A first run in 8 and 20 minutes | [Missed](../decisions/first-run.md). |
-| Named states in `Consensus` | It asserts its invariants, and leading alone is a role. The rest waits for the change of the commit rule. |
-| No writing of flat marks | Not begun. |
 
-Promises 8, 9, 16, 19, 25 and 28 now state a wait or a refusal that they did not at `7e23de0a`. Some were open bugs then. These are new: a caller needs two seeds, orders and
-revocations wait as payments do, and two kinds of hold end later. Each should be looked at again.
+Promises 8, 9, 16, 19, 25 and 28 state a wait or a refusal that they did not at `7e23de0a`. These are new: a caller needs two seeds, orders and revocations wait as payments do,
+some holds end later, and two outages in turn can stop a shard. Only the last was asked for.
 
 ## Not checked
 
-- The outside checks on real processes ran for about 50 minutes each. They ended before the fixes of their own finds, which only those fixes' authors have tried, with the same scripts.
-- No sweep of 100,000 seeds, no run of `plant`, no whole run of `outside-check/`, and no `bench/rolling-upgrade`. New planted bugs were switched on by hand, and eight not at all.
-- The rush ran [at full size](../measurements/the-rush-in-format-6.md) before those fixes.
+- No sweep of 100,000 seeds, no run of `plant`, no whole run of `outside-check/`, and no `bench/rolling-upgrade`. No build with crews, shipping or pockets has served beside `7e23de0a` under load.
+- The planted bugs of pockets, searches and salvage have never been switched on.
+- Many new tests were never seen to fail, and those of crews, rebuilds, pockets and the fence on real processes were not looped.
+- The exact rewind has no test of real processes beyond the older ones, and `changes --rewind` on a file whose events lack their era has none.
 - The README's tests were not run on two cores.
-- Several new tests were never seen to fail, and the last ones of real processes were not all looped.
-- In `test-changes-format-6/`, `seeds.md` and the last rows of `formats.md` have had no second reading. One seed of bug 742's search was moved to a test of its own, untraced.
+- `allow_lateness` has no ceiling, and `seeds.md` and the last rows of `formats.md` in `test-changes-format-6/` have had no second reading.
