@@ -25,3 +25,7 @@ A search of leaps beside a slow store, with restarts around them (`hold_clocks/l
 
 In those last seeds every node was down during the leap, uptimes included. That is the older test's history with a store that is slow, so it joins case 6 of the fault model. The search gives just those runs a store of 100 ms at most, and then no seed fails.
 That argument and that change of the search have had no second reader.
+
+## Open again
+
+[The second reading](../verification/test-changes-format-6/second-reading-of-crews-and-shipping.md) refuted that argument. `known_bug_1104_*` plays seeds 253 and 957 of the search as it was first written.

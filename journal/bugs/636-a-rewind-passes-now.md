@@ -33,3 +33,5 @@ These lost by argument:
 ## The rest
 
 **Fixed** by [exact rewinds](../decisions/exact-rewinds.md).
+
+**Open again,** for an event that only a minority's tail has. [The second reading](../verification/test-changes-format-6/second-reading-of-crews-and-shipping.md) refuted the argument for that, and `known_bug_636_*` is back, unchanged.

@@ -1,6 +1,6 @@
 # Tests that changed with the shipped log
 
-None of these has had a second reading yet.
+These have had [a second reading](second-reading-of-crews-and-shipping.md).
 
 | test | change | why |
 | --- | --- | --- |

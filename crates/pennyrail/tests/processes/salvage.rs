@@ -836,6 +836,18 @@ fn pay_in_files(bench: &Bench, count: usize) -> Vec<(Transfer, Vec<std::path::Pa
 #[test]
 #[ignore = "long"]
 fn a_file_that_a_salvage_has_given_up_hides_no_key_of_an_intact_one() {
+    assert_no_intact_key_is_hidden(true);
+}
+
+/// An earlier version's restore leaves none, and they can be made only from a backup.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "the key of an intact file is undecided")]
+fn known_bug_1156_nor_does_it_without_origin_links() {
+    assert_no_intact_key_is_hidden(false);
+}
+
+fn assert_no_intact_key_is_hidden(has_origin_links: bool) {
     let first = forgetful(1);
     let mut payments = pay_in_files(&first, 11);
     let name = back_up(&first);
@@ -849,6 +861,9 @@ fn a_file_that_a_salvage_has_given_up_hides_no_key_of_an_intact_one() {
     let lost = payments.iter().enumerate().filter(|(place, _)| !kept.contains(place));
     lost.flat_map(|(_, (_, files))| files).for_each(|file| fs::remove_file(file).unwrap());
     fs::remove_dir_all(archive(&first).join("backups")).unwrap();
+    if !has_origin_links {
+        fs::remove_file(archive(&old).join("origin-links")).unwrap();
+    }
     let output = old.run_as_nodes(words(&old, "n2,n3").into_iter().chain(["--without-backup".into()]));
     let new = crate::backups::rehearse_with(&old, report(&old, output)["name"].as_str().unwrap(), 1, true);
 
@@ -857,8 +872,8 @@ fn a_file_that_a_salvage_has_given_up_hides_no_key_of_an_intact_one() {
         match look_up(payment) {
             Ok(found) => assert!(found.is_some(), "the key of payment {place} is called unused"),
             Err(error) => {
-                let is_undecided = error.to_string().contains(Transfer::UNDECIDED);
-                assert!(is_undecided && !kept.contains(&place), "payment {place}: {error}")
+                assert!(error.to_string().contains(Transfer::UNDECIDED), "payment {place}: {error}");
+                assert!(!kept.contains(&place), "the key of an intact file is undecided: payment {place}")
             }
         }
     }

@@ -319,6 +319,12 @@ fn a_range_is_sealed_for_two_seconds_at_most_though_its_machines_become_a_thousa
 }
 
 #[test]
+#[should_panic(expected = "still sealed")]
+fn known_bug_1320_so_it_is_with_the_default_settings() {
+    assert_seal_is_short(saturated(1), 1000);
+}
+
+#[test]
 fn so_it_is_beside_a_shipped_log_under_any_seed_if_they_become_400_times_slower() {
     (1..9).for_each(|seed| assert_seal_is_short(saturated(seed), 400));
 }

@@ -93,6 +93,11 @@ fn a_disk_that_has_lost_its_last_sync_is_copied_afresh() {
 }
 
 #[test]
+fn it_is_a_head_start_if_the_leader_has_kept_that_entry_to_ship_it() {
+    assert_eq!(reboot(cluster(0), Some(Damage::EraseLastSync)).0, [true]);
+}
+
+#[test]
 fn a_node_is_handed_no_lead_until_its_last_head_start_has_ended() {
     let mut shape = shape(1 << 20);
     shape.limits.slice_records = 1;

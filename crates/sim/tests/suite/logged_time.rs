@@ -148,18 +148,39 @@ fn so_does_it_whatever_the_store_does_and_however_many_nodes_there_are() {
 /// Holds keep coming, so there is never a moment at which the store has been read since all of them.
 #[test]
 fn a_power_cut_makes_late_only_the_holds_of_its_last_moments() {
-    let mut world = cluster(0, 12);
+    let mut world = cut_the_power_among_holds(12);
+    assert!(held(&mut world) <= 600, "a hold from over 600 ms before the power cut is late");
+    world.run_for(19 * SECOND).unwrap();
+    assert_eq!(held(&mut world), 0, "a hold is late by more than the outage");
+}
+
+#[test]
+fn it_makes_none_late_among_seven_nodes_or_fewer() {
+    [3, 7].into_iter().for_each(assert_no_hold_is_late);
+}
+
+#[test]
+#[should_panic(expected = "a hold is late")]
+fn known_bug_1321_nor_does_it_among_more() {
+    assert_no_hold_is_late(12);
+}
+
+fn assert_no_hold_is_late(nodes: usize) {
+    assert_eq!(held(&mut cut_the_power_among_holds(nodes)), 0, "a hold is late among {nodes} nodes");
+}
+
+/// Gives the world just after an outage that has outlasted every hold.
+fn cut_the_power_among_holds(nodes: usize) -> World {
+    let mut world = cluster(0, nodes);
     for _ in 0..8 {
         open(&mut world, Duration::ZERO, 20);
         world.run_for(100 * MS).unwrap();
     }
-    let outages = Vec::from_iter((0..12).map(|node| unplug(&mut world, node)));
+    let outages = Vec::from_iter((0..nodes).map(|node| unplug(&mut world, node)));
     world.run_for(30 * SECOND).unwrap();
     outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
     world.run_for(3 * SECOND).unwrap();
-    assert!(held(&mut world) <= 600, "a hold from over 600 ms before the power cut is late");
-    world.run_for(19 * SECOND).unwrap();
-    assert_eq!(held(&mut world), 0, "a hold is late by more than the outage");
+    world
 }
 
 #[test]

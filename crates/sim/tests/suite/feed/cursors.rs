@@ -490,6 +490,19 @@ fn a_consumer_from_now_rewinds_no_further_than_its_start() {
     }
 }
 
+/// A salvage cannot vouch for an event of such a tail that the archive lacks, and the cursor does not say what was committed.
+#[test]
+#[should_panic(expected = "events from before its start")]
+fn known_bug_636_a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tail() {
+    let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::now(Prefix::ROOT));
+    ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
+    ledger.pay_some(100);
+    assert_eq!(ledger.catch_up(&mut cursor, 1000), []);
+    ledger.cluster += 2;
+    let rewind = ledger.rewind(&cursor).by_range;
+    assert!(rewound(&mut ledger, Vec::new(), rewind).is_empty(), "it has events from before its start");
+}
+
 #[test]
 fn a_consumer_from_now_rewinds_no_further_than_its_start_in_any_number_of_ranges() {
     let (mut ledger, mut cursor) = (Ledger::new(9, true), FeedCursor::now(Prefix::ROOT));
