@@ -15,14 +15,19 @@ A model that wrote none of the code read the changes from `8e248d09` to `b7d691f
 | `observe_victory` | Stricter. It exempted a whole rebuilt group, and now only its old voters. Two winners that take office still fail (read). | Kept. |
 | `a_disk_that_has_lost_its_last_sync_*`, with shipping off | As strict, but the default had no test left. | A new test has shipping on, and passes. |
 | The log that is kept for a dead node, 3 s later | Looser by those 3 s. The bound under load is the same (read). | Kept. |
-| `assert_no_late_capture` | Looser: in a tie it sets the clocks before it reads the hold. The promises allow that wait, and the capture is still judged (read). | Kept. |
+| `assert_no_late_capture` | **Changed to pass:** in a tie it set the clocks before it read the hold, whatever had made the tie. The promises do allow that wait. | It is as it was, and passes (ran). A change of timing may bring the tie back. |
 | The operator who rebuilds after a crew, in `settle`, `zones.rs` and `repairs.rs` | Looser by the same accepted price. It acts only if a voter is gone for good (read). | Kept. |
 | `hung-new-leader`, `leave_beyond_the_log`, the ruined mark, the state that is set aside | The faults differ, so as to reach the same state in format 6. The assertions are the same (read). | Kept. |
 | `is_whole`, the tests of 1020, the folder from another history | Stricter (read). | Kept. |
 | `known_bug_420_*`, made ordinary | It tests a cluster that was upgraded before its loss. One with no `origin-links` and no backup has nothing to make them from (read). | Kept. |
-| `a_transfer_takes_at_most_100_bytes`, to 103 | A weaker limit, as its note says. It is no fault test. | Left. |
+| `a_transfer_takes_at_most_100_bytes`, to 103 | A weaker limit, as its note says. It is the price of a feature, and no fault test. | Left. |
+| `damage_anywhere_is_an_error_*` | As strict. Every byte must still fail a read, and a third read uses the new bytes (read). | Kept. |
+| `a_gate_holds_no_more_than_its_largest_amount_*` | Stricter. The old check is made with another token, and neither refusal may tell the balance (read). | Kept. |
+| The fuzzer's `hooks.py` | Each new excuse names one rule of a new field. The one for a batch is a little wide: a refused transfer with too many pockets or caps excuses any other bad one beside it (read). | Kept. |
+| `check`'s holds, rules and feed, for pockets | As strict for a history without the new terms (read). A fare under one cap that wrongly owes nothing passes there, and only the outside check judges it. | Kept. |
+| The outside check's count of a rebuilt debit under its caps | The judge was wrong. It allows both states only while the retry is open, and demands the count afterwards (read). | Kept. |
 
-The changes to the judges of pockets, and the other changes to tests on real processes, were judged only by their notes, or not at all.
+Not read, beyond their notes: the pockets' changes to `check`'s attempts, to `least_reachable` and to the simulator's salvage, the stories of `old_rosters.rs`, the planted bugs, and the tests on real processes other than those of `salvage.rs` and the gate.
 `known_bug_178_*` became a test that allows a second. That rests on case 5 of the fault model, which was not read again here.
 
 `fence.md` had been overwritten, with the record of an earlier second reading. Both texts are now in it.

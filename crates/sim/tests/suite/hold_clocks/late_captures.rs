@@ -16,10 +16,6 @@ fn assert_no_late_capture(world: &mut World, seconds: u32, meanwhile: impl FnOnc
     world.run_for(over + 2 * MS - world.now()).unwrap();
     let capture = send(world, world.date(), Some(HoldTerm::Capture(id)));
     world.run_for(5 * SECOND).unwrap();
-    // With every clock wrong, the leader may be left in a tie, and then waits for them to be set.
-    if world.status(leader(world)).is_some_and(|it| it.facts.are_clocks_tied) {
-        set_clocks(world, &[0, 1, 2], 0);
-    }
     assert_eq!((held(world), is_paid(world, capture)), (0, false));
 }
 
