@@ -152,3 +152,22 @@ fn every_answer_about_pockets_and_fares_is_the_same_when_it_comes_from_the_archi
     assert_eq!(up.says("caps 6").trim(), "\"day\" in period 7: 100 paid\n\"week\" in period 1: 100 paid");
     assert_balanced(&up);
 }
+
+#[test]
+#[should_panic(expected = "promotional credit has become cash")]
+fn known_bug_1450_a_partial_refund_of_a_capture_beyond_its_hold_returns_the_last_units_first() {
+    let up = Up::with_accounts(1, 2);
+    make(&up, "1", "promo");
+    up.says("pay reserve:PNY 1 100 --into promo");
+    let (held, paid) = (new_key(), new_key());
+    let hold = json!({"account": "1", "amount": 150, "expires_in_s": 600, "draw": ["promo", "main"]});
+    assert_eq!(up.request(0, "POST", "/v1/holds", Some(&held), &hold.to_string()).status, 201);
+    up.says("pay reserve:PNY 1 50 --into promo");
+    let capture = json!({"from": "1", "to": "2", "amount": 200, "hold": held, "draw": ["promo", "main"]});
+    assert_eq!(post(&up, &paid, &capture).status, 201);
+    let refund = json!({"from": "2", "to": "1", "amount": 50, "refund_of": paid, "partial": true});
+    assert_eq!(post(&up, &new_key(), &refund).status, 201);
+    let pockets = up.get("/v1/accounts/1").body["pockets"].take();
+    assert!(pockets != json!({"main": 100, "promo": 0}), "promotional credit has become cash");
+    assert_eq!(pockets, json!({"main": 50, "promo": 50}));
+}
