@@ -2,7 +2,10 @@
 
 use wire::{Poll, SegmentId, Shipped};
 
-use crate::{Node, context::Context, env::profile::Work, group::Groups, replica::Replica, shipping::dock::Berth};
+use crate::{
+    Node, consensus::GENESIS, context::Context, env::profile::Work, group::Groups, replica::Replica,
+    shipping::dock::Berth,
+};
 
 impl Node {
     pub fn shipped(&self) -> Shipped {
@@ -42,9 +45,12 @@ impl Replica {
             return None;
         }
         let leading = leader.as_mut().and_then(|leader| leader.answer_poll(poll, may_store, group, &mut cx.env));
-        if let Some((tip, _)) = poll.duties.get(&group.id).and_then(|duty| duty.trail) {
+        if let Some(duty) = poll.duties.get(&group.id) {
+            let tip = duty.trail.map_or(GENESIS.index, |(tip, _)| tip.index);
+            // Entries beyond a gap continue no trail, and would use up the memory that a fresh base needs for its own.
+            let shipped = if group.consensus.term_at(tip).is_some() { tip } else { tip.max(group.applied.index) };
             let copy_end = leader.as_ref().and_then(|leader| leader.shipping.copy_end());
-            group.consensus.note_shipped(copy_end.map_or(tip.index, |end| end.min(tip.index)));
+            group.consensus.note_shipped(copy_end.map_or(shipped, |end| end.min(shipped)));
         }
         Some(Berth { group, birth: origin.birth, leading })
     }
