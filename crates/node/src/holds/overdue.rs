@@ -3,7 +3,7 @@
 //! The ledger refuses such a payment too, by its entry's date. This spares the entry, and goes by the latest time that the clocks
 //! may show, which can be a little after that date.
 
-use ledger::{AccountId, Hold, Shard, Terms, Transfer};
+use ledger::{AccountId, Hold, Pocket, PocketName, Shard, Terms, Transfer};
 
 use crate::{payments::proposals::Proposals, time::Clock};
 
@@ -53,9 +53,35 @@ pub(crate) fn awaits_expiry(
         return false;
     }
     // The holds decide how much each pocket gives, and the payer's other requests that are ahead of this one may all succeed.
-    let pockets = shard.pockets(&payer);
-    !pockets.is_empty()
-        && (!terms.extras().draw.is_empty() || terms.refund_of.is_some() || terms.extras().replaces.is_some())
-        || i128::from(needed) + ahead.debits > pockets.first().map_or(payer.available(), |main| main.available).into()
-        || terms.opens_hold().is_some() && holds.len() as i128 + ahead.new_holds >= Hold::MAX_OPEN as i128
+    let (pockets, draw, needed) = (shard.pockets(&payer), &terms.extras().draw, i128::from(needed) + ahead.debits);
+    let is_decided = match pockets.first() {
+        None => needed > payer.available().into(),
+        Some(_) if terms.refund_of.is_some() || terms.extras().replaces.is_some() => true,
+        Some(main) if draw.is_empty() => needed > main.available.into(),
+        Some(_) => terms.uses_hold().is_some() || reaches_held_money(needed, draw, &pockets),
+    };
+    is_decided || terms.opens_hold().is_some() && holds.len() as i128 + ahead.new_holds >= Hold::MAX_OPEN as i128
+}
+
+/// Whether a draw of this amount asks any pocket for more than its holds have left.
+fn reaches_held_money(mut needed: i128, draw: &[PocketName], pockets: &[Pocket]) -> bool {
+    draw.iter().filter_map(|name| pockets.iter().find(|pocket| pocket.name == *name)).any(|pocket| {
+        needed -= i128::from(pocket.available);
+        needed > 0 && pocket.available < pocket.balance
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_draw_waits_only_if_it_gets_as_far_as_held_money() {
+        let pocket = |name: &str, balance, available| Pocket { name: name.parse().unwrap(), balance, available };
+        let pockets = [pocket("main", 60, 30), pocket("gift", 6, 6)];
+        let [main, gift] = [pockets[0].name, pockets[1].name];
+        assert!(!reaches_held_money(36, &[gift, main], &pockets) && reaches_held_money(37, &[gift, main], &pockets));
+        assert!(!reaches_held_money(30, &[main, gift], &pockets) && reaches_held_money(31, &[main, gift], &pockets));
+        assert!(!reaches_held_money(100, &[gift], &pockets));
+    }
 }
