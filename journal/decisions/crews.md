@@ -99,6 +99,7 @@ Reading found one more. A leader committed entries of an earlier term once every
 
 Machines never lose power at one instant, so a power cut often leaves a crew on record. If one of its members never returned, `trust` was then not enough, and a test of real processes failed 3 runs of 4.
 A disk that `trust` has given up is one of the minority that may be harmed, so it now counts towards meeting a crew. To have `trust` begin a rebuild lost on paper: the member of the crew may lack what an overruled pair has committed.
+`trust --lost` also frees a winner that waits for its crew, since [both replicas that are left can be refused a rebuild](../bugs/1330-neither-replica-can-rebuild.md).
 
 But all three leave the crew's other member unfenced. If it was only cut off, and the survivor is later reverted to when it led that crew, the two commit and ask no archive. That is one harmed machine.
 So the fence records such a bypass as it does [a rebuild](rebuild.md#the-old-roster), and with the same limit: an older lease, out of reach of every store. The model lacks this, since it never harms a survivor. It was found by reading.

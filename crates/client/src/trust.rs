@@ -10,7 +10,7 @@ use crate::{
     client::{ask, ask_all},
 };
 
-/// A shard that has no leader, and could elect one if its running replicas were trusted.
+/// A shard that has no leader, and could have one if its running replicas were trusted, and its missing disks given up.
 #[derive(Clone, Debug)]
 pub struct Revival {
     /// What those replicas' nodes must be told.
@@ -37,15 +37,21 @@ impl Revival {
             let replicas = || group.iter().map(|(_, replica)| *replica);
             let would_vote = |voter| replicas().any(|it| it.replica == voter && may_vote(it));
             let could_elect = replicas().any(|it| it.roster.is_quorum(would_vote));
-            let nodes = BTreeSet::from_iter(group.iter().filter(|(_, it)| !it.vouched).map(|(at, _)| (*at).clone()));
-            if replicas().any(|it| matches!(it.role, Role::Leader | Role::Survivor | Role::AwaitsCrew))
-                || !could_elect
+            // A winner that waits for its crew has its votes already, so no other replica is trusted.
+            let awaits_crew = replicas().any(|it| it.role == Role::AwaitsCrew);
+            let must_hear = |it: &ReplicaStatus| if awaits_crew { it.role == Role::AwaitsCrew } else { !it.vouched };
+            let nodes = BTreeSet::from_iter(group.iter().filter(|(_, it)| must_hear(it)).map(|(at, _)| (*at).clone()));
+            if replicas().any(|it| matches!(it.role, Role::Leader | Role::Survivor))
+                || !(could_elect || awaits_crew)
                 || nodes.is_empty()
             {
                 return None;
             }
             let newest = replicas().max_by_key(|it| it.roster.version)?;
             let missing = Vec::from_iter(newest.roster.voters.iter().filter(|it| !disks.contains(&it.disk)).cloned());
+            if awaits_crew && missing.is_empty() {
+                return None;
+            }
             let lost = missing.iter().map(|voter| voter.disk).collect();
             Some(Revival { trust: Trust { prefix: Prefix::of(newest.anchor, 64), broken_logs, lost }, nodes, missing })
         };

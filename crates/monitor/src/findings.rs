@@ -195,7 +195,10 @@ fn awaits_crew(status: &Status) -> Option<Finding> {
     let summary = format!(
         "No payments for {waiting} without {awaited}, which served while another replica was out, and failed before that was taken back."
     );
-    let advice = format!("Bring back {awaited}, with the same data folder. {}", if_destroyed(&status.shards, waits));
+    let advice = format!(
+        "Bring back {awaited}, with the same data folder. {} Before a salvage, try `pennyrail trust --lost`, which is enough if the survivor was only late.",
+        if_destroyed(&status.shards, waits)
+    );
     finding(Severity::Critical, "awaits_crew", summary, advice)
 }
 

@@ -2,7 +2,7 @@
 
 use client::{Ask, Reply};
 use ledger::{Key, Prefix};
-use wire::{Intent, Member, ReplicaStatus, Role};
+use wire::{Incomplete, Intent, Member, RebuildProgress::Refused, ReplicaStatus, Role};
 
 use crate::{Failure, Party, World, calm::find};
 
@@ -21,6 +21,9 @@ impl World {
             let is_torn = self.replicas(node).iter().any(|it| it.anchor == anchor && it.has_broken_log());
             let call = self.ask(0, self.trust(node, Prefix::of(anchor, 64), is_torn))?;
             trusts.push(Trust { call, meant: places.iter().filter(|place| **place == (node, anchor)).count() });
+        }
+        for (node, anchor) in self.winners_that_no_rebuild_helps() {
+            trusts.push(Trust { call: self.ask(0, self.trust(node, Prefix::of(anchor, 64), false))?, meant: 1 });
         }
         self.rebuild_after_crews()?;
         for node in self.drains_to_undo() {
@@ -86,6 +89,22 @@ impl World {
         let survivors = census.iter().filter(|(_, it)| groups.contains(&it.group) && !self.harm().is_harmed(it));
         let asks = Vec::from_iter(survivors.map(|(node, it)| Ask::Rebuild(Party::Node(*node).addr(), it.replica)));
         asks.into_iter().try_for_each(|ask| self.ask(0, ask).map(drop))
+    }
+
+    /// Those that wait for a crew's lost member, by node and anchor, once a rebuild has been refused from each voter that is left.
+    /// All of those must be unharmed.
+    fn winners_that_no_rebuild_helps(&self) -> Vec<(usize, Key)> {
+        let census = self.census();
+        let was_refused = |of: &ReplicaStatus| {
+            let mut asked = self.calls().iter().filter(|it| matches!(it.ask, Ask::Rebuild(_, id) if id == of.replica));
+            asked.any(|it| matches!(it.rebuild_progress(), Some(Refused(Incomplete::Late | Incomplete::Out))))
+        };
+        let is_beyond_rebuilding = |winner: &ReplicaStatus| {
+            let votes = |it: &&ReplicaStatus| winner.roster.voters.iter().any(|voter| voter.replica == it.replica);
+            census.iter().map(|(_, it)| it).filter(votes).all(|it| was_refused(it) && !self.harm().is_harmed(it))
+        };
+        let winners = census.iter().filter(|(_, it)| it.role == Role::AwaitsCrew && is_beyond_rebuilding(it));
+        winners.map(|(node, it)| (*node, it.anchor)).collect()
     }
 
     /// An operator takes drains back only if too few machines are left, as when one has been destroyed since.

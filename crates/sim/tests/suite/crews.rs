@@ -186,6 +186,22 @@ fn or_for_a_rebuild_from_the_member_of_the_crew() {
     });
 }
 
+/// No rebuild helps if the member that is left was late, since what was confirmed is then spread over both replicas.
+#[test]
+fn or_for_the_word_that_the_disk_of_the_second_is_lost() {
+    assert_spends_once(|seed| {
+        let wipe = |node| Fault::Crash { node, loses_power: true, damage: Some(Damage::Wipe) };
+        let (mut world, failure, nodes) = fail_in_turn(seed, wipe)?;
+        world.heal(failure)?;
+        for node in nodes {
+            world.ask(0, world.trust(node, Prefix::ROOT, false))?;
+        }
+        assert!(pays_within(5 * SECOND, &mut world), "with seed {seed} the shard waits for its crew");
+        world.settle()?;
+        Ok(world)
+    });
+}
+
 /// The machines lose power one after another, so the first is recorded as out. One of the others never returns.
 #[test]
 fn trust_is_enough_after_a_power_cut_that_takes_a_member_of_the_crew() {

@@ -8,12 +8,14 @@
 //! An old copy may lie beside its own replacement, and the operator cannot name one without the other. So a replica is
 //! passed over once a later roster shows that it no longer votes. The node may have lost power before it learned of that
 //! roster, so it asks the group's other nodes. Their answers can only keep a replica from being trusted.
+//!
+//! A winner that waits for a member of a crew needs no vouching, but only the word that this member's disk is lost.
 
 use std::collections::BTreeSet;
 
 use ledger::Prefix;
 use routing::Target;
-use wire::{AdminOp, Answer, Op, ReplicaId, Roster, Trust};
+use wire::{AdminOp, Answer, DiskId, Op, ReplicaId, Roster, Trust};
 
 use super::Replicas;
 use crate::{
@@ -24,18 +26,33 @@ use crate::{
     replica::Replica,
 };
 
+impl Replica {
+    /// Whether it waits for members of a crew, and each is on one of these disks.
+    fn awaits_only(&self, disks: &[DiskId], env: &Env) -> bool {
+        let (awaited, roster) = (self.stand_in.awaited_crew(&self.group, env), self.group.consensus.roster());
+        !awaited.is_empty() && awaited.iter().all(|&it| roster.member(it).is_some_and(|it| disks.contains(&it.disk)))
+    }
+}
+
 impl Replicas {
-    /// Vouches for the stranded replicas that are meant, and says how many there were.
+    /// Vouches for the stranded replicas that are meant, and frees the winners that wait for a crew's lost disks. Says how many of
+    /// both there were.
     pub fn trust(&mut self, trust: &Trust, lost_disks: &mut LostDisks, env: &mut Env) -> u32 {
         let trusted = self.trustable(trust.prefix, trust.broken_logs, env);
-        if !trusted.is_empty() {
+        let is_freed = |it: &&Replica| {
+            trust.prefix.contains(it.group.shard.anchor().0)
+                && it.group.consensus.is_vouched()
+                && it.awaits_only(&trust.lost, env)
+        };
+        let count = trusted.len() + self.values().filter(is_freed).count();
+        if count > 0 {
             // Writes are synced in order, so this is durable before any vote that the replicas give.
             trust.lost.iter().for_each(|&disk| lost_disks.give_up(disk, env));
         }
         for id in &trusted {
             self.get_mut(id).expect("a replica vanished while it was being looked at").group.consensus.vouch();
         }
-        trusted.len() as u32
+        count as u32
     }
 
     fn trustable(&self, prefix: Prefix, broken_logs: bool, env: &Env) -> Vec<ReplicaId> {

@@ -1,0 +1,7 @@
+# Changes to tests: the long sweeps of seeds
+
+No limit, workload or seed has changed, and no seed is left out.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| The simulator's operator, in `settle` | It runs `trust --lost` for a winner that awaits its crew, once a rebuild from each voter that is left has been refused as late or out. All of those must be unharmed. | It is [the documented way out](../../bugs/1330-neither-replica-can-rebuild.md). It follows only a rebuild, which the operator begins only if a fault has taken a voter for good. Every judge of losses still applies. |
