@@ -44,7 +44,7 @@ fn main() {
                 let (cold, search, began) = (connect(), PaymentSearch::new(term(payment(number))), Instant::now());
                 // A caller asks again after a failure, and that counts towards its time.
                 let mut attempts =
-                    (0..10).map(|_| runtime.block_on(warm.as_ref().unwrap_or(&cold).find_payments(&search)));
+                    (0..10).map(|_| runtime.block_on(warm.as_ref().unwrap_or(&cold).find_payments(&search, 0)));
                 let page = attempts.find_map(Result::ok).expect("the store keeps failing");
                 times.push(began.elapsed());
                 assert_eq!((page.payments.len(), page.unsearched), (usize::from(offset == 0), None));

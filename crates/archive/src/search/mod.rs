@@ -14,6 +14,7 @@
 //! them before it reads the state, so it cannot miss both.
 
 mod indexer;
+mod inherited;
 mod runs;
 mod state;
 mod terms;
@@ -43,15 +44,15 @@ const MAX_GROUPS: usize = 256;
 const MAX_ATTEMPTS: usize = 4;
 
 impl Archive {
-    /// Searches every file whose write had ended before the call, or says which it has not.
-    pub async fn find_payments(&self, search: &PaymentSearch) -> Result<PaymentPage, Error> {
+    /// Searches every file whose write had ended before the call, or says which it has not. Buckets have this `depth`.
+    pub async fn find_payments(&self, search: &PaymentSearch, depth: u8) -> Result<PaymentPage, Error> {
         let (candidates, state) = self.candidates(Term::of(&search.term)).await?;
         let period = search.remaining_period();
         let mut files = Vec::from_iter(candidates.into_iter().filter(|(_, times)| period.overlaps(times.span())));
         files.sort_by_key(|&(_, times)| std::cmp::Reverse(times.span().1));
 
         let (mut matches, mut lost, mut groups, mut floor) = (Matches::new(search), state.lost, 0, None);
-        let read = async |file| self.unless_lost(|| self.reader.find_payments(file, search)).await;
+        let read = async |file| self.unless_lost(|| self.payments_in(file, search, depth)).await;
         let mut reads = stream::iter(files.clone()).map(|(file, _)| read(file)).buffered(MAX_FILES);
         for (file, times) in files {
             let (latest, after) = (times.span().1, Timestamp(times.span().1.0 + 1));

@@ -6,6 +6,7 @@ use crate::{Archive, Location, file, index::Index};
 
 const NOON: u64 = 1_750_000_000_000;
 const PAYMENTS: u64 = 40;
+const DEPTH: u8 = 14;
 
 fn payment(file: u64, number: u64) -> Record {
     let at = Timestamp(NOON + file * 10_000 + number * 200);
@@ -55,7 +56,10 @@ async fn assert_finds(archive: &Archive, file: u64) {
         for term in [SearchTerm::Key(record.transfer.id), SearchTerm::Reference(reference)] {
             let search = PaymentSearch::new(term);
             let payments = vec![search.judge(&record).unwrap()];
-            assert_eq!(archive.find_payments(&search).await.unwrap(), PaymentPage { payments, ..Default::default() });
+            assert_eq!(
+                archive.find_payments(&search, DEPTH).await.unwrap(),
+                PaymentPage { payments, ..Default::default() }
+            );
         }
     }
 }
@@ -76,7 +80,7 @@ async fn every_payment_is_found_while_rival_indexers_merge_and_the_runs_stay_few
     }
     let (_, state) = one.index_state().await.unwrap();
     assert!(state.runs.len() < 24 && state.runs.iter().any(|run| run.parts.len() > 1), "{}", state.runs.len());
-    assert_eq!(searcher.find_payments(&by_reference("order 600/1")).await.unwrap(), PaymentPage::default());
+    assert_eq!(searcher.find_payments(&by_reference("order 600/1"), DEPTH).await.unwrap(), PaymentPage::default());
 
     // A common reference is paged through, each payment once, even where most pages end for want of time.
     for (accounts, limit) in [(vec![], 200), (vec![99.into()], 170), (vec![5.into()], 200), (vec![8.into()], 1)] {
@@ -84,7 +88,7 @@ async fn every_payment_is_found_while_rival_indexers_merge_and_the_runs_stay_few
         let all = (0..600).rev().flat_map(|file| (0..PAYMENTS).rev().map(move |number| payment(file, number)));
         let expected = Vec::from_iter(all.filter_map(|record| search.judge(&record)));
         loop {
-            let page = searcher.find_payments(&search).await.unwrap();
+            let page = searcher.find_payments(&search, DEPTH).await.unwrap();
             found.extend(page.payments);
             search.before = page.next;
             if page.next.is_none() {
@@ -102,14 +106,14 @@ async fn older_files_are_reported_until_they_are_indexed_and_lost_ones_until_the
     for file in (0..70).filter(|&file| file != 33) {
         write_old(&archive, file).await;
     }
-    let unsearched = async || archive.find_payments(&by_reference("order 33/1")).await.unwrap().unsearched;
+    let unsearched = async || archive.find_payments(&by_reference("order 33/1"), DEPTH).await.unwrap().unsearched;
     assert!(unsearched().await.is_some_and(|it| it.is_indexing));
 
     archive.complete_index().await.unwrap();
     let until = Day(name(0).day().0 + 1).start();
     assert_eq!(unsearched().await, Some(Unsearched { until, is_indexing: false, lost_files: 1 }));
     let later = PaymentSearch { period: Period { since: until, ..Period::ALL }, ..by_reference("order 33/1") };
-    assert_eq!(archive.find_payments(&later).await.unwrap(), PaymentPage::default());
+    assert_eq!(archive.find_payments(&later, DEPTH).await.unwrap(), PaymentPage::default());
 
     write_old(&archive, 33).await;
     archive.complete_index().await.unwrap();
@@ -142,7 +146,7 @@ async fn no_damage_to_any_object_gives_a_false_not_found() {
         if is_deleted { fs::remove_file(folder.path().join(path)) } else { fs::write(folder.path().join(path), bytes) }
             .unwrap();
         for file in 0..10 {
-            let page = archive.find_payments(&by_reference(&format!("order {file}/1"))).await.unwrap();
+            let page = archive.find_payments(&by_reference(&format!("order {file}/1")), DEPTH).await.unwrap();
             assert!(page.payments.len() == 1 || page.unsearched.is_some_and(|it| it.is_indexing), "{path}: {page:?}");
         }
         archive.complete_index().await.unwrap();
@@ -150,4 +154,34 @@ async fn no_damage_to_any_object_gives_a_false_not_found() {
             assert_finds(&archive, file).await;
         }
     }
+}
+
+/// Has ten files, of which a run has the first eight. Then it loses the last object in this folder of its index.
+async fn assert_none_is_denied_without_the_last_of(kind: &str) {
+    let folder = tempfile::tempdir().unwrap();
+    let writer = archive(folder.path()).await;
+    writer.complete_index().await.unwrap();
+    for file in 0..10 {
+        writer.write(name(file), contents(file)).await.unwrap();
+        writer.tend_index().await.unwrap();
+    }
+    let objects = fs::read_dir(folder.path().join("index").join(kind)).unwrap();
+    fs::remove_file(objects.map(|it| it.unwrap().path()).max().unwrap()).unwrap();
+    let searcher = archive(folder.path()).await;
+    for file in 0..10 {
+        let page = searcher.find_payments(&by_reference(&format!("order {file}/1")), DEPTH).await.unwrap();
+        assert!(page.payments.len() == 1 || page.unsearched.is_some(), "a false \"not found\" for file {file}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a false \"not found\"")]
+async fn known_bug_1351_a_search_notices_that_a_new_files_terms_have_been_deleted() {
+    assert_none_is_denied_without_the_last_of("new").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a false \"not found\"")]
+async fn known_bug_1351_a_search_notices_that_the_newest_state_has_been_deleted() {
+    assert_none_is_denied_without_the_last_of("states-1").await;
 }

@@ -38,7 +38,8 @@ pub enum FindProgress {
 #[derive(Debug)]
 pub enum Errand {
     Recall(Box<Recall>),
-    Search(Box<PaymentSearch>),
+    /// With the depth of the buckets.
+    Search(Box<PaymentSearch>, u8),
 }
 
 impl Shard {
@@ -65,7 +66,9 @@ impl Shard {
                 FindAnswer::LabelsVersion(self.store.find(id).map(|_| self.labelling(id).version))
             }
             FindQuery::Unarchived(search, scan) => self.scan_unarchived(search, *scan, served, cost),
-            FindQuery::Archived(search, _) => return FindProgress::Unfinished(Errand::Search(search.clone().into())),
+            FindQuery::Archived(search, _) => {
+                return FindProgress::Unfinished(Errand::Search(search.clone().into(), self.store.depth()));
+            }
         })
     }
 

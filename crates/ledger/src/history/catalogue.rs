@@ -52,7 +52,8 @@ impl Link {
         Some(if is_one_era { (earliest.date(), latest.date()) } else { (Timestamp(0), Timestamp(u64::MAX)) })
     }
 
-    pub(super) fn may_hold(&self, date: Timestamp) -> bool {
+    /// Whether it may lead to the outcome of a key of this date.
+    pub fn may_hold(&self, date: Timestamp) -> bool {
         self.dates.is_some_and(|(oldest, newest)| (oldest..=newest).contains(&date))
     }
 }

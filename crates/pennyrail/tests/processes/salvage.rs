@@ -10,7 +10,9 @@ use std::{
 };
 
 use client::{Bulk, Commit, Wait};
-use ledger::{AccountId, Cap, Hold, HoldTerm, Instruction, Lifetime, Prefix, Rules, Terms, Transfer};
+use ledger::{
+    AccountId, Cap, Hold, HoldTerm, Instruction, Lifetime, PaymentSearch, Prefix, Rules, SearchTerm, Terms, Transfer,
+};
 use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 use wire::PolicyEdit;
@@ -878,4 +880,55 @@ fn assert_no_intact_key_is_hidden(has_origin_links: bool) {
         }
     }
     assert!(!matches!(look_up(undone), Ok(Some(_))), "a payment that the restore had lost is back");
+}
+
+/// A healthy shard leads to a file from before a split. The lost shard's payments in it cannot be replayed, as their last ones are gone.
+#[test]
+#[ignore = "long"]
+fn a_search_after_a_salvage_shows_just_the_payments_that_the_ledger_has() {
+    let mut bench = Bench::start_with_a_short_lease(6, false);
+    let bulk = Bulk { accounts: 2000..2000 + RIDERS, currency: currency(), balance: Some(FUNDS.try_into().unwrap()) };
+    bench.runtime.block_on(bench.client.load(bulk, |_| {})).unwrap();
+    let files = |bench: &Bench| {
+        wait_until_archived(bench);
+        crate::backups::contents(&archive(bench).join("history")).into_iter().map(|(path, _)| path).collect::<Vec<_>>()
+    };
+    let terms = Terms { reference: Some("fare".parse().unwrap()), ..Terms::default() };
+    let all_pay = |bench: &Bench, terms: &Terms| {
+        let transfers = (0..RIDERS).map(|payer| Transfer { from: rider(payer), to: rider(payer + 1), ..top_up() });
+        let fares = Vec::from_iter(transfers.map(|transfer| Instruction { transfer, terms: terms.clone() }));
+        assert!(bench.runtime.block_on(bench.client.transfer_batch(&fares, Wait::Settled)).iter().all(Result::is_ok));
+        fares
+    };
+    let before = files(&bench);
+    back_up(&bench);
+    all_pay(&bench, &Terms::default());
+    let gone = Vec::from_iter(files(&bench).into_iter().filter(|file| !before.contains(file)));
+    let fares = all_pay(&bench, &terms);
+    wait_until_archived(&bench);
+    bench.cluster.set_policy(PolicyEdit { min_nodes: Some(6), ..PolicyEdit::default() }, TEST_TIMEOUT).unwrap();
+    bench.cluster.split_to(8, TEST_TIMEOUT).unwrap();
+    let (lost, _) = two_shards_apart(&mut bench);
+    bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.wipe().unwrap());
+    gone.iter().for_each(|file| fs::remove_file(file).unwrap());
+    let report = report(&bench, salvage(&bench, &lost.join(",")));
+    let new = crate::backups::rehearse_with(&bench, report["name"].as_str().unwrap(), 1, true);
+    let look_up = |it: Transfer| new.runtime.block_on(new.client.look_up(it.from, it.id)).ok().flatten();
+    let kept = fares.iter().filter_map(|fare| look_up(fare.transfer)).map(|it| (it.record.at, it.record.transfer));
+    let mut kept = Vec::from_iter(kept.map(|(at, it)| (at, it.from, it.id)));
+    kept.sort_by(|one, other| other.cmp(one));
+    assert!((1..fares.len()).contains(&kept.len()), "the salvage has kept {}", kept.len());
+
+    let mut search = PaymentSearch { limit: 3, ..PaymentSearch::new(SearchTerm::Reference(terms.reference.unwrap())) };
+    let mut found = Vec::new();
+    loop {
+        let page = || new.runtime.block_on(new.client.find_payments(&search)).ok();
+        let page = eventually(|| page().filter(|page| !page.unsearched.is_some_and(|it| it.is_indexing)));
+        found.extend(page.payments.iter().map(|it| (it.at, it.transfer.from, it.transfer.id)));
+        search.before = page.next;
+        if page.next.is_none() {
+            break;
+        }
+    }
+    assert!(found == kept, "a search shows {} payments, and the ledger has {}", found.len(), kept.len());
 }

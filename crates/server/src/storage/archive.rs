@@ -410,8 +410,8 @@ impl Store {
 
     async fn run_errand(&self, cluster: ClusterId, errand: Errand) -> Result<FindAnswer, archive::Error> {
         match errand {
-            Errand::Search(search) => {
-                let page = errands::find_payments(self.archive(cluster)?, self.indexer(cluster)?, &search);
+            Errand::Search(search, depth) => {
+                let page = errands::find_payments(self.archive(cluster)?, self.indexer(cluster)?, &search, depth);
                 page.await.map(FindAnswer::Archived)
             }
             Errand::Recall(mut recall) => loop {

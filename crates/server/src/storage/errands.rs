@@ -25,14 +25,15 @@ pub(super) async fn find_payments(
     archive: &Archive,
     indexer: Arc<Archive>,
     search: &PaymentSearch,
+    depth: u8,
 ) -> Result<PaymentPage, Error> {
-    let (mut page, began) = (archive.find_payments(search).await?, tokio::time::Instant::now());
+    let (mut page, began) = (archive.find_payments(search, depth).await?, tokio::time::Instant::now());
     if page.unsearched.is_some() {
         tend_index(indexer, Format::V6);
     }
     while page.unsearched.is_some_and(|it| it.is_indexing) && began.elapsed() < INDEXING_WAIT {
         tokio::time::sleep(INDEXING_POLL).await;
-        page = archive.find_payments(search).await?;
+        page = archive.find_payments(search, depth).await?;
     }
     Ok(page)
 }

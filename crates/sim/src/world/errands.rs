@@ -7,7 +7,7 @@ use super::World;
 impl World {
     pub(super) fn run_errand(&self, errand: Errand) -> FindAnswer {
         match errand {
-            Errand::Search(search) => {
+            Errand::Search(search, _) => {
                 let mut matches = Matches::new(&search);
                 matches.extend(self.archived_records().iter().filter_map(|record| search.judge(record)));
                 FindAnswer::Archived(matches.into_page(None, None))
