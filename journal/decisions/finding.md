@@ -53,14 +53,13 @@ The larger index had 258 MB beside 1,266 MB of history. Keeping it took 327 s fo
 ### Wrong guesses
 
 - The first version trusted a listing to show a new object. The fault model allows it 3 s, and a search in that time would have said "not found". A writer now waits until its terms are listed.
-- Confirming each hit by an ordinary look-up would have dealt with the lost records in an ancestor's files, but takes three requests for each level of a catalogue. The indexer reads only the files under `origin-links` instead.
+- Confirming each hit by an ordinary look-up would have dealt with the lost records in an ancestor's files, but takes three requests for each level of a catalogue. The indexer reads only the files under `origin-links` instead. That was not enough after a salvage ([1350](../bugs/1350-a-search-shows-a-lost-payment.md)).
 - An answer that is kept for a retry could have been given to another caller's search, which began later. So each search has a nonce.
 
 ### What is left
 
 - A key's search reads a file or two of every shard, 16 requests at once. By the arithmetic it passes a second at about 150 shards.
-- If somebody deletes one object under `index/new/`, or the newest states alone, nothing notices.
-- After a salvage, a linked file of the old cluster can have a payment that the salvage could not replay. A search then finds a payment that the ledger has lost.
+- If somebody deletes one object under `index/new/`, or the newest states alone, nothing notices ([1351](../bugs/1351-a-deleted-part-of-the-index.md)).
 - The simulator's archive has no index, so the index meets faults only in `archive`'s own tests and on real processes.
 
 ## Past balances
