@@ -264,7 +264,7 @@ async fn damage_anywhere_is_an_error_and_never_other_rows() {
     let search =
         ledger::PaymentSearch { term, accounts: Vec::new(), period: ledger::Period::ALL, before: None, limit: 9 };
     archive.complete_index().await.unwrap();
-    let found = archive.find_payments(&search).await.unwrap();
+    let found = archive.find_payments(&search, 0).await.unwrap();
     // Its fork names a file that was never written.
     let lost = |page: &ledger::PaymentPage| page.unsearched.as_ref().map(|it| (it.is_indexing, it.lost_files));
     assert_eq!((found.payments.len(), lost(&found)), (1, Some((false, 1))));
@@ -283,7 +283,7 @@ async fn damage_anywhere_is_an_error_and_never_other_rows() {
                     Err(_) => has_failed = true,
                 }
             }
-            match archive.find_payments(&search).await {
+            match archive.find_payments(&search, 0).await {
                 Ok(page) if lost(&page) == lost(&found) => assert_eq!(page.payments, found.payments, "byte {at}"),
                 _ => has_failed = true,
             }
