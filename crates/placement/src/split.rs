@@ -144,7 +144,7 @@ impl SplitReason {
         }
     }
 
-    /// What the split will accept, once this reason has held for `waited`. None while it is too soon to split.
+    /// What the split will accept, once this reason has held for `waited`. None while it is too soon to split, or no split can help.
     pub fn constraints(self, waited: Duration, load: &ShardLoad, view: &View) -> Option<Constraints> {
         let copies = |delay, wait_per_copy| Some(waited.checked_sub(delay)?.div_duration_f32(wait_per_copy) as u32);
         let if_large = |leader_load| if exceeds_node_share(load, view) { leader_load } else { 0 };
@@ -159,12 +159,15 @@ impl SplitReason {
             _ => COOL,
         };
         let on_a_cool_node = |max_copies| Constraints { max_heat, max_leader_load, max_copies };
+        let is_finely_cut = view.rosters().count() as f32 >= view.nodes.len() as f32 * UNEVEN_LOAD;
         match self {
             SplitReason::Size | SplitReason::Threshold(_) | SplitReason::Forecast(_) => {
                 let is_hot = load.is_recently(|sample| sample.is_undisturbed && sample.node_heat > HOT);
                 let max_copies = copies(Duration::ZERO, if is_hot { HOT_COPY_WAIT } else { COPY_WAIT })?;
                 Some(Constraints { max_copies, ..Constraints::NONE })
             }
+            // Urgent splits do not wait for each other, so one node that leads nothing would draw a half from each of them.
+            SplitReason::Urgent if is_finely_cut && !exceeds_node_share(load, view) => None,
             // In a full cluster every node is warm, which is better than one that cannot keep up. A saturated node gets
             // less done than it is asked, so this goes by the most that the shard has done.
             SplitReason::Urgent if saturates_node(load, view) => {
@@ -281,6 +284,25 @@ mod tests {
         assert_eq!(max_heat("11", 6_000), 1f32.next_down());
         assert_eq!(max_heat("111", 6_000), COOL);
         assert_eq!(max_heat("111", 2_000), FULL_MACHINE_HEAT.next_down());
+    }
+
+    #[test]
+    fn a_saturated_shard_within_one_nodes_share_stops_splitting_at_three_shards_for_every_two_nodes() {
+        let splits = |prefix, others: &[&str]| {
+            let mut it = Fixture::new();
+            it.world.forget_routes();
+            others.iter().chain([&prefix]).for_each(|shard| it.world.place(shard, "abc"));
+            it.world.prefix = prefix;
+            it.world.peer("b").leader_load = 6_000;
+            it.load = ShardLoad::new(&it.world.shard(), Duration::ZERO, &mut rng());
+            it.is_overloaded = true;
+            it.run(5, 5_000, 1.0);
+            reason(&it).unwrap().constraints(Duration::ZERO, &it.load, &it.view()).is_some()
+        };
+        // There are six nodes.
+        assert!(splits("111", &["000", "001", "010", "011", "100", "101", "110"]));
+        assert!(!splits("111", &["0000", "0001", "001", "010", "011", "100", "101", "110"]));
+        assert!(splits("11", &["0000", "0001", "0010", "0011", "010", "011", "100", "101"]));
     }
 
     #[test]
