@@ -36,7 +36,7 @@ But that caller would wait 4 s to hear which shard is dead, and one that waits 2
 | Followers campaign 30 ms apart, which is less than a hop. So both granted the other's pre-vote, and split the vote. | In a tie, the one with the higher id ignores the other's grant, once for each term. | 0, but 7 of 1,500 (with the attempt below) |
 | A call that reached the winner before its first entry had committed was refused after 100 ms, and came again. | The winner holds it for 200 ms. | none of 1,500, and the longest took 0.89 s |
 
-**Test.** `a_leader_is_replaced_within_a_second_over_round_trips_of_100_ms`, in `crates/sim/tests/wide_area.rs`.
+**Test.** `a_leader_is_replaced_within_a_second_over_round_trips_of_100_ms`, in `crates/sim/tests/wide_area.rs`. It has since become an expected failure, as [bug 1360](1360-a-failover-is-just-late-at-100-ms.md).
 
 **Cost.** During an election a caller asks the followers up to twice as often. A follower that gives way to a rival which cannot win loses a round trip and 30 ms.
 

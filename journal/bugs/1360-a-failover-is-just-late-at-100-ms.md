@@ -1,0 +1,34 @@
+# 1360. About one failover in a hundred is late over round trips of 100 ms
+
+**Found by** a long test of the simulator, which passed at `8e248d09` and failed after crews and the shipped log. Seed 81 took 1.013 s, where promise 8 allows one. No real network was tried.
+
+**The guess was wrong** that a failover had gained a round trip or a wait. The old build is late too, and the test's hundred seeds had been lucky.
+
+| build | seeds | median | mean | a second or more | longest |
+| --- | --- | --- | --- | --- | --- |
+| `8e248d09` | 0 to 399 | 862 ms | 885 ms | 3 | 1.017 s |
+| `8e248d09` | 0 to 1,499 | | | 12 | 1.023 s |
+| with crews and the shipped log | 0 to 399 | 873 ms | 894 ms | 7 | 1.331 s |
+| the same, with no log shipped | 0 to 399 | | | 3 | under 1.04 s |
+
+Each has two peaks, near 840 and 960 ms. The means differ by about twice their standard error, so a cost of 10 ms is neither shown nor ruled out.
+
+**Seed 81**, in ms after the crash:
+
+| | |
+| --- | --- |
+| 668 | The winner's first entry commits. |
+| 673 on | The caller's waiting reads arrive, just too late to be held and proposed together. Each gets an entry and a packet of its own. |
+| 726 to 748 | Those packets arrive out of order, since the simulator delays each by up to 12 ms more. The follower keeps one entry and refuses the rest. |
+| 903 | The follower acknowledges the entries that were sent again, over a round trip later than it could have. |
+| about 950 | A mark covers them. |
+| 1,004 on | The caller has its answers. |
+
+The crew is recorded at 1,549 ms, and plays no part. One TCP connection does not reorder, but the fault model allows it.
+
+Seed 398, which took 1.331 s, has another cause. Both followers campaigned and split the vote, in spite of [the rule for ties](37-other-limits-of-time.md). The old build had no failover that long in 1,500, and why the rule failed has not been traced.
+
+**Open.** A follower could keep an append that comes early until the gap is filled. Or the winner's first mark could record a silent leader as out, which saves the later marks but [may shut out a straggler](../decisions/crews.md#what-is-not-covered). Neither was tried.
+
+**Test.** `known_bug_1360_*` is the same test, and is expected to fail. `the_other_99_failovers_over_round_trips_of_100_ms_take_a_second_at_most` keeps the limit for the other seeds.
+Any change to the order of events deals the seeds afresh, so either may flip with no change in the odds. Compare some hundreds of seeds before calling that a fix or a regression.
