@@ -25,16 +25,7 @@ impl Pieces {
             let Some(key) = traces.hold.map(|id| (account, id)).filter(|key| !lost.contains(key)) else { continue };
             match (self.look_up(key, evidence)?, traces.opening) {
                 (Recorded::Yes(_), _) => {}
-                (Recorded::No, Some(_)) => {
-                    lost.insert(key);
-                    // No duplicate may open the hold that this one has replaced.
-                    if let Some(replaced) = traces.opening_extras.as_ref().and_then(|it| Some((account, it.replaces?)))
-                        && !lost.contains(&replaced)
-                        && !matches!(self.look_up(replaced, evidence)?, Recorded::Yes(_))
-                    {
-                        self.leave_undecided(replaced);
-                    }
-                }
+                (Recorded::No, Some(_)) => _ = lost.insert(key),
                 // Its opening is, or may be, in a file that is lost.
                 (Recorded::No | Recorded::Unknown, _) => self.leave_undecided(key),
             }

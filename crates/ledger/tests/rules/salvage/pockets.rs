@@ -50,7 +50,10 @@ fn a_rebuilt_capture_leaves_what_it_had_kept_of_its_hold() {
     // The salvage has written the opening later than it was first made, and its retry is told the first date all the same.
     let opening = shard.remembered_outcome(card(), second.transfer.id).unwrap();
     assert!(matches!(opening.outcome(), Some(Outcome::Held { expires }) if expires < Lifetime::MAX.end(opening.at)));
-    assert_eq!(reinstate(shard, &first, ""), Err(Refusal::Undecided));
+    let replaced = Told { ended: Some(HoldEnd::Replaced), ..Told::default() };
+    shard.run(command(&first, Findings::default(), Some(replaced))).unwrap();
+    assert_eq!(pockets(shard, card()), "main=8/18 promo=0/0");
+    assert!(shard.open_holds(card()).iter().all(|it| it.id != first.transfer.id));
 }
 
 #[test]
@@ -78,4 +81,37 @@ fn a_reinstated_hold_waits_for_the_one_that_it_replaces() {
     assert_eq!(reinstate(shard, &second, ""), Err(Refusal::OutOfTurn(Rejection::HoldNotOpen)));
     [first, second].iter().for_each(|it| _ = reinstate(shard, it, "").unwrap());
     assert_eq!(shard.account(card()).unwrap().unwrap().held, 20);
+}
+
+#[test]
+fn a_hold_that_was_replaced_and_captured_leaves_no_earlier_key_undecided() {
+    let (first, second) = (hold(3, 5, "", None), hold(4, 10, "", Some(3)));
+    let shard = &mut after_losing(&[&first, &second, &capture(5, 3, 4, Extras::default())]);
+    assert_eq!(reinstate(shard, &purchase(2, 4, Extras::default()), ""), Ok(String::new()));
+}
+
+/// The later capture was paid from `main` alone, so its answer had no `drawn`.
+#[test]
+#[should_panic(expected = "it has taken other pockets")]
+fn known_bug_1452_a_capture_that_is_reinstated_out_of_order_takes_what_it_first_did() {
+    let shard = &mut after_losing(&[]);
+    reinstate(shard, &granted(8), "").unwrap();
+    reinstate(shard, &hold(3, 20, "promo main", None), "promo=8 main=12").unwrap();
+    let drawn = reinstate(shard, &capture(5, 4, 3, keeping()), "").unwrap();
+    assert!(!drawn.contains("promo"), "it has taken other pockets: {drawn}");
+}
+
+/// The closing swept 20 of `main` and 8 of `promo`, and its answer said only 28. A credit to `main` came after it.
+#[test]
+#[should_panic(expected = "it has swept other pockets")]
+fn known_bug_1454_a_closing_that_is_reinstated_out_of_order_sweeps_what_it_first_did() {
+    let shard = &mut after_losing(&[]);
+    reinstate(shard, &granted(8), "").unwrap();
+    reinstate(shard, &transfer(6, under("0", 1), card(), 2).into(), "").unwrap();
+    let rules = Rules { closes: true, ..Rules::default() };
+    let transfer = transfer(5, card(), under("0", 1), Amount::MAX.get());
+    let closing = Instruction { transfer, terms: Terms::default().with(rules) };
+    let told = Told { paid: Some(28), ..Told::default() };
+    shard.run(command(&closing, Findings::default(), Some(told))).unwrap();
+    assert!(pockets(shard, card()).starts_with("main=2/2"), "it has swept other pockets");
 }

@@ -1,0 +1,11 @@
+# 1451 and 1453. One replaced hold left a whole range's earlier keys undecided
+
+**Found by** independent testing on real processes, at `523ff435`.
+
+**How it showed.** In a salvage's window a hold was replaced, and its successor captured. Another wallet's confirmed, listed payment then got 409 for good, though no file was lost. After two replacements the first hold stayed open, and was captured again (1453).
+
+**Cause.** To keep a duplicate from opening the replaced hold, the salvage left its key undecided. A shard can do that only for all keys up to a date.
+
+**Fix.** That key is left to the pause, like any other lost hold's. Listed as `replaced`, it ends the hold before it and takes no money. If it is not listed, a late duplicate opens it afresh, which is a loss within the window that the salvage names.
+
+**Tests.** `a_hold_that_was_replaced_and_captured_leaves_no_earlier_key_undecided`. `a_rebuilt_capture_leaves_what_it_had_kept_*` had asserted the cause, and now reinstates that hold. That change has had no second reader.
