@@ -115,3 +115,13 @@ fn known_bug_1454_a_closing_that_is_reinstated_out_of_order_sweeps_what_it_first
     shard.run(command(&closing, Findings::default(), Some(told))).unwrap();
     assert!(pockets(shard, card()).starts_with("main=2/2"), "it has swept other pockets");
 }
+
+/// The later capture had used the hold up, and its caller was told that nothing was still held.
+#[test]
+#[should_panic(expected = "the hold is still open")]
+fn known_bug_1455_a_capture_that_used_its_hold_up_ends_it_though_it_is_reinstated_first() {
+    let shard = &mut after_losing(&[]);
+    reinstate(shard, &hold(3, 10, "", None), "").unwrap();
+    reinstate(shard, &capture(5, 4, 3, keeping()), "").unwrap();
+    assert!(shard.open_holds(card()).is_empty(), "the hold is still open");
+}
