@@ -8,3 +8,5 @@ A closing's answer says only what it swept. Sent again after a later credit, it 
 **Cause.** A listed request with no `drawn` draws on the pockets as they are then.
 
 **Open.** Answer `drawn` for every capture of a hold that draws on pockets, and for every closing of an account that has some.
+
+The first also shows in the first order, with the list that `backups lost` writes, if the hold is listed as ended (1456). That list should give `main` for a capture with no shares.
