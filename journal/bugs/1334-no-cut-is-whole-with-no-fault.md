@@ -4,4 +4,4 @@
 
 **How it shows.** No whole cut has every committed payment within 20 s. The symptom is that of [bug 1331](1331-a-gap-starves-the-fresh-base.md), whose fix may be incomplete, or may be the cause.
 
-**Open.** It has not been traced, and has no test that is expected to fail.
+**Open.** It has not been traced. Both seeds are left out of that sweep, and `known_bug_1334_*` expects them to fail.

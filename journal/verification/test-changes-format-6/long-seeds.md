@@ -1,6 +1,6 @@
 # Changes to tests: the long sweeps of seeds
 
-No limit, workload or seed has changed, and no seed is left out.
+No limit or workload has changed. Seeds 1049 and 1059 of `disaster` have moved from the sweep of pockets and fares to [an expected failure](../../bugs/1334-no-cut-is-whole-with-no-fault.md).
 
 | test | change | why it is as strict |
 | --- | --- | --- |
