@@ -9,3 +9,5 @@
 **Fix.** That key is left to the pause, like any other lost hold's. Listed as `replaced`, it ends the hold before it and takes no money. If it is not listed, a late duplicate opens it afresh, which is a loss within the window that the salvage names.
 
 **Tests.** `a_hold_that_was_replaced_and_captured_leaves_no_earlier_key_undecided`. `a_rebuilt_capture_leaves_what_it_had_kept_*` had asserted the cause, and now reinstates that hold. That change has had no second reader.
+
+Its finder repeated both on `314119ce`, and they held. The guide did not name `replaced` among a hold's endings, so one who followed it left that hold open (1457). It does now.
