@@ -25,3 +25,6 @@ Two tests passed by the luck of their seed, and failed once a founder's extra re
 | --- | --- | --- |
 | `flood-meets-a-merge` | It waits 40 s for the answers, and not 30. | Its disks allow about 650 payments a second, so 20,000 take about 30 s. It failed under 1 seed of 12 in format 5, whose code has not changed, and 1 of 12 in format 6. It is about the seal, and promises no time. |
 | `assert_no_late_capture` | If the leader is in a tie, the clocks are set before the hold is read. | All three clocks had leapt by 30 s, and one node was left in a tie, in which the promises let it wait. The capture must still not be paid. |
+
+`clones::a_roster_that_was_left_behind_*` restarted one node and killed another at once, which is two outages in turn. It hung in its setting up, in 3 runs of 6 on busy cores. It now waits for every replica between the two, and passed 20 of 20.
+What it asserts is unchanged. That change has had no second reader.

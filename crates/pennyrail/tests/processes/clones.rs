@@ -73,6 +73,7 @@ fn a_roster_that_was_left_behind_elects_nobody_though_only_clones_know_of_the_la
     bench.cluster.nodes[leaver].kill();
     back_up(&mut bench.cluster.nodes[stayer]);
     bench.balance();
+    bench.await_every_replica();
     bench.cluster.nodes[sleeper].kill();
 
     let (port, _ports) = reserve_any(4).unwrap();
