@@ -2,6 +2,13 @@
 
 [The known issues](../../docs/reference/known-issues.md) list the open bugs. This page lists the work, and the checks that were not made.
 
+## Before any more speed work
+
+Eight rows of lost data and wrong answers are open. The table was emptied for twenty minutes, in which two changes of speed landed. A second reading then put three remainders back, and five were found in new features.
+
+- 1452, 1454 and 1455 have one cause: an answer or a list that does not say what was drawn or kept. Their fixes change format 6, and so may those of 1450 and 1351.
+- 1104 ends if a check always waits for the store. That fails `right_clocks_do_not_wait_for_a_store_that_hangs_*`, so promise 30 or that test must give way.
+
 ## The main job
 
 It is the furthest behind. Only [the ration of handshakes](../decisions/handshake-ration.md) and a cheaper relay link have been built.
@@ -32,7 +39,9 @@ some holds end later, and two outages in turn can stop a shard. Only the last wa
 
 ## Not checked
 
-- No sweep of 100,000 seeds, no run of `plant`, no whole run of `outside-check/`, and no `bench/rolling-upgrade`. No build with crews, shipping or pockets has served beside `7e23de0a` under load.
+- [The independent checks](independent-check-crews-and-pockets.md) were short, and under light load.
+- These have had no second reader: the safety of `trust --lost` for a crew (1330), `long-seeds.md`, `wide.md` and the end of `crews.md` in `test-changes-format-6/`, and the changed tests of 1280 and 1451.
+- No sweep of 100,000 seeds, no run of `plant`, no whole run of `outside-check/`, and no `bench/rolling-upgrade`.
 - The planted bugs of pockets, searches and salvage have never been switched on.
 - Many new tests were never seen to fail, and those of crews, rebuilds, pockets and the fence on real processes were not looped.
 - The exact rewind has no test of real processes beyond the older ones, and `changes --rewind` on a file whose events lack their era has none.
