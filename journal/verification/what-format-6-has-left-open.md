@@ -11,7 +11,7 @@ Eight rows of lost data and wrong answers are open. The table was emptied for tw
 
 ## The main job
 
-It is the furthest behind. Only [the ration of handshakes](../decisions/handshake-ration.md) and a cheaper relay link have been built.
+It is the furthest behind, and [has got slower, with one run that collapsed](../measurements/the-rush-with-crews-and-shipping.md). Only [the ration of handshakes](../decisions/handshake-ration.md) and a cheaper relay link have been built.
 
 - **Try beats of 4 ms at full size first.** At a quarter of the size they [took 2.7 ms off the p99](../decisions/commit-path.md). Long beats are now on while cores are idle.
 - Followers that apply while their disk syncs save 0.4 ms. That is `6434d8f6`, which is in the history but not in force.
