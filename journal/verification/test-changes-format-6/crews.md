@@ -28,4 +28,4 @@ Two tests passed by the luck of their seed, and failed once a founder's extra re
 
 `clones::a_roster_that_was_left_behind_*` restarted one node and killed another at once, which is two outages in turn. It hung in its setting up, in 3 runs of 6 on busy cores. It now waits for every replica between the two, and passed 20 of 20.
 What it asserts is unchanged. That change has had no second reader.
-`upgrades::an_old_folder_is_left_untouched_*` failed once with no owner, and has the same order of faults, so it got the same wait. That cause is read from the test, and was not reproduced. Other tests may have the same race.
+`upgrades::an_old_folder_is_left_untouched_*` failed in two whole runs, and has the same order of faults. With the same wait it passed 20 of 20. That cause is read from the test, and was not traced. Other tests may have the same race.
