@@ -1,14 +1,15 @@
 /** The calls that a wallet makes. */
 
 import type { Lane } from "./connections.js";
-import { HOLD_FIELDS, TOKEN_FIELDS, withOwnFields } from "./encoding.js";
+import { encode, HOLD_FIELDS, TOKEN_FIELDS, TRANSFER_FIELDS, withOwnFields } from "./encoding.js";
 import { Incomplete, NoAnswer, Refused } from "./errors.js";
 import { Gatherer } from "./gathering.js";
 import type { Answer, Form } from "./judging.js";
 import { newKey } from "./keys.js";
 import * as models from "./models.js";
 import type { Outcome } from "./outcomes.js";
-import { type Options, RefusedRetry, Transport } from "./transport.js";
+import { Spread } from "./spread.js";
+import { type Call, type Options, RefusedRetry, Transport } from "./transport.js";
 
 /** A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is. */
 const TOKEN_WAIT_MS = 4_000;
@@ -33,6 +34,7 @@ const PAST_TRANSFER = ["id", "status", "from", "to", "amount", "time"];
 const POCKET = ["account", "name"];
 const SWEEP = ["id", "swept"];
 const TOKEN_CHANGE = ["id", "revoked", "unconfirmed"];
+const TRANSFER = ["id", "status", "from", "to", "amount", "sequence"];
 
 export interface EntriesOptions {
   /** The earliest time, inclusive. */
@@ -83,49 +85,53 @@ export interface ChangesOptions extends FeedOptions {
   waitMs?: number;
 }
 
-/** A handle to a cluster. Each call goes first to the node that last answered, and then to the others in turn. */
+/** A handle to a cluster. Each call goes first to its account's leader, or else to the node that last answered, and then to the others in turn. */
 export class Client {
   readonly #transport: Transport;
-  readonly #gatherer: Gatherer;
+  readonly #gatherers = new Map<Lane, Gatherer>();
 
   constructor(nodes: readonly string[], token: string, options: Options = {}) {
     this.#transport = new Transport(nodes, token, options);
-    this.#gatherer = new Gatherer(this.#transport);
+    const spread = new Spread(this.#transport.nodes);
+    for (const lane of ["transfers", "history", "others"] as const) this.#gatherers.set(lane, new Gatherer(this.#transport, spread, lane));
   }
 
-  /** Pays, at most once for this payer and key, however often it is called. Transfers travel together when they are many. */
+  /** Pays, at most once for this payer and key, however often it is called. */
   transfer(key: string, transfer: models.NewTransfer): Promise<Outcome<models.Transfer>> {
-    return this.#once(this.#gatherer.send(key, transfer));
+    const call = { method: "POST", path: "/v1/transfers", form: TRANSFER, key, about: key, account: transfer.from, lane: "transfers" } as const;
+    return this.#once(this.#gather(call, withOwnFields(transfer, TRANSFER_FIELDS), transfer.wait !== "committed"));
   }
 
   /** Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it. */
   hold(key: string, hold: models.NewHold): Promise<Outcome<models.Hold>> {
-    return this.#once(this.#transport.send("POST", "/v1/holds", HOLD, withOwnFields(hold, HOLD_FIELDS), key, { about: key }));
+    const call = { method: "POST", path: "/v1/holds", form: HOLD, key, about: key, account: hold.account, lane: "transfers" } as const;
+    return this.#once(this.#gather(call, withOwnFields(hold, HOLD_FIELDS)));
   }
 
   /** Pays out the whole balance and closes the account, at most once for this key. A new key sweeps again. */
   closeAccount(key: string, id: string, sweepTo: string): Promise<Outcome<models.Sweep>> {
-    return this.#once(this.#transport.send("POST", path("accounts", id, "close"), SWEEP, { sweep_to: sweepTo }, key, { about: key }));
+    return this.#once(this.#send({ method: "POST", path: path("accounts", id, "close"), form: SWEEP, key, about: key }, { sweep_to: sweepTo }));
   }
 
   /** Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing. */
   async releaseHold(account: string, key: string): Promise<void> {
-    await change(this.#transport.send("DELETE", path("accounts", account, "holds", key), null, undefined, undefined, { about: key }));
+    await change(this.#gather({ method: "DELETE", path: path("accounts", account, "holds", key), form: null, about: key, account }));
   }
 
   /** What became of a key. Null is not final: an attempt may still be on its way. */
   lookUp(payer: string, key: string): Promise<models.PastTransfer | null> {
-    return this.#find(path("accounts", payer, "transfers", key), PAST_TRANSFER, "transfer_not_found", "history");
+    const call = { method: "GET", path: path("accounts", payer, "transfers", key), form: PAST_TRANSFER, account: payer, lane: "history" } as const;
+    return found(this.#gather(call), "transfer_not_found");
   }
 
   /** A linearizable read. Null if there is no such account. */
   account(id: string): Promise<models.Account | null> {
-    return this.#find(path("accounts", id), ACCOUNT, "account_not_found");
+    return found(this.#gather({ method: "GET", path: path("accounts", id), form: ACCOUNT, account: id }), "account_not_found");
   }
 
   /** Opens an empty account, unless it exists with this currency. */
   openAccount(id: string, currency: string): Promise<models.Account> {
-    return this.#create(path("accounts", id), ACCOUNT, { currency });
+    return this.#create(path("accounts", id), ACCOUNT, { currency }, id);
   }
 
   /** Gives the account an empty pocket, unless it has one of this name. `into` credits it, and `draw` spends it. */
@@ -141,7 +147,7 @@ export class Client {
   /** Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing. */
   async setFrozen(id: string, frozen: boolean, version: number): Promise<models.Account> {
     try {
-      return (await this.#transport.send<models.Account>("PATCH", path("accounts", id), ACCOUNT, { frozen, version }, newKey())).body;
+      return (await this.#send<models.Account>({ method: "PATCH", path: path("accounts", id), form: ACCOUNT, key: newKey() }, { frozen, version })).body;
     } catch (error) {
       if (!(error instanceof RefusedRetry) || LASTING.includes(error.code)) throw error;
       // Only the opposite change, from that very version, shows that no attempt has taken effect or ever will.
@@ -187,7 +193,7 @@ export class Client {
 
   /** Replaces all of an account's labels, if they have this version. After `version_mismatch` this call changes nothing. */
   setLabels(id: string, labels: Readonly<Record<string, string>>, version: number): Promise<models.AccountLabels> {
-    return change(this.#transport.send("PUT", path("accounts", id, "labels"), LABELS, { labels, version }, newKey()));
+    return change(this.#send({ method: "PUT", path: path("accounts", id, "labels"), form: LABELS, key: newKey() }, { labels, version }));
   }
 
   /** Each currency's totals at one moment, with how much of it customers hold. */
@@ -250,25 +256,30 @@ export class Client {
   }
 
   #changeToken(method: string, path: string, body?: object): Promise<models.TokenChange> {
-    return change(this.#transport.send(method, path, TOKEN_CHANGE, body, undefined, { nodeWaitMs: TOKEN_WAIT_MS }));
+    return change(this.#send({ method, path, form: TOKEN_CHANGE, nodeWaitMs: TOKEN_WAIT_MS }, body));
   }
 
-  #create<T>(path: string, form: Form, body: object): Promise<T> {
+  #create<T>(path: string, form: Form, body: object, account?: string): Promise<T> {
     // What exists with other contents does so for good.
-    return change(this.#transport.send<T>("PUT", path, form, body), "conflict");
+    return change(this.#gather<T>({ method: "PUT", path, form, account }, body), "conflict");
   }
 
   async #read<T>(path: string, form: Form, lane?: Lane, nodeWaitMs?: number): Promise<T> {
-    return (await this.#transport.send<T>("GET", path, form, undefined, undefined, { lane, nodeWaitMs })).body;
+    return (await this.#send<T>({ method: "GET", path, form, lane, nodeWaitMs })).body;
   }
 
-  async #find<T>(path: string, form: Form, missing: models.Code, lane?: Lane): Promise<T | null> {
-    try {
-      return await this.#read<T>(path, form, lane);
-    } catch (error) {
-      if (error instanceof Refused && error.code === missing) return null;
-      throw error;
-    }
+  #find<T>(path: string, form: Form, missing: models.Code, lane?: Lane): Promise<T | null> {
+    return found(this.#send({ method: "GET", path, form, lane }), missing);
+  }
+
+  async #send<T>(call: Call, body?: object): Promise<Answer<T>> {
+    return this.#transport.send({ ...call, text: body && encode(body) });
+  }
+
+  /** Sends it, together with others if they are many. */
+  async #gather<T>(call: Call, body?: object, settles = false): Promise<Answer<T>> {
+    call.text = body && encode(body);
+    return this.#gatherers.get(call.lane ?? "others")!.send(call, settles);
   }
 
   /** Only a success or a rejection is final. Any other error may have followed an attempt that was paid. */
@@ -284,6 +295,15 @@ export class Client {
       const rejection = models.REJECTIONS.find((known) => known === code);
       return rejection ? { kind: "rejected", code: rejection, problem, replayed } : { kind: "unknown", cause: error };
     }
+  }
+}
+
+async function found<T>(sending: Promise<Answer<T>>, missing: models.Code): Promise<T | null> {
+  try {
+    return (await sending).body;
+  } catch (error) {
+    if (error instanceof Refused && error.code === missing) return null;
+    throw error;
   }
 }
 

@@ -24,7 +24,7 @@ export const LINES = "application/x-ndjson";
 const REUSE_FACTOR = 2;
 
 /** A call waits for admission or a connection only behind those of its own lane. A read of history may wait long, for the archive or an event. */
-export type Lane = "transfers" | "history" | "others";
+export type Lane = "transfers" | "history" | "others" | "greetings";
 
 export interface HttpRequest {
   lane: Lane;
@@ -46,6 +46,19 @@ export interface HttpResponse {
   status: number;
   headers: http.IncomingHttpHeaders;
   text: string;
+}
+
+/** One client's dealings with one node. */
+export class Contact {
+  /** When the node last said anything, and when it last began a success. */
+  heard = -Infinity;
+  served = -Infinity;
+  /** What ends each request that is under way. */
+  readonly requests = new Set<(error: unknown) => void>();
+
+  abort(error: Error): void {
+    for (const fail of this.requests) fail(error);
+  }
 }
 
 const lookUps = new Map<string, Promise<LookupAddress[]>>();
@@ -94,9 +107,10 @@ function dial({ protocol, hostname, port }: URL, limits: Limits): Promise<Connec
 }
 
 /** A loop that has been busy runs its timers before it reads what has come, so this lets it read first. Returns what cancels it. */
-function afterSilence(ms: number, act: () => void): () => void {
+function afterSilence(ms: number, keepsAlive: boolean, act: () => void): () => void {
   let afterReading: NodeJS.Immediate | undefined;
   const timer = setTimeout(() => (afterReading = setImmediate(act)), ms);
+  if (!keepsAlive) timer.unref();
   return () => {
     clearTimeout(timer);
     clearImmediate(afterReading);
@@ -105,15 +119,15 @@ function afterSilence(ms: number, act: () => void): () => void {
 
 const pools = new Map<string, Record<Lane, Pool>>();
 
-function poolsOf(origin: string): Record<Lane, Pool> {
+export function poolsOf(origin: string): Record<Lane, Pool> {
   const lanes: Pool[] = [];
-  const found = pools.get(origin) ?? { transfers: new Pool(lanes), history: new Pool(lanes), others: new Pool(lanes) };
+  const found = pools.get(origin) ?? { transfers: new Pool(lanes), history: new Pool(lanes), others: new Pool(lanes), greetings: new Pool(lanes) };
   pools.set(origin, found);
   return found;
 }
 
 /** Gives the whole answer, or throws. It follows no redirect. */
-export function exchange(address: string, { lane, method, headers, body, onLine }: HttpRequest, limits: Limits): Promise<HttpResponse> {
+export function exchange(address: string, { lane, method, headers, body, onLine }: HttpRequest, limits: Limits, contact: Contact): Promise<HttpResponse> {
   return new Promise((resolve, reject) => {
     const [url, began] = [new URL(address), performance.now()];
     const pool = poolsOf(url.origin)[lane];
@@ -124,11 +138,18 @@ export function exchange(address: string, { lane, method, headers, body, onLine 
     };
     const fail = (error: unknown): void => {
       lose(error);
-      stopTimer();
+      stop();
       pool.forget(waiter);
       request?.destroy();
     };
-    const stopTimer = afterSilence(limits.timeoutMs, () => fail(new Error(`no whole answer in ${limits.timeoutMs} ms`)));
+    // No caller waits for a greeting, so it must not keep the process from ending.
+    const keepsAlive = lane !== "greetings";
+    const stopTimer = afterSilence(limits.timeoutMs, keepsAlive, () => fail(new Error(`no whole answer in ${limits.timeoutMs} ms`)));
+    const stop = (): void => {
+      stopTimer();
+      contact.requests.delete(fail);
+    };
+    contact.requests.add(fail);
     // A request can close with neither an answer nor an error.
     const onEarlyClose = (): void => lose(new Error("the connection closed without an answer"));
     const use = (connection: Connection): void => {
@@ -141,26 +162,30 @@ export function exchange(address: string, { lane, method, headers, body, onLine 
       }
       request.on("error", lose).on("close", onEarlyClose);
       request.on("close", () => {
-        stopTimer();
+        stop();
         // The agent takes its socket back only after this event.
         queueMicrotask(() => pool.giveBack(connection));
       });
+      if (!keepsAlive) request.on("socket", (socket) => socket.unref());
       request.on("response", (response) => {
         request?.off("close", onEarlyClose);
-        read(response, onLine).then(resolve, fail);
+        read(response, contact, onLine).then(resolve, fail);
       });
       request.end(body);
     };
-    const waiter: Waiter = { dial: () => dial(url, limits), use, fail };
+    const waiter: Waiter = { since: began, dial: () => dial(url, limits), use, fail };
     pool.take(waiter);
   });
 }
 
-async function read(response: http.IncomingMessage, onLine?: (line: string) => void): Promise<HttpResponse> {
+async function read(response: http.IncomingMessage, contact: Contact, onLine?: (line: string) => void): Promise<HttpResponse> {
   const { statusCode: status = 0, headers } = response;
   let text = "";
+  contact.heard = performance.now();
+  if (status === 200 || status === 201) contact.served = contact.heard;
   for await (const chunk of response.setEncoding("utf8")) {
     text += chunk;
+    contact.heard = performance.now();
     if (onLine && status === 200 && headers["content-type"] === LINES && chunk.includes("\n")) {
       const lines = text.split("\n");
       text = lines.pop() ?? "";

@@ -37,19 +37,28 @@ export function failureOf(error: unknown): Failure {
   return { reason: String(cause), retryAfterMs: 0, wasNotSent: isConnectError(error) };
 }
 
-/** It throws if the answer is not JSON. */
-export function judge<T>({ status, headers, text }: HttpResponse, form: Form, key?: string): Result<T> {
-  const body: unknown = status === 204 ? {} : JSON.parse(text);
-  const replayed = headers["idempotent-replayed"] === "true";
-  if (isObject(body) && isSuccess(body, status, form) && isAbout(key, form ? body.id : headers["idempotency-key"])) {
-    return { body: body as T, replayed };
-  }
-  // Of the problems, only a rejection names its key.
-  if (!isAbout(key, headers["idempotency-key"] ?? key)) return { reason: `a ${status} that is about another key`, retryAfterMs: 0 };
-  return judgeProblem(body, status, replayed, 1_000 * (Number(headers["retry-after"]) || 0));
+/** What an answer or a batch's outcome has. */
+interface Parts {
+  status: number;
+  body: unknown;
+  replayed: boolean;
+  /** The key that it has beside its body, if any. */
+  named: unknown;
+  retryAfterMs: number;
 }
 
-export function judgeProblem(body: unknown, status: number, replayed: boolean, retryAfterMs: number): Refused | Failure {
+/** It throws if the answer is not JSON. */
+export function judge<T>({ status, headers, text }: HttpResponse, form: Form, key?: string): Result<T> {
+  const body: unknown = status === 204 ? null : JSON.parse(text);
+  const [replayed, retryAfterMs] = [headers["idempotent-replayed"] === "true", 1_000 * (Number(headers["retry-after"]) || 0)];
+  return judgeParts({ status, body, replayed, named: headers["idempotency-key"], retryAfterMs }, form, key);
+}
+
+export function judgeParts<T>({ status, body, replayed, named, retryAfterMs }: Parts, form: Form, key?: string): Result<T> {
+  const isSuccess = form ? isObject(body) && hasForm(body, status, form) && isAbout(key, body.id) : status === 204 && isAbout(key, named);
+  if (isSuccess) return { body: body as T, replayed };
+  // Of the problems, only a rejection names its key.
+  if (!isAbout(key, named ?? key)) return { reason: `a ${status} that is about another key`, retryAfterMs: 0 };
   if (!isProblem(body, status)) return { reason: `a ${status} that is not the ledger's`, retryAfterMs: 0 };
   const isKnown = STATUSES[body.code] === status;
   const reason = isKnown ? body.detail : `a ${status} with the unknown code ${body.code}: ${body.detail}`;
@@ -58,7 +67,7 @@ export function judgeProblem(body: unknown, status: number, replayed: boolean, r
 }
 
 function isAbout(key: string | undefined, named: unknown): boolean {
-  return key === undefined || (typeof named === "string" && digits(named) === digits(key));
+  return key === undefined || named === key || (typeof named === "string" && digits(named) === digits(key));
 }
 
 /** A node takes a key in any of the ways to write a UUID, and names it in one. */
@@ -70,8 +79,8 @@ export function isObject(body: unknown): body is Record<string, unknown> {
   return typeof body === "object" && body !== null && !Array.isArray(body);
 }
 
-export function isSuccess(body: object, status: number, form: Form): boolean {
-  return form === null ? status === 204 : [200, 201].includes(status) && form.every((field) => Object.hasOwn(body, field));
+function hasForm(body: object, status: number, form: readonly string[]): boolean {
+  return (status === 200 || status === 201) && form.every((field) => Object.hasOwn(body, field));
 }
 
 function isProblem(body: unknown, status: number): body is Problem {

@@ -2,13 +2,16 @@
  * One lane's connections to one node.
  *
  * A request that finds them all busy takes whichever is free first: one of those, or a spare that is dialled meanwhile.
- * So no request waits for a handshake beside an idle connection, and a node's stall does not bring a dial for each call.
+ * So no request waits for a handshake beside an idle connection.
  * An agent of Node.js binds a request to the socket that it dials for it, so each connection here has an agent to itself.
+ *
+ * Its *size* is what its requests need at the usual speed of an answer. A stall does not change that, so it brings no storm
+ * of handshakes. Beyond that size it dials only for requests that are overdue, since those ahead of them may be stuck.
  *
  * A token may have only so many connections, so a lane borrows those that another has left idle for a while. If it has no
  * other request under way it borrows any. So a crowd of stuck requests, each of which loses its connection, takes none in use.
  *
- * Invariant: while any request waits, a dial is under way, so none depends on a slow request's end.
+ * Invariant: while any request is overdue, a dial is under way, so none depends on a slow request's end.
  */
 
 import { Agent } from "node:http";
@@ -28,8 +31,17 @@ const RESERVED_FOR_MS = 1000;
 const REQUESTS_PER_DIAL = 4;
 const MAX_DIALS = 32;
 
+/** The size is so many connections, and twice as many more as are in use on average. */
+const MIN_SIZE = 3;
+
+/** The time over which arrivals are counted, and after which a request that has no connection is overdue. */
+const WINDOW_MS = 250;
+
+/** With so many connections in use on average, a pool is worth growing for requests that could go to another node. */
+const MIN_LOAD = 0.25;
+
 export class Connection extends Agent {
-  /** By `performance.now`. */
+  /** When it was last offered, by `performance.now`. If a request has it, that is when it was taken. */
   idleSince = 0;
 
   constructor(readonly socket: Socket, readonly protocol: string, readonly defaultPort: number) {
@@ -41,7 +53,10 @@ export class Connection extends Agent {
   }
 }
 
+const isOpen = ({ socket }: Connection): boolean => socket.writable && socket.readable;
+
 export interface Waiter {
+  since: number;
   /** Gives nothing if it runs out of time. */
   dial(): Promise<Connection | undefined>;
   /** `giveBack` must follow. */
@@ -56,6 +71,13 @@ export class Pool {
   readonly #lanes: Pool[];
   #inUse = 0;
   #dials = 0;
+  /** It runs until the next request is overdue. */
+  #timer?: NodeJS.Timeout;
+  /** The recent requests, each of which counts less as it ages, and when the last came. */
+  #arrivals = 0;
+  #lastArrival = 0;
+  /** For how long a request usually has its connection. */
+  #usualMs = Infinity;
   /** It takes no connection that has been idle since this time. */
   #doubtsUntil = 0;
 
@@ -68,6 +90,7 @@ export class Pool {
   take(waiter: Waiter): void {
     const isAlone = this.#inUse + this.#waiters.size === 0;
     this.#waiters.add(waiter);
+    [this.#arrivals, this.#lastArrival] = [this.#recentArrivals() + 1, waiter.since];
     for (const lane of [this, ...this.#lanes]) {
       const takeIdle = () => lane.#takeIdle(this.#doubtsUntil, lane !== this && !isAlone);
       for (let connection; this.#waiters.size > 0 && (connection = takeIdle()); ) this.#offer(connection);
@@ -81,7 +104,18 @@ export class Pool {
 
   giveBack(connection: Connection): void {
     this.#inUse--;
+    if (!isOpen(connection)) return this.#dialIfShort();
+    const [tookMs, usualMs] = [performance.now() - connection.idleSince, this.#usualMs];
+    // One slow answer moves it by a sixteenth at most.
+    this.#usualMs = usualMs === Infinity ? tookMs : usualMs + (Math.min(tookMs, 2 * usualMs) - usualMs) / 16;
     this.#offer(connection);
+  }
+
+  /** Whether a request would find an idle connection, or the pool is so busy that it should have another. */
+  isReady(): boolean {
+    const lanes = this.#inUse + this.#waiters.size > 0 ? [this] : this.#lanes;
+    const hasIdle = lanes.some((lane) => (lane.#idle.at(-1)?.idleSince ?? 0) > this.#doubtsUntil);
+    return hasIdle || (this.#inUse > 0 && this.#usualMs < Infinity && this.#load() >= MIN_LOAD);
   }
 
   /** A request that began then has lost its connection. Those that have carried no answer since may be as dead. */
@@ -91,7 +125,7 @@ export class Pool {
   }
 
   #offer(connection: Connection): void {
-    if (!connection.socket.writable || !connection.socket.readable) return;
+    if (!isOpen(connection)) return;
     const waiter = this.#nextWaiter();
     connection.idleSince = performance.now();
     if (!waiter) return void this.#idle.push(connection);
@@ -111,11 +145,38 @@ export class Pool {
     return waiter;
   }
 
+  #recentArrivals(): number {
+    return this.#arrivals * Math.exp((this.#lastArrival - performance.now()) / WINDOW_MS);
+  }
+
+  /** How many connections are in use on average, by Little's law. It is infinite until the first answer. */
+  #load(): number {
+    return this.#usualMs === Infinity ? Infinity : (this.#recentArrivals() / WINDOW_MS) * this.#usualMs;
+  }
+
   #dialIfShort(): void {
-    if (this.#dials * REQUESTS_PER_DIAL >= this.#waiters.size || this.#dials === MAX_DIALS) return;
-    const [first] = this.#waiters;
+    while (this.#dials * REQUESTS_PER_DIAL < this.#waiters.size && this.#dials < MAX_DIALS) {
+      let covered = this.#dials * REQUESTS_PER_DIAL;
+      for (const waiter of this.#waiters) {
+        if (covered-- > 0) continue;
+        const earlyMs = waiter.since + WINDOW_MS - performance.now();
+        if (earlyMs > 0 && this.#inUse + this.#dials + 1 > MIN_SIZE + 2 * this.#load()) return this.#dialLater(earlyMs);
+        this.#dial(waiter);
+        break;
+      }
+    }
+  }
+
+  #dialLater(ms: number): void {
+    this.#timer ??= setTimeout(() => {
+      this.#timer = undefined;
+      this.#dialIfShort();
+    }, ms).unref();
+  }
+
+  #dial(waiter: Waiter): void {
     this.#dials++;
-    first
+    waiter
       .dial()
       .then((connection) => connection && this.#adopt(connection), (error) => this.#nextWaiter()?.fail(error))
       .finally(() => {

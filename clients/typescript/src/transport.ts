@@ -9,10 +9,10 @@ import { validateHeaderValue } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Admission } from "./admission.js";
-import { exchange, type Lane, type Limits } from "./connections.js";
-import { encode } from "./encoding.js";
+import type { Lane, Limits } from "./connections.js";
 import { NoAnswer, Refused } from "./errors.js";
 import { type Answer, failureOf, type Form, judge, type Result } from "./judging.js";
+import { Nodes } from "./nodes.js";
 
 /** The bounds of the exponential backoff between rounds over the nodes. */
 const MIN_BACKOFF_MS = 50;
@@ -30,16 +30,32 @@ export interface Options {
   timeoutMs?: number;
   /** How long a node is given at first, before the next is asked. The default is 2,000. */
   attemptTimeoutMs?: number;
+  /** The caller's own zone, whose nodes are then preferred. */
+  zone?: string;
+}
+
+export interface Call {
+  method: string;
+  path: string;
+  form: Form;
+  text?: string;
+  key?: string;
+  /** The key that a success must name. */
+  about?: string;
+  /** The account whose leader it goes to. */
+  account?: unknown;
+  lane?: Lane;
+  /** How long a sound node may itself wait. */
+  nodeWaitMs?: number;
 }
 
 interface Expectations {
   lane?: Lane;
-  /** The key that a success must name. */
-  about?: string;
-  /** How long a sound node may itself wait. */
   nodeWaitMs?: number;
   /** When the call began, by `performance.now`. */
-  began?: number;
+  began: number;
+  /** Whether an earlier attempt may have reached a node. */
+  isRetry?: boolean;
   /** A node that is asked first, and whose answer does not draw other calls to it. */
   chosen?: string;
 }
@@ -59,51 +75,44 @@ export class RefusedRetry extends Refused {
 }
 
 export class Transport {
-  /**
-   * The node that last answered, and then the others in the order in which they are asked. It keeps its place when it is
-   * silent, since the request may be what is slow. Calls share the list, so it is replaced, and never changed in place.
-   */
-  #nodes: readonly string[];
+  readonly nodes: Nodes;
   /**
    * Whether a call with no time for two nodes has run out of it since the last answer. Half of the calls then ask the
    * first node last. They are chosen by chance, so that no pattern of calls keeps in step with the choice.
    */
   #suspectsFirst = false;
-  readonly #lanes = { transfers: new Admission(), history: new Admission(), others: new Admission() };
+  readonly #lanes = { transfers: new Admission(), history: new Admission(), others: new Admission(), greetings: new Admission() };
   readonly headers: Record<string, string>;
   readonly timeoutMs: number;
   readonly #attemptTimeoutMs: number;
 
-  constructor(nodes: readonly string[], token: string, { timeoutMs = 10_000, attemptTimeoutMs = 2_000 }: Options) {
+  constructor(nodes: readonly string[], token: string, { timeoutMs = 10_000, attemptTimeoutMs = 2_000, zone }: Options) {
     if (nodes.length === 0 || !nodes.every((node) => /^https?:\/\/[^\s,?#]+$/.test(node.trim()))) {
       throw new TypeError("give a list of one or more nodes, each like http://127.0.0.1:7101");
     }
-    this.#nodes = nodes.map((node) => node.trim().replace(/\/+$/, ""));
     // Some firewalls refuse a request that names no user agent.
-    this.headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": "application/json", "User-Agent": "pennyrail" };
+    this.headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": "application/json", "User-Agent": "pennyrail", Prefer: "routing" };
+    this.nodes = new Nodes(nodes.map((node) => node.trim().replace(/\/+$/, "")), zone, this.headers);
     this.timeoutMs = timeoutMs;
     this.#attemptTimeoutMs = attemptTimeoutMs;
   }
 
-  get nodes(): readonly string[] {
-    return this.#nodes;
-  }
-
   /** Makes one call, as `retry` does. */
-  async send<T>(method: string, path: string, form: Form, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
+  async send<T>(call: Call, began = performance.now(), isRetry = false): Promise<Answer<T>> {
+    const { method, path, form, text, key, about, account, lane = "others", nodeWaitMs } = call;
     const headers = key === undefined ? this.headers : { ...this.headers, "Idempotency-Key": key.trim() };
-    const request = { lane: expected.lane ?? "others", method, headers, body: body && encode(body) };
     for (const [name, value] of Object.entries(headers)) validateHeaderValue(name, value);
     const attempt = (node: string, limits: Limits): Promise<Result<T>> =>
-      exchange(node + path, request, limits)
-        .then((response) => judge<T>(response, form, expected.about))
+      this.nodes
+        .request(node, path, { lane, method, headers, body: text }, limits, !nodeWaitMs)
+        .then((response) => judge<T>(response, form, about))
         .catch(failureOf);
-    return this.retry(attempt, expected);
+    return this.retry(attempt, { lane, nodeWaitMs, began, isRetry, chosen: this.nodes.leader(account, lane) });
   }
 
   /** Makes attempts until one is a success, or throws `Refused` or `NoAnswer`. */
   async retry<T>(attempt: (node: string, limits: Limits) => Promise<Result<T>>, expected: Expectations): Promise<Answer<T>> {
-    const { lane = "others", nodeWaitMs = 0, began = performance.now(), chosen } = expected;
+    const { lane = "others", nodeWaitMs = 0, began, chosen } = expected;
     const deadline = began + this.timeoutMs;
     let attemptTimeoutMs = this.#attemptTimeoutMs + nodeWaitMs;
     let backoffMs = MIN_BACKOFF_MS;
@@ -111,9 +120,9 @@ export class Transport {
     let reason = "no node was asked";
     // The last reason that a node itself gave for waiting. It says more than a later silence, or refusal of the token.
     let excuse: string | undefined;
-    let isRetry = false;
+    let { isRetry = false } = expected;
     const isBrief = this.timeoutMs < 2 * attemptTimeoutMs;
-    const skipped = this.#suspectsFirst && Math.random() < 0.5 ? 1 : 0;
+    const passesFirst = this.#suspectsFirst && Math.random() < 0.5;
     for (;;) {
       let retryAfterMs = 0;
       let unauthorized: Refused | undefined;
@@ -125,8 +134,7 @@ export class Transport {
       }
       let isAnswered = false;
       try {
-        const order = chosen ? [chosen, ...this.#others(chosen)] : [...this.#nodes.slice(skipped), ...this.#nodes.slice(0, skipped)];
-        for (const node of order) {
+        for (const node of this.#round(chosen, passesFirst)) {
           const leftMs = deadline - performance.now();
           if (leftMs <= 0) {
             this.#suspectsFirst ||= isBrief;
@@ -135,7 +143,7 @@ export class Transport {
           const timeoutMs = Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS));
           const result = await attempt(node, { timeoutMs, addressTimeoutMs });
           if ("reason" in result) {
-            if (!result.isFromNode && node !== this.#nodes[0]) this.#nodes = [...this.#others(node), node];
+            if (!result.isFromNode) this.nodes.demote(node);
             reason = `${node}: ${result.reason}`;
             if (result.isFromNode) excuse = reason;
             retryAfterMs = Math.max(retryAfterMs, result.retryAfterMs);
@@ -147,7 +155,10 @@ export class Transport {
             reason = `${node}: ${result.message}`;
           } else {
             isAnswered = true;
-            if (node !== chosen) [this.#nodes, this.#suspectsFirst] = [[node, ...this.#others(node)], false];
+            if (node !== chosen) {
+              this.#suspectsFirst = false;
+              this.nodes.promote(node);
+            }
             if (result instanceof Refused) throw isRetry ? new RefusedRetry(result, excuse) : result;
             return result;
           }
@@ -165,8 +176,15 @@ export class Transport {
     }
   }
 
-  #others(node: string): string[] {
-    return this.#nodes.filter((other) => other !== node);
+  /** Each node once, by what is known of them at each step. */
+  *#round(chosen: string | undefined, passesFirst: boolean): Generator<string> {
+    const [asked, passed] = [new Set<string>(), passesFirst && !chosen ? this.nodes.order[0] : undefined];
+    const next = () => this.nodes.order.find((node) => !asked.has(node) && node !== passed);
+    for (let node = chosen && !this.nodes.isResting(chosen) ? chosen : next(); node; node = next()) {
+      yield node;
+      asked.add(node);
+    }
+    if (passed) yield passed;
   }
 }
 

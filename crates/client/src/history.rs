@@ -9,9 +9,6 @@ use crate::{
     client::{ask, ask_all},
 };
 
-/// A look-up asks after the credit, and hardly waits for it.
-const SETTLE_TIMEOUT: Duration = Duration::from_millis(250);
-
 /// A transfer that has been committed or rejected.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PastTransfer {
@@ -21,6 +18,20 @@ pub struct PastTransfer {
     pub is_concealed: bool,
     /// Whether every payee is known to have the money.
     pub settled: bool,
+}
+
+impl PastTransfer {
+    /// A look-up asks after the credits, and hardly waits for them.
+    pub const SETTLE_TIMEOUT: Duration = Duration::from_millis(250);
+
+    /// What a look-up has found, and the calls that ask after its credits. If any of those fails, it is not `settled`.
+    pub fn with_credits(Found { record, is_concealed }: Found) -> (PastTransfer, Vec<Ask>) {
+        let first = if let Fact::Debited(_, first) = record.fact { first } else { None };
+        let receipts = first.into_iter().flat_map(|first| record.terms().receipts(record.transfer, first));
+        let asks = Vec::from_iter(receipts.map(|(payee, receipt)| Ask::Settle { payee, receipt }));
+        let settled = matches!(record.fact, Fact::Debited(..) | Fact::NothingSwept { .. });
+        (PastTransfer { record, is_concealed, settled }, asks)
+    }
 }
 
 impl Client {
@@ -58,15 +69,11 @@ impl Client {
         let Some(found) = ask!(self, Ask::Search(Query::Outcome { payer, id }), Reply::LookedUp)? else {
             return Ok(None);
         };
-        let Found { record, is_concealed } = *found;
-        let settled = match record.fact {
-            Fact::Debited(_, Some(receipt)) => {
-                let receipts = record.terms().receipts(record.transfer, receipt);
-                let asks = Vec::from_iter(receipts.map(|(payee, receipt)| Ask::Settle { payee, receipt }));
-                ask_all!(self.with_timeout(SETTLE_TIMEOUT), asks, Reply::Settled).all(|credit| credit.is_ok())
-            }
-            fact => matches!(fact, Fact::Debited(_, None) | Fact::NothingSwept { .. }),
-        };
-        Ok(Some(PastTransfer { record, is_concealed, settled }))
+        let (mut past, asks) = PastTransfer::with_credits(*found);
+        if !asks.is_empty() {
+            let client = self.with_timeout(PastTransfer::SETTLE_TIMEOUT);
+            past.settled = ask_all!(client, asks, Reply::Settled).all(|credit| credit.is_ok());
+        }
+        Ok(Some(past))
     }
 }

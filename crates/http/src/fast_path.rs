@@ -1,4 +1,4 @@
-//! The requests that make up nearly all load: transfers, batches, holds, releases, openings, balances and statements.
+//! The requests that make up nearly all load: transfers, batches, holds, releases, openings, balances, look-ups and statements.
 //! They have no task and no socket of their own. A server takes one through these steps, and leaves
 //! every other request to the router.
 //!
@@ -9,37 +9,44 @@
 use std::{sync::Arc, time::Duration};
 
 use access::TokenState;
-use client::{Concealment, Error, PayError, Release, Reply, Unknown};
+use client::{Ask, Concealment, Error, PastTransfer, PayError, Release, Reply, Unknown};
 use types::{AccountId, TransferId, UsedKey};
 use wire::TokenId;
 
 use crate::{
-    BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, OPENINGS, Problem, TRANSFERS,
-    batch::{self, Batch},
+    BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, MIXED, OPENINGS, Problem, TRANSFERS,
+    batch::{self, Batch, Prepayment},
+    field::{Field, Object},
     framing::Head,
-    history::{Listing, PageQuery},
+    guard,
+    history::{Listing, LookUp, PageQuery},
     holds::{self, Holding, Releasing},
     input,
     limits::MAX_BATCH_BYTES,
+    mixed::{self, BatchedRequest, Mixed},
     money::{self, Opening, Payment, Reading},
     openings::{self, Openings},
     output::{Answer, Calls},
     parse,
+    timeouts::{CALL_TIMEOUT, SETTLE_TIMEOUT},
 };
 
 pub(crate) const ACCOUNT: &str = "/v1/accounts/{id}";
 pub(crate) const ENTRIES: &str = "/v1/accounts/{id}/entries";
 pub(crate) const HOLD: &str = "/v1/accounts/{id}/holds/{key}";
+pub(crate) const OUTCOME: &str = "/v1/accounts/{id}/transfers/{key}";
 
 /// A request that needs no router.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FastPath {
     Pay,
     Batch,
+    Mixed,
     Openings,
     Hold,
     Release(AccountId, TransferId),
     Read(AccountId),
+    LookUp(AccountId, TransferId),
     Statement(AccountId),
     Open(AccountId),
 }
@@ -49,6 +56,7 @@ impl FastPath {
         match (method, path) {
             ("POST", TRANSFERS) => Some(FastPath::Pay),
             ("POST", BATCH) => Some(FastPath::Batch),
+            ("POST", MIXED) => Some(FastPath::Mixed),
             ("POST", OPENINGS) => Some(FastPath::Openings),
             ("POST", HOLDS) => Some(FastPath::Hold),
             ("DELETE", path) => {
@@ -58,9 +66,13 @@ impl FastPath {
             ("PUT", path) => path.strip_prefix("/v1/accounts/")?.parse().ok().map(FastPath::Open),
             ("GET", path) => {
                 let rest = path.strip_prefix("/v1/accounts/")?;
-                match rest.strip_suffix("/entries") {
-                    Some(account) => account.parse().ok().map(FastPath::Statement),
+                match rest.split_once('/') {
                     None => rest.parse().ok().map(FastPath::Read),
+                    Some((account, "entries")) => account.parse().ok().map(FastPath::Statement),
+                    Some((account, rest)) => {
+                        let key = rest.strip_prefix("transfers/")?.parse::<UsedKey>().ok()?;
+                        Some(FastPath::LookUp(account.parse().ok()?, key.0))
+                    }
                 }
             }
             _ => None,
@@ -68,7 +80,38 @@ impl FastPath {
     }
 
     pub fn max_body_bytes(self) -> usize {
-        if matches!(self, FastPath::Batch | FastPath::Openings) { MAX_BATCH_BYTES } else { MAX_BODY_BYTES }
+        if self.is_batch() { MAX_BATCH_BYTES } else { MAX_BODY_BYTES }
+    }
+
+    fn is_batch(self) -> bool {
+        matches!(self, FastPath::Batch | FastPath::Mixed | FastPath::Openings)
+    }
+
+    fn route(self) -> &'static str {
+        match self {
+            FastPath::Pay => TRANSFERS,
+            FastPath::Batch => BATCH,
+            FastPath::Mixed => MIXED,
+            FastPath::Openings => OPENINGS,
+            FastPath::Hold => HOLDS,
+            FastPath::Release(..) => HOLD,
+            FastPath::Read(_) | FastPath::Open(_) => ACCOUNT,
+            FastPath::LookUp(..) => OUTCOME,
+            FastPath::Statement(_) => ENTRIES,
+        }
+    }
+
+    /// What it asks, given its idempotency keys. None if that depends on more of a head, so that no batch can carry it.
+    fn single<'a>(self, keys: impl Iterator<Item = &'a [u8]>) -> Option<Request> {
+        Some(match self {
+            FastPath::Pay => Request::Pay(parse::key(keys)),
+            FastPath::Hold => Request::Hold(parse::key(keys)),
+            FastPath::Release(account, id) => Request::Release(Release::new(account, id)),
+            FastPath::Read(account) => Request::Read(account),
+            FastPath::Open(account) => Request::Open(account),
+            FastPath::LookUp(payer, id) => Request::LookUp(payer, id),
+            FastPath::Batch | FastPath::Mixed | FastPath::Openings | FastPath::Statement(_) => return None,
+        })
     }
 
     /// Charges the request to its token. None if the node cannot yet tell which tokens are valid: ask again after
@@ -79,36 +122,24 @@ impl FastPath {
         head: &Head,
         waited: Duration,
     ) -> Option<Result<Admitted, Problem>> {
-        let route = match self {
-            FastPath::Pay => TRANSFERS,
-            FastPath::Batch => BATCH,
-            FastPath::Openings => OPENINGS,
-            FastPath::Hold => HOLDS,
-            FastPath::Release(..) => HOLD,
-            FastPath::Read(_) | FastPath::Open(_) => ACCOUNT,
-            FastPath::Statement(_) => ENTRIES,
-        };
-        let key = || parse::key(head.values("idempotency-key"));
+        let route = self.route();
         let headers = head.headers.iter().map(|header| header.name);
         let admitted = |caller| {
             let request = match self {
                 _ if let Err(problem) = input::check_head(head.method, route, head.uri.query(), headers) => {
                     Request::Refused(match self {
                         FastPath::Pay | FastPath::Hold => problem.of_transfer(),
-                        FastPath::Batch => problem.of_batch("the request"),
+                        FastPath::Batch | FastPath::Mixed => problem.of_batch("the request"),
                         _ => problem,
                     })
                 }
-                FastPath::Pay => Request::Pay(key()),
                 FastPath::Batch => Request::Batch { is_streamed: batch::wants_lines(head) },
+                FastPath::Mixed => Request::Mixed { is_streamed: batch::wants_lines(head) },
                 FastPath::Openings => Request::Openings,
-                FastPath::Hold => Request::Hold(key()),
-                FastPath::Release(account, id) => Request::Release(Release::new(account, id)),
-                FastPath::Read(account) => Request::Read(account),
-                FastPath::Open(account) => Request::Open(account),
                 FastPath::Statement(account) => {
                     Request::Statement(account, parse::page(head.uri.query().unwrap_or_default()))
                 }
+                _ => self.single(head.values("idempotency-key")).expect("a request that needs its head has no arm"),
             };
             Admitted { caller, request }
         };
@@ -127,11 +158,13 @@ enum Request {
     Refused(Problem),
     Pay(Result<TransferId, Problem>),
     Batch { is_streamed: bool },
+    Mixed { is_streamed: bool },
     Openings,
     Hold(Result<TransferId, Problem>),
     Release(Release),
     Read(AccountId),
     Open(AccountId),
+    LookUp(AccountId, TransferId),
     Statement(AccountId, Result<PageQuery, Problem>),
 }
 
@@ -142,15 +175,17 @@ impl Admitted {
     }
 
     /// A request that is refused has made no call.
-    pub fn start(self, body: Result<&[u8], Problem>, load: &mut Load, call: impl Calls) -> Result<Job, Problem> {
+    pub fn start(self, body: Result<&[u8], Problem>, load: &mut Load, mut call: impl Calls) -> Result<Job, Problem> {
         let Admitted { caller, request } = self;
-        if matches!(request, Request::Release(_) | Request::Read(_) | Request::Statement(..)) {
+        if matches!(request, Request::Release(_) | Request::Read(_) | Request::LookUp(..) | Request::Statement(..)) {
             input::check_unread(body.clone()?)?;
         }
         let work = match request {
             Request::Refused(problem) => return Err(problem),
             Request::Pay(key) => Work::Pay(money::post_transfer(&caller, body?, key?, load, call)?),
             Request::Batch { is_streamed } => Work::Batch(batch::post_batch(&caller, body, is_streamed, load, call)?),
+            Request::Mixed { is_streamed } => Work::Mixed(start_mixed(&caller, body, is_streamed, load, &mut call)?),
+            Request::LookUp(payer, id) => Work::LookUp(LookUp::permit(&caller, payer, id)?.start(load, call)?.into()),
             Request::Openings => Work::Openings(openings::post_accounts(&caller, body, load, call)?),
             Request::Hold(key) => Work::Hold(holds::post_hold(&caller, body?, key?, load, call)?),
             Request::Release(release) => Work::Release(Releasing::start(&caller, release, load, call)?),
@@ -162,6 +197,32 @@ impl Admitted {
         };
         Ok(Job { token: caller.id, concealment: (&caller.grant).into(), caller, work })
     }
+}
+
+/// It pays and finds room as a batch of transfers does.
+fn start_mixed(
+    caller: &Arc<TokenState>,
+    body: Result<&[u8], Problem>,
+    is_streamed: bool,
+    load: &mut Load,
+    call: &mut dyn Calls,
+) -> Result<Mixed<Job>, Problem> {
+    let prepayment = Prepayment::make(caller, &body, load)?.map_err(Error::Unknown)?;
+    let requests = mixed::post_requests(body?)?;
+    if !prepayment.settle(caller, requests.len()) {
+        return Err(Error::Unknown(load.refuse(requests.len())).into());
+    }
+    let claim = caller.unanswered_transfers.claim(requests.len());
+    let jobs = requests.into_iter().zip(0..).map(|(Object(BatchedRequest { method, path, key, body }), place)| {
+        let keys = key.as_ref().and_then(Field::as_str).map(str::as_bytes).into_iter();
+        let found = FastPath::of(&method, &path).and_then(|path| Some((path.route(), path.single(keys)?)));
+        let (route, request) = found.ok_or_else(Problem::not_for_a_batch)?;
+        guard::check_batched(caller, &method, route)?;
+        let body = Some(body.map_or("", |json| json.get()).as_bytes()).filter(|body| body.len() <= MAX_BODY_BYTES);
+        let call: &mut dyn Calls = &mut |_, ask| call(place, ask);
+        Admitted { caller: caller.clone(), request }.start(body.ok_or_else(Problem::too_large), load, call)
+    });
+    Ok(Mixed::new(jobs.collect(), Job::is_done, is_streamed, claim))
 }
 
 /// A request that waits for the cluster. It counts against its token's share until it is dropped, so keep it until it is
@@ -176,16 +237,23 @@ pub struct Job {
 enum Work {
     Pay(Payment),
     Batch(Batch),
+    Mixed(Mixed<Job>),
     Openings(Openings),
     Hold(Holding),
     Release(Releasing),
     Read(Reading),
     Open(Opening),
+    LookUp(Box<LookUp>),
     Statement(Listing),
 }
 
 impl Job {
-    pub fn hear(&mut self, place: u16, mut reply: Reply, call: impl Calls) {
+    pub fn hear(&mut self, place: u16, mut reply: Reply, mut call: impl Calls) {
+        if let Work::Mixed(mixed) = &mut self.work {
+            let Ok(job) = &mut mixed.jobs[usize::from(place)] else { unreachable!("a refused request made a call") };
+            job.hear(0, reply, &mut (|_, ask| call(place, ask)) as &mut dyn Calls);
+            return if job.is_done() { mixed.note_done(place) };
+        }
         reply.conceal(self.concealment);
         if let Reply::Paid(Err(PayError::Unknown(why)))
         | Reply::Held(Err(PayError::Unknown(why)))
@@ -202,8 +270,19 @@ impl Job {
             (Work::Release(releasing), reply) => releasing.hear(reply, call),
             (Work::Read(reading), Reply::Wallet(found)) => reading.found = Some(found),
             (Work::Open(opening), reply) => opening.hear(reply, call),
+            (Work::LookUp(look_up), reply) => look_up.hear(reply, call),
             (Work::Statement(listing), Reply::Statement(found)) => listing.hear(found, call),
             (_, other) => unreachable!("each ask has its own kind of reply, but got {other:?}"),
+        }
+    }
+
+    /// How long the call that it has made for this place may take.
+    pub fn timeout(&self, place: u16, ask: &Ask) -> Duration {
+        match (&self.work, ask) {
+            (Work::Mixed(mixed), _) if let Ok(job) = &mixed.jobs[usize::from(place)] => job.timeout(0, ask),
+            (Work::LookUp(_), Ask::Settle { .. }) => PastTransfer::SETTLE_TIMEOUT,
+            (_, Ask::Settle { .. }) => SETTLE_TIMEOUT,
+            _ => CALL_TIMEOUT,
         }
     }
 
@@ -212,6 +291,8 @@ impl Job {
         match &self.work {
             Work::Pay(payment) => payment.is_done(),
             Work::Batch(batch) => batch.is_done(),
+            Work::Mixed(mixed) => mixed.is_done(),
+            Work::LookUp(look_up) => look_up.calls == 0,
             Work::Openings(openings) => openings.is_done(),
             Work::Hold(holding) => holding.outcome.is_some(),
             Work::Release(releasing) => releasing.outcome.is_some(),
@@ -223,21 +304,28 @@ impl Job {
 
     /// Whether a line of a streamed answer is ready.
     pub fn has_line(&self) -> bool {
-        matches!(&self.work, Work::Batch(batch) if batch.has_line())
+        match &self.work {
+            Work::Batch(batch) => batch.has_line(),
+            Work::Mixed(mixed) => mixed.has_line(),
+            _ => false,
+        }
     }
 
     /// Appends the answer's body to `json` once it is done, or else its next line.
     pub fn answer(&mut self, json: &mut Vec<u8>) -> Answer {
-        match &mut self.work {
-            Work::Pay(payment) => payment.answer(json),
-            Work::Batch(batch) => batch.answer(json),
-            Work::Openings(openings) => openings.answer(json),
-            Work::Hold(holding) => holding.answer(json),
-            Work::Release(releasing) => releasing.answer(json),
-            Work::Read(reading) => reading.answer(json),
-            Work::Open(opening) => opening.answer(json),
-            Work::Statement(listing) => listing.answer(json),
-        }
+        let (answer, subject) = match &mut self.work {
+            Work::Pay(payment) => (payment.answer(json), Some(payment.instruction.transfer.from)),
+            Work::Batch(batch) => (batch.answer(json), None),
+            Work::Mixed(mixed) => (mixed.answer(json, Job::answer), None),
+            Work::Openings(openings) => (openings.answer(json), None),
+            Work::Hold(holding) => (holding.answer(json), Some(holding.hold.account)),
+            Work::Release(releasing) => (releasing.answer(json), Some(releasing.release.account)),
+            Work::Read(reading) => (reading.answer(json), Some(reading.id)),
+            Work::Open(opening) => (opening.answer(json), Some(opening.account)),
+            Work::LookUp(look_up) => (look_up.answer(&self.caller, json), Some(look_up.payer)),
+            Work::Statement(listing) => (listing.answer(json), None),
+        };
+        answer.about(subject)
     }
 }
 

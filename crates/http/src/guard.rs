@@ -81,7 +81,7 @@ fn need(method: &str, path: &str) -> Need {
         ("GET", "/v1/shards" | "/v1/audit" | "/v1/status" | "/metrics") => Need::Scope(Scope::Read),
         ("GET", "/v1/nodes" | "/v1/fleet" | "/v1/policy") => Need::Scope(Scope::Read),
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT" | "PATCH", "/v1/accounts/{id}") => Need::Token,
-        ("POST", "/v1/transfers" | "/v1/transfers/batch" | "/v1/accounts/batch") => Need::Token,
+        ("POST", "/v1/transfers" | "/v1/transfers/batch" | "/v1/accounts/batch" | "/v1/batch") => Need::Token,
         ("POST", "/v1/holds") | ("DELETE", "/v1/accounts/{id}/holds/{key}") => Need::Token,
         ("GET", "/v1/accounts/{id}/caps") => Need::Reader,
         ("POST", "/v1/accounts/{id}/close") | ("PUT", "/v1/accounts/{id}/pockets/{name}") => Need::Token,
@@ -106,7 +106,7 @@ pub fn needs_a_shard(path: &str) -> bool {
 fn weight(need: &Need, path: &str) -> u32 {
     match (need, path) {
         // The handler of a batch or a refill spends for all its transfers at once: a part spent here could leave nothing for the rest.
-        (Need::Token, "/v1/transfers/batch" | "/v1/accounts/batch") | (Need::Scope(Scope::Reserve), _) => 0,
+        (Need::Token, "/v1/transfers/batch" | "/v1/accounts/batch" | "/v1/batch") | (Need::Scope(Scope::Reserve), _) => 0,
         (Need::Reader, "/v1/accounts/{id}/labels" | "/v1/accounts/{id}/caps") => 1,
         (Need::Reader | Need::Scope(Scope::Read), path) if path != "/v1/accounts/{id}" => Op::HEAVY,
         (Need::Nothing | Need::Scope(Scope::Feed), _) => Op::HEAVY,
@@ -240,10 +240,19 @@ async fn authorize(
 
 fn charge(token: Arc<TokenState>, need: &Need, route: &str) -> Result<Arc<TokenState>, Problem> {
     token.spend(weight(need, route))?;
+    check_need(&token, need).map(|()| token)
+}
+
+/// Whether the token may make a request that its batch has paid for.
+pub(crate) fn check_batched(token: &TokenState, method: &str, route: &str) -> Result<(), Problem> {
+    check_need(token, &need(method, route))
+}
+
+fn check_need(token: &TokenState, need: &Need) -> Result<(), Problem> {
     match *need {
         Need::Reader if !token.grant.has(Scope::Read) => Err(Denial::Forbidden.into()),
         Need::Scope(scope) if !token.grant.has_for_all(scope) => Err(Denial::Forbidden.into()),
-        _ => Ok(token),
+        _ => Ok(()),
     }
 }
 

@@ -8,8 +8,8 @@ use axum::{
     extract::{Path, RawQuery, rejection::PathRejection},
     http::StatusCode,
 };
-use client::{Ask, Error, Unknown};
-use types::{AccountId, Bookmark, Page, Period, Query, UsedKey};
+use client::{Ask, Error, PastTransfer, Reply, Unknown};
+use types::{AccountId, Bookmark, Page, Period, Query, TransferId, UsedKey};
 use wire::{DataOp, Denial, Op};
 
 use crate::{
@@ -130,10 +130,53 @@ pub async fn get_transfer(
 ) -> Result<Json<view::PastTransfer>, Problem> {
     let Path((payer, id)) = segments?;
     let (payer, UsedKey(id)) = (parse::text("id", &payer)?, parse::text("key", &id)?);
-    caller.permit(&Op::Data(DataOp::Search(Query::Outcome { payer, id })))?;
-    let past = client.look_up(payer, id).await?.ok_or_else(|| Problem::no_such_transfer(payer, id))?;
-    if !caller.grant.may_see(&past.record) {
-        return Err(Denial::Forbidden.into());
+    let mut look_up = LookUp::permit(&caller, payer, id)?;
+    look_up.found = Some(client.look_up(payer, id).await);
+    look_up.take_view(&caller).map(Json)
+}
+
+/// The steps of [`get_transfer`], which the fast path takes too.
+pub(crate) struct LookUp {
+    pub payer: AccountId,
+    id: TransferId,
+    found: Option<Result<Option<PastTransfer>, Error>>,
+    /// Its calls that have had no reply.
+    pub calls: u8,
+}
+
+impl LookUp {
+    pub fn permit(caller: &TokenState, payer: AccountId, id: TransferId) -> Result<LookUp, Problem> {
+        caller.permit(&Op::Data(DataOp::Search(Query::Outcome { payer, id })))?;
+        Ok(LookUp { payer, id, found: None, calls: 0 })
     }
-    Ok(Json(past.into()))
+
+    pub fn start(self, load: &mut Load, mut call: impl Calls) -> Result<LookUp, Problem> {
+        load.check_room_for_one().map_err(Error::Unknown)?;
+        call(0, Ask::Search(Query::Outcome { payer: self.payer, id: self.id }));
+        Ok(LookUp { calls: 1, ..self })
+    }
+
+    pub fn hear(&mut self, reply: Reply, mut call: impl Calls) {
+        self.calls -= 1;
+        match (reply, &mut self.found) {
+            (Reply::LookedUp(Ok(Some(found))), _) => {
+                let (past, asks) = PastTransfer::with_credits(*found);
+                (self.found, self.calls) = (Some(Ok(Some(past))), asks.len() as u8);
+                asks.into_iter().for_each(|ask| call(0, ask));
+            }
+            (Reply::LookedUp(nothing), _) => self.found = Some(nothing.map(|_| None)),
+            (Reply::Settled(credit), Some(Ok(Some(past)))) => past.settled &= credit.is_ok(),
+            (other, _) => unreachable!("each ask has its own kind of reply, but got {other:?}"),
+        }
+    }
+
+    fn take_view(&mut self, caller: &TokenState) -> Result<view::PastTransfer, Problem> {
+        let found = self.found.take().expect("a look-up was answered before its reply");
+        let past = found?.ok_or_else(|| Problem::no_such_transfer(self.payer, self.id))?;
+        if caller.grant.may_see(&past.record) { Ok(past.into()) } else { Err(Denial::Forbidden.into()) }
+    }
+
+    pub fn answer(&mut self, caller: &TokenState, json: &mut Vec<u8>) -> Answer {
+        Answer::new(StatusCode::OK, self.take_view(caller), json)
+    }
 }

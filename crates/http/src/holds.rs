@@ -53,7 +53,7 @@ pub(crate) fn post_hold(
 
 /// The opening of a hold, on its way to an outcome.
 pub(crate) struct Holding {
-    hold: Hold,
+    pub hold: Hold,
     options: HoldOptions,
     pub outcome: Option<Result<Held, PayError>>,
 }
@@ -99,7 +99,7 @@ fn confirm(account: AccountId, id: TransferId, is_closed: Result<bool, Error>) -
 
 /// [`delete_hold`] on the fast path.
 pub(crate) struct Releasing {
-    release: Release,
+    pub release: Release,
     pub outcome: Option<Result<bool, Error>>,
 }
 

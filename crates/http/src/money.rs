@@ -69,7 +69,7 @@ pub async fn put_account(
 
 /// The steps of [`put_account`], which the fast path takes too.
 pub(crate) struct Opening {
-    account: AccountId,
+    pub account: AccountId,
     currency: Currency,
     may_read: bool,
     pub outcome: Option<Result<(StatusCode, view::Account), Problem>>,
@@ -161,7 +161,7 @@ fn view_of(id: AccountId, found: Result<Option<Wallet>, Error>) -> Result<view::
 
 /// [`get_account`] on the fast path.
 pub(crate) struct Reading {
-    id: AccountId,
+    pub id: AccountId,
     pub found: Option<Result<Option<Wallet>, Error>>,
 }
 

@@ -1,9 +1,11 @@
 //! What a handler of the fast path gives out: calls to the cluster, and then an answer.
 
+use std::io::Write;
+
 use axum::http::StatusCode;
 use client::Ask;
 use serde::Serialize;
-use types::TransferId;
+use types::{AccountId, Key, TransferId};
 
 use crate::{
     Problem,
@@ -30,6 +32,8 @@ pub struct Answer {
     is_replayed: bool,
     /// A success has its key in its body. With this in a header, a caller can tell that a rejection or a 204 is its own too.
     key: Option<TransferId>,
+    /// The key of the account whose shard was asked, if the request has just one.
+    pub subject: Option<Key>,
 }
 
 impl Answer {
@@ -44,17 +48,21 @@ impl Answer {
             Ok(view) => serde_json::to_writer(json, &view).map(|()| success),
             Err(problem) => serde_json::to_writer(json, &problem).map(|()| problem.code.status()),
         };
-        Answer {
-            status: status.expect("a view could not be written as JSON"),
-            media_type,
-            is_replayed: false,
-            key: None,
-        }
+        Answer { media_type, ..Answer::written(status.expect("a view could not be written as JSON")) }
+    }
+
+    /// One whose JSON has been written.
+    pub(crate) fn written(status: StatusCode) -> Answer {
+        Answer { status, media_type: Some("application/json"), is_replayed: false, key: None, subject: None }
     }
 
     /// A 204 that is about this key.
     pub(crate) fn empty(key: TransferId) -> Answer {
-        Answer { status: StatusCode::NO_CONTENT, media_type: None, is_replayed: false, key: Some(key) }
+        Answer { media_type: None, key: Some(key), ..Answer::written(StatusCode::NO_CONTENT) }
+    }
+
+    pub(crate) fn about(self, account: Option<AccountId>) -> Answer {
+        Answer { subject: account.map(AccountId::key), ..self }
     }
 
     pub(crate) fn into_line(self, json: &mut Vec<u8>) -> Answer {
@@ -65,6 +73,14 @@ impl Answer {
     /// Makes it the answer to a request with this idempotency key.
     pub(crate) fn keyed(self, key: TransferId, is_replayed: bool) -> Answer {
         Answer { is_replayed, key: (!self.status.is_success()).then_some(key), ..self }
+    }
+
+    /// Appends it to its body, as further fields of a batch's outcome.
+    pub(crate) fn write_fields(&self, json: &mut Vec<u8>) {
+        let replayed = if self.is_replayed { r#","replayed":true"# } else { "" };
+        write!(json, r#","status":{}{replayed}"#, self.status.as_str())
+            .and_then(|()| self.key.map_or(Ok(()), |key| write!(json, r#","key":"{key}""#)))
+            .expect("a write to memory failed");
     }
 
     /// A node that `is_cut_off` asks for no pause, since another may well answer at once.

@@ -231,6 +231,12 @@ impl Problem {
         Problem::new(Code::NotFound, "there is no such path; /openapi.json lists them")
     }
 
+    pub(crate) fn not_for_a_batch() -> Problem {
+        let detail = "a batch takes only transfers, holds, releases, openings, reads of accounts and look-ups, with valid ids \
+                      and no query or escape in their paths; send this request alone";
+        Problem::new(Code::NotFound, detail)
+    }
+
     pub(crate) fn wrong_method() -> Problem {
         let detail = "this path does not take that method; the Allow header lists those that it does";
         Problem::new(Code::MethodNotAllowed, detail)

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use client::{Ask, Error, Unknown};
+use client::{Error, Unknown};
 use tokio::time::timeout_at;
 
 use crate::Problem;
@@ -25,7 +25,7 @@ pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const MAX_WAIT: Duration = REQUEST_TIMEOUT.saturating_sub(CALL_TIMEOUT.saturating_mul(2));
 
 /// From a transfer's commit to its credits. After that it is answered as committed.
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const SETTLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A node that has just started hears of the cluster's tokens within moments, so a request waits that long for them.
 pub(crate) const TOKENS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,11 +34,6 @@ pub const TOKENS_POLL: Duration = Duration::from_millis(10);
 /// When a request's head arrived. The router needs it as an extension of each request.
 #[derive(Clone, Copy)]
 pub struct Arrival(pub Instant);
-
-/// How long a call of the fast path may take.
-pub fn call_timeout(ask: &Ask) -> Duration {
-    if let Ask::Settle { .. } = ask { SETTLE_TIMEOUT } else { CALL_TIMEOUT }
-}
 
 /// Whether a request of the fast path may make yet another call.
 pub(crate) fn has_time_for_a_call(began: Instant) -> bool {

@@ -14,6 +14,7 @@ type Span = (Prefix, Arc<Route>);
 #[derive(Clone, Debug, Default)]
 pub struct Routes {
     spans: Vec<Span>,
+    changes: u64,
 }
 
 impl Routes {
@@ -42,12 +43,19 @@ impl Routes {
             }
         }
         self.spans.splice(start..end, tiles);
+        self.changes += 1;
         true
     }
 
     /// Leaves the keys that had this route with none.
     pub(crate) fn forget(&mut self, route: &Route) {
         self.spans.retain(|(_, known)| (known.marker, known.version()) != (route.marker, route.version()));
+        self.changes += 1;
+    }
+
+    /// It grows with every change, so a copy is current while it has the same.
+    pub fn changes(&self) -> u64 {
+        self.changes
     }
 
     pub fn get(&self, key: Key) -> Option<&Arc<Route>> {

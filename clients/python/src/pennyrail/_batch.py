@@ -1,100 +1,108 @@
-"""Transfers that travel in one request.
+"""Calls that travel in one request.
 
-Invariant: each caller gets only an outcome that names its key, judged as the answer to that transfer alone would be,
-and gets it as soon as it arrives. A retry carries only the transfers that have none.
+Invariant: each caller gets only the outcome of its own place, judged as the answer to that call alone would be, and gets
+it as soon as it arrives. A retry carries only the calls that have none.
 """
 
+import copy
 import json
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any, TypeAlias
 
-from ._connections import ERRORS, LINES, Request
-from ._transport import Answer, Failure, Result, Transport, is_success, judge, judge_problem
-from .errors import Error
+from ._connections import ERRORS, LINES, Lane, Request
+from ._judging import Answer, Failure, Form, RefusedRetry, Result, judge, judge_parts
+from ._nodes import BATCH
+from ._transport import Transport
+from .errors import Error, Refused
 
-# The fields by which a transfer's success is told from a proxy's own JSON.
-TRANSFER = {"id", "status", "from", "to", "amount", "sequence"}
-
-# A node takes 1,000 transfers and 256,000 bytes. This leaves room for the commas and the rest.
-_MAX_TRANSFERS = 1000
+# A node takes 1,000 requests and 256,000 bytes. This leaves room for the commas and the rest.
+_MAX_CALLS = 1000
 _MAX_BYTES = 250_000
 
 # The seconds that a node's `Retry-After` asks for. An outcome has no headers.
 _RETRY_AFTER = 1
 
-# Tells a caller what came of its transfer. None means that it must send it alone.
-Resolve: TypeAlias = Callable[[Answer | Error | None], None]
+
+@dataclass(frozen=True)
+class Alone:
+    """Tells a caller to send its call by itself."""
+
+    is_retry: bool
+
+
+Ending: TypeAlias = Answer | Error | Alone
+
+# A call's JSON, the form of its success, the key that this must name, and what tells its caller.
+Item: TypeAlias = tuple[str, Form, str | None, Callable[[Ending], None]]
 
 
 class Batch:
-    def __init__(self, wait: str, began: float) -> None:
-        self.wait = wait
+    def __init__(self, lane: Lane, began: float) -> None:
+        self.lane = lane
         self.began = began
-        # The JSON and the caller of each transfer that has no outcome, by its key.
-        self.open: dict[str, tuple[str, Resolve]] = {}
+        # The calls that have no outcome, by their places in the latest attempt.
+        self.open = dict[int, Item]()
+        # Whether an attempt that has ended may have taken effect, or may yet.
+        self.is_retry = False
         self._bytes = 0
         self._excuse: Failure | None = None
 
-    def takes(self, key: str, text: str) -> bool:
-        return key not in self.open and len(self.open) < _MAX_TRANSFERS and self._bytes + len(text) <= _MAX_BYTES
+    def add(self, item: Item) -> bool:
+        """Returns whether it had room."""
+        if len(self.open) == _MAX_CALLS or self._bytes + len(item[0]) > _MAX_BYTES:
+            return False
+        self.open[len(self.open)] = item
+        self._bytes += len(item[0])
+        return True
 
-    def add(self, key: str, text: str, resolve: Resolve) -> None:
-        self.open[key] = (text, resolve)
-        self._bytes += len(text)
-
-    def send_alone(self, places: object) -> bool:
-        """Hands back the transfers that a refusal of the last attempt has named. Returns whether there were any."""
-        named = [key for place, key in enumerate(self.open) if isinstance(places, list) and place in places]
-        for key in named:
-            self.open.pop(key)[1](None)
-        return bool(named)
-
-    def take_half(self) -> "Batch":
-        half = Batch(self.wait, self.began)
-        half.open = dict(self.open.popitem() for _ in range(len(self.open) // 2))
-        return half
-
-    def end(self, result: Error | None) -> None:
+    def end(self, ending: Error | Alone) -> None:
         while self.open:
-            _, (_, resolve) = self.open.popitem()
-            resolve(result)
+            # Raising adds to an exception's traceback, so callers must not share one.
+            self.open.popitem()[1][-1](copy.copy(ending))
 
     async def attempt(self, transport: Transport, node: str, timeout: float) -> Result:
-        """It succeeds once every transfer has an outcome."""
-        transfers = ",".join([text for text, _ in self.open.values()])
-        content = f'{{"wait":"{self.wait}","transfers":[{transfers}]}}'.encode()
+        """It succeeds once every call has an outcome."""
+        result = await self._ask(transport, node, timeout)
+        self.is_retry |= isinstance(result, Failure) and result.may_have_arrived
+        return result
+
+    async def _ask(self, transport: Transport, node: str, timeout: float) -> Result:
+        self.open, self._excuse = dict(enumerate(self.open.values())), None
+        content = f'{{"requests":[{",".join([item[0] for item in self.open.values()])}]}}'.encode()
         headers = transport.headers | {"Accept": f"{LINES}, application/json, application/problem+json"}
-        request = Request("transfers", "POST", "/v1/transfers/batch", headers, content, self._take_outcomes)
-        self._excuse = None
         try:
-            response = await transport.connections.request(node, request, timeout)
+            response = await transport.nodes.request(node, Request(self.lane, "POST", BATCH, headers, content, self._take_outcomes), timeout)
             if response.status >= 300:
-                return judge(response, TRANSFER, None)
+                return judge(response, set(), None)
             if response.headers.get("content-type") != LINES:
                 self._take_outcomes(response.content)
         except (*ERRORS, ValueError) as error:
             # An answer may break off after its last outcome.
-            if self.open or not transfers:
+            if self.open:
                 return Failure.of(error)
-        return (self._excuse or Failure("an answer that lacks the key")) if self.open else Answer(None, False)
+        return (self._excuse or Failure("an answer that lacks the call")) if self.open else Answer(None, False)
 
     def _take_outcomes(self, text: bytes) -> None:
         body = json.loads(text)
         if not isinstance(body, dict) or not isinstance(outcomes := body.get("outcomes"), list):
             raise ValueError("a success that is not the ledger's")
         for outcome in outcomes:
-            if isinstance(outcome, dict) and isinstance(key := outcome.get("id"), str) and key in self.open:
-                result = _judge_outcome(key, outcome)
+            if isinstance(outcome, dict) and type(place := outcome.get("place")) is int and (item := self.open.get(place)):
+                result = self._judge(outcome, item[1], item[2])
                 if isinstance(result, Failure):
                     self._excuse = result
                 else:
-                    self.open.pop(key)[1](result)
+                    self.open.pop(place)[-1](result)
 
-
-def _judge_outcome(key: str, outcome: dict[str, Any]) -> Result | None:
-    status, transfer, replayed = outcome.get("status", 0), outcome.get("transfer", {}), outcome.get("replayed") is True
-    if is_success(transfer, status, TRANSFER) and transfer["id"] == key:
-        return Answer(transfer, replayed)
-    result = judge_problem(outcome.get("problem"), status, replayed, _RETRY_AFTER)
-    # Another node may know the token.
-    return None if status == 401 else result
+    def _judge(self, outcome: dict[str, Any], form: Form, about: str | None) -> Result | Alone:
+        status = outcome.get("status", 0)
+        # Only its key shows that a rejection is this call's.
+        named = outcome.get("key", "" if status == 422 else None)
+        result = judge_parts(status, outcome.get("body"), outcome.get("replayed") is True, named, _RETRY_AFTER, form, about)
+        if not isinstance(result, Refused):
+            return result
+        # Another node may know the token, and a path that no batch takes has an answer of its own.
+        if result.code in ("unauthorized", "not_found"):
+            return Alone(self.is_retry or result.code == "unauthorized")
+        return RefusedRetry(result.problem, result.replayed) if self.is_retry else result

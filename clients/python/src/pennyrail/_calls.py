@@ -1,19 +1,23 @@
 """The calls that a wallet makes, for `Client` and `AsyncClient` alike."""
 
+import re
 import ssl
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any, cast
+from typing import Any, cast, get_args
 from urllib.parse import quote, urlencode
 
 from . import models
 from ._connections import Lane
-from ._gathering import Gatherer, Payment
+from ._gathering import Gatherer
+from ._judging import Answer, Form, RefusedRetry
+from ._leaders import ACCOUNT
 from ._process import PerProcess
 from ._runtime import Runtime
-from ._transport import Answer, Form, RefusedRetry, Transport, encode
+from ._spread import Spread
+from ._transport import Call, Transport, encode
 from .errors import Incomplete, NoAnswer, Refused
 from .keys import new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
@@ -41,6 +45,18 @@ _PAST_TRANSFER = {"id", "status", "from", "to", "amount", "time"}
 _POCKET = {"account", "name"}
 _SWEEP = {"id", "swept"}
 _TOKEN_CHANGE = {"id", "revoked", "unconfirmed"}
+_TRANSFER = {"id", "status", "from", "to", "amount", "sequence"}
+
+# The paths that a batch takes, with any method that the calls which gather use.
+_BATCHED = re.compile(f"/v1/(transfers|holds|accounts/({ACCOUNT.pattern})(/(holds|transfers)/[0-9a-fA-F-]{{36}})?)")
+
+
+class _State:
+    """All that one process has open."""
+
+    def __init__(self, transport: Transport) -> None:
+        self.transport, spread = transport, Spread(transport.nodes)
+        self.gatherers = {lane: Gatherer(transport, spread, lane) for lane in get_args(Lane)}
 
 
 class Calls:
@@ -54,56 +70,66 @@ class Calls:
         timeout: float,
         attempt_timeout: float,
         ca: str | None,
+        zone: str | None,
     ) -> None:
         # A fork may be unable to read the file.
         nodes, authorities = list(nodes), _read_authorities(ca) if ca else None
 
-        def start() -> Gatherer:
+        def start() -> _State:
             tls = ssl.create_default_context(cadata=authorities)
-            return Gatherer(Transport(runtime(), nodes, token, timeout, attempt_timeout, tls))
+            return _State(Transport(runtime(), nodes, token, timeout, attempt_timeout, tls, zone))
 
-        self._gatherer = PerProcess(start)
+        self._state = PerProcess(start)
 
     @property
     def _transport(self) -> Transport:
-        return self._gatherer.get().transport
+        return self._state.get().transport
+
+    def _send(self, call: Call) -> Awaitable[Answer]:
+        return self._transport.send(call)
+
+    def _gather(self, call: Call, *, settles: bool = False) -> Awaitable[Answer]:
+        """Sends it, together with others if they are many."""
+        return self._state.get().gatherers[call.lane].send(call, settles=settles) if _BATCHED.fullmatch(call.path) else self._send(call)
 
     async def close(self) -> None:
-        for gatherer in self._gatherer.own():
-            await gatherer.transport.runtime.cancel_tasks()
-            gatherer.transport.connections.close()
+        for state in self._state.own():
+            await state.transport.runtime.cancel_tasks()
+            state.transport.nodes.connections.close()
 
     def transfer(self, key: str, transfer: models.NewTransfer) -> Coroutine[Any, Any, Outcome[models.Transfer]]:
         """Pays, at most once for this payer and key, however often it is called."""
-        payment = Payment(key, transfer)
-        return _outcome(lambda: self._gatherer.get().send(payment))
+        call = Call("POST", "/v1/transfers", _TRANSFER, encode(dict(transfer)), key, key, transfer.get("from"), "transfers")
+        settles = transfer.get("wait") != "committed"
+        return _outcome(lambda: self._gather(call, settles=settles))
 
     def hold(self, key: str, hold: models.NewHold) -> Coroutine[Any, Any, Outcome[models.Hold]]:
         """Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it."""
-        text = encode(hold)
-        return _outcome(lambda: self._transport.send("POST", "/v1/holds", _HOLD, text, key, about=key))
+        call = Call("POST", "/v1/holds", _HOLD, encode(hold), key, key, hold.get("account"), "transfers")
+        return _outcome(lambda: self._gather(call))
 
     async def close_account(self, key: str, id: str, sweep_to: str) -> Outcome[models.Sweep]:
         """Pays out the whole balance and closes the account, at most once for this key. A new key sweeps again."""
         path, text = _path("accounts", id, "close"), encode({"sweep_to": sweep_to})
-        return await _outcome(lambda: self._transport.send("POST", path, _SWEEP, text, key, about=key))
+        return await _outcome(lambda: self._send(Call("POST", path, _SWEEP, text, key, about=key)))
 
     async def release_hold(self, account: str, key: str) -> None:
         """Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing."""
-        await _change(self._transport.send("DELETE", _path("accounts", account, "holds", key), form=None, about=key))
+        await _change(self._gather(Call("DELETE", _path("accounts", account, "holds", key), form=None, about=key, account=account)))
 
     async def look_up(self, payer: str, key: str) -> models.PastTransfer | None:
         """What became of a key. None is not final: an attempt may still be on its way."""
-        path = _path("accounts", payer, "transfers", key)
-        return cast(models.PastTransfer | None, await self._find(path, _PAST_TRANSFER, "transfer_not_found", "history"))
+        call = Call("GET", _path("accounts", payer, "transfers", key), _PAST_TRANSFER, account=payer, lane="history")
+        return cast("models.PastTransfer | None", await _found(self._gather(call), "transfer_not_found"))
 
     async def account(self, id: str) -> models.Account | None:
         """A linearizable read. None if there is no such account."""
-        return cast(models.Account | None, await self._find(_path("accounts", id), _ACCOUNT, "account_not_found"))
+        call = Call("GET", _path("accounts", id), _ACCOUNT, account=id)
+        return cast("models.Account | None", await _found(self._gather(call), "account_not_found"))
 
     async def open_account(self, id: str, currency: str) -> models.Account:
         """Opens an empty account, unless it exists with this currency."""
-        return cast(models.Account, await self._create(_path("accounts", id), _ACCOUNT, {"currency": currency}))
+        return cast(models.Account, await self._create(_path("accounts", id), _ACCOUNT, {"currency": currency}, id))
 
     async def make_pocket(self, account: str, name: str) -> models.Pocket:
         """Gives the account an empty pocket, unless it has one of this name. `into` credits it, and `draw` spends it."""
@@ -118,7 +144,7 @@ class Calls:
         """Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing."""
         path, change = _path("accounts", id), encode({"frozen": frozen, "version": version})
         try:
-            answer = await self._transport.send("PATCH", path, _ACCOUNT, change, new_key())
+            answer = await self._send(Call("PATCH", path, _ACCOUNT, change, new_key()))
             return cast(models.Account, answer.body)
         except RefusedRetry as refusal:
             if refusal.code in _LASTING:
@@ -180,7 +206,7 @@ class Calls:
 
     async def holds(self, account: str) -> list[models.Hold]:
         """The account's open holds, oldest first."""
-        answer = await self._transport.send("GET", _path("accounts", account, "holds"), _HOLDS)
+        answer = await self._send(Call("GET", _path("accounts", account, "holds"), _HOLDS))
         return cast(models.OpenHolds, answer.body)["holds"]
 
     async def labels(self, id: str) -> models.AccountLabels | None:
@@ -193,18 +219,18 @@ class Calls:
         return self._set_labels(_path("accounts", id, "labels"), encode({"labels": dict(labels), "version": version}))
 
     async def _set_labels(self, path: str, text: str) -> models.AccountLabels:
-        return cast(models.AccountLabels, await _change(self._transport.send("PUT", path, _LABELS, text, new_key())))
+        return cast(models.AccountLabels, await _change(self._send(Call("PUT", path, _LABELS, text, new_key()))))
 
     async def audit(self) -> models.Audit:
         """Each currency's totals at one moment, with how much of it customers hold."""
-        return cast(models.Audit, (await self._transport.send("GET", "/v1/audit", _AUDIT, lane="history")).body)
+        return cast(models.Audit, (await self._send(Call("GET", "/v1/audit", _AUDIT, lane="history"))).body)
 
     async def _pages(self, path: str, field: str, parameters: Mapping[str, object]) -> AsyncGenerator[Any, None]:
         """The items under this field of every page."""
         query = {name: _rfc3339(it) if isinstance(it, datetime) else it for name, it in parameters.items() if it is not None}
         unsearched = None
         while True:
-            page = (await self._transport.send("GET", f"{path}?{urlencode(query)}", {field}, lane="history")).body
+            page = (await self._send(Call("GET", f"{path}?{urlencode(query)}", {field}, lane="history"))).body
             for item in page[field]:
                 yield item
             unsearched = unsearched or page.get("unsearched")
@@ -231,7 +257,7 @@ class Calls:
         wait_ms = int(min(wait_ms, 1000 * self._transport.timeout / 2))
         query = urlencode({"prefix": prefix, "cursor": cursor or "", "limit": limit, "wait_ms": wait_ms})
         query += "&rehearsal=true" if rehearsal else ""
-        answer = await self._transport.send("GET", f"/v1/changes?{query}", _CHANGES, lane="history", node_wait=wait_ms / 1000)
+        answer = await self._send(Call("GET", f"/v1/changes?{query}", _CHANGES, lane="history", node_wait=wait_ms / 1000))
         return cast(models.Changes, answer.body)
 
     async def follow(
@@ -259,24 +285,28 @@ class Calls:
         return self._change_token("POST", "/v1/tokens", encode(token))
 
     async def _change_token(self, method: str, path: str, text: str | None = None) -> models.TokenChange:
-        sending = self._transport.send(method, path, _TOKEN_CHANGE, text, node_wait=_TOKEN_WAIT)
+        sending = self._send(Call(method, path, _TOKEN_CHANGE, text, node_wait=_TOKEN_WAIT))
         return cast(models.TokenChange, await _change(sending))
 
     async def revoke_token(self, id: str) -> models.TokenChange:
         """Revokes the token with this id, for good. After `NoAnswer` some nodes may still take it."""
         return await self._change_token("DELETE", _path("tokens", id))
 
-    async def _create(self, path: str, form: Form, body: Mapping[str, object]) -> Any:
+    async def _create(self, path: str, form: Form, body: Mapping[str, object], account: str | None = None) -> Any:
         # What exists with other contents does so for good.
-        return await _change(self._transport.send("PUT", path, form, encode(body)), "conflict")
+        return await _change(self._gather(Call("PUT", path, form, encode(body), account=account)), "conflict")
 
     async def _find(self, path: str, form: Form, missing: models.Code, lane: Lane = "others") -> Any:
-        try:
-            return (await self._transport.send("GET", path, form, lane=lane)).body
-        except Refused as refusal:
-            if refusal.code == missing:
-                return None
-            raise
+        return await _found(self._send(Call("GET", path, form, lane=lane)), missing)
+
+
+async def _found(sending: Awaitable[Answer], missing: models.Code) -> Any:
+    try:
+        return (await sending).body
+    except Refused as refusal:
+        if refusal.code == missing:
+            return None
+        raise
 
 
 async def _outcome(send: Callable[[], Awaitable[Answer]]) -> Outcome[Any]:

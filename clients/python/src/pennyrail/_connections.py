@@ -4,6 +4,7 @@ Invariant: a request ends by its deadline however slowly its answer arrives, and
 after a whole answer.
 """
 
+import math
 import ssl
 import threading
 import time
@@ -23,7 +24,7 @@ from ._runtime import Runtime, Stream
 ERRORS = (h11.ProtocolError, OSError)
 
 # A call waits for admission or a connection only behind those of its own lane. A read of history may wait long, for the archive or an event.
-Lane: TypeAlias = Literal["transfers", "history", "others"]
+Lane: TypeAlias = Literal["transfers", "history", "others", "greetings"]
 
 # The type of an answer that comes a line at a time.
 LINES = "application/x-ndjson"
@@ -52,9 +53,20 @@ class Response:
     content: bytes = b""
 
 
+@dataclass
+class Contact:
+    """When a node last said anything, and when it last began a success."""
+
+    heard: float = -math.inf
+    served: float = -math.inf
+
+
 class _Connection:
-    def __init__(self, stream: Stream) -> None:
+    def __init__(self, stream: Stream, contact: Contact) -> None:
         self.stream = stream
+        # Why its request was given up.
+        self.abortion: Exception | None = None
+        self._contact = contact
         self._http = h11.Connection(h11.CLIENT)
 
     async def exchange(self, host: str, target: str, request: Request, deadline: float) -> Response:
@@ -70,7 +82,9 @@ class _Connection:
         response = Response(0, {})
         while not isinstance(event := self._http.next_event(), h11.EndOfMessage):
             if event is h11.NEED_DATA:
-                self._http.receive_data(await self.stream.read(deadline))
+                if data := await self.stream.read(deadline):
+                    self._contact.heard = time.monotonic()
+                self._http.receive_data(data)
             elif isinstance(event, h11.Data):
                 response.content += event.data
                 if request.on_line and (response.status, response.headers.get("content-type")) == (200, LINES):
@@ -80,13 +94,15 @@ class _Connection:
             elif isinstance(event, h11.Response):
                 fields = {name.decode("latin-1"): value.decode("latin-1") for name, value in event.headers}
                 response = Response(event.status_code, fields)
+                if response.status in (200, 201):
+                    self._contact.served = self._contact.heard
             elif not isinstance(event, h11.InformationalResponse):
                 raise ConnectionError("the connection closed without an answer")
         return response
 
     def prepare_for_next(self) -> bool:
         """Returns whether it can carry another request."""
-        if self._http.their_state is not h11.DONE or self._http.our_state is not h11.DONE or any(self._http.trailing_data):
+        if self.abortion or {self._http.their_state, self._http.our_state} != {h11.DONE} or any(self._http.trailing_data):
             return False
         self._http.start_next_cycle()
         return True
@@ -96,8 +112,9 @@ class Connections:
     def __init__(self, runtime: Runtime, nodes: Iterable[str], tls: ssl.SSLContext) -> None:
         self._runtime = runtime
         self._tls = tls
+        self.contacts = {node: Contact() for node in nodes}
         self._pools = dict[tuple[str, Lane], Pool[_Connection]]()
-        for node in nodes:
+        for node in self.contacts:
             new_pool = partial(Pool, runtime, partial(self._connect, node), threading.Lock(), [])
             self._pools |= {(node, lane): new_pool() for lane in get_args(Lane)}
 
@@ -112,12 +129,20 @@ class Connections:
             if connection is None:
                 raise ConnectError(error) from error
             pool.close_idle_since(began)
-            raise
+            raise connection.abortion or error from None
         finally:
-            if connection and not connection.prepare_for_next():
-                connection.stream.close()
-                connection = None
-            pool.give_back(connection)
+            pool.give_back(connection, _Connection.prepare_for_next)
+
+    def is_ready(self, node: str, lane: Lane) -> bool:
+        return self._pools[node, lane].is_ready()
+
+    def is_in_use(self, node: str) -> bool:
+        return self._pools[node, "greetings"].has_users()
+
+    def abort(self, node: str, reason: str) -> None:
+        """Ends every request that waits for this node."""
+        for lane in get_args(Lane):
+            self._pools[node, lane].abort(reason)
 
     def close(self) -> None:
         for pool in self._pools.values():
@@ -126,4 +151,4 @@ class Connections:
     async def _connect(self, node: str, deadline: float) -> _Connection:
         url = urlsplit(node)
         tls, usual_port = (self._tls, 443) if url.scheme == "https" else (None, 80)
-        return _Connection(await self._runtime.connect(url.hostname or "", url.port or usual_port, tls, deadline))
+        return _Connection(await self._runtime.connect(url.hostname or "", url.port or usual_port, tls, deadline), self.contacts[node])

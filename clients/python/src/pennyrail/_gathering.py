@@ -1,88 +1,75 @@
-"""Sends a busy caller's transfers in batches.
+"""Sends a busy caller's transfers, holds, releases, openings, reads and look-ups in batches.
 
-Invariant: no transfer waits for another's answer. It waits only for the next request to leave, which is at once if
-none is on its way.
+Invariant: no call waits for another's answer. It waits only for the next request of its lane to leave, which is at once
+if none is on its way.
 """
 
-import copy
 import math
-import re
 import threading
 import time
-from collections.abc import Awaitable, Mapping
+from collections.abc import Awaitable
 
-from ._batch import TRANSFER, Batch
+from ._batch import Alone, Batch, Ending
+from ._connections import Lane
+from ._judging import Answer, Failure, Result
 from ._spread import Spread
-from ._transport import Answer, Failure, Result, Transport, encode
-from .errors import Error, NoAnswer, Refused
+from ._transport import Call, Transport, encode
+from .errors import NoAnswer, Refused
 
 # Requests leave this many seconds apart for each that is on its way. So the slower the answers, the fuller the
 # batches, and the number of connections grows only with the square root of a stall.
 _SPACING = 0.000_25
 
-# The seconds in which a node must answer an empty batch.
-_TRIAL_TIMEOUT = 2.0
-
-# Outcomes name their keys in this form.
-_KEY = re.compile("[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[0-9a-f]{4}-[0-9a-f]{12}")
+# A node takes no longer body.
+_MAX_BODY = 16_000
 
 
-class Payment:
-    """A transfer as it was when its call was made."""
-
-    def __init__(self, key: str, transfer: Mapping[str, object]) -> None:
-        fields = dict(transfer)
-        wait = fields.pop("wait", "settled")
-        self.key = key
-        self.wait = "settled" if wait == "settled" else "committed"
-        self.fits_batch = bool(wait == self.wait and fields and "id" not in fields and _KEY.fullmatch(key))
-        self._text = encode(fields if self.fits_batch else transfer)
-
-    def alone(self) -> str:
-        return f'{{"wait":"{self.wait}",{self._text[1:]}' if self.fits_batch else self._text
-
-    def in_batch(self) -> str:
-        return f'{{"id":"{self.key}",{self._text[1:]}'
+def _in_batch(call: Call) -> str | None:
+    """None if it would get its whole batch refused. A path has no character that JSON escapes."""
+    text = f'{{"method":"{call.method}","path":"{call.path}"'
+    if call.key is not None:
+        text += f',"key":{encode(call.key)}'
+    if call.text is None:
+        return text + "}"
+    is_json = "NaN" not in call.text and "Infinity" not in call.text
+    return f'{text},"body":{call.text}}}' if is_json and len(text) + len(call.text) <= _MAX_BODY else None
 
 
 class Gatherer:
-    def __init__(self, transport: Transport) -> None:
-        self.transport = transport
-        self._runtime = transport.runtime
-        self._spread = Spread()
+    """Of one lane's calls."""
+
+    def __init__(self, transport: Transport, spread: Spread, lane: Lane) -> None:
+        self._transport, self._runtime, self._spread, self._lane = transport, transport.runtime, spread, lane
         self._lock = threading.Lock()
-        # The batches that have yet to leave, by what their transfers wait for.
-        self._filling: dict[str, Batch] = {}
+        # The batches that have yet to leave, by whether their calls wait for credits. A proxy may hold a whole answer back.
+        self._filling = dict[bool, Batch]()
         self._requests = 0
         self._last_left = -math.inf
 
-    async def send(self, payment: Payment) -> Answer:
+    async def send(self, call: Call, *, settles: bool = False) -> Answer:
         """Returns a success, or raises `Refused` or `NoAnswer`."""
-        began, leaves = time.monotonic(), self._last_left + self._requests * _SPACING
-        if payment.fits_batch and (payment.wait in self._filling or began < leaves):
-            result = await self._join(payment.wait, payment.key, payment.in_batch(), leaves)
-            if isinstance(result, Answer):
-                return result
-            if result is not None:
-                # Raising adds to an exception's traceback, so callers must not share one.
-                raise copy.copy(result)
+        began, leaves, is_retry = time.monotonic(), self._last_left + self._requests * _SPACING, False
+        if (settles in self._filling or began < leaves) and (text := _in_batch(call)):
+            ending = await self._join(call, text, settles, leaves)
+            if isinstance(ending, Answer):
+                return ending
+            if not isinstance(ending, Alone):
+                raise ending
+            is_retry = ending.is_retry
         self._count(1)
         try:
-            return await self.transport.send(
-                "POST", "/v1/transfers", TRANSFER, payment.alone(), payment.key, about=payment.key, lane="transfers", began=began
-            )
+            return await self._transport.send(call, began, is_retry=is_retry)
         finally:
             self._count(-1)
 
-    def _join(self, wait: str, key: str, text: str, leaves: float) -> Awaitable[Answer | Error | None]:
-        resolve, result = self._runtime.promise()
-        new = None
+    def _join(self, call: Call, text: str, settles: bool, leaves: float) -> Awaitable[Ending]:
+        resolve, ending = self._runtime.promise()
+        item, new = (text, call.form, call.about, resolve), None
         try:
             with self._lock:
-                batch = self._filling.get(wait)
-                if batch is None or not batch.takes(key, text):
-                    new = batch = self._filling[wait] = Batch(wait, time.monotonic())
-                batch.add(key, text, resolve)
+                if not ((batch := self._filling.get(settles)) and batch.add(item)):
+                    new = self._filling[settles] = Batch(self._lane, time.monotonic())
+                    new.add(item)
             if new:
                 self._launch(new, leaves)
         except BaseException:
@@ -90,7 +77,7 @@ class Gatherer:
             if new:
                 self._abandon(new)
             raise
-        return result
+        return ending
 
     def _count(self, change: int) -> None:
         with self._lock:
@@ -103,8 +90,7 @@ class Gatherer:
 
     def _seal(self, batch: Batch) -> None:
         with self._lock:
-            if self._filling.get(batch.wait) is batch:
-                del self._filling[batch.wait]
+            self._filling = {settles: other for settles, other in self._filling.items() if other is not batch}
 
     def _abandon(self, batch: Batch) -> None:
         self._seal(batch)
@@ -113,35 +99,23 @@ class Gatherer:
     async def _fill(self, batch: Batch, until: float) -> None:
         await self._runtime.sleep(max(0, until - time.monotonic()))
         self._seal(batch)
-        if node := self._spread.node_to_try(self.transport.nodes):
-            self._runtime.spawn(self._try_node(node), lambda: None)
-        await self._deliver(batch)
+        # By itself it can go to its leader.
+        if len(batch.open) == 1:
+            return batch.end(Alone(is_retry=False))
 
-    async def _deliver(self, batch: Batch) -> None:
         async def attempt(node: str, timeout: float) -> Result:
             before = len(batch.open)
-            result = await batch.attempt(self.transport, node, timeout)
+            result = await batch.attempt(self._transport, node, timeout)
             is_useless = isinstance(result, Failure) or isinstance(result, Refused) and result.code == "unauthorized"
             self._spread.note(node, len(batch.open) < before or not is_useless)
             return result
 
-        while batch.open:
-            self._count(1)
-            try:
-                await self.transport.retry(attempt, batch.began, lane="transfers", chosen=self._spread.choose())
-            except NoAnswer as silence:
-                batch.end(silence)
-            except Refused as refusal:
-                if refusal.code == "unauthorized":
-                    batch.end(refusal)
-                elif len(batch.open) == 1:
-                    batch.end(None)
-                elif not batch.send_alone(refusal.problem.get("places")):
-                    # One transfer may have got all refused. Halving finds it.
-                    self._launch(batch.take_half(), 0)
-            finally:
-                self._count(-1)
-
-    async def _try_node(self, node: str) -> None:
-        result = await Batch("committed", 0).attempt(self.transport, node, _TRIAL_TIMEOUT)
-        self._spread.note(node, isinstance(result, Answer))
+        self._count(1)
+        try:
+            await self._transport.retry(attempt, batch.began, lane=self._lane, chosen=self._spread.choose())
+        except NoAnswer as silence:
+            batch.end(silence)
+        except Refused as refusal:
+            batch.end(refusal if refusal.code == "unauthorized" else Alone(batch.is_retry))
+        finally:
+            self._count(-1)

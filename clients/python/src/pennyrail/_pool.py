@@ -1,20 +1,24 @@
 """One lane's connections to one node.
 
 A request that finds them all busy takes whichever is free first: one of those, or a spare that is dialled meanwhile.
-So no request waits for a handshake beside an idle connection, and a node's stall does not bring a dial for each call.
+So no request waits for a handshake beside an idle connection.
+
+Its *size* is what its requests need at the usual speed of an answer. A stall does not change that, so it brings no storm
+of handshakes. Beyond that size it dials only for requests that are overdue, since those ahead of them may be stuck.
 
 A token may have only so many connections, so a lane borrows those that another has left idle for a while. If it has no
 other request under way it borrows any. So a crowd of stuck requests, each of which loses its connection, takes none in use.
 
-Invariant: while any request waits, a dial is under way, so none depends on a slow request's end.
+Invariant: while any request is overdue, a dial is under way, so none depends on a slow request's end.
 """
 
+import math
 import threading
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
-from typing import Generic, Protocol, TypeVar
+from typing import Any, Generic, Protocol, TypeVar
 
 from ._runtime import Runtime, Stream
 
@@ -30,9 +34,19 @@ _RESERVED_FOR = 1.0
 _REQUESTS_PER_DIAL = 4
 _MAX_DIALS = 32
 
+# The size is so many connections, and twice as many more as are in use on average.
+_MIN_SIZE = 3
+
+# The seconds over which arrivals are counted, and after which a request that has no connection is overdue.
+_WINDOW = 0.25
+
+# With so many connections in use on average, a pool is worth growing for requests that could go to another node.
+_MIN_LOAD = 0.25
+
 
 class _HasStream(Protocol):
     stream: Stream
+    abortion: Exception | None
 
 
 C = TypeVar("C", bound=_HasStream)
@@ -40,6 +54,7 @@ C = TypeVar("C", bound=_HasStream)
 
 @dataclass(eq=False)
 class _Waiter(Generic[C]):
+    since: float
     deadline: float
     wake: Callable[[None], None]
     result: C | Exception
@@ -58,32 +73,68 @@ class Pool(Generic[C]):
         self._waiters = deque[_Waiter[C]]()
         # The requests that have a connection or want one.
         self._users = 0
+        # The connections that carry a request, and since when.
+        self._in_use = dict[C, float]()
         self._dials = 0
+        self._is_timed = False
+        # The recent requests, each of which counts less as it ages, and when the last came.
+        self._arrivals, self._last_arrival = 0.0, 0.0
+        # The seconds for which a request usually has its connection.
+        self._usual = math.inf
         # It takes no connection that has been idle since this time.
         self._doubts_until = 0.0
         self._is_closed = False
 
     async def take(self, deadline: float) -> C:
         """`give_back` must follow, even if this raises."""
+        now = time.monotonic()
         with self._lock:
             self._users += 1
             self._is_closed = False
-            is_alone = self._users == 1
+            self._arrivals, self._last_arrival = self._recent_arrivals(now) + 1, now
             for lane in self, *self._lanes:
-                if connection := lane._take_idle(self._doubts_until, only_if_free=lane is not self and not is_alone):
+                if connection := lane._take_idle(self._doubts_until, only_if_free=lane is not self and self._users > 1):
+                    self._in_use[connection] = now
                     return connection
-            if not is_alone:
-                wake, woken = self._runtime.promise(deadline)
-                waiter: _Waiter[C] = _Waiter(deadline, wake, TimeoutError())
-                self._waiters.append(waiter)
-        return await (self._connect(deadline) if is_alone else self._wait(waiter, woken))
+            wake, woken = self._runtime.promise(deadline)
+            waiter: _Waiter[C] = _Waiter(now, deadline, wake, TimeoutError())
+            self._waiters.append(waiter)
+        return await self._wait(waiter, woken)
 
-    def give_back(self, connection: C | None) -> None:
-        """Ends a request. Its connection is given only if it can carry another."""
+    def give_back(self, connection: C | None, can_go_on: Callable[[C], bool]) -> None:
+        """Ends a request."""
         with self._lock:
             self._users -= 1
-            if connection:
-                self._offer(connection, _KEEP_ALIVE)
+            if connection is None:
+                return
+            took = time.monotonic() - self._in_use.pop(connection)
+            if can_go_on(connection):
+                # One slow answer moves it by a sixteenth at most.
+                self._usual = took if self._usual == math.inf else self._usual + (min(took, 2 * self._usual) - self._usual) / 16
+                return self._offer(connection, _KEEP_ALIVE)
+            connection.stream.close()
+        self._dial_if_short()
+
+    def is_ready(self) -> bool:
+        """Whether a request would find an idle connection, or the pool is so busy that it should have another."""
+        now = time.monotonic()
+        with self._lock:
+            lanes = [self] if self._users else self._lanes
+            has_idle = any(lane._idle and self._doubts_until < lane._idle[-1][1] and now < lane._idle[-1][2] for lane in lanes)
+            return has_idle or bool(self._in_use) and _MIN_LOAD <= self._load(now) < math.inf
+
+    def has_users(self) -> bool:
+        """Whether any lane of the node has."""
+        return any(lane._users for lane in self._lanes)
+
+    def abort(self, reason: str) -> None:
+        with self._lock:
+            while self._waiters:
+                self._offer(ConnectionError(reason))
+            for connection in self._in_use:
+                connection.abortion = ConnectionError(reason)
+                connection.stream.interrupt()
+        self.close_idle_since(time.monotonic())
 
     def close_idle_since(self, began: float) -> None:
         """A request that began then has lost its connection. Those that have carried no answer since may be as dead."""
@@ -107,21 +158,44 @@ class Pool(Generic[C]):
                 if waiter in self._waiters:
                     self._waiters.remove(waiter)
                 elif not isinstance(waiter.result, Exception):
+                    del self._in_use[waiter.result]
                     self._offer(waiter.result)
             raise
         if isinstance(waiter.result, Exception):
             raise waiter.result
         return waiter.result
 
+    def _recent_arrivals(self, now: float) -> float:
+        return self._arrivals * math.exp(min(0, self._last_arrival - now) / _WINDOW)
+
+    def _load(self, now: float) -> float:
+        """How many connections are in use on average, by Little's law. It is infinite until the first answer."""
+        return math.inf if self._usual == math.inf else self._recent_arrivals(now) / _WINDOW * self._usual
+
     def _dial_if_short(self) -> None:
+        while work := self._next_step():
+            self._runtime.spawn(*work)
+
+    def _next_step(self) -> tuple[Coroutine[Any, Any, None], Callable[[], None]] | None:
+        """A dial, or else a wait until the next request is overdue."""
         with self._lock:
-            if self._dials * _REQUESTS_PER_DIAL >= len(self._waiters) or self._dials == _MAX_DIALS:
-                return
-            deadline = max(waiter.deadline for waiter in self._waiters)
-            if deadline <= time.monotonic():
-                return
+            now, covered = time.monotonic(), self._dials * _REQUESTS_PER_DIAL
+            if covered >= len(self._waiters) or self._dials >= _MAX_DIALS:
+                return None
+            early = self._waiters[covered].since + _WINDOW - now
+            if early > 0 and len(self._in_use) + self._dials + 1 > _MIN_SIZE + 2 * self._load(now):
+                if self._is_timed:
+                    return None
+                self._is_timed = True
+                return self._runtime.sleep(early), self._end_wait
+            if (deadline := max(waiter.deadline for waiter in self._waiters)) <= now:
+                return None
             self._dials += 1
-        self._runtime.spawn(self._dial(deadline), self._end_dial)
+            return self._dial(deadline), self._end_dial
+
+    def _end_wait(self) -> None:
+        self._is_timed = False
+        self._dial_if_short()
 
     async def _dial(self, deadline: float) -> None:
         result: C | Exception
@@ -144,6 +218,8 @@ class Pool(Generic[C]):
         if self._waiters:
             waiter = self._waiters.popleft()
             waiter.result = result
+            if not isinstance(result, Exception):
+                self._in_use[result] = time.monotonic()
             waiter.wake(None)
         elif isinstance(result, Exception):
             return

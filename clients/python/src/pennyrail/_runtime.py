@@ -14,6 +14,7 @@ import threading
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from queue import Empty, SimpleQueue
 from typing import Any, Protocol, TypeVar, cast
 
@@ -38,6 +39,9 @@ class Stream(Protocol):
     def has_ended(self) -> bool:
         """Whether the node has closed it while it was idle."""
 
+    def interrupt(self) -> None:
+        """Ends a read or a write that another thread or task is waiting for."""
+
     def close(self) -> None: ...
 
 
@@ -51,8 +55,11 @@ class Runtime(Protocol):
 
     async def sleep(self, seconds: float) -> None: ...
 
-    def spawn(self, work: Coroutine[Any, Any, None], then: Callable[[], None]) -> None:
-        """Calls `then` however the work ends. A task that is cancelled before its first step runs no `finally` of its own."""
+    def spawn(self, work: Coroutine[Any, Any, None], then: Callable[[], None], *, is_optional: bool = False) -> None:
+        """Calls `then` however the work ends. A task that is cancelled before its first step runs no `finally` of its own.
+
+        If nothing can be started, the work is done before this returns, or not at all if it `is_optional`.
+        """
 
     async def cancel_tasks(self) -> None: ...
 
@@ -97,6 +104,11 @@ class _BlockingStream:
             selector.register(self._socket, selectors.EVENT_READ)
             return bool(selector.select(0))
 
+    def interrupt(self) -> None:
+        # An `SSLSocket`'s own method would take its TLS away from under the reader.
+        with suppress(OSError):
+            socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+
     def close(self) -> None:
         self._socket.close()
 
@@ -119,7 +131,7 @@ class Threads:
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
 
-    def spawn(self, work: Coroutine[Any, Any, None], then: Callable[[], None]) -> None:
+    def spawn(self, work: Coroutine[Any, Any, None], then: Callable[[], None], *, is_optional: bool = False) -> None:
         def run() -> None:
             try:
                 run_blocking(work)
@@ -130,7 +142,11 @@ class Threads:
             threading.Thread(target=run, daemon=True).start()
         except RuntimeError:
             # The process is at its limit of threads, or is running its exit handlers.
-            run()
+            if is_optional:
+                work.close()
+                then()
+            else:
+                run()
 
     async def cancel_tasks(self) -> None:
         """A thread cannot be cancelled. Each ends by its deadline."""
@@ -170,6 +186,9 @@ class _AsyncioStream:
 
     def has_ended(self) -> bool:
         return self._reader.at_eof() or self._writer.is_closing()
+
+    def interrupt(self) -> None:
+        self.close()
 
     def close(self) -> None:
         if not self._writer.is_closing():
@@ -211,7 +230,7 @@ class Asyncio:
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
-    def spawn(self, work: Coroutine[Any, Any, None], then: Callable[[], None]) -> None:
+    def spawn(self, work: Coroutine[Any, Any, None], then: Callable[[], None], *, is_optional: bool = False) -> None:
         task = asyncio.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)

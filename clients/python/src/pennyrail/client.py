@@ -27,8 +27,9 @@ class AsyncClient(Calls):
         timeout: float = 10,
         attempt_timeout: float = 2,
         ca: str | None = None,
+        zone: str | None = None,
     ) -> None:
-        super().__init__(Asyncio, nodes, token, timeout, attempt_timeout, ca)
+        super().__init__(Asyncio, nodes, token, timeout, attempt_timeout, ca, zone)
 
     async def __aenter__(self) -> Self:
         return self
@@ -38,9 +39,10 @@ class AsyncClient(Calls):
 
 
 class Client:
-    """A handle to a cluster. Threads may share one, and their transfers then travel together when they are many.
+    """A handle to a cluster. Threads may share one, and their calls then travel together when they are many.
 
-    Each call goes first to the node that last answered, and then to the others in turn, for up to `timeout` seconds.
+    Each call goes first to its account's leader, or else to the node that last answered, and then to the others in turn,
+    for up to `timeout` seconds. `zone` is the caller's own, whose nodes are then preferred.
     A node is at first given `attempt_timeout` seconds. `ca` is the path of the cluster's `ca.pem`, for HTTPS.
     """
 
@@ -52,8 +54,9 @@ class Client:
         timeout: float = 10,
         attempt_timeout: float = 2,
         ca: str | None = None,
+        zone: str | None = None,
     ) -> None:
-        self._calls = Calls(Threads, nodes, token, timeout, attempt_timeout, ca)
+        self._calls = Calls(Threads, nodes, token, timeout, attempt_timeout, ca, zone)
 
     def __enter__(self) -> Self:
         return self

@@ -7,10 +7,10 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use client::Reply;
+use client::{Ask, Reply};
 use http::{Admitted, Job, Load, Problem};
 use slab::Slab;
-use wire::Request;
+use wire::{Request, TokenId};
 
 use crate::clients::edge::{Call, Edge, Meter, Requests, Serial, Tag, WorkerId, client_id};
 
@@ -86,29 +86,37 @@ impl Desk {
         let open = self.edge.open_calls.load(Relaxed) + self.calls.len();
         (self.load.now, self.load.unanswered) = (self.now, open.saturating_sub(self.edge.stalled_calls.load(Relaxed)));
         let (worker, job, token) = (self.worker, self.jobs.vacant_key() as u32, request.token());
-        let call = |place, ask| self.calls.push(Call { tag: Tag { worker, job, place }, token, ask });
-        let job = request.start(body, &mut self.load, call)?;
+        let (tag, made) = (Tag { worker, job, place: 0 }, self.calls.len());
+        let job = request.start(body, &mut self.load, add_to(&mut self.calls, tag, token))?;
+        time(&mut self.calls[made..], &job);
         if job.is_done() {
             return Ok(Some(job));
         }
-        self.jobs.insert(OpenJob { job, connection, line_due: None });
+        let key = self.jobs.insert(OpenJob { job, connection, line_due: None });
+        self.plan_line(key);
         Ok(None)
     }
 
     /// Gives the job that this reply ends, if any.
     pub fn hear(&mut self, tag: Tag, reply: Reply) -> Option<OpenJob> {
         let key = tag.job as usize;
-        let OpenJob { job, line_due, .. } = &mut self.jobs[key];
-        let token = job.token;
-        job.hear(tag.place, reply, |place, ask| self.calls.push(Call { tag: Tag { place, ..tag }, token, ask }));
+        let job = &mut self.jobs[key].job;
+        let made = self.calls.len();
+        job.hear(tag.place, reply, add_to(&mut self.calls, tag, job.token));
+        time(&mut self.calls[made..], job);
         if job.is_done() {
             return Some(self.jobs.remove(key));
         }
+        self.plan_line(key);
+        None
+    }
+
+    fn plan_line(&mut self, key: usize) {
+        let OpenJob { job, line_due, .. } = &mut self.jobs[key];
         if line_due.is_none() && job.has_line() {
             *line_due = Some(self.now + LINE_INTERVAL);
             self.set_timer(LINE_INTERVAL, Timer::Line { job: key });
         }
-        None
     }
 
     /// The buffer for a response, and its `Date`.
@@ -121,4 +129,13 @@ impl Desk {
         }
         (&mut self.output, &self.date.1)
     }
+}
+
+/// Takes the calls of the job with this tag. [`time`] must follow.
+fn add_to(calls: &mut Vec<Call>, tag: Tag, token: TokenId) -> impl FnMut(u16, Ask) {
+    move |place, ask| calls.push(Call { tag: Tag { place, ..tag }, token, ask, timeout: Duration::ZERO })
+}
+
+fn time(calls: &mut [Call], job: &Job) {
+    calls.iter_mut().for_each(|call| call.timeout = job.timeout(call.tag.place, &call.ask));
 }

@@ -18,6 +18,7 @@ use wire::{Histogram, HttpStatus, Request, Response, Share, TokenId};
 use crate::{
     clients::{
         auth::Auth,
+        directions::Directions,
         pressure::Pressure,
         router::{Piece, Router},
     },
@@ -67,6 +68,7 @@ pub struct Call {
     pub tag: Tag,
     pub token: TokenId,
     pub ask: Ask,
+    pub timeout: Duration,
 }
 
 /// Where a call's reply goes.
@@ -92,6 +94,7 @@ pub enum Mail {
 pub struct Edge {
     pub auth: Auth,
     pub router: Router,
+    pub directions: Directions,
     pub posts: Vec<Post>,
     /// How many workers serve connections, from [`FIRST`] on.
     pub serving: AtomicUsize,

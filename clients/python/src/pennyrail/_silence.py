@@ -1,0 +1,108 @@
+"""Tells a node that is silent from a call that is slow, and from a stall of all nodes or of this process.
+
+Invariant: a node is given up only if another has just served, and it has itself said nothing since, not even to a
+greeting that needs no shard. So waiting for a dead shard, or through a stall, repeats no call.
+"""
+
+import threading
+import time
+from collections.abc import Callable
+from typing import Protocol
+
+from ._connections import Contact
+from ._runtime import Runtime
+
+# The seconds for which a node may be quiet before it is doubted, and then again before it is given up. For a distant
+# cluster it is twice the quickest answer.
+MIN_PATIENCE = 0.08
+
+# A wait takes so many turns at least, so a process that is short of time has read what has come before it judges.
+_STEPS = 8
+
+
+class Roll(Protocol):
+    @property
+    def patience(self) -> float: ...
+
+    def greet(self, node: str) -> None: ...
+
+    def greet_witnesses(self, node: str) -> None: ...
+
+    def witness(self, node: str, since: float) -> str | None:
+        """Another node that has served since then."""
+
+    def give_up(self, node: str, witness: str) -> None: ...
+
+
+class Watch:
+    """Watches one node while requests wait for it."""
+
+    def __init__(self, runtime: Runtime, roll: Roll, node: str, contact: Contact) -> None:
+        self._runtime, self._roll, self._node, self._contact = runtime, roll, node, contact
+        self._requests = set[object]()
+        # When the latest request began, and the first since the node was last heard.
+        self._asked = self._owed_since = 0.0
+        self._lock = threading.Lock()
+        # Stands for the task that watches, while there is one.
+        self._task: object = None
+
+    def begin(self, request: object) -> None:
+        """`end` must follow."""
+        with self._lock:
+            self._asked = time.monotonic()
+            if not self._requests or self._owed_since <= self._contact.heard:
+                self._owed_since = self._asked
+            self._requests.add(request)
+            if self._task:
+                return
+            self._task = request
+        self._runtime.spawn(self._run(), lambda: self._forget(request), is_optional=True)
+
+    def end(self, request: object) -> None:
+        self._requests.discard(request)
+
+    def _forget(self, task: object) -> None:
+        with self._lock:
+            if self._task is task:
+                self._task = None
+
+    def _goes_on(self) -> bool:
+        with self._lock:
+            if not self._requests:
+                self._task = None
+            return self._task is not None
+
+    def _due(self) -> float:
+        heard, patience = self._contact.heard, self._roll.patience
+        # While only old requests wait, it is asked ever more seldom.
+        return self._owed_since + patience if self._owed_since > heard else heard + max(patience, heard - self._asked)
+
+    async def _run(self) -> None:
+        while self._goes_on():
+            if (left := self._due() - time.monotonic()) > 0:
+                await self._runtime.sleep(min(left, self._roll.patience))
+            else:
+                await self._call_the_roll()
+
+    async def _call_the_roll(self) -> None:
+        began, roll, node = time.monotonic(), self._roll, self._node
+
+        def is_cleared() -> bool:
+            return self._contact.heard > began or not self._requests
+
+        roll.greet_witnesses(node)
+        await self._wait(roll.patience, lambda: is_cleared() or roll.witness(node, began) is not None)
+        # After a stall of all nodes, this one's answers follow the witness's.
+        await self._runtime.sleep(min(time.monotonic() - began, roll.patience) / 2)
+        if not is_cleared() and (witness := roll.witness(node, began)):
+            roll.greet(node)
+            await self._wait(roll.patience, is_cleared)
+            if not is_cleared():
+                self._owed_since = time.monotonic()
+                roll.give_up(node, witness)
+
+    async def _wait(self, seconds: float, is_over: Callable[[], bool]) -> None:
+        for _ in range(_STEPS):
+            await self._runtime.sleep(seconds / _STEPS)
+            if is_over():
+                return

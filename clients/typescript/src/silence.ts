@@ -1,0 +1,91 @@
+/**
+ * Tells a node that is silent from a call that is slow, and from a stall of all nodes or of this process.
+ *
+ * Invariant: a node is given up only if another has just served, and it has itself said nothing since, not even to a
+ * greeting that needs no shard. So waiting for a dead shard, or through a stall, repeats no call.
+ */
+
+import { setTimeout } from "node:timers/promises";
+
+import type { Contact } from "./connections.js";
+
+/** For how long a node may be quiet before it is doubted, and then again before it is given up. For a distant cluster it is twice the quickest answer. */
+export const MIN_PATIENCE_MS = 80;
+
+/** A wait takes so many turns at least, so a process that is short of time has read what has come before it judges. */
+const STEPS = 8;
+
+const sleep = (ms: number): Promise<void> => setTimeout(ms, undefined, { ref: false });
+
+export interface Roll {
+  readonly patienceMs: number;
+  greet(node: string): void;
+  greetWitnesses(node: string): void;
+  /** Another node that has served since then. */
+  witness(node: string, since: number): string | undefined;
+  giveUp(node: string, witness: string): void;
+}
+
+/** Watches one node while requests wait for it. */
+export class Watch {
+  #requests = 0;
+  /** When the latest request began, and the first since the node was last heard. */
+  #asked = 0;
+  #owedSince = 0;
+  #isRunning = false;
+
+  constructor(
+    private readonly roll: Roll,
+    private readonly node: string,
+    private readonly contact: Contact,
+  ) {}
+
+  async over<T>(request: Promise<T>): Promise<T> {
+    this.#asked = performance.now();
+    if (this.#requests++ === 0 || this.#owedSince <= this.contact.heard) this.#owedSince = this.#asked;
+    if (!this.#isRunning) void this.#run();
+    try {
+      return await request;
+    } finally {
+      this.#requests--;
+    }
+  }
+
+  #due(): number {
+    const [{ heard }, { patienceMs }] = [this.contact, this.roll];
+    // While only old requests wait, it is asked ever more seldom.
+    return this.#owedSince > heard ? this.#owedSince + patienceMs : heard + Math.max(patienceMs, heard - this.#asked);
+  }
+
+  async #run(): Promise<void> {
+    this.#isRunning = true;
+    while (this.#requests > 0) {
+      const leftMs = this.#due() - performance.now();
+      await (leftMs > 0 ? sleep(Math.min(leftMs, this.roll.patienceMs)) : this.#callTheRoll());
+    }
+    this.#isRunning = false;
+  }
+
+  async #callTheRoll(): Promise<void> {
+    const [began, roll, node] = [performance.now(), this.roll, this.node];
+    const isCleared = (): boolean => this.contact.heard > began || this.#requests === 0;
+    roll.greetWitnesses(node);
+    await wait(roll.patienceMs, () => isCleared() || roll.witness(node, began) !== undefined);
+    // After a stall of all nodes, this one's answers follow the witness's.
+    await sleep(Math.min(performance.now() - began, roll.patienceMs) / 2);
+    const witness = roll.witness(node, began);
+    if (isCleared() || !witness) return;
+    roll.greet(node);
+    await wait(roll.patienceMs, isCleared);
+    if (isCleared()) return;
+    this.#owedSince = performance.now();
+    roll.giveUp(node, witness);
+  }
+}
+
+async function wait(ms: number, isOver: () => boolean): Promise<void> {
+  for (let step = 0; step < STEPS; step++) {
+    await sleep(ms / STEPS);
+    if (isOver()) return;
+  }
+}
