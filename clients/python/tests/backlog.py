@@ -1,6 +1,8 @@
 """Fails unless an `AsyncClient` keeps its own queue apart from a node's silence. Its server is its own."""
 
 import asyncio
+import json
+import re
 import resource
 import socket
 import sys
@@ -8,7 +10,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 
-from pennyrail import AsyncClient, NoAnswer, Refused
+from pennyrail import AsyncClient, NoAnswer, Refused, new_key
 
 FORBIDDEN = b'{"status": 403, "code": "forbidden", "detail": ""}'
 RELEASED = b"HTTP/1.1 204 No Content\r\nIdempotency-Key: key\r\n\r\n"
@@ -38,7 +40,8 @@ async def time_in_the_queue_is_not_a_nodes() -> None:
     async with slow_node(0.5, first) as one, slow_node(0.5, second) as other:
         async with AsyncClient([one, other], "token", timeout=60, attempt_timeout=4) as client:
             await asyncio.gather(*(client.release_hold("1", "key") for _ in range(3000)))
-    assert (len(first), len(second)) == (3000, 0), (len(first), len(second))
+    releases = [sum(b"DELETE" in request for request in requests) for requests in (first, second)]
+    assert releases == [3000, 0], releases
 
 
 async def an_answer_counts_if_it_came_while_the_loop_was_busy() -> None:
@@ -125,9 +128,41 @@ async def a_token_with_one_connection_makes_calls_of_every_kind() -> None:
     assert len(connections) == 1
 
 
-if __name__ == "__main__" and "--few-files" in sys.argv:
+async def stuck_calls_share_connections(read: Callable[[AsyncClient, str], Coroutine[None, None, object]], missing: str) -> None:
+    """Only account 2 gets an answer."""
+    problem = {"status": 404, "code": missing, "detail": ""}
+
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError, EOFError, asyncio.CancelledError):
+            head = await reader.readuntil(b"\r\n\r\n")
+            if length := re.search(rb"Content-Length: (\d+)", head):
+                requests = json.loads(await reader.readexactly(int(length[1])))["requests"]
+                outcomes = [{"place": n, "status": 404, "body": problem} for n, it in enumerate(requests) if "accounts/2" in it["path"]]
+                writer.write(b"HTTP/1.1 200 OK\r\nContent-Type: application/x-ndjson\r\n\r\n%s\n" % json.dumps({"outcomes": outcomes}).encode())
+            elif b"accounts/2" in head:
+                return writer.write(b"HTTP/1.1 404 Not Found\r\n\r\n%s" % json.dumps(problem).encode())
+            await reader.read()
+
+    with closing(await asyncio.start_server(serve, "127.0.0.1", 0, backlog=1024)) as server:
+        async with AsyncClient([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token", timeout=30, attempt_timeout=30) as client:
+            stuck = [asyncio.create_task(read(client, "1")) for _ in range(5000)]
+            await asyncio.sleep(1)
+            assert await read(client, "2") is None and not any(call.done() for call in stuck)
+            for call in stuck:
+                call.cancel()
+
+
+async def first_entry(client: AsyncClient, account: str) -> object:
+    return await anext(client.entries(account))
+
+
+if __name__ == "__main__" and "--gathered" in sys.argv:
     resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
-    asyncio.run(a_read_is_sent_while_others_are_stuck(lambda client, key: client.look_up("1", key)))
+    asyncio.run(stuck_calls_share_connections(lambda client, payer: client.look_up(payer, new_key()), "transfer_not_found"))
+    asyncio.run(stuck_calls_share_connections(AsyncClient.account, "account_not_found"))
+elif __name__ == "__main__" and "--few-files" in sys.argv:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+    asyncio.run(a_read_is_sent_while_others_are_stuck(first_entry))
 elif __name__ == "__main__":
     resource.setrlimit(resource.RLIMIT_NOFILE, (2048, 2048))
     asyncio.run(time_in_the_queue_is_not_a_nodes())

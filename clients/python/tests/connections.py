@@ -57,7 +57,7 @@ def threads_keep_their_connections(threads: int = 64) -> None:
     with patch.object(socket.socket, "send", send_together), patch.object(socket.socket, "sendall", send_together):
         with Client([URL], TOKEN, timeout=60, attempt_timeout=60) as client, ThreadPoolExecutor(threads) as pool:
             for _ in range(5):
-                assert all(pool.map(client.account, ["1"] * threads))
+                assert all(pool.map(client.labels, ["1"] * threads))
     assert len(ports) <= 2 * threads, f"{len(ports)} connections"
 
 
@@ -74,10 +74,10 @@ def a_stall_brings_few_dials_and_no_call_waits_for_them(threads: int = 13) -> No
         raise TimeoutError
 
     with Client([URL], TOKEN, timeout=10, attempt_timeout=10) as client, ThreadPoolExecutor(threads) as pool:
-        client.account("1")
+        client.labels("1")
         with patch.object(socket.socket, "sendall", send_late), patch("pennyrail._dial.Dialler.connect", hang):
             threading.Timer(0.5, stall_ended.set).start()
-            assert all(pool.map(client.account, ["1"] * threads))
+            assert all(pool.map(client.labels, ["1"] * threads))
     assert 1 <= len(dials) <= 3, f"{len(dials)} dials"
 
 

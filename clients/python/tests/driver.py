@@ -124,7 +124,8 @@ async def serve_with_asyncio(client: AsyncClient) -> None:
 if __name__ == "__main__":
     settings = json.loads(sys.argv[-1])
     nodes, token, timeout = settings["nodes"], settings["token"], settings["timeout_ms"] / 1000
+    attempt_timeout, zone = settings["more"].get("attempt_timeout_ms", 2000) / 1000, settings["more"].get("zone")
     if "--asyncio" in sys.argv:
-        asyncio.run(serve_with_asyncio(AsyncClient(nodes, token, timeout=timeout)))
+        asyncio.run(serve_with_asyncio(AsyncClient(nodes, token, timeout=timeout, attempt_timeout=attempt_timeout, zone=zone)))
     else:
-        serve_with_threads(Client(nodes, token, timeout=timeout))
+        serve_with_threads(Client(nodes, token, timeout=timeout, attempt_timeout=attempt_timeout, zone=zone))

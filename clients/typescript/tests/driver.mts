@@ -11,7 +11,8 @@ import { createInterface } from "node:readline";
 import { Client, Incomplete, NoAnswer, type Outcome, Refused, keyFor, newKey } from "pennyrail";
 
 const settings = JSON.parse(process.argv[2]);
-const client = new Client(settings.nodes, settings.token, { timeoutMs: settings.timeout_ms });
+const { attempt_timeout_ms: attemptTimeoutMs, zone } = settings.more;
+const client = new Client(settings.nodes, settings.token, { timeoutMs: settings.timeout_ms, attemptTimeoutMs, zone });
 
 // A timeout must outlive a collection of garbage, which a busy program has often.
 setInterval(() => globalThis.gc?.(), 500).unref();

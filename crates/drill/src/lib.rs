@@ -83,7 +83,7 @@ pub fn run(program: &Path, source: &Source, options: &SiteOptions) -> Result<Rep
 pub fn demo(program: &Path) -> Result<Report> {
     let cores = thread::available_parallelism().map_or(1, |cores| cores.get());
     let scale = ((cores as f64 / DEMO_CORES).min(1.0) * 100.0).round() / 100.0;
-    let source = Source { text: include_str!("demo.toml").into(), scale, seed: None, http: false };
+    let source = Source { text: include_str!("demo.toml").into(), scale, seed: None, http: false, routed: false };
     let options = SiteOptions { store: Some(StoreKind::Folder), ..SiteOptions::default() };
     match Screen::new() {
         Some(mut screen) => run_with(program, &source, &options, &mut screen),

@@ -252,7 +252,9 @@ impl Job {
         if let Work::Mixed(mixed) = &mut self.work {
             let Ok(job) = &mut mixed.jobs[usize::from(place)] else { unreachable!("a refused request made a call") };
             job.hear(0, reply, &mut (|_, ask| call(place, ask)) as &mut dyn Calls);
-            return if job.is_done() { mixed.note_done(place) };
+            return if job.is_done() {
+                mixed.note_done(place)
+            };
         }
         reply.conceal(self.concealment);
         if let Reply::Paid(Err(PayError::Unknown(why)))

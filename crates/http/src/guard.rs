@@ -106,7 +106,8 @@ pub fn needs_a_shard(path: &str) -> bool {
 fn weight(need: &Need, path: &str) -> u32 {
     match (need, path) {
         // The handler of a batch or a refill spends for all its transfers at once: a part spent here could leave nothing for the rest.
-        (Need::Token, "/v1/transfers/batch" | "/v1/accounts/batch" | "/v1/batch") | (Need::Scope(Scope::Reserve), _) => 0,
+        (Need::Token, "/v1/transfers/batch" | "/v1/accounts/batch" | "/v1/batch")
+        | (Need::Scope(Scope::Reserve), _) => 0,
         (Need::Reader, "/v1/accounts/{id}/labels" | "/v1/accounts/{id}/caps") => 1,
         (Need::Reader | Need::Scope(Scope::Read), path) if path != "/v1/accounts/{id}" => Op::HEAVY,
         (Need::Nothing | Need::Scope(Scope::Feed), _) => Op::HEAVY,

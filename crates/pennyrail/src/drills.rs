@@ -134,6 +134,11 @@ struct Scenario {
     /// Send the load over HTTP, to any node, instead of in the binary protocol to the leaders
     #[arg(long)]
     http: bool,
+    // It is off so that a run compares with those of earlier releases, whose callers knew no leaders. Give it to see what
+    // the packages' callers get. See journal/decisions/routed-callers.md.
+    /// With --http: callers learn the leaders, keep their pools small and pass over a silent node, as the packages do
+    #[arg(long, requires = "http")]
+    routed: bool,
     // It is off so that a run compares with those recorded without consumers. Give it to check the feed under a scenario's
     // faults, or to measure its cost. See journal/decisions/change-feed.md.
     /// Follow the change feed with this many consumers, in a scenario that has no `feed` table of its own
@@ -205,7 +210,13 @@ impl Drill {
 impl Scenario {
     fn source(self) -> Result<Source> {
         let feed = self.consumers.map(|count| format!("\n[feed]\nconsumers = {count}\n")).unwrap_or_default();
-        Ok(Source { text: read_text(&self.file)? + &feed, scale: self.scale, seed: self.seed, http: self.http })
+        Ok(Source {
+            text: read_text(&self.file)? + &feed,
+            scale: self.scale,
+            seed: self.seed,
+            http: self.http,
+            routed: self.routed,
+        })
     }
 }
 

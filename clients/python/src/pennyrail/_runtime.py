@@ -214,7 +214,7 @@ class _Promise(asyncio.Future[Any]):
 class Asyncio:
     def __init__(self) -> None:
         self.max_calls: int | None = _MAX_ASYNCIO_REQUESTS
-        # In all three lanes together they take at most three quarters of the files that the process may open.
+        # In the three lanes of calls together they take at most three quarters of the files that the process may open.
         self.max_stuck_calls = max(0, _max_open_files() // 4 - _MAX_ASYNCIO_REQUESTS)
         self._dialler = Dialler()
         # In the loop's own executor, dialling a silent node would hold up the rest of the program.

@@ -119,7 +119,9 @@ impl Bench {
             accounts = {{ riders = {accounts}, merchants = {merchants}, rider_balance = [{BALANCE}, {BALANCE}] }}
             clients = {{ count = {clients} }}"
         );
-        Source { text, scale: 1.0, seed: Some(*seed), http: false }.read().context("the benchmark cannot be run")
+        Source { text, scale: 1.0, seed: Some(*seed), http: false, routed: false }
+            .read()
+            .context("the benchmark cannot be run")
     }
 
     fn run_on(&self, site: &Site, scenario: &Scenario) -> Result<Figures> {

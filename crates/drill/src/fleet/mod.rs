@@ -85,7 +85,9 @@ impl Fleet {
         let mut fleet = Fleet { processes: Vec::new(), readers: Vec::new(), heard: Arc::default() };
         let mut readiness = Vec::new();
         let scenario = source.read()?;
-        let connections = if source.http { http::connections(scenario.clients.gather) } else { nodes.len() };
+        let routed_nodes = if source.routed { nodes.len() } else { 0 };
+        let connections =
+            if source.http { http::connections(scenario.clients.gather, routed_nodes) } else { nodes.len() };
         for part in part.divide(processes(&scenario, part, connections)?) {
             let mut command = Command::new(program);
             // In a group of its own, it leaves Ctrl-C to the drill.

@@ -50,7 +50,7 @@ pub fn judge(
     let faults = outside.entries(start, &watched.log, clock_error)?;
     let Balances { reading, batches: finals } = balances(&source, nodes.clone())?;
     ensure!(
-        source == Source { http: source.http, ..reading.source },
+        source == Source { http: source.http, routed: source.routed, ..reading.source },
         "the balances and the histories differ in scenario, --scale or --seed"
     );
     ensure!(reading.began + clock_error >= start + scenario.end(), "the balances were read before the load had ended");

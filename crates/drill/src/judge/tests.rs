@@ -59,7 +59,7 @@ impl Model {
 /// `tamper` may change each account before it is read in the end.
 fn judged(scale: f64, tamper: impl FnMut(Account) -> Account) -> Report {
     let text = include_str!("../../../../scenarios/festival.toml").into();
-    let source = Source { text, scale, seed: None, http: false };
+    let source = Source { text, scale, seed: None, http: false, routed: false };
     let (scenario, start) = (source.read().unwrap(), SystemTime::UNIX_EPOCH);
     let book = Book::new(&scenario);
     let accounts = book.ids().filter_map(book.opening()).map(|account| (account.id, account)).collect();

@@ -55,6 +55,8 @@ pub struct Report {
     pub scale: f64,
     /// Whether the load went over HTTP.
     pub http: bool,
+    /// Whether its callers went to the leaders.
+    pub routed: bool,
     /// Every promise held, no event was missed, and every expectation was met.
     pub passed: bool,
     pub promises: Vec<Judged>,
@@ -244,6 +246,7 @@ impl Report {
             seed: scenario.seed,
             scale: source.scale,
             http: source.http,
+            routed: source.routed,
             passed: promises.iter().all(|it| it.held) && events_missed.is_empty() && expectations_unmet.is_empty(),
             promises,
             violations,

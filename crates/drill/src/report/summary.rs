@@ -15,7 +15,11 @@ const MAX_ROWS: usize = 20;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let protocol = if self.http { ", over HTTP" } else { "" };
+        let protocol = match (self.http, self.routed) {
+            (true, true) => ", over HTTP to the leaders",
+            (true, false) => ", over HTTP",
+            (false, _) => "",
+        };
         writeln!(f, "\n{} (seed {}, scale {}{protocol})", self.name, self.seed, self.scale)?;
         self.story(f)?;
         self.series(f)?;

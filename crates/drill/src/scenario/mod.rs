@@ -26,6 +26,9 @@ pub struct Source {
     pub seed: Option<u64>,
     /// The load goes over HTTP instead of the binary protocol.
     pub http: bool,
+    /// Those callers go to the leaders, and pass over a silent node, as the packages do.
+    #[serde(default)]
+    pub routed: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -269,7 +272,7 @@ pub(crate) mod tests {
     "#;
 
     fn read(text: String, scale: f64) -> Result<Scenario, String> {
-        Source { text, scale, seed: None, http: false }.read().map_err(|error| error.to_string())
+        Source { text, scale, seed: None, http: false, routed: false }.read().map_err(|error| error.to_string())
     }
 
     /// A small scenario, with these flows and events.

@@ -15,6 +15,7 @@ mod holds;
 mod input;
 mod library;
 mod midnight;
+mod mixed;
 mod openapi;
 mod packages;
 mod places;

@@ -7,11 +7,13 @@ use slab::Slab;
 
 use super::{
     call::Call,
-    responses::{self, Answer, Response},
+    responses::{self, Answer, Directions, Response},
 };
 
 /// The calls that have had no answer to it so far.
 pub enum Exchange {
+    /// An empty batch, which only tries its node.
+    Greeting,
     Single(usize),
     Batch {
         open: FxHashMap<TransferId, usize>,
@@ -23,6 +25,7 @@ pub enum Exchange {
 #[derive(Default)]
 pub struct Heard {
     pub answers: Vec<(usize, Answer)>,
+    pub directions: Directions,
     pub is_over: bool,
     /// The node closes the connection after this response.
     pub is_last: bool,
@@ -31,6 +34,7 @@ pub struct Heard {
 impl Exchange {
     pub fn calls(&self) -> Vec<usize> {
         match self {
+            Exchange::Greeting => Vec::new(),
             Exchange::Single(id) => vec![*id],
             Exchange::Batch { open, .. } => open.values().copied().collect(),
         }
@@ -42,6 +46,7 @@ impl Exchange {
         if !matches!(self, Exchange::Batch { line: Some(_), .. }) {
             let Some(response) = Response::parse(unread)? else { return Ok(heard) };
             (heard.is_over, heard.is_last) = (!response.is_chunked, response.is_last);
+            heard.directions = response.directions;
             match self {
                 Exchange::Batch { line, .. } if response.is_ok() && response.is_chunked => *line = Some(Vec::new()),
                 _ if response.is_chunked => anyhow::bail!("it comes in chunks"),
@@ -52,6 +57,7 @@ impl Exchange {
                 Exchange::Batch { open, .. } => {
                     heard.answers.extend(open.values().map(|&id| (id, response.not_final())))
                 }
+                Exchange::Greeting => {}
                 Exchange::Single(id) => heard.answers.push((*id, response.answer_to(&calls[*id].ask)?)),
             }
             unread.drain(..response.length);

@@ -1,4 +1,4 @@
-//! Clients that speak HTTP/1.1, as an ordinary application does. None knows of shards or leaders.
+//! Clients that speak HTTP/1.1, as an ordinary application does. Unless they are [routed](guide), none knows of shards or leaders.
 //!
 //! Each has its own pool of connections, spread over the nodes. As in the packages in `clients/`, a call takes the one that was
 //! used last. If all are busy the client opens another, and the call takes whichever is free first. After a timeout, a broken connection or an answer that is not
@@ -9,8 +9,10 @@
 
 mod call;
 mod exchange;
+mod guide;
 mod requests;
 mod responses;
+mod routed;
 #[cfg(test)]
 mod tests;
 
@@ -33,6 +35,7 @@ use wire::Addr;
 use self::{
     call::Call,
     exchange::{Exchange, Heard},
+    guide::{Doubt, Guide, PATIENCE},
     requests::Writer,
     responses::{Answer, Response},
 };
@@ -75,14 +78,18 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first and the longest pause before a retry, unless the node names one.
 const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_secs(1)];
 
-/// The most connections that one client opens.
-pub fn connections(gathers: bool) -> usize {
-    if gathers { KINDS.len() * MAX_REQUESTS_OF_A_SERVER } else { MAX_REQUESTS }
+/// The packages' pool for a caller with so little load. A routed client that does not gather dials no spare beyond it.
+const MAX_SPARE_POOL: usize = 3;
+
+/// The most connections that one client opens, if it is routed among so many nodes.
+pub fn connections(gathers: bool, routed_nodes: usize) -> usize {
+    routed_nodes + if gathers { KINDS.len() * MAX_REQUESTS_OF_A_SERVER } else { MAX_REQUESTS }
 }
 
 pub struct HttpClients {
     deadline: Duration,
     gathers: bool,
+    max_connections: usize,
     /// How long an idle connection is kept.
     keep_alive: Duration,
     writer: Writer,
@@ -92,6 +99,8 @@ pub struct HttpClients {
     calls: Slab<Call>,
     /// When each connection's request times out.
     timeouts: Timers,
+    /// When a routed client next looks whether that request's node is silent.
+    doubts: Timers,
     /// When each call's pause ends.
     pauses: Timers,
     /// When a client's next batch leaves.
@@ -116,6 +125,7 @@ struct Purpose {
 struct UnderWay {
     kind: Kind,
     exchange: Exchange,
+    doubt: Doubt,
 }
 
 /// A call's kind of wait if it may be batched. Calls queue only behind those of their own kind.
@@ -133,6 +143,8 @@ struct Pool {
     lanes: [Lane; KINDS.len()],
     /// Where its next new connection goes.
     next_node: usize,
+    /// None unless the client is routed.
+    guide: Option<Box<Guide>>,
 }
 
 #[derive(Default)]
@@ -152,18 +164,21 @@ impl Pool {
 
 impl HttpClients {
     pub fn connect(scenario: &Scenario, orders: &Orders) -> Result<HttpClients> {
-        let Orders { part, nodes, credentials, has_own_cores, .. } = orders;
-        let pool = |client: u32| Pool { next_node: client as usize % nodes.len(), ..Pool::default() };
+        let Orders { part, nodes, credentials, has_own_cores, source } = orders;
+        let guide = || source.routed.then(|| Guide::new(nodes.len()).into());
+        let pool = |client: u32| Pool { next_node: client as usize % nodes.len(), guide: guide(), ..Pool::default() };
         let mut clients = HttpClients {
             deadline: scenario.end() + CALM,
             gathers: scenario.clients.gather,
+            max_connections: connections(scenario.clients.gather, if source.routed { nodes.len() } else { 0 }),
             keep_alive: if scenario.clients.connect == Connect::Ahead { Duration::MAX } else { KEEP_ALIVE },
-            writer: Writer::new(credentials.secret().clone()),
+            writer: Writer::new(credentials.secret().clone(), source.routed),
             nodes: nodes.to_vec(),
             sockets: Sockets::new(credentials, *has_own_cores)?,
             pools: part.clients(scenario.clients.count).map(pool).collect(),
             calls: Slab::new(),
             timeouts: Timers::default(),
+            doubts: Timers::default(),
             pauses: Timers::default(),
             departures: BinaryHeap::new(),
             last_tick: Duration::ZERO,
@@ -172,7 +187,7 @@ impl HttpClients {
             rng: SmallRng::seed_from_u64(part.index.into()),
         };
         let each = if scenario.clients.connect == Connect::Ahead {
-            connections(clients.gathers).min(MAX_REQUESTS_OF_A_SERVER)
+            connections(clients.gathers, 0).min(MAX_REQUESTS_OF_A_SERVER)
         } else {
             1
         };
@@ -248,7 +263,7 @@ impl HttpClients {
             } else if self.must_wait(now, id) {
                 self.pools[client].lane(kind).queue.push_front(id);
                 return self.open_spare(now, id, kind);
-            } else if let Some(key) = self.take_connection(id) {
+            } else if let Some(key) = self.take_connection(now, id) {
                 self.send(now, key, kind, id);
             } else {
                 self.retry(now, id, None);
@@ -277,7 +292,8 @@ impl HttpClients {
         let client = self.calls[id].client;
         let pool = &mut self.pools[client];
         let waiting = if kind.is_some() { 1 } else { pool.lane(kind).queue.len() };
-        if pool.spares * CALLS_PER_DIAL >= waiting || pool.open.len() >= connections(self.gathers) {
+        let max_open = if pool.guide.is_some() && !self.gathers { MAX_SPARE_POOL } else { self.max_connections };
+        if pool.spares * CALLS_PER_DIAL >= waiting || pool.open.len() >= max_open {
             return;
         }
         let purpose = Purpose { is_spare: true, ..self.next_purpose(client, Some(id)) };
@@ -292,11 +308,12 @@ impl HttpClients {
         KINDS.into_iter().for_each(|kind| self.serve_queue(now, client, kind));
     }
 
-    fn take_connection(&mut self, id: usize) -> Option<usize> {
+    fn take_connection(&mut self, now: Duration, id: usize) -> Option<usize> {
         let client = self.calls[id].client;
-        let elsewhere = self.pools[client].idle.iter().rposition(|&(key, _)| self.suits(key, id));
+        let latest = || self.pools[client].idle.iter().rposition(|&(key, _)| self.suits(key, id));
+        let elsewhere = self.idle_at_leader(now, id).or_else(latest);
         let Pool { idle, open, .. } = &mut self.pools[client];
-        let place = elsewhere.or((open.len() >= connections(self.gathers)).then_some(0));
+        let place = elsewhere.or((open.len() >= self.max_connections).then_some(0));
         place.and_then(|place| idle.remove(place)).map(|(key, _)| key).or_else(|| {
             let purpose = self.next_purpose(client, Some(id));
             self.sockets
@@ -326,7 +343,10 @@ impl HttpClients {
         });
         let settling = SETTLE_TIMEOUT * matches!(ask.payment(), Some((.., Wait::Settled))).into();
         let times_out = self.deadline.min(now + settling + TIMEOUT * (1 << MAX_DOUBLINGS.min(*failures)));
-        self.sockets[key].purpose.request = Some(UnderWay { kind, exchange });
+        self.sockets[key].purpose.request = Some(UnderWay { kind, exchange, doubt: Doubt::None { sent: now } });
+        if self.pools[client].guide.is_some() {
+            self.doubts.set(key, Some(now + PATIENCE));
+        }
         match sent {
             Ok(()) => self.timeouts.set(key, Some(times_out)),
             Err(_) => self.close(now, key),
@@ -347,30 +367,46 @@ impl HttpClients {
 
     /// Its calls, if it has any, are tried again.
     fn close(&mut self, now: Duration, key: usize) {
-        let Purpose { client, request, is_spare, .. } = self.sockets.close(key);
+        let Purpose { client, node, request, is_spare } = self.sockets.close(key);
         self.timeouts.set(key, None);
         self.pools[client].open.retain(|&open| open != key);
         self.pools[client].idle.retain(|&(idle, _)| idle != key);
         self.pools[client].spares -= usize::from(is_spare);
-        let Some(UnderWay { kind, exchange }) = request else { return };
-        self.pools[client].lane(kind).busy -= 1;
-        exchange.calls().into_iter().for_each(|id| self.retry(now, id, None));
+        let Some(request) = request else { return };
+        self.pools[client].guide.iter_mut().for_each(|guide| guide.rest(now, node));
+        self.end_request(key, client, node, &request);
+        request.exchange.calls().into_iter().for_each(|id| self.retry(now, id, None));
+    }
+
+    fn end_request(&mut self, key: usize, client: usize, node: usize, request: &UnderWay) {
+        let pool = &mut self.pools[client];
+        if let Some(guide) = &mut pool.guide {
+            self.doubts.set(key, None);
+            if let Exchange::Greeting = request.exchange {
+                return guide.contacts[node].is_greeted = false;
+            }
+        }
+        pool.lane(request.kind).busy -= 1;
     }
 
     /// Takes in what has come of the connection's response.
     fn hear(&mut self, now: Duration, key: usize, must_close: &mut bool) -> Result<()> {
-        let Connection { purpose: Purpose { client, request, .. }, unread, .. } = &mut self.sockets[key];
+        let Connection { purpose: Purpose { client, node, request, .. }, unread, .. } = &mut self.sockets[key];
         let Some(UnderWay { exchange, .. }) = request else { return Ok(()) };
-        let Heard { answers, is_over, is_last } = exchange.hear(unread, &self.calls).with_context(|| {
-            let asks = Vec::from_iter(exchange.calls().into_iter().map(|id| &self.calls[id].ask));
-            format!("{asks:?} was answered with {}", String::from_utf8_lossy(unread))
-        })?;
-        let ended = request.take_if(|_| is_over).map(|request| request.kind);
-        if let Some(kind) = ended {
+        let (client, node) = (*client, *node);
+        let Heard { answers, directions, is_over, is_last } =
+            exchange.hear(unread, &self.calls).with_context(|| {
+                let asks = Vec::from_iter(exchange.calls().into_iter().map(|id| &self.calls[id].ask));
+                format!("{asks:?} was answered with {}", String::from_utf8_lossy(unread))
+            })?;
+        if let Some(ended) = request.take_if(|_| is_over) {
             self.timeouts.set(key, None);
             *must_close |= is_last;
-            self.pools[*client].idle.push_back((key, now));
-            self.pools[*client].lane(kind).busy -= 1;
+            self.pools[client].idle.push_back((key, now));
+            self.end_request(key, client, node, &ended);
+        }
+        if is_over || !answers.is_empty() {
+            self.follow(now, client, node, directions);
         }
         answers.into_iter().try_for_each(|(id, answer)| self.answered(now, id, answer))
     }
@@ -455,6 +491,9 @@ impl Clients for HttpClients {
             self.close(now, key);
             self.serve_queues(now, client);
         }
+        while let Some(key) = self.doubts.take_due(self.heard_until) {
+            self.doubt(now, key);
+        }
         while let Some(id) = self.pauses.take_due(self.heard_until) {
             self.enqueue(now, id);
         }
@@ -462,7 +501,10 @@ impl Clients for HttpClients {
 
     fn next_tick(&self) -> Option<Duration> {
         let departure = self.departures.peek().map(|Reverse((time, _))| *time);
-        [self.timeouts.next_due(), self.pauses.next_due(), departure].into_iter().flatten().min()
+        [self.timeouts.next_due(), self.doubts.next_due(), self.pauses.next_due(), departure]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn replies(&mut self) -> impl Iterator<Item = (Ticket, Reply)> {

@@ -14,13 +14,19 @@ const USUAL_HEADERS: &str = "User-Agent: pennyrail-drill\r\nAccept: application/
 
 pub struct Writer {
     token: Secret,
+    /// The header that asks for directions, or nothing.
+    preference: &'static str,
     /// A body is written here first, since its length goes before it.
     body: Vec<u8>,
 }
 
 impl Writer {
-    pub fn new(token: Secret) -> Writer {
-        Writer { token, body: Vec::new() }
+    pub fn new(token: Secret, is_routed: bool) -> Writer {
+        Writer { token, preference: if is_routed { "Prefer: routing\r\n" } else { "" }, body: Vec::new() }
+    }
+
+    pub fn greeting(&mut self, node: &Addr, bytes: &mut Vec<u8>) {
+        self.write(&"POST /v1/batch", None, Some(&r#"{"requests":[]}"#), node, bytes);
     }
 
     pub fn single(&mut self, ask: &Ask, node: &Addr, bytes: &mut Vec<u8>) {
@@ -86,7 +92,7 @@ impl Writer {
         bytes: &mut Vec<u8>,
     ) {
         let token = self.token.reveal();
-        add(bytes, &format_args!("{target} HTTP/1.1\r\nHost: {node}\r\n{USUAL_HEADERS}"));
+        add(bytes, &format_args!("{target} HTTP/1.1\r\nHost: {node}\r\n{USUAL_HEADERS}{}", self.preference));
         add(bytes, &format_args!("Authorization: Bearer {token}\r\n"));
         key.into_iter().for_each(|key| add(bytes, &format_args!("Idempotency-Key: {key}\r\n")));
         if let Some(body) = body {

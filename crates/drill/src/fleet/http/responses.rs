@@ -5,8 +5,8 @@ use std::{io, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use client::{Ask, Commit, Held, PayError, Reply};
 use ledger::{
-    Account, AccountId, Amount, Cap, Fee, Hold, HoldTerm, Key, ReceiptId, Reference, Rejection, SetFrozen, Stream,
-    Terms, Transfer, TransferId,
+    Account, AccountId, Amount, Cap, Fee, Hold, HoldTerm, Key, Prefix, ReceiptId, Reference, Rejection, SetFrozen,
+    Stream, Terms, Transfer, TransferId,
 };
 use serde::Deserialize;
 use slab::Slab;
@@ -25,8 +25,17 @@ pub enum Answer {
     NotFinal { retry_after: Option<Duration> },
 }
 
+/// What a response tells a routed client, by the nodes' ids.
+#[derive(Clone, Copy, Default)]
+pub struct Directions {
+    pub node: Option<u32>,
+    pub leader: Option<(u32, Prefix)>,
+    pub is_success: bool,
+}
+
 #[derive(Default)]
 pub struct Response<'a> {
+    pub directions: Directions,
     status: u16,
     replayed: bool,
     retry_after: Option<Duration>,
@@ -137,7 +146,14 @@ impl<'a> Response<'a> {
         let is_chunked = header("transfer-encoding") == Some("chunked");
         let length = length.or((is_chunked || head.code == Some(204)).then_some(0));
         let length: usize = length.ok_or_else(|| io::Error::other("a response has no Content-Length"))?;
+        let about = |name| {
+            let (id, rest) = header(name)?.split_once(';')?;
+            Some((u32::from_str_radix(id, 16).ok()?, rest))
+        };
+        let node = about("pennyrail-node").map(|(id, _)| id);
+        let leader = node.and_then(|_| about("pennyrail-leader")).and_then(|(id, bits)| Some((id, bits.parse().ok()?)));
         Ok(bytes.get(start..start + length).map(|body| Response {
+            directions: Directions { node, leader, is_success: matches!(head.code, Some(200 | 201)) },
             status: head.code.unwrap_or_default(),
             replayed: header("idempotent-replayed") == Some("true"),
             retry_after: header("retry-after").and_then(|seconds| seconds.parse().ok()).map(Duration::from_secs),

@@ -12,7 +12,8 @@ fn client(connected: usize) -> (HttpClients, [TcpListener; 4]) {
     let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let nodes = listeners.iter().map(|it| it.local_addr().unwrap().to_string().as_str().into()).collect();
     let text = include_str!("../../../../../scenarios/zone-out.toml").into();
-    let (source, credentials) = (Source { text, scale: 1.0, seed: None, http: true }, Credentials::new("token"));
+    let (source, credentials) =
+        (Source { text, scale: 1.0, seed: None, http: true, routed: false }, Credentials::new("token"));
     let mut scenario = source.read().unwrap();
     scenario.clients.count = 0;
     let orders = Orders { source, part: Part::WHOLE, nodes, credentials, has_own_cores: false };

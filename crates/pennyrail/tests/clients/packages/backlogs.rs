@@ -22,8 +22,14 @@ fn a_python_client_works_off_a_backlog() {
 
 #[test]
 #[ignore = "needs Python and Node.js"]
+fn an_async_clients_stuck_reads_and_look_ups_hold_up_no_other_though_it_has_few_files() {
+    assert!(driver::python("clients/python/tests/backlog.py").arg("--gathered").status().unwrap().success());
+}
+
+#[test]
+#[ignore = "needs Python and Node.js"]
 #[should_panic(expected = "it was held up")]
-fn known_bug_367_an_async_clients_reads_of_the_archive_hold_up_no_fresh_look_up() {
+fn known_bug_367_an_async_clients_stuck_statements_hold_up_no_fresh_one() {
     let status = driver::python("clients/python/tests/backlog.py").arg("--few-files").status().unwrap();
     assert!(status.success(), "it was held up");
 }

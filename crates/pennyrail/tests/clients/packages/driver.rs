@@ -50,6 +50,11 @@ pub struct Driver {
 
 impl Driver {
     pub fn start(language: Language, nodes: &[&str], token: &str, timeout: Duration) -> Driver {
+        Driver::start_with(language, nodes, token, timeout, json!({}))
+    }
+
+    /// `more` may have `attempt_timeout_ms` and `zone`.
+    pub fn start_with(language: Language, nodes: &[&str], token: &str, timeout: Duration, more: Value) -> Driver {
         let mut command = match language {
             Language::Python => python("clients/python/tests/driver.py"),
             Language::Asyncio => {
@@ -63,7 +68,9 @@ impl Driver {
                 node
             }
         };
-        command.arg(json!({ "nodes": nodes, "token": token, "timeout_ms": timeout.as_millis() }).to_string());
+        command.arg(
+            json!({ "nodes": nodes, "token": token, "timeout_ms": timeout.as_millis(), "more": more }).to_string(),
+        );
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let results = BufReader::new(child.stdout.take().unwrap()).lines();
         Driver { child, results }

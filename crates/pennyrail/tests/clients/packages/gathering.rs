@@ -1,4 +1,4 @@
-//! Transfers that a package sends in batches, because its caller is busy.
+//! Calls that a package sends in batches, because its caller is busy.
 
 use std::sync::{
     Arc,
@@ -7,7 +7,7 @@ use std::sync::{
 
 use serde_json::{Value, json};
 
-use super::{Driver, LONG, Language, SHORT, SPOILED, committed, pay, rejected, unknown};
+use super::{Driver, LONG, Language, SHORT, SPOILED, committed, pay, rejected, tap::Tap, unknown};
 use crate::{
     proxy::{Reply, proxy},
     up::{NODES, Up, eventually, new_key},
@@ -18,6 +18,8 @@ in_each_language![
     each_gathered_transfer_has_the_outcome_that_it_would_have_alone,
     bad_transfers_cost_the_others_no_search,
     batches_reach_every_node,
+    every_call_about_money_is_gathered,
+    a_gathered_change_that_may_have_been_made_is_not_refused,
     a_slow_transfer_holds_up_no_other_of_its_batch,
 ];
 
@@ -124,7 +126,7 @@ fn each_gathered_transfer_has_the_outcome_that_it_would_have_alone(language: Lan
     eventually("each key has paid once", || (up.balance(9) == 1300).then_some(()));
 }
 
-/// A batch is refused once for all that are malformed, and once for all that are forbidden. Threads make only small batches.
+/// Threads make only small batches.
 fn bad_transfers_cost_the_others_no_search(language: Language) {
     let up = ledger(language);
     let grant = json!({ "name": "till", "scopes": ["reserve", "pay"], "max_amount": 5 });
@@ -165,4 +167,45 @@ fn a_slow_transfer_holds_up_no_other_of_its_batch(language: Language) {
         let unanswered = outcomes.iter().filter(|outcome| outcome["kind"] != "committed").count();
         (1..=(node.batches() - before).min(8)).contains(&unanswered).then_some(())
     });
+}
+
+fn every_call_about_money_is_gathered(language: Language) {
+    const ACCOUNTS: usize = 300;
+    let up = Up::with_accounts(2, ACCOUNTS as u64);
+    let node = Tap::new(&[up.url(0)], "");
+    let mut package = Driver::start(language, &[&node.url], &up.token, LONG);
+    let keys = Vec::from_iter((0..=ACCOUNTS).map(|_| [(); 2].map(|()| new_key())));
+    let mut for_each =
+        |call: &dyn Fn(String, &[String; 2]) -> Value, field: &str, expected: &dyn Fn(usize) -> Value| {
+            let calls = Vec::from_iter((1..=ACCOUNTS).map(|account| call(account.to_string(), &keys[account])));
+            for (result, account) in at_once(&mut package, &calls).into_iter().zip(1..) {
+                assert_eq!(result.pointer(field), Some(&expected(account)), "{result}");
+            }
+            assert!(node.take(r#""place":1,"#) > 0, "{} was not gathered", calls[0]);
+        };
+    let own_id = |account: usize| json!(account.to_string());
+    let hold = |id: String, [held, _]: &[String; 2]| json!(["hold", held, { "account": id, "amount": 30, "expires_in_s": 600 }]);
+    for_each(&hold, "/value/account", &own_id);
+    let open = |id: String, _: &[String; 2]| json!(["open_account", format!("{id}000"), "PNY"]);
+    for_each(&open, "/id", &|account| own_id(1000 * account));
+    let capture = |id: String, [held, paid]: &[String; 2]| json!(["transfer", paid, { "from": id, "to": format!("{id}000"), "amount": 10, "hold": held, "keep_rest": true }]);
+    for_each(&capture, "/value/from", &own_id);
+    for_each(&|id, [_, paid]| json!(["look_up", id, paid]), "/from", &own_id);
+    for_each(&|id, _| json!(["account", id]), "/id", &own_id);
+    for_each(&|id, _| json!(["account", id]), "/available", &|_| json!(70));
+    for_each(&|id, [held, _]| json!(["release_hold", id, held]), "", &|_| Value::Null);
+    for_each(&|id, _| json!(["account", id]), "/available", &|_| json!(90));
+    for_each(&|id, _| json!(["account", format!("{id}0000000")]), "", &|_| Value::Null);
+}
+
+/// Each call's first attempt reaches a node, which might yet act on it.
+fn a_gathered_change_that_may_have_been_made_is_not_refused(language: Language) {
+    let up = Up::with_accounts(1, 1);
+    let lossy = Counter::new(up.url(0), Reply::Lost);
+    let releases = Vec::from_iter((0..8).map(|_| json!(["release_hold", "1", new_key()])));
+    let errors = |nodes: &[&str]| at_once(&mut Driver::start(language, nodes, &up.token, LONG), &releases);
+    eventually("every call has met the lossy node first", || {
+        (errors(&[&lossy.url, up.url(1)]) == vec![json!({ "error": "no_answer" }); 8]).then_some(())
+    });
+    assert_eq!(errors(&[up.url(1)]), vec![json!({ "error": "hold_not_found" }); 8]);
 }

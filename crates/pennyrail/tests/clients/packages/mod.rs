@@ -34,11 +34,12 @@ const SPOILED: [Reply; 12] = [
     Reply::Forged(422, r#"{"message": "a proxy's own error"}"#),
     Reply::Forged(201, r#"{"id": "019b76da-a800-7dd0-9bde-2f27314e02e2", "status": "settled"}"#),
     Reply::Forged(200, r#"{"outcomes": []}"#),
-    Reply::Forged(200, r#"{"outcomes": [null, 7, {"id": [], "status": 201}]}"#),
+    Reply::Forged(200, r#"{"outcomes": [null, 7, {"place": [], "status": 201}, {"place": 0, "status": 201}]}"#),
     Reply::Forged(
         200,
-        r#"{"outcomes": [{"id": "019b76da-a800-7dd0-9bde-2f27314e02e2", "status": 422,
-            "problem": {"status": 422, "code": "insufficient_funds", "detail": "another's"}}]}"#,
+        r#"{"outcomes": [{"place": 0, "key": "019b76da-a800-7dd0-9bde-2f27314e02e2", "status": 422,
+            "body": {"status": 422, "code": "insufficient_funds", "detail": "another's"}},
+            {"place": 1, "status": 422, "body": {"status": 422, "code": "insufficient_funds", "detail": "nobody's"}}]}"#,
     ),
 ];
 
@@ -72,7 +73,9 @@ mod contents;
 mod finding;
 mod gathering;
 mod refusals;
+mod routing;
 mod rules;
+mod tap;
 
 in_each_language![
     keys_are_those_of_the_rust_library,
@@ -407,13 +410,15 @@ fn an_answer_that_stalls_or_trickles_is_given_up(language: Language) {
     }
 }
 
-/// No call has time for a second node after the silent one, and the first node refuses at once.
+/// No call has time for a second node after the slow one, which answers only greetings. The first node refuses at once.
 fn a_silent_node_does_not_use_up_the_time_of_every_call(language: Language) {
     let up = Up::with_accounts(1, 2);
-    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let nodes = [&proxy(up.url(0), |_| UNAVAILABLE), &format!("http://{}", silent.local_addr().unwrap()), up.url(1)];
-    let (mut package, payment) = (Driver::start(language, &nodes, &up.token, SHORT), pay(&new_key(), 1, 2, 1));
-    assert_eq!(package.call(payment.clone()), unknown("no_answer"));
+    let slow = proxy(up.url(0), |key| if key.is_some() { Reply::Withheld } else { Reply::Faithful });
+    let (nodes, payment) = ([&proxy(up.url(0), |_| UNAVAILABLE), &slow, up.url(1)], pay(&new_key(), 1, 2, 1));
+    let mut package = eventually("a call has used up its time", || {
+        let mut package = Driver::start(language, &nodes, &up.token, SHORT);
+        (package.call(payment.clone()) == unknown("no_answer")).then_some(package)
+    });
     eventually("the third node is asked", || (package.call(payment.clone())["kind"] == "committed").then_some(()));
 }
 
