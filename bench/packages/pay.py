@@ -1,4 +1,4 @@
-"""Pays from many callers in one process, and checks the balances. `run` says how to start it."""
+"""Makes calls from many callers in one process, and checks every answer and the balances. `run` says how to start it."""
 
 import asyncio
 import os
@@ -6,43 +6,59 @@ import random
 import sys
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Generator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any
 
-import pennyrail
-from pennyrail import Client, Committed, Outcome, models, new_key
+from pennyrail import AsyncClient, Client, Committed, new_key
 
 ACCOUNTS, SECONDS = 1000, 5
-style, callers, nodes = sys.argv[1], int(sys.argv[2]), sys.argv[3:]
+kind, style, callers, nodes = sys.argv[1], sys.argv[2], int(sys.argv[3]), sys.argv[4:]
 token, ca = os.environ["PENNYRAIL_TOKEN"], os.environ["NODE_EXTRA_CA_CERTS"]
 client, changes, waits = Client(nodes, token, ca=ca), Counter[str](), list[float]()
 
 
-def payments() -> Iterator[models.NewTransfer]:
-    """A few payees get most of them."""
+def calls(client: Client | AsyncClient) -> Generator[Any, Any, None]:
+    """Yields each call, and is sent its result. A few payees get most payments. A trip is a hold and its capture."""
     while (began := time.monotonic()) < start + SECONDS:
-        payer, payee = 101 + int(random.random() * (ACCOUNTS - 100)), int(100 ** random.random())
-        yield {"from": str(payer), "to": str(payee), "amount": 1 + payer % 7, "wait": "committed"}
+        number = 101 + int(random.random() * (ACCOUNTS - 100))
+        payer, payee, amount = str(number), str(int(100 ** random.random())), 1 + number % 7
+        payment: Any = {"from": payer, "to": payee, "amount": amount, "wait": "committed"}
+        if kind == "reads":
+            assert (yield client.account(payer))["id"] == payer
+        elif kind == "openings":
+            id = str(random.getrandbits(62) + ACCOUNTS)
+            assert (yield client.open_account(id, "PNY"))["id"] == id
+        else:
+            if kind == "trips":
+                payment["hold"] = new_key()
+                held = yield client.hold(payment["hold"], {"account": payer, "amount": 9, "expires_in_s": 600})
+                assert isinstance(held, Committed) and held.value["account"] == payer, held
+                waits.append(time.monotonic() - began)
+                began = time.monotonic()
+            paid = yield client.transfer(new_key(), payment)
+            assert isinstance(paid, Committed) and paid.value["from"] == payer, paid
+            changes[payer] -= amount
         waits.append(time.monotonic() - began)
 
 
-def count(payment: models.NewTransfer, outcome: Outcome[models.Transfer]) -> None:
-    assert isinstance(outcome, Committed) and outcome.value["from"] == payment["from"], outcome
-    changes[payment["from"]] -= payment["amount"]
+def call_on_a_thread(_: int) -> None:
+    caller, result = calls(client), None
+    with suppress(StopIteration):
+        while True:
+            result = caller.send(result)
 
 
-def pay_on_a_thread(_: int) -> None:
-    for payment in payments():
-        count(payment, client.transfer(new_key(), payment))
+async def call_on_asyncio() -> None:
+    async def call() -> None:
+        caller, result = calls(shared), None
+        with suppress(StopIteration):
+            while True:
+                result = await caller.send(result)
 
-
-async def pay_on_asyncio() -> None:
-    async def pay() -> None:
-        for payment in payments():
-            count(payment, await shared.transfer(new_key(), payment))
-
-    async with pennyrail.AsyncClient(nodes, token, ca=ca) as shared:
-        await asyncio.gather(*(pay() for _ in range(callers)))
+    async with AsyncClient(nodes, token, ca=ca) as shared:
+        await asyncio.gather(*(call() for _ in range(callers)))
 
 
 def payers_balances() -> dict[str, int]:
@@ -53,10 +69,10 @@ def payers_balances() -> dict[str, int]:
 before = payers_balances()
 start, cpu = time.monotonic(), time.process_time()
 if style == "asyncio":
-    asyncio.run(pay_on_asyncio())
+    asyncio.run(call_on_asyncio())
 else:
-    list(ThreadPoolExecutor(callers).map(pay_on_a_thread, range(callers)))
+    list(ThreadPoolExecutor(callers).map(call_on_a_thread, range(callers)))
 rate, cost = len(waits) / (time.monotonic() - start), (time.process_time() - cpu) * 1e6 / len(waits)
 assert payers_balances() == {id: balance + changes[id] for id, balance in before.items()}
 p50, p99 = (sorted(waits)[len(waits) * share // 100] * 1e3 for share in (50, 99))
-print(f"Python, {style}, {callers} callers: {rate:.0f} a second, {cost:.0f} µs each, p50 {p50:.1f} ms, p99 {p99:.1f} ms")
+print(f"Python, {style}, {kind}, {callers} callers: {rate:.0f} a second, {cost:.0f} µs each, p50 {p50:.1f} ms, p99 {p99:.1f} ms")

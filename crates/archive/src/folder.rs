@@ -34,6 +34,7 @@ use crate::{Error, HISTORY, Location, OWNER, clock, compute, object::Object, own
 /// The most that is written between two syncs. A node's log may be on the same disk, and its syncs wait behind these.
 /// Every shard writes its part of a backup at the same time, so this is smaller than what a snapshot allows itself.
 const PIECE_BYTES: usize = 128 << 10;
+const NO_HARD_LINKS: &str = "its file system refuses hard links; use one that has them, or a bucket";
 /// A listing is read in pieces of this size, each of about a thousand names.
 const LISTING_BYTES: usize = 64 << 10;
 /// A file that holds the number of its own inode and the time of its birth, which a copy of it does not have. On a file system that does
@@ -309,7 +310,10 @@ impl OpenFolder {
             let staged = staging.stage(name, contents, pace)?;
             let linked = linkat(&staging.0, &staged, &folder.0, name, AtFlags::empty());
             _ = unlinkat(&staging.0, &staged, AtFlags::empty());
-            Ok(linked?)
+            linked.map_err(|errno| match errno {
+                Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS => io::Error::new(errno.kind(), NO_HARD_LINKS),
+                _ => errno.into(),
+            })
         };
         // Readers of Parquet take every file under `history/` for theirs, so those are staged outside it where that is possible.
         let linked =

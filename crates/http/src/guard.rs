@@ -74,6 +74,7 @@ enum Need {
 fn need(method: &str, path: &str) -> Need {
     match (if method == "HEAD" { "GET" } else { method }, path) {
         ("GET", "/" | "/dashboard/{file}" | "/healthz" | "/readyz" | "/servez" | "/openapi.json") => Need::Nothing,
+        ("OPTIONS", "/" | "/healthz" | "/readyz" | "/servez") => Need::Nothing,
         ("GET", "/v1/accounts/{id}" | "/v1/accounts/{id}/entries") => Need::Reader,
         ("GET", "/v1/accounts/{id}/holds" | "/v1/accounts/{id}/labels" | "/v1/accounts/{id}/balance") => Need::Reader,
         ("GET", "/v1/accounts" | "/v1/balances" | "/v1/transfers/search") => Need::Reader,

@@ -129,6 +129,10 @@ pub async fn get_transfer(
     segments: Result<Path<(String, String)>, PathRejection>,
 ) -> Result<Json<view::PastTransfer>, Problem> {
     let Path((payer, id)) = segments?;
+    if payer.starts_with("cashier:") {
+        let advice = "give the cashier's own id, which the payment's answer or its conflict names, or use /v1/transfers/search?key=";
+        return Err(Problem::invalid(format!("id: each payee has a cashier of its own; {advice}")));
+    }
     let (payer, UsedKey(id)) = (parse::text("id", &payer)?, parse::text("key", &id)?);
     let mut look_up = LookUp::permit(&caller, payer, id)?;
     look_up.found = Some(client.look_up(payer, id).await);

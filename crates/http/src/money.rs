@@ -266,7 +266,15 @@ impl Payment {
     }
 
     pub fn view(&self) -> Result<view::Transfer, Problem> {
-        Ok(view::Transfer::new(self.instruction.clone(), self.wait, self.outcome.clone()?))
+        match (self.outcome.clone(), self.instruction.transfer.from) {
+            // Its caller may know the payer only as `cashier:CODE`.
+            (Err(PayError::Conflict), payer) if payer.is_cashier() => {
+                let mut problem = Problem::from(PayError::Conflict);
+                problem.detail += &format!(". Its payer is the cashier {payer}");
+                Err(problem)
+            }
+            (outcome, _) => Ok(view::Transfer::new(self.instruction.clone(), self.wait, outcome?)),
+        }
     }
 
     pub fn answer(&self, json: &mut Vec<u8>) -> Answer {

@@ -214,3 +214,15 @@ fn the_only_request_that_opens_an_account_is_told_that_it_did() {
     let open = |node| up.request(node, "PUT", "/v1/accounts/77", None, r#"{"currency": "PNY"}"#);
     assert_eq!(up.while_its_leader_is_alone(open).status, 201);
 }
+
+#[test]
+fn a_probe_may_use_options_as_haproxy_does() {
+    let mut up = Up::start(1);
+    up.token.clear();
+    for (path, status) in [("/", "serving"), ("/servez", "serving"), ("/readyz", "ready")] {
+        let probe = || up.request(0, "OPTIONS", path, None, "");
+        eventually("the probe passes", || (probe().body["status"] == status).then_some(()));
+    }
+    assert_eq!(up.request(0, "OPTIONS", "/healthz", None, "").status, 200);
+    assert_eq!(up.request(0, "OPTIONS", "/v1/status", None, "").status, 401);
+}

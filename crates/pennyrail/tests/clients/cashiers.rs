@@ -40,6 +40,12 @@ fn a_top_up_is_paid_once_through_splits_and_though_its_cashier_runs_dry() {
     assert!(up.says(&format!("pay cashier:PNY 1001 60 --key {paid}")).starts_with("already paid"));
     assert_eq!(up.balance(1001), 60);
 
+    let detail = |answer: crate::up::Answer| answer.body["detail"].as_str().unwrap().to_owned();
+    let conflict = detail(up.pay(&paid, "cashier:PNY", 1001, 61));
+    let payer = conflict.rsplit(' ').next().unwrap();
+    assert_eq!(up.get(&format!("/v1/accounts/{payer}/transfers/{paid}")).body["amount"], 60, "{conflict}");
+    assert!(detail(up.get(&format!("/v1/accounts/cashier:PNY/transfers/{paid}"))).contains("the cashier's own id"));
+
     let batch = json!({ "transfers": [{ "id": new_key(), "from": "cashier:PNY", "to": "1001", "amount": 5 }] });
     let outcome = &up.send("POST", "/v1/transfers/batch", batch).body["outcomes"][0];
     assert_eq!(outcome["transfer"]["from"], first.body["from"]);
