@@ -16,5 +16,7 @@
 
 **An `AsyncClient`** now lets stuck calls give their places back, by [the rule of bug 475](475-typescript-history-lane-held-up-reads.md). The tests are in `backlog.py`.
 
-**What is left.** Over HTTP/1.1 each stuck call keeps a file open. So a lane takes a quarter of the process's limit at most, and with a limit of 1,024 nothing is gained: see `known_bug_367_*`.
+**Reads, look-ups, holds and openings** now [share requests](../decisions/routed-callers.md), so 5,000 that are stuck take a few files: see `stuck_calls_share_connections` in `backlog.py`.
+
+**What is left.** Over HTTP/1.1 each stuck statement, search or other call that is not gathered keeps a file open. So a lane takes a quarter of the process's limit at most, and with a limit of 1,024 nothing is gained: see `known_bug_367_*`.
 To close stuck calls' connections lost on paper: a node's pause would bring 2,560 handshakes a second, which is bug 360. A library should not raise its process's limit.

@@ -1,6 +1,6 @@
 # 940, and 942 to 945. Lesser faults that callers meet
 
-**Found by** trying `7e23de0a` as a new user would. 940 is **fixed** from format 6 on by `owed` ([pockets-and-fares.md](../decisions/pockets-and-fares.md)), and `fares::a_fare_keeps_to_the_least_of_its_caps_and_says_what_the_funds_left_owing` tests that. The others are **open**, and none has a test.
+**Found by** trying `7e23de0a` as a new user would. 940 is **fixed** from format 6 on by `owed` ([pockets-and-fares.md](../decisions/pockets-and-fares.md)), and `fares::a_fare_keeps_to_the_least_of_its_caps_and_says_what_the_funds_left_owing` tests that. 943 is **open**, as is 944 for a git URL, and neither has a test.
 
 | bug | how it shows |
 | --- | --- |
@@ -9,3 +9,9 @@
 | 943 | A Go client from `openapi-generator` fails a whole page of the feed if one event has a type that it does not know. The guide asks consumers to pass over those. |
 | 944 | `npm install` of `clients/typescript` succeeds, but nothing has built the package, so it cannot be imported. A git URL fails outright. |
 | 945 | HAProxy's default `OPTIONS` probe gets 405. An archive folder without hard links "cannot be reached". A key with the UUIDv7 layout of early drafts is told to check its clock. |
+
+**Fixes.**
+
+- **942.** The conflict names the cashier, and the 400 says where to find its id. `cashier:EUR` alone cannot name a payer, since that depends on the payee. The test of top-ups in `cashiers.rs` follows the advice.
+- **944.** The package's `prepare` script installs its compiler and builds, so a folder can be installed. npm takes a git URL only for a package at the repository's root.
+- **945.** The three probes take `OPTIONS`, and `OPTIONS /` is `/servez`: see `a_probe_may_use_options_as_haproxy_does`. The other two messages now name their causes, and have no test.

@@ -10,7 +10,7 @@ import { setTimeout } from "node:timers/promises";
 import type { Contact } from "./connections.js";
 
 /** For how long a node may be quiet before it is doubted, and then again before it is given up. For a distant cluster it is twice the quickest answer. */
-export const MIN_PATIENCE_MS = 80;
+export const MIN_PATIENCE_MS = 60;
 
 /** A wait takes so many turns at least, so a process that is short of time has read what has come before it judges. */
 const STEPS = 8;

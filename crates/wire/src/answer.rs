@@ -237,7 +237,9 @@ pub enum Unavailable {
     Unreachable,
     #[error("the credit has not arrived yet")]
     NotCredited,
-    #[error("the key is dated in the future; check the caller's clock, and that its library makes a UUIDv7 as RFC 9562 does")]
+    #[error(
+        "the key is dated in the future; check the caller's clock, and that its library makes a UUIDv7 as RFC 9562 does"
+    )]
     FutureId,
     #[error("the shard holds as much unarchived history as it may; check that the archive can be written")]
     ArchiveBehind,

@@ -14,7 +14,7 @@ from ._runtime import Runtime
 
 # The seconds for which a node may be quiet before it is doubted, and then again before it is given up. For a distant
 # cluster it is twice the quickest answer.
-MIN_PATIENCE = 0.08
+MIN_PATIENCE = 0.06
 
 # A wait takes so many turns at least, so a process that is short of time has read what has come before it judges.
 _STEPS = 8

@@ -12,7 +12,7 @@ use rand::{rngs::SmallRng, seq::IteratorRandom};
 use super::responses::Directions;
 
 /// For how long a node may be quiet before it is doubted, and then again before it is given up.
-pub const PATIENCE: Duration = Duration::from_millis(80);
+pub const PATIENCE: Duration = Duration::from_millis(60);
 const WITNESS_POLL: Duration = Duration::from_millis(10);
 
 /// So many nodes are asked whether they serve when one is quiet, and no more while so many greetings are unanswered.
@@ -173,7 +173,7 @@ mod tests {
 
     #[test]
     fn a_node_is_given_up_only_if_it_alone_is_silent() {
-        assert_eq!([&[1][..], &[0, 1], &[]].map(gives_up_after), [Some(170 * MS), None, None]);
+        assert_eq!([&[1][..], &[0, 1], &[]].map(gives_up_after), [Some(130 * MS), None, None]);
     }
 
     #[test]
