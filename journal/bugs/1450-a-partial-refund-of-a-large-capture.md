@@ -6,4 +6,9 @@
 
 **Cause.** A payment's shares name each pocket once, in the order in which it was first drawn on. So the last units are not known if the rest of a capture goes back to an earlier pocket. Totals and whole refunds are right.
 
-**Open.** One fix is to let a capture take from its hold's shares and the free money together, pocket by pocket. Both checkers would change with it. The other is to let the shares name a pocket twice, which changes the format.
+**Fix.** A capture's effects have its `excess`: the part of `drawn` that it took beyond its hold. A refund counts those units last. The answer, the entry, the archive and the list of lost requests all have it, so it survives a salvage.
+
+**Options that lost.** A capture could take the hold's shares and the free money together, pocket by pocket. Then a capture within its hold would no longer take what the hold had shown, and a hold that had found `promo` empty would put all the cash before any later credit.
+Shares that repeat a pocket would do in storage, but an answer's `drawn` is a JSON object, so a reinstated capture would lose the order.
+
+**Tests.** `a_partial_refund_of_a_capture_beyond_its_hold_returns_the_last_units_first`, unchanged, and `partial_refunds_of_a_capture_return_its_excess_first`. Both checkers judge `excess`.

@@ -6,4 +6,6 @@
 
 **Cause.** `reinstate` takes 0 for "not told", which gives one value two meanings.
 
-**Open.** What a caller was told needs an optional `still_held`, in format 6.
+**Fix.** `ToldEffects` has an optional `still_held`, and `backups lost` writes it for every capture.
+
+**Tests.** `a_capture_that_used_its_hold_up_ends_it_though_it_is_reinstated_first`, and the random test of 1452.

@@ -19,6 +19,13 @@ def added(one: Shares, other: Shares, sign: int = 1) -> Shares:
     return {name: one.get(name, 0) + sign * other.get(name, 0) for name in one | other}
 
 
+def returned(sale: dict, first: int, end: int) -> Shares:
+    """These units of what a payment drew, by its answer. A capture's excess comes last."""
+    excess = sale.get("excess", {})
+    within = added(sale.get("drawn", {}), excess, -1)
+    return added(units(within, first, end), units(excess, first - sum(within.values()), end - sum(within.values())))
+
+
 @dataclass(frozen=True)
 class Pockets:
     balances: Shares = field(default_factory=lambda: {"main": 0})
@@ -36,9 +43,15 @@ class Pockets:
         names = self.balances if "closes" in terms else terms.get("draw", ["main"])
         return {name: self.available.get(name, 0) for name in names}
 
+    def beyond_hold(self, total: int, terms: dict) -> Shares:
+        return units(self.within_reach(terms), 0, total - sum(self.holds.get(terms.get("hold"), {}).values()))
+
     def draw(self, total: int, terms: dict) -> Shares:
-        held = units(self.holds.get(terms.get("hold"), {}), 0, total)
-        return added(held, units(self.within_reach(terms), 0, total - sum(held.values())))
+        return added(units(self.holds.get(terms.get("hold"), {}), 0, total), self.beyond_hold(total, terms))
+
+    def must_say_drawn(self, terms: dict) -> bool:
+        """Whether a pocket other than `main` could have given."""
+        return "draw" in terms or bool((self.balances if "closes" in terms else self.holds.get(terms.get("hold"), {})).keys() - {"main"})
 
     def after(self, event: dict) -> "Pockets":
         match event["type"]:
@@ -53,7 +66,7 @@ class Pockets:
             case "entry":
                 held, holds = self.holds.get(event.get("hold"), {}), self.without(event.get("hold")).holds
                 if rest := units(held, max(0, sum(held.values()) - event.get("still_held", 0)), float("inf")):
-                    holds[event["hold"]] = rest
+                    holds[event["hold"]] = dict.fromkeys(held, 0) | rest
                 return Pockets(added(self.balances, event.get("drawn", {"main": -event["amount"]}), -1), holds)
         return self
 

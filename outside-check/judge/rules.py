@@ -17,7 +17,7 @@ from record import FINAL
 
 RULES = {"if_sequence": "N38", "up_to": "N39", "cap": "N40", "partial": "N41", "closes": "N42", "draw": "N52", "into": "N52"}
 RULES |= {"caps": "N53", "keep_rest": "N53", "replaces": "N53"}
-TOLD = ("code", "amount", "asked", "refundable", "swept", "sequence", "balance", "drawn", "credited", "owed", "still_held")
+TOLD = ("code", "amount", "asked", "refundable", "swept", "sequence", "balance", "drawn", "excess", "credited", "owed", "still_held")
 MAX_HOLDS = 8
 
 
@@ -286,22 +286,25 @@ class Books:
         terms, total = request.terms, -entry["amount"]
         paid, drawn = total - request.fees, state.pockets.draw(total, terms)
         credited = {terms["into"]: paid} if "into" in terms else drawn if "closes" in terms else {}
+        says_drawn, says_credited = state.pockets.must_say_drawn(terms) or drawn.keys() - {"main"}, credited.keys() - {"main"}
         if "refund_of" in terms and payment:
             sale = self.requests[terms["refund_of"]]
             left = payment - state.refunds.get(terms["refund_of"], (0,))[0]
             # A payment that a cut has undone may have drawn on other pockets the second time.
-            credited = entry.get("credited", {}) if sale.undone else units(sale.answers[0]["reply"].get("drawn", {}), left - paid, left)
+            credited = entry.get("credited", {}) if sale.undone else returned(sale.answers[0]["reply"], left - paid, left)
+            says_credited = credited if sale.undone else sale.answers[0]["reply"].get("drawn", {}).keys() - {"main"}
         elif "refund_of" in terms:
-            credited = entry.get("credited", {})
+            credited = says_credited = entry.get("credited", {})
         due = {
-            "drawn": drawn if "draw" in terms or drawn.keys() - {"main"} else None,
-            "credited": credited if credited.keys() - {"main"} else None,
+            "drawn": drawn if says_drawn else None,
+            "excess": (state.pockets.beyond_hold(total, terms) or None) if says_drawn and "hold" in terms else None,
+            "credited": credited if says_credited else None,
             "owed": (min(request.amount + request.fees, room_under(state, terms)) - total or None) if caps_of(terms) else None,
             "still_held": max(0, state.holds.get(terms["hold"], 0) - total) if "keep_rest" in terms else None,
         }
-        told = [entry] if "closes" in terms else [entry, request.answers[0]["reply"]]
         for name, value in due.items():
-            self.expect("N52" if name in ("drawn", "credited") else "N53", all(one.get(name) == value for one in told), f"{name} should be {value}", request, *told)
+            told = [entry] if "closes" in terms and name != "drawn" else [entry, request.answers[0]["reply"]]
+            self.expect("N52" if name in ("drawn", "excess", "credited") else "N53", all(one.get(name) == value for one in told), f"{name} should be {value}", request, *told)
 
     def judge_rebuilt(self, request: Request, debit: tuple[State, dict] | None, payment: int | None, possible: list[State]) -> None:
         line = request.answers[0]

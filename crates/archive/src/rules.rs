@@ -44,6 +44,8 @@ pub(crate) struct Members {
     owed: u64,
     #[serde(skip_serializing_if = "is_default")]
     still_held: u64,
+    #[serde(skip_serializing_if = "is_default")]
+    excess: Shares,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -54,7 +56,8 @@ impl Members {
     pub fn of(rules: &Rules) -> Members {
         let Rules { if_sequence, up_to, cap, partial, closes, ruling, extras } = rules.clone();
         let Extras { draw, into, caps, keep_rest, replaces, effects, expires } = *extras.unwrap_or_default();
-        let (Ruling { unpaid, refundable, refunds }, Effects { drawn, credited, owed, still_held }) = (ruling, effects);
+        let (Ruling { unpaid, refundable, refunds }, Effects { drawn, credited, owed, still_held, excess }) =
+            (ruling, effects);
         let (refundable, replaces) = ((refunds > 0).then_some(refundable), replaces.map(|id| id.to_string()));
         Members {
             if_sequence,
@@ -75,6 +78,7 @@ impl Members {
             credited,
             owed,
             still_held,
+            excess,
         }
     }
 
@@ -86,7 +90,8 @@ impl Members {
         let Members { if_sequence, up_to, cap, partial, closes, unpaid, refundable, refunds, .. } = self;
         let Members { draw, into, caps, keep_rest, replaces, drawn, credited, owed, still_held, expires, .. } = self;
         let ruling = Ruling { unpaid, refundable: refundable.unwrap_or(0), refunds };
-        let (replaces, effects) = (key(replaces).ok()?, Effects { drawn, credited, owed, still_held });
+        let (replaces, effects) =
+            (key(replaces).ok()?, Effects { drawn, credited, owed, still_held, excess: self.excess });
         let extras =
             Some(Extras { draw, into, caps, keep_rest, replaces, effects, expires }).filter(|it| !is_default(it));
         Some(Rules { if_sequence, up_to, cap, partial, closes, ruling, extras: extras.map(Box::new) })
@@ -129,7 +134,7 @@ mod tests {
                 ruling: Ruling { unpaid, ..Ruling::NONE },
                 ..Rules::default()
             });
-            let [drawn, credited] = ["promo=2 main=1", "gift=1"].map(|it| it.parse().unwrap());
+            let [drawn, credited, excess] = ["promo=2 main=1", "gift=1", "promo=1"].map(|it| it.parse().unwrap());
             let cap = Cap { name: "day".parse().unwrap(), period: 1, max: Amount::MAX };
             let extras = Extras {
                 draw: vec![PocketName::MAIN],
@@ -138,7 +143,7 @@ mod tests {
                 keep_rest: true,
                 replaces: Some(transfer.id),
                 expires: Some(Timestamp(5)),
-                effects: Effects { drawn, credited, owed: 3, still_held: 4 },
+                effects: Effects { drawn, credited, owed: 3, still_held: 4, excess },
             };
             let sometimes = if sequence.is_multiple_of(5) { extras.clone() } else { Extras::default() };
             let terms = terms.with_extras(sometimes.clone());

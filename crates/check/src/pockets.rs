@@ -1,6 +1,6 @@
 //! Checks what answers said of pockets. [`feed::pockets`](crate::feed) replays the pockets themselves, where every step is in order.
 
-use types::{Outcome, PocketName, Shares};
+use types::{Effects, Outcome, PocketName, Shares};
 
 use crate::{Payment, Promise, Violation, attempts::Fate, mention::Mention, moment::Moment};
 
@@ -46,21 +46,30 @@ fn fault(payment: &Payment, hold: Option<&Payment>, refunded: Option<&Payment>) 
     }
     allowed.extend(hold.iter().flat_map(|it| Vec::from_iter(it.terms().effects().drawn.or_main(1).names())));
     let due = match (extras.into, refunded) {
-        (Some(pocket), _) => Shares::from_iter([(pocket, paid)]),
+        (Some(pocket), _) => Shares::from_iter([(pocket, paid)]).unless_main(),
         (None, Some(sale)) => {
             let (ruling, whole) = (terms.rules().ruling, sale.transfer.amount.get());
             let left = if terms.rules().partial { ruling.refundable } else { whole.saturating_sub(paid) };
-            sale.terms().effects().drawn.slice(left..left + paid)
+            let Effects { drawn, excess, .. } = sale.terms().effects();
+            let within = drawn.iter().map(|(name, share)| (name, share.saturating_sub(excess.of(name))));
+            let mut end = 0;
+            let returned = within.chain(excess.iter()).map(|(name, share)| {
+                end += share;
+                (name, end.min(left + paid).saturating_sub(left.max(end - share)))
+            });
+            if drawn.named().next().is_some() { returned.collect() } else { Shares::NONE }
         }
-        (None, None) if terms.rules().closes => drawn.clone(),
+        (None, None) if terms.rules().closes => drawn.clone().unless_main(),
         (None, None) => Shares::NONE,
     };
     if drawn.total() != payment.total() {
         Some("the pockets' shares do not add up to what was paid")
     } else if !terms.rules().closes && drawn.names().any(|name| !allowed.contains(&name)) {
         Some("a pocket was spent that was not drawn on")
+    } else if terms.effects().drawn.is_empty() && allowed.iter().any(|&name| name != MAIN) {
+        Some("an answer does not say which pockets were drawn on")
     } else {
-        (due.unless_main() != terms.effects().credited).then_some("money has gone to another pocket than was due")
+        (due != terms.effects().credited).then_some("money has gone to another pocket than was due")
     }
 }
 

@@ -231,7 +231,8 @@ impl Client {
     /// closing with a new id sweeps that. It takes the scopes `pay` and `freeze`.
     pub async fn close_account(&self, closing: Closing, wait: Wait) -> Result<Closed, PayError> {
         let commit = self.transfer(closing, wait).await?;
-        Ok(Closed { swept: commit.paid(Amount::MAX), settled: commit.settled, replayed: commit.replayed })
+        let (swept, drawn) = (commit.paid(Amount::MAX), commit.effects().drawn.clone());
+        Ok(Closed { swept, settled: commit.settled, replayed: commit.replayed, drawn })
     }
 
     /// A linearizable read. None if there is no such account.

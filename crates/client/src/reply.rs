@@ -201,7 +201,7 @@ impl Commit {
 }
 
 /// An account has been closed, for good.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Closed {
     /// What it had, all of which has been paid out. It may be 0.
     pub swept: u64,
@@ -209,6 +209,8 @@ pub struct Closed {
     pub settled: bool,
     /// An earlier attempt with this id had closed it.
     pub replayed: bool,
+    /// What each pocket gave. See [`Effects::drawn`].
+    pub drawn: Shares,
 }
 
 /// A hold has been opened. A retry is told the same, even once the hold has been closed.

@@ -145,7 +145,7 @@ async fn a_request_that_a_node_cannot_read_holds_up_no_other() {
     let client = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::from_secs(1));
     let patient = client.with_timeout(Duration::from_secs(2));
     let lines =
-        [(1.into(), new_transfer_id(), types::Told { paid: Some(1), ..Default::default() }, types::Effects::NONE)];
+        [(1.into(), new_transfer_id(), types::Told { paid: Some(1), ..Default::default() }, types::ToldEffects::NONE)];
     let orders = futures_util::future::join_all((0..1000).map(|_| patient.admit(&lines)));
     let transfers = Vec::from_iter((1..=1000).map(transfer));
     let (_, paid) = tokio::join!(orders, client.transfer_batch(&transfers, Wait::Committed));

@@ -139,7 +139,7 @@ function entries({ id, currency }, { entries, next }) {
 
 function transferFacts({ id, status, code, from, to, amount, balance, time, ...terms }, currency) {
   const { fees = [], reference, refund_of, hold, expires_in_s, asked, cap, if_sequence, refundable, closes } = terms;
-  const { caps = cap ? [cap] : [], drawn = {}, credited = {}, owed, still_held, replaces } = terms;
+  const { caps = cap ? [cap] : [], drawn = {}, excess = {}, credited = {}, owed, still_held, replaces } = terms;
   const shares = (words, parts) => Object.entries(parts).map(([name, part]) => fact(`${words} ${name}`, money(part, currency)));
   return h(
     "dl",
@@ -158,6 +158,7 @@ function transferFacts({ id, status, code, from, to, amount, balance, time, ...t
     still_held != null && fact("Still held", money(still_held, currency)),
     replaces != null && fact("Replaces the hold", link(replaces, { account: from, key: replaces })),
     shares("Drawn from", drawn),
+    shares("Beyond the hold, from", excess),
     shares("Credited to", credited),
     if_sequence != null && fact("Only after entry", whole(if_sequence)),
     refundable != null && fact("Left to refund", money(refundable, currency)),

@@ -241,14 +241,18 @@ pub struct Rules {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub draw: Option<Vec<String>>,
-    /// What each of the payer's pockets gave, with the fees. Left out if no pocket took part, or the token is told no balances.
+    /// What each of the payer's pockets gave, with the fees. Left out if only `main` could have given, or the token is told no balances.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = BTreeMap<String, u64>, required = false)]
     pub drawn: Option<Shares>,
+    /// The part of `drawn` that a capture took beyond its hold. A partial refund returns that first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = BTreeMap<String, u64>, required = false)]
+    pub excess: Option<Shares>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub into: Option<String>,
-    /// What each of the payee's pockets got. Left out if `main` got all, or the token is told no balances.
+    /// What each of the payee's pockets got. Left out if only `main` could have got any, or the token is told no balances.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = BTreeMap<String, u64>, required = false)]
     pub credited: Option<Shares>,
@@ -296,6 +300,7 @@ impl Rules {
             owed: (effects.owed > 0).then_some(effects.owed),
             draw: names(&extras.draw),
             drawn: if_any(&effects.drawn),
+            excess: if_any(&effects.excess),
             into: extras.into.map(String::from),
             credited: if_any(&effects.credited),
             keep_rest: extras.keep_rest.then_some(true),
@@ -370,11 +375,20 @@ pub struct Sweep {
     pub status: &'static str,
     /// What the account had, all of which was paid to `sweep_to`. It may be 0.
     pub swept: u64,
+    /// What each pocket gave. Left out if that was nothing, or the account had no pockets.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = BTreeMap<String, u64>, required = false)]
+    pub drawn: Option<Shares>,
 }
 
 impl Sweep {
-    pub fn new(id: TransferId, Closed { swept, settled, .. }: Closed) -> Sweep {
-        Sweep { id: id.to_string(), status: if settled { "settled" } else { "committed" }, swept }
+    pub fn new(id: TransferId, Closed { swept, settled, drawn, .. }: Closed) -> Sweep {
+        Sweep {
+            id: id.to_string(),
+            status: if settled { "settled" } else { "committed" },
+            swept,
+            drawn: if_any(&drawn),
+        }
     }
 }
 

@@ -345,6 +345,12 @@ pub enum Refusal {
         crate::PocketName::MAX_POCKETS
     )]
     TooManyPockets,
+    /// An admitted key's line has shares that it cannot have had.
+    #[error(
+        "{}. But first mend its `drawn`, `excess` or `credited` for `resume --only`: they do not add up to what it paid",
+        Transfer::OUT_OF_TURN
+    )]
+    SharesMisfit,
 }
 
 /// What is in an admitted key's way. It names no balance, since any token may hear it.

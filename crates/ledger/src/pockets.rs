@@ -8,7 +8,7 @@
 
 use crate::{
     AccountId, Amount, Applied, Effects, Fact, Findings, PocketName, Refusal, Rejection, Shard, Shares, Terms,
-    Transfer, Wallet,
+    ToldEffects, Transfer, Wallet,
     books::Books,
     digest,
     store::{Found, Guess, Restrictions, StoredRecord},
@@ -23,13 +23,13 @@ types::extensible! {
         /// Those of the payment that it refunds.
         pub refunded: Effects,
         /// Those that its caller was told, if it is to be reinstated and the operator knows them.
-        pub told: Effects,
+        pub told: ToldEffects,
     }
 }
 
 impl Findings {
     pub fn pockets(&self) -> &PocketFindings {
-        const NONE: &PocketFindings = &PocketFindings { payee: None, refunded: Effects::NONE, told: Effects::NONE };
+        const NONE: &PocketFindings = &PocketFindings { payee: None, refunded: Effects::NONE, told: ToldEffects::NONE };
         self.pockets.as_deref().unwrap_or(NONE)
     }
 
@@ -146,11 +146,15 @@ impl Books<'_> {
 /// The pockets that a request draws on, in order. None stands for `main`.
 pub(crate) fn draw_of(terms: &Terms, findings: &Findings) -> Vec<PocketName> {
     let draw = &terms.extras().draw;
-    if draw.is_empty() { findings.pockets().refunded.credited.names().collect() } else { draw.clone() }
+    if draw.is_empty() {
+        findings.pockets().refunded.credited.clone().unless_main().names().collect()
+    } else {
+        draw.clone()
+    }
 }
 
 /// Takes up to this `total`: first from the hold that the request captures, and then from what is available in each pocket that it
-/// draws on. It gives no shares if the request has nothing to do with pockets.
+/// draws on. It gives no shares if only `main` [could have given](has_a_choice).
 pub(crate) fn take(
     balance: u64,
     restrictions: &Restrictions,
@@ -172,17 +176,35 @@ pub(crate) fn take(
         share
     };
     let shares = Shares::from_iter(held.iter().chain(available).map(|(name, most)| (name, share_of(most))));
-    if draw.is_empty() { shares.unless_main() } else { shares }
+    if has_a_choice(restrictions, terms, draw) { shares } else { Shares::NONE }
+}
+
+/// Whether a pocket other than `main` could give to this request. Its answer then has its shares even if they are all `main`'s, since
+/// it could take others if it were lost and sent again at another time.
+pub(crate) fn has_a_choice(restrictions: &Restrictions, terms: &Terms, draw: &[PocketName]) -> bool {
+    !draw.is_empty()
+        || terms.rules().closes && restrictions.pockets.if_any().is_some()
+        || terms.captures_hold().is_some_and(|hold| restrictions.pockets.has_hold(hold))
+}
+
+/// The part of what a capture has `drawn` that its open hold did not reserve.
+pub(crate) fn excess(restrictions: &Restrictions, terms: &Terms, draw: &[PocketName], drawn: &Shares) -> Shares {
+    let Some(hold) = terms.captures_hold().filter(|&hold| restrictions.hold(hold).is_some()) else {
+        return Shares::NONE;
+    };
+    drawn.without(&restrictions.reserved_by(hold)).ordered(draw.iter().copied())
 }
 
 /// What each pocket of the transfer's own payee gets, if that is `paid` this much of what was `drawn`.
 ///
 /// A refund undoes the end of what is still `refundable`, so the payer's pockets are left as a smaller payment would have left them.
+/// Its answer has the shares whenever the payment drew on a named pocket, since they depend on the refunds before it.
 pub(crate) fn landing(terms: &Terms, findings: &Findings, drawn: &Shares, paid: u64, refundable: u64) -> Shares {
-    let shares = match terms.extras().into {
-        Some(pocket) => Shares::from_iter([(pocket, paid)]),
-        None if terms.rules().closes => drawn.clone(),
-        None => findings.pockets().refunded.drawn.slice(refundable.saturating_sub(paid)..refundable),
-    };
-    shares.unless_main()
+    let refunded = &findings.pockets().refunded;
+    match terms.extras().into {
+        Some(pocket) => Shares::from_iter([(pocket, paid)]).unless_main(),
+        None if terms.rules().closes => drawn.clone().unless_main(),
+        None if refunded.drawn.named().next().is_none() => Shares::NONE,
+        None => refunded.drawn_units(refundable.saturating_sub(paid)..refundable),
+    }
 }

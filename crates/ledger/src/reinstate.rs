@@ -1,7 +1,8 @@
 //! Applies a lost request as its caller was told, during a [pause](crate::pause).
 //!
 //! **Invariant:** a reinstated request has its first effect or none. It is never rejected, and no freeze, closure, cap or sequence
-//! number bears on it, so the order in which such requests come changes no amount.
+//! number bears on it, so the order in which such requests come changes no amount. Whatever else depended on that order is in the
+//! answer: what was paid, drawn and credited, and what a hold still reserved.
 //!
 //! It waits only where the books would not hold otherwise: for its money, its accounts, the payment that it refunds, and the opening of
 //! the hold that it captures or replaces. Its key then stays unused.
@@ -40,19 +41,24 @@ impl Books<'_> {
         let mut restrictions = self.store.restrictions(payer).clone();
         restrictions.holds.retain(|_| !closes);
         let (known, total) = (&findings.pockets().told, paid.map_or(0, |amount| terms.total(amount)));
-        let drawn = self.shares_of(payer, &restrictions, total, terms, findings)?;
-        let still_held = match paid {
-            Some(_) if terms.extras().keep_rest && known.still_held > 0 => known.still_held,
-            paid => paid.map_or(0, |paid| still_held(&restrictions, terms, paid)),
-        };
+        let Effects { drawn, excess, .. } = self.shares_of(payer, &restrictions, total, terms, findings)?;
+        let told_rest = known.still_held.filter(|_| terms.extras().keep_rest);
+        let still_held = paid.map_or(0, |paid| told_rest.unwrap_or_else(|| still_held(&restrictions, terms, paid)));
+        if !known.credited.is_empty() && known.credited.total() != paid.map_or(0, Amount::get) {
+            return Err(Refusal::SharesMisfit);
+        }
         terms.captures_hold().into_iter().for_each(|hold| restrictions.draw_down(hold, still_held));
         check_funds(payer, &restrictions, &drawn.or_main(total))?;
         let effects = paid.map(|paid| {
+            let due = pockets::landing(terms, findings, &drawn, paid.get(), refunded.refundable);
             let credited = match &known.credited {
-                shares if terms.refund_of.is_some() && shares.total() == paid.get() => shares.clone().unless_main(),
-                _ => pockets::landing(terms, findings, &drawn, paid.get(), refunded.refundable),
+                told if told.is_empty() || closes || terms.extras().into.is_some() => due,
+                told if due.is_empty() => told.clone().unless_main(),
+                // An excess may have come back to an earlier pocket, so only the list has the order then.
+                told if !findings.pockets().refunded.excess.is_empty() => told.clone(),
+                told => told.ordered(findings.pockets().refunded.drawn.names()),
             };
-            Effects { drawn, credited, owed: known.owed.min(transfer.amount.get() - paid.get()), still_held }
+            Effects { drawn, credited, owed: known.owed.min(transfer.amount.get() - paid.get()), still_held, excess }
         });
         self.close_holds(transfer.from, HoldEnd::Released, |_| closes);
         self.pay_as_ruled(payer, payee, transfer, terms, refunded, paid.zip(effects))
@@ -78,7 +84,7 @@ impl Books<'_> {
         let (total, draw) = (transfer.amount.get(), &terms.extras().draw);
         let drawn = match self.shares_of(payer, &restrictions, total, terms, findings) {
             Err(Refusal::OutOfTurn(_)) if ended.is_some() => draw.iter().take(1).map(|&first| (first, total)).collect(),
-            drawn => drawn?,
+            taken => taken?.drawn,
         };
         if ended.is_none() {
             if restrictions.holds.len() >= Hold::MAX_OPEN {
@@ -99,7 +105,7 @@ impl Books<'_> {
         !(was_opened || self.manner.has_found_hold || self.may_lack(payer.key, hold))
     }
 
-    /// What each pocket gives of this `total`: as the caller was told, or else as it would now.
+    /// What each pocket gives of this `total`, and its excess: as the caller was told, or else as they would be now.
     fn shares_of(
         &self,
         payer: &Found,
@@ -107,25 +113,47 @@ impl Books<'_> {
         total: u64,
         terms: &Terms,
         findings: &Findings,
-    ) -> Result<Shares, Refusal> {
-        let (told, mut draw) = (&findings.pockets().told.drawn, pockets::draw_of(terms, findings));
-        let is_named = !draw.is_empty();
-        let shown = |shares: Shares| if is_named { shares } else { shares.unless_main() };
-        if !told.is_empty() {
-            return (told.total() == total).then(|| shown(told.clone())).ok_or(Refusal::AmountUntold);
-        }
-        // A hold that has ended has left its money in the pockets that its opening names.
-        let ended = terms.captures_hold().filter(|&hold| restrictions.hold(hold).is_none());
-        if let Some(opening) = ended.and_then(|hold| self.store.outcome(payer.account.id, hold)) {
-            let rest = if is_named { draw } else { vec![PocketName::MAIN] };
-            draw =
-                Shares::from_iter(opening.effects().drawn.names().chain(rest).map(|name| (name, 1))).names().collect();
-        }
-        let drawn = pockets::take(payer.account.balance, restrictions, total, terms, &draw);
-        (drawn.total() == total || drawn.is_empty() && draw.is_empty()).then(|| shown(drawn)).ok_or(TOO_LITTLE)
+    ) -> Result<Effects, Refusal> {
+        let (told, draw) = (&findings.pockets().told, pockets::draw_of(terms, findings));
+        let opening = terms.captures_hold().map(|hold| match self.store.outcome(payer.account.id, hold) {
+            Some(opening) => opening.effects().drawn.clone(),
+            None => restrictions.pockets.opening_of(hold).clone(),
+        });
+        let (drawn, excess) = if told.drawn.is_empty() {
+            // A hold that has ended has left its money in the pockets that its opening names.
+            let has_ended = terms.captures_hold().is_some_and(|hold| restrictions.hold(hold).is_none());
+            let freed = opening.filter(|_| has_ended).map_or(Shares::NONE, Shares::unless_main);
+            let own = draw.iter().copied().chain(freed.names().next().filter(|_| draw.is_empty()).and(Some(MAIN)));
+            let reach = Vec::from_iter(Shares::from_iter(freed.names().chain(own).map(|name| (name, 1))).names());
+            let drawn = pockets::take(payer.account.balance, restrictions, total, terms, &reach);
+            if drawn.total() != total && pockets::has_a_choice(restrictions, terms, &reach) {
+                return Err(TOO_LITTLE);
+            }
+            let excess = pockets::excess(restrictions, terms, &draw, &drawn);
+            (drawn, excess)
+        } else {
+            // A list may have lost the order of the shares, on which later captures and refunds depend.
+            let (first, excess) = (told.drawn.without(&told.excess), told.excess.ordered(draw.iter().copied()));
+            let first = match opening {
+                Some(opening) => first.ordered(opening.names()),
+                None if terms.rules().closes => {
+                    first.ordered(std::iter::once(MAIN).chain(restrictions.pockets.names()))
+                }
+                None => first.ordered(draw.iter().copied()),
+            };
+            let (drawn, is_capture) =
+                (Shares::from_iter(first.iter().chain(excess.iter())), terms.captures_hold().is_some());
+            if [drawn.total(), told.drawn.total()] != [total; 2] || !is_capture && !excess.is_empty() {
+                return Err(Refusal::SharesMisfit);
+            }
+            let may_show_main = is_capture || terms.rules().closes || !draw.is_empty();
+            (if may_show_main { drawn } else { drawn.unless_main() }, excess)
+        };
+        Ok(Effects { drawn, excess, ..Effects::NONE })
     }
 }
 
+const MAIN: PocketName = PocketName::MAIN;
 const TOO_LITTLE: Refusal = Refusal::OutOfTurn(Rejection::InsufficientFundsConcealed);
 
 /// Refuses unless each pocket has its share beside the holds that stay.

@@ -39,7 +39,8 @@ impl Books<'_> {
                     let effects = amount.map(|paid| {
                         let drawn = pockets::take(balance, restrictions, terms.total(paid), terms, &draw);
                         let credited = pockets::landing(terms, findings, &drawn, paid.get(), before.refundable);
-                        Effects { drawn, credited, owed, still_held: still_held(restrictions, terms, paid) }
+                        let excess = pockets::excess(restrictions, terms, &draw, &drawn);
+                        Effects { drawn, credited, owed, still_held: still_held(restrictions, terms, paid), excess }
                     });
                     Ok((before, amount.zip(effects)))
                 };

@@ -22,7 +22,7 @@ use crate::restore;
 
 /// The fields of a [`Row`], which are printed even if there is none.
 const HEADER: &str = "time,key,from,to,amount,fees,currency,sequence,request,reference,fee,refund_of,partial,hold,up_to,cap,\
-                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held,labels";
+                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held,excess,labels";
 
 /// One request. Where a column has the name of an option, it has that option's value.
 #[derive(Default, Serialize)]
@@ -62,11 +62,12 @@ struct Row {
     into: Option<String>,
     keep_rest: Option<bool>,
     replaces: Option<String>,
-    /// These four are for `resume --only` too.
+    /// These five are for `resume --only` too.
     drawn: Option<String>,
     credited: Option<String>,
     owed: Option<u64>,
     still_held: Option<u64>,
+    excess: Option<String>,
     /// All that the account was given, as a JSON object.
     labels: Option<String>,
 }
@@ -213,8 +214,6 @@ impl Row {
             up_to: rules.up_to.then(|| terms.request(paid).transfer.amount.get()),
             cap: rules.cap.as_ref().map(|it| as_text(cap_text(it))),
             if_sequence: rules.if_sequence,
-            // A refund that went to `main` alone says so, since an empty cell would leave that to the order of the refunds.
-            credited: terms.refund_of.map(|_| terms.effects().credited.or_main(paid.amount.get()).to_string()),
             ..self.with_terms(terms)
         }
     }
@@ -222,6 +221,8 @@ impl Row {
     /// Those that a hold can have too.
     fn with_terms(self, terms: &Terms) -> Row {
         let ledger::Extras { draw, into, caps, keep_rest, replaces, effects, .. } = terms.extras();
+        // No credit shows `keep_rest` but by what was left.
+        let keep_rest = *keep_rest || effects.still_held > 0;
         Row {
             reference: terms.reference.as_ref().map(|it| as_text(it.to_string())),
             caps: (!caps.is_empty()).then(|| serde_json::Value::from_iter(caps.iter().map(cap_text)).to_string()),
@@ -231,7 +232,9 @@ impl Row {
             replaces: replaces.map(|it| it.to_string()),
             drawn: Some(effects.drawn.to_string()),
             owed: Some(effects.owed).filter(|&it| it > 0),
-            still_held: Some(effects.still_held).filter(|&it| it > 0),
+            credited: Some(effects.credited.to_string()),
+            still_held: terms.captures_hold().map(|_| effects.still_held),
+            excess: Some(effects.excess.to_string()),
             ..self
         }
     }

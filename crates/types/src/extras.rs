@@ -1,5 +1,7 @@
 //! The terms that a transfer or a hold has had since format 6, and what the ledger made of them.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Cap, Invalid, Outcome, PocketName, Ruled, Rules, Shares, Terms, Timestamp, TransferId};
@@ -31,14 +33,16 @@ crate::extensible! {
     #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
     pub struct Effects {
         /// What it took or reserved from each of the payer's pockets: first its amount, and then its fees.
-        /// Empty if it named no pocket and used only `main`, and for a token that is told no balances.
+        /// Empty if nothing but `main` could have given, and for a token that is told no balances.
         pub drawn: Shares,
-        /// What each of its own payee's pockets got. Empty if `main` got all, and for such a token.
+        /// What each of its own payee's pockets got. Empty if nothing but `main` could have got any, and for such a token.
         pub credited: Shares,
         /// With `up_to` and caps: how much more the caps allowed, and the payer's funds did not.
         pub owed: u64,
         /// With `keep_rest`: what the hold still reserves. At 0 it has ended.
         pub still_held: u64,
+        /// The part of `drawn` that a capture took beyond its hold. Those are its last units, whichever pockets they came from.
+        pub excess: Shares,
     }
 }
 
@@ -119,7 +123,8 @@ fn has_repeat<T, K: PartialEq>(items: &[T], key: impl Fn(&T) -> &K) -> bool {
 }
 
 impl Effects {
-    pub const NONE: Effects = Effects { drawn: Shares::NONE, credited: Shares::NONE, owed: 0, still_held: 0 };
+    pub const NONE: Effects =
+        Effects { drawn: Shares::NONE, credited: Shares::NONE, owed: 0, still_held: 0, excess: Shares::NONE };
 
     #[inline]
     pub fn is_empty(&self) -> bool {
@@ -128,12 +133,23 @@ impl Effects {
 
     /// Leaves out the shares, since a pocket that ran out shows what it had.
     pub fn conceal(&mut self) {
-        (self.drawn, self.credited) = (Shares::NONE, Shares::NONE);
+        (self.drawn, self.credited, self.excess) = (Shares::NONE, Shares::NONE, Shares::NONE);
+    }
+
+    /// These units of what was drawn, counted from 0 in the order in which they were taken.
+    pub fn drawn_units(&self, units: Range<u64>) -> Shares {
+        let first = self.drawn.without(&self.excess);
+        let later = units.start.saturating_sub(first.total())..units.end.saturating_sub(first.total());
+        first.slice(units).iter().chain(self.excess.slice(later).iter()).collect()
     }
 
     /// The memory that its shares take.
     pub fn share_bytes(&self) -> usize {
-        self.drawn.iter().chain(self.credited.iter()).map(|share| size_of_val(&share)).sum()
+        [&self.drawn, &self.credited, &self.excess]
+            .into_iter()
+            .flat_map(Shares::iter)
+            .map(|share| size_of_val(&share))
+            .sum()
     }
 }
 

@@ -109,6 +109,17 @@ impl Shares {
         self.iter().map(overlap).collect()
     }
 
+    /// What is left of each share once the `other`'s is taken from it.
+    pub fn without(&self, other: &Shares) -> Shares {
+        self.iter().map(|(name, share)| (name, share.saturating_sub(other.of(name)))).collect()
+    }
+
+    /// The same shares, with those of these pockets first, in this order.
+    pub fn ordered(&self, first: impl Iterator<Item = PocketName>) -> Shares {
+        let order = Shares::from_iter(first.chain(self.names()).map(|name| (name, 1)));
+        order.names().map(|name| (name, self.of(name))).collect()
+    }
+
     /// No shares, if all of them are `main`'s.
     pub fn unless_main(self) -> Shares {
         if self.named().next().is_some() { self } else { Shares::NONE }

@@ -112,7 +112,7 @@ table! {
         66 Shipped in AdminOp,
     }
     write {
-        Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() && line.3.is_empty() => Flat::Admit(&(line.0, line.1).into()),
+        Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() && line.3 == types::ToldEffects::NONE => Flat::Admit(&(line.0, line.1).into()),
         Op::Admin(AdminOp::Admit(line)) => Flat::AdmitAsTold(line),
         Op::Peer(op) => Flat::Peer(op),
         Op::Data(DataOp::SetFrozen(change)) => Flat::SetFrozen(change),
@@ -133,7 +133,7 @@ table! {
     }
     read {
         Flat::Peer(op) => Op::Peer(op),
-        Flat::Admit(request) => Op::Admin(AdminOp::Admit((request.0, request.1, Told::default(), types::Effects::NONE).into())),
+        Flat::Admit(request) => Op::Admin(AdminOp::Admit((request.0, request.1, Told::default(), types::ToldEffects::NONE).into())),
         Flat::AdmitAsTold(line) => Op::Admin(AdminOp::Admit(line)),
         Flat::ProbeOpen { account, currency } => Op::Data(DataOp::ProbeOpen { account, currency }),
         Flat::ProbeIssue { currency, supply } => Op::Data(DataOp::ProbeIssue { currency, supply }),

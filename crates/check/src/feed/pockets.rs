@@ -108,7 +108,12 @@ impl Pocketbook {
         let (total, held) = (drawn.total(), captured.total());
         let due =
             Shares::from_iter(captured.slice(0..total).iter().chain(free.slice(0..total.saturating_sub(held)).iter()));
+        let has_excess = terms.captures_hold().is_some() && !terms.effects().drawn.is_empty();
+        let excess = free.slice(0..if has_excess { total.saturating_sub(held) } else { 0 });
+        let is_untold = terms.rules().closes && terms.effects().drawn.is_empty() && !self.pockets().is_empty();
         // Money that is owed shows that nothing within reach was left.
-        due == *drawn && (terms.effects().owed == 0 || total == held || total == held + free.total())
+        (&due, &excess) == (drawn, &terms.effects().excess)
+            && !is_untold
+            && (terms.effects().owed == 0 || total == held || total == held + free.total())
     }
 }

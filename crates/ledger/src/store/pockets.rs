@@ -1,6 +1,7 @@
 //! One account's named pockets, and what its holds reserve in them. `main` has no entry: it is the rest of the balance.
 //!
-//! **Invariant:** a hold is listed only while it is open, and only if it reserves something outside `main`. Its shares add up to its amount.
+//! **Invariant:** a hold is listed only while it is open, and only if its opening reserved something outside `main`. It is listed with
+//! the shares of that opening, and still reserves as many of their last units as its amount.
 
 use serde::{Deserialize, Serialize};
 
@@ -44,10 +45,16 @@ impl Pockets {
         pocket == PocketName::MAIN || self.names().any(|name| name == pocket)
     }
 
-    /// Whether this hold reserves anything outside `main`.
+    /// Whether the opening of this hold reserved anything outside `main`.
     #[inline]
     pub fn has_hold(&self, id: TransferId) -> bool {
         self.holds().iter().any(|(hold, _)| *hold == id)
+    }
+
+    /// What the opening of this hold reserved. Nothing, if it is not listed.
+    pub fn opening_of(&self, id: TransferId) -> &Shares {
+        const NONE: &Shares = &Shares::NONE;
+        self.holds().iter().find(|(hold, _)| *hold == id).map_or(NONE, |(_, shares)| shares)
     }
 
     /// Makes the pocket if need be, however many there are.
@@ -89,7 +96,7 @@ impl Pockets {
     /// Whether a ledger could have made it, for an account with these holds.
     pub(super) fn is_possible(&self, open: &[OpenHold]) -> bool {
         let is_open = |(id, shares): &(TransferId, Shares)| {
-            open.iter().any(|hold| (hold.id, hold.amount.get()) == (*id, shares.total()))
+            open.iter().any(|hold| hold.id == *id && hold.amount.get() <= shares.total())
         };
         self.balances().is_sorted_by(|one, next| one.0 < next.0)
             && self.balances().iter().all(|&(name, balance)| name != PocketName::MAIN && balance <= Amount::MAX.get())
@@ -101,17 +108,18 @@ impl Pockets {
 impl Restrictions {
     /// What this hold reserves, in the order in which a capture takes it. Nothing, if it is not open.
     pub fn reserved_by(&self, id: TransferId) -> Shares {
-        let listed = self.pockets.holds().iter().find(|(hold, _)| *hold == id).map(|(_, shares)| shares);
-        self.hold(id).map_or(Shares::NONE, |hold| listed.unwrap_or(&Shares::NONE).or_main(hold.amount.get()))
+        let Some(amount) = self.hold(id).map(|hold| hold.amount.get()) else { return Shares::NONE };
+        let opening = self.pockets.opening_of(id);
+        opening.slice(opening.total().saturating_sub(amount)..opening.total()).or_main(amount)
     }
 
     /// What the holds reserve in this pocket.
     pub fn held_in(&self, pocket: PocketName) -> u64 {
-        let open = || self.pockets.holds().iter().filter(|(id, _)| self.hold(*id).is_some());
+        let listed = self.pockets.holds().iter().map(|&(id, _)| self.reserved_by(id));
         if pocket == PocketName::MAIN {
-            self.held() - open().flat_map(|(_, shares)| shares.named()).map(|(_, share)| share).sum::<u64>()
+            self.held() - listed.map(|shares| shares.total() - shares.of(pocket)).sum::<u64>()
         } else {
-            open().map(|(_, shares)| shares.of(pocket)).sum()
+            listed.map(|shares| shares.of(pocket)).sum()
         }
     }
 
@@ -140,13 +148,11 @@ impl Restrictions {
 
     /// Leaves no more of this hold than the last units that are `still_held`. With none it is dropped.
     pub fn draw_down(&mut self, id: TransferId, still_held: u64) {
-        let reserved = self.reserved_by(id);
-        let rest = reserved.slice(reserved.total().saturating_sub(still_held)..reserved.total());
-        match Amount::try_from(rest.total()) {
+        match Amount::try_from(still_held.min(self.hold(id).map_or(0, |hold| hold.amount.get()))) {
             Ok(amount) => self.holds.iter_mut().filter(|hold| hold.id == id).for_each(|hold| hold.amount = amount),
             Err(_) => self.holds.retain(|hold| hold.id != id),
         }
-        self.pockets.reserve(id, rest);
+        self.pockets.forget_closed(&self.holds);
     }
 
     /// The money that no hold reserves, but that a payment which draws on these pockets cannot reach. None stands for `main`.

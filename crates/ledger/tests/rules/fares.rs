@@ -53,7 +53,7 @@ fn a_hold_is_captured_in_parts_until_nothing_is_left() {
     let mut part =
         |id, amount| send(shard, capture(id, amount, 1, keeping())).map(|it| (it.drawn.to_string(), it.still_held));
     assert_eq!([part(2, 30), part(3, 61)], [Ok(("promo=30".into(), 60)), Err(AccountFrozen)]);
-    assert_eq!([part(4, 20), part(5, 40)], [Ok(("promo=10 main=10".into(), 40)), Ok(("".into(), 0))]);
+    assert_eq!([part(4, 20), part(5, 40)], [Ok(("promo=10 main=10".into(), 40)), Ok(("main=40".into(), 0))]);
     assert_eq!(part(6, 1), Err(HoldNotOpen));
     assert_eq!(pockets(shard, card()), "main=50/50 promo=0/0");
 }

@@ -154,8 +154,18 @@ fn partial_refunds_leave_the_pockets_as_a_smaller_payment_would_have() {
     sale.terms.fees.push(Fee { to: shop(), amount: 5.try_into().unwrap() });
     assert_eq!(drawn(shard, sale.clone()), Ok("promo=40 main=25".into()));
     let back = [(2, 15), (3, 15), (4, 30)].map(|(id, amount)| refund(shard, id, amount, sale.transfer).unwrap());
-    assert_eq!(back.map(|it| it.credited.to_string()), ["", "promo=10 main=5", "promo=30"]);
+    assert_eq!(back.map(|it| it.credited.to_string()), ["main=15", "promo=10 main=5", "promo=30"]);
     assert_eq!(pockets(shard, card()), "main=95/95 promo=40/40");
+}
+
+#[test]
+fn partial_refunds_of_a_capture_return_its_excess_first() {
+    let (shard, sale) = (&mut shard(), capture(2, 75, 1, drawing("promo main")));
+    send(shard, hold(1, 50, "promo main", None)).unwrap();
+    send(shard, grant(10, 20, "promo")).unwrap();
+    assert_eq!(send(shard, sale.clone()).unwrap().excess.to_string(), "promo=20 main=5");
+    let back = [(3, 5), (4, 25), (5, 45)].map(|(id, amount)| refund(shard, id, amount, sale.transfer).unwrap());
+    assert_eq!(back.map(|it| it.credited.to_string()), ["main=5", "main=5 promo=20", "promo=40 main=5"]);
 }
 
 #[test]

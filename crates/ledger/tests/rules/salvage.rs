@@ -1,5 +1,6 @@
 //! Salvages random ledgers in which money is tight, from any mix of old states, overwritten tails and archived files.
 
+mod any_order;
 mod pockets;
 mod reinstating;
 mod remainders;

@@ -7,6 +7,7 @@ use http::{Problem, view};
 use super::{
     Action, Report,
     money::{given_or_new, with_next_step},
+    rules::drawing,
     values::account,
 };
 
@@ -30,8 +31,9 @@ impl Action for Close {
         let closed = closed.map_err(|error| with_next_step(error, account, id))?;
         let done = if closed.replayed && key.is_some() { "already closed" } else { "closed" };
         let view = view::Sweep::new(id, closed);
+        let drawn = drawing(&view.drawn, &None).unwrap_or_default();
         Ok(Report::new(
-            format!("{done} {account}, and swept {} to {sweep_to} ({}, key {id})", view.swept, view.status),
+            format!("{done} {account}, and swept {} to {sweep_to}{drawn} ({}, key {id})", view.swept, view.status),
             view,
         ))
     }

@@ -59,6 +59,7 @@ pub fn describe(rules: &view::Rules) -> String {
         rules.caps.as_ref().map(|caps| caps.iter().map(cap).collect()),
         rules.owed.map(|owed| format!(", with {owed} still owed")),
         drawing(&rules.drawn, &rules.draw),
+        rules.excess.as_ref().map(|excess| format!(", with an excess of {excess}")),
         rules.credited.as_ref().map(Shares::to_string).or(rules.into.clone()).map(|it| format!(", into {it}")),
         rules.still_held.map(|left| format!(", with {left} still held")),
         rules.replaces.as_ref().map(|key| format!(", replacing hold {key}")),

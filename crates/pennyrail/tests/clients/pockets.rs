@@ -154,8 +154,7 @@ fn every_answer_about_pockets_and_fares_is_the_same_when_it_comes_from_the_archi
 }
 
 #[test]
-#[should_panic(expected = "promotional credit has become cash")]
-fn known_bug_1450_a_partial_refund_of_a_capture_beyond_its_hold_returns_the_last_units_first() {
+fn a_partial_refund_of_a_capture_beyond_its_hold_returns_the_last_units_first() {
     let up = Up::with_accounts(1, 2);
     make(&up, "1", "promo");
     up.says("pay reserve:PNY 1 100 --into promo");

@@ -86,7 +86,7 @@ impl World {
             );
             self.coverage.count_if(rules.closes, if paid > 0 { Path::Swept } else { Path::NothingSwept });
             let effects = commit.effects();
-            let is_pocketed = !effects.credited.is_empty();
+            let is_pocketed = effects.credited.named().next().is_some();
             self.coverage.count_if(effects.drawn.iter().count() > 1, Path::DrewOnSeveralPockets);
             self.coverage.count_if(is_pocketed && terms.refund_of.is_some(), Path::RefundedToAPocket);
             self.coverage.count_if(is_pocketed && rules.closes, Path::SweptPockets);

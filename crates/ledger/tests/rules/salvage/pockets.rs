@@ -68,7 +68,7 @@ fn the_retry_of_a_rebuilt_fare_counts_it_under_each_cap_once() {
 fn a_reinstated_payment_waits_for_the_pockets_that_it_was_told_of() {
     let (shard, sale) = (&mut after_losing(&[]), purchase(3, 12, drawing("promo main")));
     assert!(matches!(reinstate(shard, &sale, "promo=8 main=4"), Err(Refusal::OutOfTurn(_))));
-    assert_eq!(reinstate(shard, &sale, "promo=8 main=3"), Err(Refusal::AmountUntold));
+    assert_eq!(reinstate(shard, &sale, "promo=8 main=3"), Err(Refusal::SharesMisfit));
     reinstate(shard, &granted(10), "").unwrap();
     assert_eq!(reinstate(shard, &sale, "promo=8 main=4"), Ok("promo=8 main=4".into()));
     assert!(matches!(reinstate(shard, &purchase(4, 17, Extras::default()), ""), Err(Refusal::OutOfTurn(_))));
@@ -90,38 +90,43 @@ fn a_hold_that_was_replaced_and_captured_leaves_no_earlier_key_undecided() {
     assert_eq!(reinstate(shard, &purchase(2, 4, Extras::default()), ""), Ok(String::new()));
 }
 
-/// The later capture was paid from `main` alone, so its answer had no `drawn`.
-#[test]
-#[should_panic(expected = "it has taken other pockets")]
-fn known_bug_1452_a_capture_that_is_reinstated_out_of_order_takes_what_it_first_did() {
-    let shard = &mut after_losing(&[]);
-    reinstate(shard, &granted(8), "").unwrap();
-    reinstate(shard, &hold(3, 20, "promo main", None), "promo=8 main=12").unwrap();
-    let drawn = reinstate(shard, &capture(5, 4, 3, keeping()), "").unwrap();
-    assert!(!drawn.contains("promo"), "it has taken other pockets: {drawn}");
+/// Makes these requests in a shard that is then lost whole, and gives what each was told.
+fn answers(requests: &[&Instruction]) -> Vec<Effects> {
+    let shard = &mut with_rebuilt(vec![], vec![]);
+    [card(), under("0", 1)].into_iter().for_each(|account| _ = shard.run(make(account, "promo")).unwrap());
+    requests.iter().map(|it| effects(shard.run(command(it, Findings::default(), None)).unwrap()).unwrap()).collect()
 }
 
-/// The closing swept 20 of `main` and 8 of `promo`, and its answer said only 28. A credit to `main` came after it.
+fn reinstate_as(shard: &mut Shard, request: &Instruction, told: Told, answer: &Effects) {
+    let mut findings = Findings::default();
+    findings.learn_pockets(|it| it.told = answer.clone().into());
+    assert_eq!(effects(shard.run(command(request, findings, Some(told))).unwrap()).as_ref(), Ok(answer));
+}
+
 #[test]
-#[should_panic(expected = "it has swept other pockets")]
-fn known_bug_1454_a_closing_that_is_reinstated_out_of_order_sweeps_what_it_first_did() {
-    let shard = &mut after_losing(&[]);
+fn a_capture_that_is_reinstated_out_of_order_takes_what_it_first_did() {
+    let requests =
+        [&granted(8), &hold(3, 20, "promo main", None), &capture(4, 8, 3, keeping()), &capture(5, 4, 3, keeping())];
+    let (shard, told) = (&mut after_losing(&[]), answers(&requests));
+    [0, 1, 3].into_iter().for_each(|it| reinstate_as(shard, requests[it], Told::default(), &told[it]));
+    assert_eq!(pockets(shard, card()), "main=8/16 promo=8/8");
+}
+
+/// A credit to `main` came after the closing, and is reinstated before it.
+#[test]
+fn a_closing_that_is_reinstated_out_of_order_sweeps_what_it_first_did() {
+    let closing = closing_to(transfer(5, card(), under("0", 1), 1));
+    let (shard, told) = (&mut after_losing(&[]), answers(&[&granted(8), &closing]));
     reinstate(shard, &granted(8), "").unwrap();
     reinstate(shard, &transfer(6, under("0", 1), card(), 2).into(), "").unwrap();
-    let rules = Rules { closes: true, ..Rules::default() };
-    let transfer = transfer(5, card(), under("0", 1), Amount::MAX.get());
-    let closing = Instruction { transfer, terms: Terms::default().with(rules) };
-    let told = Told { paid: Some(28), ..Told::default() };
-    shard.run(command(&closing, Findings::default(), Some(told))).unwrap();
-    assert!(pockets(shard, card()).starts_with("main=2/2"), "it has swept other pockets");
+    reinstate_as(shard, &closing, Told { paid: Some(28), ..Told::default() }, &told[1]);
+    assert_eq!(pockets(shard, card()), "main=2/2 promo=0/0");
 }
 
-/// The later capture had used the hold up, and its caller was told that nothing was still held.
 #[test]
-#[should_panic(expected = "the hold is still open")]
-fn known_bug_1455_a_capture_that_used_its_hold_up_ends_it_though_it_is_reinstated_first() {
-    let shard = &mut after_losing(&[]);
-    reinstate(shard, &hold(3, 10, "", None), "").unwrap();
-    reinstate(shard, &capture(5, 4, 3, keeping()), "").unwrap();
-    assert!(shard.open_holds(card()).is_empty(), "the hold is still open");
+fn a_capture_that_used_its_hold_up_ends_it_though_it_is_reinstated_first() {
+    let requests = [&hold(3, 10, "", None), &capture(4, 6, 3, keeping()), &capture(5, 4, 3, keeping())];
+    let (shard, told) = (&mut after_losing(&[]), answers(&requests));
+    [0, 2].into_iter().for_each(|it| reinstate_as(shard, requests[it], Told::default(), &told[it]));
+    assert_eq!(shard.open_holds(card()), []);
 }

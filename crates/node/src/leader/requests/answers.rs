@@ -196,8 +196,11 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         (Err(Refusal::Paused), _) => Answer::Retry(Unavailable::Paused),
         (
             Err(
-                refusal
-                @ (Refusal::PayeeElsewhere | Refusal::Undecided | Refusal::OutOfTurn(_) | Refusal::AmountUntold),
+                refusal @ (Refusal::PayeeElsewhere
+                | Refusal::Undecided
+                | Refusal::OutOfTurn(_)
+                | Refusal::AmountUntold
+                | Refusal::SharesMisfit),
             ),
             _,
         ) => Answer::Invalid(refusal.to_string()),

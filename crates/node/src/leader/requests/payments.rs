@@ -107,9 +107,7 @@ impl Leader {
         {
             return cx.search(query, PendingRequest { rebuilt, ..request }, &group.shard);
         }
-        if let Some((_, effects)) = request.op.payment().and_then(|(it, _)| self.admitted.get(&(it.from, it.id)))
-            && !effects.is_empty()
-        {
+        if let Some((_, effects)) = request.op.payment().and_then(|(it, _)| self.admitted.get(&(it.from, it.id))) {
             request.findings.get_or_insert_default().learn_pockets(|it| it.told = effects.clone());
         }
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
-use ledger::{Admission, Effects, HoldEnd, Shares, Told, TransferId};
+use ledger::{Admission, HoldEnd, Shares, Told, ToldEffects, TransferId};
 
 /// The rows of `backups lost` that open no hold and make no payment.
 const NEVER_PAUSED: [&str; 7] = ["currency", "open", "pocket", "freeze", "thaw", "label", "release-hold"];
@@ -31,6 +31,7 @@ enum Column {
     Credited,
     Owed,
     StillHeld,
+    Excess,
 }
 
 /// The cells of one line that has any, with its number.
@@ -49,6 +50,7 @@ impl Column {
             "credited" => Some(Column::Credited),
             "owed" => Some(Column::Owed),
             "stillheld" => Some(Column::StillHeld),
+            "excess" => Some(Column::Excess),
             _ => None,
         }
     }
@@ -137,11 +139,12 @@ fn request<'a>(cell: impl Fn(Column) -> &'a str) -> Result<Admission> {
     };
     let shares = |name, text: &str| text.parse::<Shares>().with_context(|| format!("{name} is {text:?}"));
     let paid = number("paid", paid)?;
-    let effects = Effects {
+    let effects = ToldEffects {
         drawn: shares("drawn", cell(Column::Drawn))?,
         credited: shares("credited", cell(Column::Credited))?,
         owed: number("owed", cell(Column::Owed))?.unwrap_or(0),
-        still_held: number("still_held", cell(Column::StillHeld))?.unwrap_or(0),
+        still_held: number("still_held", cell(Column::StillHeld))?,
+        excess: shares("excess", cell(Column::Excess))?,
     };
     let ended = match &*ended.to_lowercase() {
         "" => None,
@@ -173,7 +176,7 @@ mod tests {
     }
 
     fn only(told: Told) -> [Admission; 1] {
-        [(PAYER.parse().unwrap(), KEY.parse().unwrap(), told, Effects::NONE)]
+        [(PAYER.parse().unwrap(), KEY.parse().unwrap(), told, ToldEffects::NONE)]
     }
 
     #[test]
@@ -201,6 +204,13 @@ mod tests {
             (&list.requests[..], list.unused_columns.join(" ")),
             (&only(Told::default())[..], "note amount".into())
         );
+    }
+
+    #[test]
+    fn a_still_held_of_0_is_told_and_an_empty_one_is_not() {
+        let still_held =
+            |cell| parse(&format!("payer,key,still_held\nPAYER,KEY,{cell}")).unwrap().requests[0].3.still_held;
+        assert_eq!(["", "0", "7"].map(still_held), [None, Some(0), Some(7)]);
     }
 
     #[test]

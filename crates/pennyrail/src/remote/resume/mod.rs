@@ -49,7 +49,7 @@ impl Action for Resume {
         );
         if !unused_columns.is_empty() {
             text += &format!(
-                "\nThese columns were not used: {unused_columns:?}. Only payer, key, paid, ended, expires_at, drawn, credited, owed and still_held are."
+                "\nThese columns were not used: {unused_columns:?}. Only payer, key, paid, ended, expires_at, drawn, excess, credited, owed and still_held are."
             );
         }
         let json =

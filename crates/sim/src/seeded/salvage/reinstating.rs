@@ -11,7 +11,7 @@ use std::{
 
 use client::{Ask, PayError, Reply};
 use ledger::{
-    AccountId, Effects, Fact, HoldEnd, Instruction, Outcome, Query, SalvageReport, Told, Transfer, TransferId,
+    AccountId, Fact, HoldEnd, Instruction, Outcome, Query, Refusal, SalvageReport, Told, Transfer, TransferId,
 };
 use rand::{rngs::SmallRng, seq::SliceRandom};
 
@@ -152,10 +152,7 @@ fn send_listed(world: &mut World, requests: &[Lost]) -> Result<Vec<usize>, Failu
             if listed_at.is_none_or(|at| world.now() >= at + LISTED_EVERY) {
                 listed_at = Some(world.now());
                 for Lost { transfer, told, first } in requests {
-                    let effects = Effects {
-                        credited: first.effects().credited.or_main(amount_paid(first).unwrap_or(0)),
-                        ..first.effects()
-                    };
+                    let effects = first.effects().into();
                     world.ask(0, Ask::Admit((transfer.from, transfer.id, *told, effects).into()))?;
                 }
             }
@@ -195,13 +192,14 @@ fn amount_paid(call: &Call) -> Option<u64> {
     }
 }
 
-/// A refusal that asks for the amount is not one, since every line has that.
+/// A refusal that asks for the amount or the shares is not one, since every line has those.
 fn is_out_of_turn(call: &Call) -> bool {
     let Some((_, Reply::Paid(Err(PayError::Invalid(why))) | Reply::Held(Err(PayError::Invalid(why))))) = &call.reply
     else {
         return false;
     };
-    why.starts_with(Transfer::OUT_OF_TURN) && *why != ledger::Refusal::AmountUntold.to_string()
+    why.starts_with(Transfer::OUT_OF_TURN)
+        && [Refusal::AmountUntold, Refusal::SharesMisfit].iter().all(|it| *why != it.to_string())
 }
 
 fn check_one_debit_a_key(world: &World) -> Result<(), Failure> {
