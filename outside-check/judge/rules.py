@@ -11,7 +11,7 @@ from ids import bits_of
 from judge.feed import last_statements
 from judge.history import History
 from judge.lifetimes import seconds
-from judge.pockets import Pockets, units
+from judge.pockets import Pockets, returned
 from judge.verdicts import Verdicts
 from record import FINAL
 

@@ -467,13 +467,17 @@ export interface components {
             caps?: components["schemas"]["Cap"][];
             /** @description The key is that of a closing of the paying account. */
             closes?: boolean;
-            /** @description What each of the payee's pockets got. Left out if `main` got all, or the token is told no balances. */
+            /** @description What each of the payee's pockets got. Left out if only `main` could have got any, or the token is told no balances. */
             credited?: {
                 [key: string]: number;
             };
             draw?: string[];
-            /** @description What each of the payer's pockets gave, with the fees. Left out if no pocket took part, or the token is told no balances. */
+            /** @description What each of the payer's pockets gave, with the fees. Left out if only `main` could have given, or the token is told no balances. */
             drawn?: {
+                [key: string]: number;
+            };
+            /** @description The part of `drawn` that a capture took beyond its hold. A partial refund returns that first. */
+            excess?: {
                 [key: string]: number;
             };
             if_sequence?: number;
@@ -505,6 +509,10 @@ export interface components {
         };
         /** @description The account is closed, for good. A retry is told the same `swept`. */
         Sweep: {
+            /** @description What each pocket gave. Left out if that was nothing, or the account had no pockets. */
+            drawn?: {
+                [key: string]: number;
+            };
             /** @description The idempotency key. */
             id: string;
             status: components["schemas"]["TransferStatus"];

@@ -455,12 +455,16 @@ class Rules(TypedDict):
     """
     credited: NotRequired[dict[str, int]]
     """
-    What each of the payee's pockets got. Left out if `main` got all, or the token is told no balances.
+    What each of the payee's pockets got. Left out if only `main` could have got any, or the token is told no balances.
     """
     draw: NotRequired[list[str]]
     drawn: NotRequired[dict[str, int]]
     """
-    What each of the payer's pockets gave, with the fees. Left out if no pocket took part, or the token is told no balances.
+    What each of the payer's pockets gave, with the fees. Left out if only `main` could have given, or the token is told no balances.
+    """
+    excess: NotRequired[dict[str, int]]
+    """
+    The part of `drawn` that a capture took beyond its hold. A partial refund returns that first.
     """
     if_sequence: NotRequired[int]
     into: NotRequired[str]
@@ -801,6 +805,7 @@ FoundTransfer = TypedDict(
         "credited": NotRequired[dict[str, int]],
         "draw": NotRequired[list[str]],
         "drawn": NotRequired[dict[str, int]],
+        "excess": NotRequired[dict[str, int]],
         "if_sequence": NotRequired[int],
         "into": NotRequired[str],
         "keep_rest": NotRequired[bool],
@@ -861,6 +866,7 @@ PastTransfer = TypedDict(
         "credited": NotRequired[dict[str, int]],
         "draw": NotRequired[list[str]],
         "drawn": NotRequired[dict[str, int]],
+        "excess": NotRequired[dict[str, int]],
         "if_sequence": NotRequired[int],
         "into": NotRequired[str],
         "keep_rest": NotRequired[bool],
@@ -916,6 +922,10 @@ class Sweep(TypedDict):
     The account is closed, for good. A retry is told the same `swept`.
     """
 
+    drawn: NotRequired[dict[str, int]]
+    """
+    What each pocket gave. Left out if that was nothing, or the account had no pockets.
+    """
     id: str
     """
     The idempotency key.
@@ -937,6 +947,7 @@ Transfer = TypedDict(
         "credited": NotRequired[dict[str, int]],
         "draw": NotRequired[list[str]],
         "drawn": NotRequired[dict[str, int]],
+        "excess": NotRequired[dict[str, int]],
         "if_sequence": NotRequired[int],
         "into": NotRequired[str],
         "keep_rest": NotRequired[bool],
