@@ -29,3 +29,12 @@ That argument and that change of the search have had no second reader.
 ## Open again
 
 [The second reading](../verification/test-changes-format-6/second-reading-of-crews-and-shipping.md) refuted that argument. `known_bug_1104_*` plays seeds 253 and 957 of the search as it was first written.
+
+## Fixed
+
+A stop of 60 s with right clocks, and a leap of 60 s while every program is down, leave the same clocks and disks. Only the store's answer tells them apart, and a store that is slow looks like one that hangs.
+So any limit on the wait below the look's own timeout misdates beside some store that answers. The nodes now wait until that look ends, as they already did after a pause of all nodes. That deletes `may_have_reached` and the special case that used it.
+
+**Cost.** If all nodes restart at once while the fence's store hangs, new transfers wait for one look's timeout. Reads and known keys do not. A store that refuses, or that answers, costs no more than before.
+
+**Tests.** The search of 1,000 seeds is again as it was first written, and seeds 253 and 957 are an ordinary test. [One older test had to give way](../verification/test-changes-format-6/time.md#a-restart-of-all-nodes-beside-a-store-that-hangs).

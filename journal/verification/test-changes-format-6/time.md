@@ -21,3 +21,8 @@
 **Planted bugs.** Those of timers follow their code to `holds/format5`. `expiry-takes-every-hold` and `imported-holds-never-expire` now change format 6's code, since the seeds run in that.
 
 **The simulated look at the fence** now times out after 20 s, as the server's first does. Before, it could hang for as long as the store did.
+
+## A restart of all nodes beside a store that hangs
+
+`right_clocks_do_not_wait_for_a_store_that_hangs_when_all_nodes_restart` asked for a payment within 3 s. No design can give that and promise 30 too ([bug 1104](../../bugs/1104-one-leap-dated-entries-late.md)), and no promise names those 3 s.
+Its successor, `right_clocks_wait_for_one_look_*`, asks for the most that is then possible: the payment within a second of the look's timeout, and each of the next 30 within a second, while the store still hangs.

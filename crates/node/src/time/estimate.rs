@@ -118,12 +118,6 @@ impl Estimate {
         Some(self.kept?.at(own).high.plus(self.gaps.map(|it| it.stops).or(self.max_outage)?))
     }
 
-    /// Whether the node's own wall clock needs no witness, since its count and its stops come near that.
-    pub fn may_have_reached(&self, own: Timestamp) -> bool {
-        let reach = self.kept_with_gaps(own).zip(self.kept_with_stops(own));
-        reach.is_some_and(|(count, high)| Bounds { high, ..count }.is_near(Bounds::exactly(own), MAX_UNWITNESSED))
-    }
-
     /// Notes what most wall clocks show, so that no later step of theirs passes for the outage.
     /// Clocks that are behind the log are known to be wrong, and bound nothing.
     pub fn bound_outage(&mut self, walls: Bounds, own: Timestamp) {

@@ -454,11 +454,9 @@ impl Clock {
             return;
         }
         let needs_store = self.store.contradicts() || !majority.is_some_and(|it| is_vouched(it.time, &readings));
-        // Right clocks need not wait for a store that hangs. But an answer from before a leap says nothing of the clocks that have leapt,
-        // and an outage explains a time only if no node has counted through it.
-        let is_explained = self.estimate.may_have_reached(own) && readings.iter().all(|it| it.kept.is_none());
+        // An answer from before a leap says nothing of the clocks that have leapt. Nor does an outage, since every uptime may leap too.
         let has_witness = majority.is_none() && readings.iter().any(|it| is_vouched(it.wall, &readings));
-        let is_patient = self.store.contradicts() || !is_explained && !has_witness;
+        let is_patient = self.store.contradicts() || !has_witness;
         if needs_store && (is_over || self.standing() != Standing::Confirmed) && self.store.want(is_patient, env.now) {
             return;
         }

@@ -6,8 +6,8 @@ use rayon::prelude::*;
 use super::*;
 
 /// The store has lately been down and ahead, and some nodes restart or reboot around the leap.
-/// Gives the milliseconds by which any entry is dated ahead. `spares_unwatched` makes the store quick if no node sees the leap.
-fn leap_beside_a_slow_store(seed: u64, spares_unwatched: bool) -> u64 {
+/// Gives the milliseconds by which any entry is dated ahead.
+fn leap_beside_a_slow_store(seed: u64) -> u64 {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let nodes = *[3, 5].choose(rng).unwrap();
     let mut world = cluster(seed % 2, nodes);
@@ -24,8 +24,6 @@ fn leap_beside_a_slow_store(seed: u64, spares_unwatched: bool) -> u64 {
     let delay = up_to(3000) * MS;
     let victims = Vec::from_iter((0..nodes).filter(|&node| up_to(if node == leader(&world) { 1 } else { 3 }) == 0));
     let (loses_power, is_before) = (up_to(1) == 0, up_to(1) == 0);
-    let is_unwatched = is_before && !loses_power && victims.len() == nodes;
-    let delay = if is_unwatched && spares_unwatched { delay.min(100 * MS) } else { delay };
     world.inject(Fault::Archive { nodes: Parties::NODES, delay, failing: 0.0 }).unwrap();
     let crash = |world: &mut World| {
         Vec::from_iter(
@@ -47,26 +45,25 @@ fn leap_beside_a_slow_store(seed: u64, spares_unwatched: bool) -> u64 {
     (0..60).map(lead).max().unwrap()
 }
 
-fn assert_none_is_dated_by_its_leap(seeds: Vec<u64>, spares_unwatched: bool) {
-    let leads = seeds.into_par_iter().map(|seed| (seed, leap_beside_a_slow_store(seed, spares_unwatched)));
+fn assert_none_is_dated_by_its_leap(seeds: Vec<u64>) {
+    let leads = seeds.into_par_iter().map(|seed| (seed, leap_beside_a_slow_store(seed)));
     let late: Vec<_> = leads.filter(|&(_, ms)| ms > 3000).collect();
     assert!(late.is_empty(), "these {} seeds have dated entries so many ms ahead: {late:?}", late.len());
 }
 
 #[test]
 fn a_leap_dates_nothing_though_nodes_restart_and_the_store_is_slow() {
-    assert_none_is_dated_by_its_leap(vec![180, 215, 393, 433, 444, 516], true);
+    assert_none_is_dated_by_its_leap(vec![180, 215, 393, 433, 444, 516]);
 }
 
 #[test]
 #[ignore = "long"]
 fn nor_does_it_in_many_more_runs() {
-    assert_none_is_dated_by_its_leap(Vec::from_iter(0..1000), true);
+    assert_none_is_dated_by_its_leap(Vec::from_iter(0..1000));
 }
 
-/// Every uptime leaps too, so the nodes take it for an outage, and wait only half a second for the store.
+/// Every uptime leaps too, so only the store tells it from an outage.
 #[test]
-#[should_panic(expected = "have dated entries")]
-fn known_bug_1104_nor_does_it_if_every_nodes_program_is_down_meanwhile() {
-    assert_none_is_dated_by_its_leap(vec![253, 957], false);
+fn nor_does_it_if_every_nodes_program_is_down_meanwhile() {
+    assert_none_is_dated_by_its_leap(vec![253, 957]);
 }

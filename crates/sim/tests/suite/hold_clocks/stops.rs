@@ -247,17 +247,24 @@ fn clocks_that_contradict_their_uptimes_date_nothing_while_the_store_is_away() {
     }
 }
 
+/// The store might yet refute their clocks, so they wait until that look has failed, which takes 20 s. They wait for no other.
 #[test]
-fn right_clocks_do_not_wait_for_a_store_that_hangs_when_all_nodes_restart() {
+fn right_clocks_wait_for_one_look_at_a_store_that_hangs_when_all_nodes_restart() {
     let mut world = cluster(0, 3);
     world.run_for(10 * SECOND).unwrap();
     world.keep_fence_in_the_archive();
     world.inject(Fault::Archive { nodes: Parties::NODES, delay: 600 * SECOND, failing: 1.0 }).unwrap();
     restart_all(&mut world, |_| ());
     let date = world.date();
-    let call = send(&mut world, date, None);
-    world.run_for(3 * SECOND).unwrap();
-    assert!(is_paid(&world, call));
+    let first = send(&mut world, date, None);
+    world.run_for(21 * SECOND).unwrap();
+    assert!(is_paid(&world, first));
+    for _ in 0..30 {
+        let date = world.date();
+        let call = send(&mut world, date, None);
+        world.run_for(SECOND).unwrap();
+        assert!(is_paid(&world, call));
+    }
 }
 
 /// The machines boot with right clocks while the store is away. Every clock steps while all nodes run.
