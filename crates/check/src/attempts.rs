@@ -52,7 +52,7 @@ fn settled(payment: &Payment) -> Time {
 fn is_open(payment: &Payment) -> bool {
     match outcome(payment) {
         Some(Outcome::Committed { receipt: Some(_), .. }) => payment.settlement == Settlement::Awaited,
-        outcome => outcome.is_none(),
+        outcome => outcome.is_none() && !payment.is_abandoned(),
     }
 }
 

@@ -89,6 +89,10 @@ pub struct Payment {
 }
 
 impl Payment {
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.settlement == Settlement::Abandoned
+    }
+
     pub fn terms(&self) -> &Terms {
         self.terms.as_deref().unwrap_or(Terms::NONE)
     }
@@ -160,6 +164,8 @@ pub enum Settlement {
     Awaited,
     /// Every payee had been credited by this time.
     Known(Time),
+    /// Its caller died, perhaps before sending it. It may take effect, and is owed no answer.
+    Abandoned,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -186,6 +192,8 @@ pub struct Release {
     pub start: Time,
     /// When, and whether the attempt that was answered found the hold open. An earlier one may have closed it.
     pub answer: Option<(Time, bool)>,
+    /// See [`Settlement::Abandoned`].
+    pub is_abandoned: bool,
 }
 
 /// One attempt to freeze or thaw an account. Several may share a nonce.

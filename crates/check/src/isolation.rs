@@ -15,7 +15,7 @@ pub fn judge(history: &History, slice: Slice, run: &Run, verdict: &mut Verdict) 
     if !run.owes_isolation {
         return;
     }
-    for payment in history.payments.iter().filter(|it| slice.has_account(it.transfer.from)) {
+    for payment in history.payments.iter().filter(|it| slice.has_account(it.transfer.from) && !it.is_abandoned()) {
         judge_call(payment, payment.accounts(), payment.start, payment.answer.map(|paid| paid.at), run, verdict);
     }
     for read in history.reads.iter().filter(|it| slice.has_account(it.account)) {
@@ -27,7 +27,7 @@ pub fn judge(history: &History, slice: Slice, run: &Run, verdict: &mut Verdict) 
     for freeze in history.freezes.iter().filter(|it| slice.has_account(it.change.account)) {
         judge_call(freeze, [freeze.change.account], freeze.start, freeze.answer.map(|(at, _)| at), run, verdict);
     }
-    for release in history.releases.iter().filter(|it| slice.has_account(it.account)) {
+    for release in history.releases.iter().filter(|it| slice.has_account(it.account) && !it.is_abandoned) {
         judge_call(release, [release.account], release.start, release.answer.map(|(at, _)| at), run, verdict);
     }
 }

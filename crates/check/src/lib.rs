@@ -59,7 +59,7 @@ pub fn check_in_slices<H: AsRef<[History]>, E>(
     for slice in (0..count).map(|index| Slice { index, count }) {
         let parts = load(slice)?;
         let parts = parts.as_ref();
-        ranges.go_back_through(parts, |payment| slice.has_end(payment, run));
+        ranges.go_back_through(parts, |payment| slice.has_end(payment, run) && !payment.is_abandoned());
         let judged = spread::map(parts, spread::size(parts), |part| judge_calls(part, slice, run));
         judged.into_iter().for_each(|piece| verdict.absorb(piece));
         let fates = judge_ids(parts, slice, run, &mut verdict);
@@ -82,7 +82,8 @@ fn judge_calls(history: &History, slice: Slice, run: &Run) -> Verdict {
     let opens = history.opens.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
     let freezes = history.freezes.iter().filter(|it| it.answer.is_none() && !it.is_overtaken);
     let freezes = freezes.filter(|it| slice.has_account(it.change.account));
-    let releases = history.releases.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
+    let releases =
+        history.releases.iter().filter(|it| it.answer.is_none() && !it.is_abandoned && slice.has_account(it.account));
     let changes = freezes.map(Mention::Freeze).chain(releases.map(Mention::Release));
     for mention in reads.map(Mention::Read).chain(opens.map(Mention::Open)).chain(changes) {
         verdict.report(Violation::new(Promise::Answered, "a request was left unanswered".into(), [mention]));

@@ -10,6 +10,7 @@
 //! | `watch`, `conduct`, `audits` | what the nodes say, the events, and the audits |
 //! | `scheduler` | stops the nodes that the ledger releases, and starts those that it wants |
 //! | `play`, `clock`, `view` | a run, its time line, and what a person sees meanwhile |
+//! | `barrier`, `history` | how parts on many machines start together, and the file that each writes |
 //! | `balances`, `judge`, `outside`, `report` | its final accounts, its check, the faults that others caused, and its figures |
 //! | `bench` | not a scenario: the most transfers that a cluster will take |
 
@@ -17,12 +18,14 @@
 
 mod audits;
 mod balances;
+mod barrier;
 mod bench;
 mod clock;
 mod conduct;
 mod feed;
 mod fleet;
 mod histogram;
+mod history;
 mod judge;
 mod load;
 mod operator;
@@ -42,13 +45,14 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
     thread,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use client::Credentials;
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use barrier::Start;
 pub use bench::{Bench, Figures};
 pub use fleet::{WORKER_COMMAND, work};
 pub use load::Part;
@@ -60,9 +64,10 @@ pub use store::SlowStore;
 
 use crate::{
     balances::Balances,
+    history::HistoryFile,
     load::Schedule,
     operator::Operator,
-    play::{Play, Recording},
+    play::Play,
     scenario::{Action, Fault, Scenario},
     site::Site,
     view::{Lines, Screen, View},
@@ -104,15 +109,15 @@ pub fn play(
     urls: &[String],
     credentials: Credentials,
     part: Part,
-    start: SystemTime,
+    start: Start,
     history: &Path,
 ) -> Result<()> {
     read_for_others(source)?;
     let file = File::create(history).with_context(|| format!("cannot create {}", history.display()))?;
     let nodes = &operator::find_nodes(urls, &credentials)?;
     let operator = &Operator::new(nodes.keys().cloned().collect(), credentials)?;
-    let play = Play { program, source, part, start: Some(start), nodes, operator, site: None };
-    play.run(&mut Lines::default())?.write(file).with_context(|| format!("cannot write {}", history.display()))
+    let play = Play { program, source, part, start, nodes, operator, site: None };
+    play.run_into(HistoryFile::new(file), &mut Lines::default())
 }
 
 /// Once every part has ended: reads the scenario's accounts from a running cluster, and writes them to a file.
@@ -136,7 +141,7 @@ pub enum Finals {
 /// Checks the histories of all the parts together.
 pub fn judge(histories: &[PathBuf], outside: &Outside, clock_error: Duration, finals: Finals) -> Result<Report> {
     let read = |path: &PathBuf| {
-        let recording = File::open(path).map_err(Into::into).and_then(Recording::read);
+        let recording = File::open(path).map_err(Into::into).and_then(history::read);
         recording.with_context(|| format!("cannot read the history {}", path.display()))
     };
     judge::judge(histories.iter().map(read).collect::<Result<_>>()?, outside, clock_error, |source, nodes| match finals
@@ -158,7 +163,15 @@ fn run_with(program: &Path, source: &Source, options: &SiteOptions, view: &mut d
         ensure!(nodes.len() == usize::from(scenario.cluster.nodes), "a node stopped before the drill began");
         let operator = &Operator::new(nodes.keys().cloned().collect(), site.credentials().clone())?;
         let opened_per_s = Some(operator.prepare(&scenario, &nodes)?);
-        let play = Play { program, source, part: Part::WHOLE, start: None, nodes: &nodes, operator, site: Some(&site) };
+        let play = Play {
+            program,
+            source,
+            part: Part::WHOLE,
+            start: Start::Ready,
+            nodes: &nodes,
+            operator,
+            site: Some(&site),
+        };
         let run = || {
             // The clients' own cores may include the disk's, and the process that was pinned there would fall behind.
             server::avoid_disk_interrupts(&site.dir);

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs::File,
     num::NonZero,
     path::Path,
     sync::{
@@ -13,7 +12,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use ledger::Marker;
 use serde::{Deserialize, Serialize};
 use server::drill::Remote;
@@ -22,10 +21,12 @@ use wire::{Addr, Policy};
 use crate::{
     CALM,
     audits::{self, Audits},
+    barrier::Start,
     clock::Clock,
     conduct::{Conductor, Occurrence},
     feed::{self, Followed},
-    fleet::{Fleet, Orders, Packed, read_file, write_file},
+    fleet::{Fleet, Orders, Packed},
+    history::HistoryFile,
     load::{Book, Part},
     operator::{self, Operator},
     scenario::Source,
@@ -38,12 +39,11 @@ use crate::{
 /// How often the processes are measured and the view is drawn.
 const PULSE: Duration = Duration::from_millis(250);
 
-/// Time for the last threads and processes to get ready.
-const LEAD: Duration = Duration::from_millis(300);
-
 pub struct Recording {
     pub heading: Heading,
     pub batches: Vec<Packed>,
+    /// Whether every call of the part is in them.
+    pub is_finished: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,7 +56,7 @@ pub struct Heading {
     pub watched: Option<Watched>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Watched {
     /// The shards at the start.
     pub markers: Vec<Marker>,
@@ -74,15 +74,53 @@ pub struct Play<'a> {
     pub program: &'a Path,
     pub source: &'a Source,
     pub part: Part,
-    /// With none, as soon as the clients are ready.
-    pub start: Option<SystemTime>,
+    pub start: Start,
     pub nodes: &'a BTreeMap<Addr, Remote>,
     pub operator: &'a Operator,
     pub site: Option<&'a Site>,
 }
 
+/// A part whose clients have been given their start.
+struct Begun {
+    fleet: Fleet,
+    clock: Clock,
+    heading: Heading,
+    /// Only the first part has one.
+    picture: Option<Picture>,
+}
+
 impl Play<'_> {
+    /// Keeps the history in memory.
     pub fn run(&self, view: &mut dyn View) -> Result<Recording> {
+        let Begun { mut fleet, clock, mut heading, picture } = self.begin()?;
+        if let Some((watched, picture)) = heading.watched.take().zip(picture) {
+            heading.watched = Some(self.lead(clock, &fleet, watched.markers, picture, view, None)?);
+        }
+        fleet.finish()?;
+        Ok(Recording { heading, batches: fleet.take_batches(), is_finished: true })
+    }
+
+    /// Writes the history as it is made. Whatever goes wrong, the file has all that was heard until then.
+    pub fn run_into(&self, file: HistoryFile, view: &mut dyn View) -> Result<()> {
+        let Begun { mut fleet, clock, heading, picture } = self.begin()?;
+        file.begin(&heading)?;
+        let (led, saved) = thread::scope(|scope| {
+            let saved = scope.spawn(|| {
+                while !fleet.is_done() {
+                    thread::sleep(PULSE);
+                    file.add_batches(fleet.take_batches())?;
+                }
+                file.add_batches(fleet.take_batches())
+            });
+            let led = heading.watched.zip(picture).map_or(Ok(()), |(watched, picture)| {
+                file.add_watched(self.lead(clock, &fleet, watched.markers, picture, view, Some(&file))?)
+            });
+            (led, saved.join().expect("it does not panic"))
+        });
+        saved.and(led).and(fleet.finish()).and_then(|()| file.finish())
+    }
+
+    fn begin(&self) -> Result<Begun> {
         let nodes: Vec<_> = self.nodes.keys().cloned().collect();
         let ports = if self.source.http { self.nodes.values().map(Remote::addr).collect() } else { nodes.clone() };
         let orders = Orders {
@@ -93,16 +131,13 @@ impl Play<'_> {
             has_own_cores: self.site.is_some_and(Site::leaves_cores_to_clients),
         };
         let mut fleet = Fleet::muster(self.program, orders)?;
-        let survey = (self.part.index == 0).then(|| self.survey()).transpose()?;
-        let start = self.start.unwrap_or(SystemTime::now() + LEAD);
-        if let Ok(late) = start.elapsed() {
-            bail!("the clients were ready {late:.1?} after the start; give a later --start");
-        }
+        let (markers, picture) = (self.part.index == 0).then(|| self.survey()).transpose()?.unzip();
+        let start = self.start.settle(self.source, self.part)?;
         let clock = Clock::starting(start);
         fleet.start(clock)?;
-        let watched = survey.map(|(markers, picture)| self.lead(clock, &fleet, markers, picture, view)).transpose()?;
+        let watched = markers.map(|markers| Watched { markers, ..Watched::default() });
         let heading = Heading { source: self.source.clone(), part: self.part, start, nodes, watched };
-        Ok(Recording { heading, batches: fleet.finish()? })
+        Ok(Begun { fleet, clock, heading, picture })
     }
 
     /// The shards and the nodes before the load. Zones are numbered in the order of their names, the shorter first.
@@ -126,6 +161,7 @@ impl Play<'_> {
         markers: Vec<Marker>,
         picture: Picture,
         view: &mut dyn View,
+        file: Option<&HistoryFile>,
     ) -> Result<Watched> {
         let scenario = &self.source.read()?;
         let watch = &Watch::start(clock, self.nodes, picture, scenario.zone_delay())?;
@@ -150,7 +186,7 @@ impl Play<'_> {
                 _ = operator.set_policy(Policy { autoscale: false, ..scenario.policy() });
                 anyhow::Ok(())
             });
-            let mut calm_pulses = 0;
+            let (mut calm_pulses, mut filed, mut filing) = (0, 0, Ok(()));
             // A status may be an interval old, so one calm picture is not enough.
             let enough = 3 + watch.state().status_interval().div_duration_f32(PULSE) as u32;
             for time in (0..).map(|pulse| PULSE * pulse).take_while(|time| *time <= end + CALM) {
@@ -160,6 +196,11 @@ impl Play<'_> {
                     if time < end + PULSE {
                         usage.sample(site);
                     }
+                }
+                if let Some(file) = file {
+                    let entries = watch.log_after(filed);
+                    filed += entries.len();
+                    filing = filing.and_then(|()| file.add_seen(entries));
                 }
                 let (picture, occurrences) = (watch.state().picture.clone(), conductor.occurrences().clone());
                 let glimpse = Glimpse::new(time, fleet.take_latencies(), &picture, &occurrences);
@@ -175,7 +216,7 @@ impl Play<'_> {
             }
             is_calm.store(true, Relaxed);
             let consumers = consumers.join().expect("it does not panic")?;
-            policy.join().expect("it does not panic")?;
+            policy.join().expect("it does not panic").and(filing)?;
             anyhow::Ok((
                 audits.join().expect("it does not panic"),
                 consumers,
@@ -188,15 +229,5 @@ impl Play<'_> {
         }
         let occurrences = conductor.occurrences.into_inner().expect("a thread panicked while it held this lock");
         Ok(Watched { markers, log, occurrences, audits, consumers, machines_off, usage: site.map(|_| usage) })
-    }
-}
-
-impl Recording {
-    pub fn write(self, file: File) -> Result<()> {
-        write_file(file, &self.heading, &self.batches)
-    }
-
-    pub fn read(file: File) -> Result<Recording> {
-        read_file(file).map(|(heading, batches)| Recording { heading, batches })
     }
 }

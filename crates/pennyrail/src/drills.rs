@@ -11,7 +11,7 @@ use access::read_text;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use client::Credentials;
-use drill::{Finals, Outside, Part, Report, Source, StoreKind};
+use drill::{Finals, Outside, Part, Report, Source, Start, StoreKind};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -83,9 +83,12 @@ enum Step {
         /// This machine's share. The first part also fires the events
         #[arg(long, value_name = "I/N", default_value = "1/1")]
         part: Part,
-        /// When the load starts, in seconds since 1970. The same for every part
+        /// Start once every part is ready. The first listens at this address of its machine, and the others call it
+        #[arg(long, value_name = "HOST:PORT", value_parser = address, conflicts_with = "start")]
+        meet: Option<String>,
+        /// Or start at this time, in seconds since 1970. The same for every part
         #[arg(long, value_name = "SECONDS")]
-        start: u32,
+        start: Option<u32>,
         #[arg(long, value_name = "FILE")]
         history: PathBuf,
     },
@@ -175,8 +178,10 @@ impl Drill {
             Some(Step::Prepare { scenario, cluster }) => {
                 drill::prepare(&scenario.source()?, &cluster.nodes, Credentials::from_env()?)
             }
-            Some(Step::Play { scenario, cluster, part, start, history }) => {
-                let start = SystemTime::UNIX_EPOCH + Duration::from_secs(start.into());
+            Some(Step::Play { scenario, cluster, part, meet, start, history }) => {
+                let start = start.map(|it| Start::At(SystemTime::UNIX_EPOCH + Duration::from_secs(it.into())));
+                let start = start.or(meet.map(Start::Meet)).or((part == Part::WHOLE).then_some(Start::Ready));
+                let start = start.context("several parts need --meet or --start, to begin together")?;
                 drill::play(
                     program,
                     &scenario.source()?,

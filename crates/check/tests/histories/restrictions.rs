@@ -70,6 +70,7 @@ impl Story {
     fn release(&mut self, id: u128, was_open: bool) -> &mut Story {
         let (start, at) = self.span();
         self.history.releases.push(Release {
+            is_abandoned: false,
             account: self.card.id,
             id: id.into(),
             start,

@@ -30,10 +30,10 @@ use rustix::{
 use serde::{Deserialize, Serialize};
 use wire::Addr;
 
-pub use packed::{Packed, read_file, write_file};
-pub use recorder::Batch;
+pub use packed::{Packed, read_file, read_frame, write_file};
 #[cfg(test)]
 pub use recorder::Recorder;
+pub use recorder::{Batch, FULL_BATCH};
 pub use worker::work;
 
 use crate::{
@@ -152,13 +152,19 @@ impl Fleet {
         self.readers.iter().all(JoinHandle::is_finished)
     }
 
-    pub fn finish(mut self) -> Result<Vec<Packed>> {
+    /// Those that have come since the last call.
+    pub fn take_batches(&self) -> Vec<Packed> {
+        std::mem::take(&mut self.heard().batches)
+    }
+
+    /// Waits for every process. Fails unless each has given all of its batches.
+    pub fn finish(&mut self) -> Result<()> {
         for (reader, process) in self.readers.drain(..).zip(&mut self.processes) {
             reader.join().expect("a reader does not panic")?;
             let status = process.wait()?;
             ensure!(status.success(), "a process of clients failed ({status}), so the history is incomplete");
         }
-        Ok(std::mem::take(&mut self.heard().batches))
+        Ok(())
     }
 }
 

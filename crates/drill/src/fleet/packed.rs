@@ -55,7 +55,7 @@ impl Packed {
     }
 
     /// The batch that was written at `offset`, which it moves on to the next.
-    fn locate(file: &Arc<File>, offset: &mut u64) -> io::Result<Packed> {
+    pub fn locate(file: &Arc<File>, offset: &mut u64) -> io::Result<Packed> {
         let mut header = [[0; 4]; 2];
         file.read_exact_at(header.as_flattened_mut(), *offset)?;
         let ([length, operations], start) = (header.map(u32::from_le_bytes), *offset + size_of_val(&header) as u64);
@@ -93,7 +93,7 @@ pub fn read_file<H: DeserializeOwned>(mut file: File) -> Result<(H, Vec<Packed>)
     Ok((heading, batches))
 }
 
-pub(super) fn read_frame<T: DeserializeOwned>(input: &mut impl Read) -> Result<T> {
+pub fn read_frame<T: DeserializeOwned>(input: &mut impl Read) -> Result<T> {
     let mut length = [0; 4];
     input.read_exact(&mut length)?;
     let mut frame = length.to_vec();

@@ -3,6 +3,7 @@
 mod excuses;
 #[cfg(test)]
 mod tests;
+mod unfinished;
 
 use std::time::{Duration, Instant};
 
@@ -18,7 +19,7 @@ use crate::{
     balances::Balances,
     clock, feed,
     fleet::{Batch, Packed},
-    load::{Book, SUPPLY},
+    load::{Book, Part, SUPPLY},
     outside::Outside,
     play::{Heading, Recording},
     report::{Findings, Report, Tally},
@@ -37,13 +38,14 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
 /// `balances` is called once the recordings are known to fit together, with their scenario and their nodes.
 pub fn judge(
-    recordings: Vec<Recording>,
+    mut recordings: Vec<Recording>,
     outside: &Outside,
     clock_error: Duration,
     balances: impl FnOnce(&Source, Vec<Addr>) -> Result<Balances>,
 ) -> Result<Report> {
-    let (headings, batches): (Vec<_>, Vec<_>) = recordings.into_iter().map(|it| (it.heading, it.batches)).unzip();
-    let Heading { source, start, nodes, watched, .. } = first_of_all(headings)?;
+    let first = first_of_all(&mut recordings)?;
+    let (source, start, nodes, parts) = (first.source.clone(), first.start, first.nodes.clone(), first.part.count);
+    let watched = first.watched.take();
     let (scenario, mut watched) = (source.read()?, watched.context("the first part has no record of the nodes")?);
     let (book, end) = (Book::new(&scenario), Time::from(scenario.end() + CALM));
 
@@ -60,7 +62,16 @@ pub fn judge(
     let mut picture = Picture::new(&nodes, &watched.markers);
     let outages = watch::outages(&mut picture, &watched.log);
 
-    let batches: Vec<_> = batches.into_iter().flatten().collect();
+    let (mut abandoned, mut unfinished) = (Vec::new(), Vec::new());
+    for part in (0..parts).map(|index| Part { index, count: parts }) {
+        let recording = recordings.iter().find(|it| it.heading.part == part);
+        if !recording.is_some_and(|it| it.is_finished) {
+            let writes = unfinished::abandoned(&scenario, part, start, recording.map_or(&[], |it| &it.batches))?;
+            unfinished.push(unfinished::describe(&scenario, part, &writes));
+            abandoned.extend(writes);
+        }
+    }
+    let mut batches: Vec<_> = recordings.into_iter().flat_map(|it| it.batches).collect();
     // Only the drill's own nodes are known to share its clock.
     let is_skew = |event: &Event| matches!(event.action, Action::Fault { fault: Fault::Clock { .. }, .. });
     let has_true_clocks = watched.usage.is_some() && !scenario.events.iter().any(is_skew);
@@ -69,6 +80,7 @@ pub fn judge(
     };
     let shares = batches.par_chunks(batches.len().div_ceil(rayon::current_num_threads()).max(1));
     let mut tally = shares.map(tally).reduce_with(Tally::join).unwrap_or_else(|| tally(&[]));
+    batches.extend(abandoned);
     let excuses = Excuses::new(&scenario, &watched.occurrences, &tally, clock::date(start));
     let run = Run {
         opening: &book.opening(),
@@ -104,26 +116,26 @@ pub fn judge(
         verdict.violations.insert(0, check::Violation { promise, what, operations: Vec::new() });
         *verdict.broken.entry(promise).or_default() += 1;
     }
-    let findings = Findings { verdict, tally, feed_lags, picture, outages: run.outages, watched };
+    let findings = Findings { verdict, tally, feed_lags, picture, outages: run.outages, watched, unfinished };
     let report = Report::new(&scenario, &source, findings);
     eprintln!("Checked in {:.1} s", began.elapsed().as_secs_f64());
     Ok(report)
 }
 
-/// A missing part would look like money out of nowhere, so every part of one run must be there, once.
-fn first_of_all(mut headings: Vec<Heading>) -> Result<Heading> {
-    headings.sort_by_key(|heading| heading.part.index);
-    let first = headings.first().context("there is no history")?;
+/// The histories must be of one run. Any part but the first may be missing, and counts as one that recorded nothing.
+fn first_of_all(recordings: &mut [Recording]) -> Result<&mut Heading> {
+    recordings.sort_by_key(|it| it.heading.part.index);
+    let first = &recordings.first().context("there is no history")?.heading;
     let is_alike =
         |it: &Heading| (&it.source, it.start, it.part.count) == (&first.source, first.start, first.part.count);
     ensure!(
-        headings.iter().all(is_alike),
+        recordings.iter().all(|it| is_alike(&it.heading)),
         "the histories differ in scenario, --scale, --seed, --http, --start or number of parts"
     );
-    let parts: Vec<_> = headings.iter().map(|heading| heading.part.index + 1).collect();
-    let count = first.part.count;
-    ensure!(parts.iter().copied().eq(1..=count), "the run had {count} parts, but these are parts {parts:?}");
-    Ok(headings.swap_remove(0))
+    let parts: Vec<_> = recordings.iter().map(|it| it.heading.part.index + 1).collect();
+    ensure!(parts.is_sorted_by(|one, next| one < next), "a part is named twice: these are parts {parts:?}");
+    ensure!(parts[0] == 1, "the first part's history is needed, but these are parts {parts:?}");
+    Ok(&mut recordings[0].heading)
 }
 
 /// A payment can be in three slices: its payer's, its payee's and its time's. No account is divided, so one that has

@@ -58,6 +58,11 @@ impl Model {
 
 /// `tamper` may change each account before it is read in the end.
 fn judged(scale: f64, tamper: impl FnMut(Account) -> Account) -> Report {
+    judged_without(0, scale, tamper)
+}
+
+/// The history lacks its last batches, and does not say that it is finished.
+fn judged_without(lost: usize, scale: f64, tamper: impl FnMut(Account) -> Account) -> Report {
     let text = include_str!("../../../../scenarios/festival.toml").into();
     let source = Source { text, scale, seed: None, http: false };
     let (scenario, start) = (source.read().unwrap(), SystemTime::UNIX_EPOCH);
@@ -80,6 +85,7 @@ fn judged(scale: f64, tamper: impl FnMut(Account) -> Account) -> Report {
         batches.extend(recorder.is_full().then(|| Packed::new(&recorder.take(answered))));
     }
     batches.push(Packed::new(&recorder.take(scenario.end().into())));
+    batches.truncate(batches.len() - lost);
 
     let finals = Vec::from_iter(model.accounts.into_values().map(tamper));
     let finals = finals.chunks(4096).map(|finals| Packed::new(&Batch { finals: finals.into(), ..Batch::default() }));
@@ -89,7 +95,10 @@ fn judged(scale: f64, tamper: impl FnMut(Account) -> Account) -> Report {
     let watched =
         Some(Watched { markers: vec![ROOT], log, occurrences, audits, consumers: Vec::new(), usage, machines_off });
     let heading = Heading { source, part: Part::WHOLE, start, nodes: Vec::new(), watched };
-    judge(vec![Recording { heading, batches }], &Outside::default(), Duration::ZERO, |_, _| Ok(balances)).unwrap()
+    judge(vec![Recording { heading, batches, is_finished: lost == 0 }], &Outside::default(), Duration::ZERO, |_, _| {
+        Ok(balances)
+    })
+    .unwrap()
 }
 
 /// The model has no nodes, so its shard has no leader, which is not `tidy`.
@@ -107,6 +116,18 @@ fn a_change_to_an_account_that_no_payment_touched_is_found() {
         Account { balance: account.balance + gift.unwrap_or(0), ..account }
     });
     assert_eq!(broken(&report), ["conserved"]);
+}
+
+#[test]
+fn a_part_that_lost_its_last_batches_is_judged_and_money_from_nowhere_is_still_found() {
+    const SCALE: f64 = 0.0003;
+    let report = judged_without(3, SCALE, |account| account);
+    assert_eq!(broken(&report), [""; 0]);
+    assert!(report.unanswered > 1000 && report.offered == judged(SCALE, |account| account).offered);
+    assert!(report.expectations_unmet.iter().any(|it| it.starts_with("part 1 did not finish")));
+    let mut gift = Some(1);
+    let report = judged_without(3, SCALE, |it| Account { balance: it.balance + gift.take().unwrap_or(0), ..it });
+    assert!(broken(&report).contains(&"conserved"));
 }
 
 #[test]

@@ -201,7 +201,7 @@ impl Tally {
             Settlement::NotAsked => self.second(start).commit.record(wait),
             Settlement::Known(at) => self.second(start).settle.record(at.since(start)),
             Settlement::Awaited if is_rejected => self.second(start).settle.record(wait),
-            Settlement::Awaited => self.second(start).settle.record(end.since(start)),
+            Settlement::Awaited | Settlement::Abandoned => self.second(start).settle.record(end.since(start)),
         }
         match attempt {
             Attempt::Fresh if is_commit => self.second(start).fresh.record(wait),

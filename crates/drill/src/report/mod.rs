@@ -46,6 +46,8 @@ pub struct Findings {
     pub picture: Picture,
     pub outages: Vec<Outage>,
     pub watched: Watched,
+    /// A sentence for each part that did not finish.
+    pub unfinished: Vec<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -172,7 +174,7 @@ pub struct Point {
 
 impl Report {
     pub(crate) fn new(scenario: &Scenario, source: &Source, findings: Findings) -> Report {
-        let Findings { verdict, mut tally, feed_lags, picture, outages, watched } = findings;
+        let Findings { verdict, mut tally, feed_lags, picture, outages, watched, unfinished } = findings;
         // Only of its own nodes can a drill tell whether they stopped.
         let stays_up = watched.usage.as_ref().map(|usage| (STAYS_UP, usage.deaths.clone()));
         let (promises, violations) = judgements(
@@ -202,7 +204,7 @@ impl Report {
         ];
         let unmet = expected.into_iter().filter(|(_, done, wanted)| done < wanted);
         let mut expectations_unmet: Vec<_> =
-            unmet.map(|(what, done, wanted)| format!("{done} {what} of {wanted}")).collect();
+            unmet.map(|(what, done, wanted)| format!("{done} {what} of {wanted}")).chain(unfinished).collect();
         let failovers = Vec::from_iter(tally.failovers.iter().map(|failover| failover.report(&watched.log)));
         expectations_unmet
             .extend(failovers.iter().filter(|_| scenario.expect.failover).filter_map(FailedOver::lateness));

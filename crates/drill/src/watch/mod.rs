@@ -127,6 +127,11 @@ impl Watch {
         !waited.expect("a thread panicked while it held this lock").1.timed_out()
     }
 
+    /// The log so far, without its first entries.
+    pub fn log_after(&self, entries: usize) -> Vec<Entry> {
+        self.state().log[entries..].to_vec()
+    }
+
     /// Gives the log, which ends with each node's last status.
     pub fn stop(&self) -> Vec<Entry> {
         self.stop_at(self.state())

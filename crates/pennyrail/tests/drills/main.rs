@@ -142,6 +142,49 @@ fn a_cluster_that_has_lost_nodes_and_then_a_shard_is_judged_after_it_has_gone() 
     assert!(violation["what"].as_str().unwrap().contains("under [1*] could not be read"), "{violation}");
 }
 
+#[test]
+#[ignore = "long"]
+fn parts_wait_for_a_late_one_and_are_judged_though_the_first_is_killed_and_a_file_is_lost() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (dir, (load, _)) = (temporary.path(), SHORT.split_once("[[event]]").unwrap());
+    let load = load.replace("duration = 12", "duration = 8").replace("splits = 1\nmerges = 1", "");
+    fs::write(dir.join("short.toml"), load).unwrap();
+    let mut cluster = Cluster::start(&Plan { drill: true, ..Plan::new(PROGRAM, dir.join("nodes"), 3) }).unwrap();
+    cluster.wait_until_serving(Duration::from_secs(30)).unwrap();
+    let urls: Vec<_> = cluster.nodes.iter().map(|node| node.http.as_str()).collect();
+    let (scenario, token) = (format!("short.toml --nodes {}", urls.join(",")), cluster.admin.secret().clone());
+    let step = |step: &str, flags: &str| {
+        drill(dir, format!("{step} {scenario} {flags}").trim()).env("PENNYRAIL_TOKEN", token.reveal()).spawn().unwrap()
+    };
+    // No test gives a node this address, so the port stays free.
+    let meeting = std::net::TcpListener::bind("127.0.0.77:0").unwrap().local_addr().unwrap();
+    let play = |part, flags| step("play", &format!("--meet {meeting} --part {part}/3 --history {part}{flags}"));
+    let written = || fs::metadata(dir.join("1")).map_or(0, |file| file.len());
+
+    assert!(step("prepare", "").wait().unwrap().success());
+    let (mut first, mut second) = (play(1, ""), play(2, ""));
+    assert!(!play(3, " --seed 99").wait().unwrap().success());
+    assert_eq!(written(), 0, "the load has started without the third part");
+    let mut third = play(3, "");
+    while written() < 20_000 {
+        assert!(first.try_wait().unwrap().is_none(), "its history was not written as it was made");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    first.kill().unwrap();
+    assert_eq!([&mut first, &mut second, &mut third].map(|it| it.wait().unwrap().success()), [false, true, true]);
+    assert!(step("balances", "--save balances").wait().unwrap().success());
+    cluster.destroy().unwrap();
+
+    for (files, unfinished) in [("1 2 3", &["part 1"][..]), ("1 3", &["part 1", "part 2"])] {
+        let report = report(dir, &format!("judge {files} --clock-error 0ms --balances balances"), false);
+        let violations = report["violations"].as_array().unwrap();
+        assert!(violations.iter().all(|it| it["promise"] == "tidy"), "{violations:?}");
+        let unmet = report["expectations_unmet"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+        assert_eq!(Vec::from_iter(unmet.filter_map(|it| Some(it.split_once(" did not finish")?.0))), unfinished);
+        assert!(report["committed"].as_u64() > Some(100) && report["unanswered"].as_u64() > Some(0), "{report}");
+    }
+}
+
 fn not_exercised(report: &Value) -> Vec<&str> {
     let promises = report["promises"].as_array().unwrap().iter();
     promises.filter(|it| it["exercised"] != true).map(|it| it["promise"].as_str().unwrap()).collect()

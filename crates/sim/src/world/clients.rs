@@ -393,7 +393,7 @@ impl World {
                 }
                 Ask::ReleaseHold(account, id) => {
                     let answer = reply.map(|(at, reply)| (at, *reply == Reply::Released(Ok(true))));
-                    history.releases.push(Release { account, id, start, answer });
+                    history.releases.push(Release { account, id, start, answer, is_abandoned: false });
                 }
                 Ask::SetFrozen(change) => {
                     let answer = match reply {

@@ -167,7 +167,13 @@ fn as_rebuilt(mut history: History, rebuilt: &[Instruction]) -> History {
             {
                 // Its retry releases the hold that it had captured, so that is not open once the retry is answered.
                 if let Some(id) = payment.terms().captures_hold() {
-                    let release = |answer| Release { account: transfer.from, id, start: payment.start, answer };
+                    let release = |answer| Release {
+                        account: transfer.from,
+                        id,
+                        start: payment.start,
+                        answer,
+                        is_abandoned: false,
+                    };
                     let paid = payment.answer.filter(|it| matches!(it.outcome, Outcome::Committed { .. }));
                     history.releases.push(release(None));
                     history.releases.extend(paid.map(|it| release(Some((it.at, false)))));
