@@ -31,6 +31,8 @@ Older entries also use these words:
 ## The design
 
 - [main-job.md](decisions/main-job.md): the job, and the one number that we chase. Start here.
+- [drill-verdict.md](decisions/drill-verdict.md): judging a run whose callers died, from its seed.
+- [helm-chart.md](decisions/helm-chart.md): one set of pods for three zones, and how far it was tested.
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
 - [copy-cost.md](decisions/copy-cost.md): copying in packed runs and then in whole chunks, and one budget for all background work.
 - [slow-seconds.md](decisions/slow-seconds.md): a trace that names the cause of each spike, and what it found.

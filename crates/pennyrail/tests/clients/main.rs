@@ -3,6 +3,7 @@
 mod api;
 mod audit;
 mod cashiers;
+mod chart;
 mod commands;
 mod dialling;
 mod examples;

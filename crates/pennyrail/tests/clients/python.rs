@@ -8,7 +8,7 @@ pub fn python_with(package: &str, version: &str) -> Command {
     static INSTALLING: Mutex<()> = Mutex::new(());
     let _turn = INSTALLING.lock();
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{package}-{version}"));
-    if !folder.join(package).exists() {
+    if !folder.exists() {
         let mut pip = Command::new("python3");
         pip.args(["-m", "pip", "install", "--quiet", &format!("{package}=={version}"), "--target"]).arg(&folder);
         assert!(pip.status().is_ok_and(|status| status.success()), "{package} could not be installed with pip");
