@@ -106,7 +106,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let (history, mut ends) = (HistoryFile::new(file.reopen().unwrap()), Vec::new());
         let length = || file.as_file().metadata().unwrap().len();
-        let source = Source { text: String::new(), scale: 1.0, seed: None, http: false };
+        let source = Source { text: String::new(), scale: 1.0, seed: None, http: false, routed: false };
         let start = SystemTime::UNIX_EPOCH;
         history.begin(&Heading { source, part: Part::WHOLE, start, nodes: Vec::new(), watched: None }).unwrap();
         let begun = length();
