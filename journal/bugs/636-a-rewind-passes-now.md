@@ -35,3 +35,19 @@ These lost by argument:
 **Fixed** by [exact rewinds](../decisions/exact-rewinds.md).
 
 **Open again,** for an event that only a minority's tail has. [The second reading](../verification/test-changes-format-6/second-reading-of-crews-and-shipping.md) refuted the argument for that, and `known_bug_636_*` is back, unchanged.
+
+**Fixed,** with no change to the cursor. The two histories already differ in the log marks.
+A consumer that began after the event's time saw the shard commit a later entry. So either the event was committed, or a later term overwrote it. The second needs a commit without the survivor, which leaves a mark, and since [1030](1030-an-overwritten-tail-displaces-an-answer.md) such a tail is not used at all. A tail that is used therefore counts as the old ledger's.
+
+That argument found a hole in 1030's: the voters commit without a learner or a leaver, and leave no mark. Such a replica's tail is now dropped too.
+
+The marks can be passed by a survivor that is an old copy, or by a shard that was overruled. Both are beyond the fault model, and can already displace an answer. An event there still counts as news if the archive has a later record of its bucket, lacks the event, and has lost no file.
+Otherwise a consumer from `now` would miss it, where before this fix it would not have.
+
+| option | verdict |
+| --- | --- |
+| `now` records each shard's committed term and index | It does not decide. If that term is later than the survivor's, the event's index is below it whether or not it was overwritten. |
+| `now` waits for the archive | Exact, even past the marks. But `now` would take up to 10 s, and fail while the archive is away. |
+| Doubt an event once the archive has any later record of its shard, as before | A full file covers only some buckets, so a busy shard's committed events would be in doubt. |
+
+**The test** is `a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tail`. It now runs a real salvage.

@@ -33,4 +33,4 @@ A window that was half read is still withdrawn from its start, for the one bucke
 The expected failure of 636 built a ledger in which nothing at all was known to be inherited, and so asked for that impossible part. `a_consumer_from_now_rewinds_no_further_than_its_start_in_any_number_of_ranges`,
 `a_minoritys_tail_counts_as_the_old_ledgers_*` and `replayed_records_keep_their_eras_*` take its place.
 
-[The second reading](../verification/test-changes-format-6/second-reading-of-crews-and-shipping.md) found that part possible with another cursor, so that test is back and bug 636 is open.
+[The second reading](../verification/test-changes-format-6/second-reading-of-crews-and-shipping.md) found that part possible with another cursor, so that test came back. [Bug 636](../bugs/636-a-rewind-passes-now.md#the-rest) has the fix.

@@ -59,7 +59,7 @@ The larger index had 258 MB beside 1,266 MB of history. Keeping it took 327 s fo
 ### What is left
 
 - A key's search reads a file or two of every shard, 16 requests at once. By the arithmetic it passes a second at about 150 shards.
-- If somebody deletes one object under `index/new/`, or the newest states alone, nothing notices ([1351](../bugs/1351-a-deleted-part-of-the-index.md)).
+- A deleted object under `index/new/`, or a deleted newest state, went unnoticed until each had a witness ([1351](../bugs/1351-a-deleted-part-of-the-index.md)).
 - The simulator's archive has no index, so the index meets faults only in `archive`'s own tests and on real processes.
 
 ## Past balances

@@ -26,6 +26,6 @@ At first the salvage's search for missing files did not go through remade forks.
 ## What is left
 
 - A fork that is not proved whole leaves the unused keys of its dates undecided, and fails a statement that seeks by period into it. Its intact keys and events are all found. A fork across a restore is never proved.
-- An ancestor's files of era 0 are not searched, since their dates are in no order. Nor are the ancestors of an archive that has no `origin-links`, beyond the links that it shares with them.
+- An ancestor's files of era 0, and the ancestors of an archive that has no `origin-links`, were at first not searched. [Bug 1156](../bugs/1156-a-given-up-fork-hides-files.md#the-rest) says how they are now.
 - A remade fork is flat. One of level 4 has 4,096 links for each bucket, and the salvage reads all their files. It was run only up to level 2.
 - A salvage that has remade a fork makes its ledger twice.

@@ -2,15 +2,18 @@
 //!
 //! They are kept in new files of history that have no rows. The object `remade-forks` names those for each lost file.
 //!
-//! **Invariant:** a fork is remade only from the files of the cluster that folded it, and from the links that this cluster began
-//! with. An ancestor's other files may hold records that its restore has lost.
+//! **Invariant:** a fork is remade only from the files of the cluster that folded it, from the links that this cluster began
+//! with, and from the files that a [`Descent`] proves to be this ledger's. An ancestor's others may hold records that its restore has lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{Contents, Excerpt, FileId, Key, Link, LostFork, PlacedLink, Prefix, Wanted, WholeFile, digest};
+use ledger::{
+    Contents, Descent, Excerpt, FileId, Heirlooms, Key, Link, LostFork, PlacedLink, Prefix, Shard, Wanted, WholeFile,
+    digest,
+};
 
-use crate::{Archive, Error, compute, file, file_named, path};
+use crate::{Archive, Error, compute, file, file_named, index::Index, path};
 
 const REMADE: &str = "remade-forks";
 /// The files that are fetched at once.
@@ -21,6 +24,15 @@ type Note = BTreeSet<(String, String)>;
 /// Buckets' catalogues, by their lowest keys.
 type Catalogues = BTreeMap<Key, Vec<Link>>;
 
+/// A salvaged ledger, and the files that it has lost.
+#[derive(Clone, Copy)]
+struct Loss<'a> {
+    shards: &'a [Shard],
+    lost: &'a BTreeSet<FileId>,
+    /// That of its buckets.
+    depth: u8,
+}
+
 fn by_bucket(links: impl IntoIterator<Item = (Key, Link)>) -> Catalogues {
     let mut catalogues = Catalogues::new();
     links.into_iter().for_each(|(bucket, link)| catalogues.entry(bucket).or_default().push(link));
@@ -28,25 +40,20 @@ fn by_bucket(links: impl IntoIterator<Item = (Key, Link)>) -> Catalogues {
 }
 
 impl Archive {
-    /// Remakes each fork in the `lost` files that these links, or those that this cluster began with, lead to. Buckets have this
+    /// Remakes each fork in the `lost` files that the shards' links, or those that this cluster began with, lead to. Buckets have this
     /// `depth`. Says whether it has made any.
-    pub async fn remake_forks(
-        &self,
-        links: Vec<(Key, Link)>,
-        lost: &BTreeSet<FileId>,
-        depth: u8,
-    ) -> Result<bool, Error> {
-        let mut remade = BTreeMap::new();
+    pub async fn remake_forks(&self, shards: &[Shard], lost: &BTreeSet<FileId>, depth: u8) -> Result<bool, Error> {
+        let (mut remade, loss) = (BTreeMap::new(), Loss { shards, lost, depth });
         let place = |(&bucket, links): (&Key, &Vec<Link>)| Vec::from_iter(PlacedLink::all(bucket, links, None));
-        let own = by_bucket(links).iter().flat_map(place).collect();
-        let (mut inherited, origin) = self.remake_own(self, own, lost, depth, &mut remade).await?;
+        let own = by_bucket(shards.iter().flat_map(Shard::links)).iter().flat_map(place).collect();
+        let (mut inherited, origin) = self.remake_own(self, own, loss, &mut remade).await?;
         // A range that has no state left has no links but these.
         inherited.extend(origin.iter().flat_map(place));
         // No ancestor may keep a salvage from finishing. If one cannot be read, it has nothing to hide.
         let mut ancestor = self.parent().await;
         while let Ok(Some(archive)) = ancestor
             && !inherited.is_empty()
-            && let Ok((older, _)) = self.remake_own(&archive, inherited, lost, depth, &mut remade).await
+            && let Ok((older, _)) = self.remake_own(&archive, inherited, loss, &mut remade).await
         {
             (inherited, ancestor) = (older, archive.parent().await);
         }
@@ -71,11 +78,11 @@ impl Archive {
         &self,
         owner: &Archive,
         mut links: Vec<PlacedLink>,
-        lost: &BTreeSet<FileId>,
-        depth: u8,
+        loss @ Loss { lost, .. }: Loss<'_>,
         remade: &mut BTreeMap<FileId, Catalogues>,
     ) -> Result<(Vec<PlacedLink>, Catalogues), Error> {
-        let origin = by_bucket(owner.origin_links().await?.unwrap_or_default());
+        let origin = owner.origin_links().await?;
+        let (knows_origin, origin) = (origin.is_some(), by_bucket(origin.unwrap_or_default()));
         let (mut pending, mut inherited, mut forks) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
         let origin_of = |bucket| origin.get(&bucket).into_iter().flatten().copied();
         let mut seen = BTreeSet::new();
@@ -100,7 +107,7 @@ impl Archive {
             }
         }
         if !forks.is_empty() {
-            owner.search_files(&mut forks, lost, depth, owner.cluster != self.cluster).await?;
+            self.search_lineage(owner, knows_origin, &mut forks, loss).await?;
         }
         for fork in forks {
             let PlacedLink { bucket, link, .. } = fork.place;
@@ -109,40 +116,100 @@ impl Archive {
         Ok((inherited, origin))
     }
 
-    /// Shows the forks each of this cluster's files that may have been below them.
+    /// Shows the forks the files of `owner`. Unless it `knows_origin`, an earlier cluster may have written what was below them.
+    async fn search_lineage(
+        &self,
+        owner: &Archive,
+        knows_origin: bool,
+        forks: &mut [LostFork],
+        loss: Loss<'_>,
+    ) -> Result<(), Error> {
+        let is_own = owner.cluster == self.cluster;
+        // The dates of era 0 are in no order, so they cannot tell which side of a restore's cut a record is on.
+        owner.search_files(forks, loss, |_, era, _| is_own || era > 0).await?;
+        if knows_origin && (is_own || !forks.iter().any(LostFork::reaches_era_0)) {
+            return Ok(());
+        }
+        let mut ancestor = self.parent().await;
+        if !matches!(ancestor, Ok(Some(_))) {
+            return Ok(());
+        }
+        let (mut descent, mut is_older) = (self.descent(forks, loss).await?, is_own);
+        while let Ok(Some(archive)) = ancestor {
+            let is_owner = archive.cluster == owner.cluster;
+            // What the owner has folded, it or an earlier cluster has stored.
+            let folds = forks.iter().map(|it| it.place.link.file).filter(|_| !is_own && !is_older);
+            let Ok(heirlooms) = archive.heirlooms(&mut descent, folds.collect()).await else { break };
+            let counts = |file, era, bucket| (is_older || era == 0) && heirlooms.contains(&(file, bucket));
+            if (is_owner || is_older) && archive.search_files(forks, loss, counts).await.is_err()
+                || is_owner && knows_origin
+            {
+                break;
+            }
+            (is_older, ancestor) = (is_older || is_owner, archive.parent().await);
+        }
+        Ok(())
+    }
+
+    /// What this cluster's state and files say of its ancestors' files, in the buckets of these forks.
+    async fn descent<'a>(&self, forks: &[LostFork], loss: Loss<'a>) -> Result<Descent<'a>, Error> {
+        let links = loss.shards.iter().flat_map(Shard::links).chain(self.origin_links().await?.unwrap_or_default());
+        let named = self.all_files_under(links, |_| true).await?.into_iter().collect();
+        let mut descent =
+            Descent::new(loss.shards, loss.depth, forks.iter().map(|it| it.place.bucket).collect(), named);
+        let own = BTreeSet::from_iter(self.own_files().await?);
+        self.read_each(own.iter().copied(), |_| true, |_, whole| descent.see_own(&whole, &own)).await?;
+        Ok(descent)
+    }
+
+    /// What a descendant has of this cluster's files. See [`Descent::settle`].
+    async fn heirlooms(&self, descent: &mut Descent<'_>, known: BTreeSet<FileId>) -> Result<Heirlooms, Error> {
+        self.read_each(self.own_files().await?, |_| true, |file, whole| descent.see_ancestors(file, &whole)).await?;
+        Ok(descent.settle(self.cluster, known))
+    }
+
+    /// Shows the forks each of this cluster's files that may have been below them, if it `counts` in that era and bucket.
     async fn search_files(
         &self,
         forks: &mut [LostFork],
-        lost: &BTreeSet<FileId>,
-        depth: u8,
-        is_ancestor: bool,
+        Loss { lost, depth, .. }: Loss<'_>,
+        counts: impl Fn(FileId, u16, Key) -> bool,
     ) -> Result<(), Error> {
-        let Some(dates) = forks.iter().filter_map(LostFork::dates).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))) else {
+        let Some(dates) = forks.iter().map(LostFork::dates).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))) else {
             return Ok(());
         };
         let days = ledger::Day::of(dates.0)..=ledger::Day::of(dates.1);
         let files = self.own_files().await?.into_iter().filter(|it| days.contains(&it.day()) && !lost.contains(it));
+        let may_be_below = |index: &Index| index.groups.iter().any(|it| it.times.0 <= dates.1 && dates.0 <= it.times.1);
+        let show = |file, WholeFile { era, rows, .. }| {
+            for fork in forks.iter_mut().filter(|fork| counts(file, era, fork.place.bucket)) {
+                let keys = Prefix::of(fork.place.bucket, depth);
+                let first = rows.partition_point(|row| row.record.account().key() < keys.first());
+                let end = rows.partition_point(|row| row.record.account().key() <= keys.last());
+                fork.see(file, era, &rows[first..end]);
+            }
+        };
+        self.read_each(files, may_be_below, show).await
+    }
+
+    /// Reads those of this cluster's files that are intact, and whose index `is_wanted`.
+    async fn read_each(
+        &self,
+        files: impl IntoIterator<Item = FileId>,
+        is_wanted: impl Fn(&Index) -> bool,
+        mut each: impl FnMut(FileId, WholeFile),
+    ) -> Result<(), Error> {
+        let is_wanted = &is_wanted;
         let read = |file| async move {
-            let index = self.reader.index(file).await?;
-            let may_be_below = index.groups.iter().any(|group| group.times.0 <= dates.1 && dates.0 <= group.times.1);
-            Ok(if may_be_below { Some((file, self.whole_file(file).await?)) } else { None })
+            Ok(if is_wanted(&*self.reader.index(file).await?) {
+                Some((file, self.whole_file(file).await?))
+            } else {
+                None
+            })
         };
         let mut reads = stream::iter(files).map(|file| self.unless_lost(move || read(file))).buffered(MAX_FILES);
         while let Some(read) = reads.try_next().await? {
-            let Some((file, WholeFile { era, rows, .. })) = read.flatten() else { continue };
-            // The dates of era 0 are in no order, so they cannot tell which side of a restore's cut a record is on.
-            if era == 0 && is_ancestor {
-                continue;
-            }
-            for fork in &mut *forks {
-                let keys = Prefix::of(fork.place.bucket, depth);
-                let first = rows.partition_point(|row| row.record.account().key() < keys.first());
-                fork.see(
-                    file,
-                    era,
-                    &rows[first..rows.partition_point(|row| row.record.account().key() <= keys.last())],
-                );
-            }
+            read.flatten().into_iter().for_each(|(file, whole)| each(file, whole));
         }
         Ok(())
     }

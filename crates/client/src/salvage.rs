@@ -45,13 +45,16 @@ pub struct LatestReplica {
     pub group: GroupId,
     /// That of its last entry.
     pub term: u64,
+    /// Whether it votes in every roster that its log has. The others can commit without a replica that does not, and leave no mark.
+    pub is_voter: bool,
 }
 
 impl LatestReplica {
     /// Whether the group, whose newest log mark this is, may have committed other entries in the place of this replica's last ones.
     /// That takes a later term, and a commit without this replica needs the archive, or a crew that it has recorded.
     pub fn may_be_overwritten(&self, mark: Option<wire::LogMark>) -> bool {
-        mark.is_some_and(|mark| mark.tip.term > self.term || mark.crews.iter().any(|crew| crew.term > self.term))
+        !self.is_voter
+            || mark.is_some_and(|mark| mark.tip.term > self.term || mark.crews.iter().any(|crew| crew.term > self.term))
     }
 }
 
@@ -119,6 +122,7 @@ impl Survivors {
                 has_majority: group.has_majority(),
                 group: latest.group,
                 term,
+                is_voter: group.rosters().all(|roster| roster.voters.iter().any(|it| it.replica == latest.replica)),
             }
         };
         self.groups().into_values().map(of).collect()

@@ -134,10 +134,9 @@ impl Plan {
         let Salvaged { ledger, cut, mut report } = loop {
             evidence.inherited = if lacks_state { archive.inherited_files().await? } else { None };
             let salvaged = block_in_place(|| ledger::salvage(&mut evidence, ending, || GroupId(rand::random())))?;
-            let links = || salvaged.ledger.shards().iter().flat_map(Shard::links).collect();
             let has_lost_more = !salvaged.report.unreadable.is_subset(&lost);
             lost.extend(&salvaged.report.unreadable);
-            if !has_lost_more || !archive.remake_forks(links(), &lost, ending.max_depth).await? {
+            if !has_lost_more || !archive.remake_forks(salvaged.ledger.shards(), &lost, ending.max_depth).await? {
                 break salvaged;
             }
         };

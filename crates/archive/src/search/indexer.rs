@@ -17,6 +17,7 @@ use super::{
     runs::{Entry, RUNS, Run},
     state::State,
     terms::{Terms, path_of_new},
+    witness::with_witness,
 };
 use crate::{Archive, Error, compute, lineage::Ancestors};
 
@@ -74,7 +75,7 @@ impl Archive {
                 state.lost.extend(&lost);
                 true
             };
-            self.change_index(add, files.iter().map(|&file| path_of_new(file)).collect()).await?;
+            self.change_index(add, files.iter().flat_map(|&file| with_witness(path_of_new(file))).collect()).await?;
         }
         drop(turn);
         self.merge_tiers().await

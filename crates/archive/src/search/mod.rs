@@ -5,11 +5,13 @@
 //! | `index/new/FILE` | one file's [terms], until a run has them |
 //! | `index/runs/NAME` | part of a sorted [run](runs) of many files' terms |
 //! | `index/states-1/NUMBER` | which runs make up the index, and which files it lacks. See [`state`] |
+//! | `marks/index/new/FILE`, `marks/index/states-1/NUMBER` | nothing: each is the *witness* of that object of the index |
 //!
 //! It is a log-structured merge tree (O'Neil and others, 1996), which the [`indexer`] keeps shallow. It is derived from the files,
-//! and is built again if it is found damaged, or deleted whole.
+//! and is built again if it is found damaged. A state names its runs, but nothing names a state or a new file's terms, so a loss
+//! of those would look like an earlier time. Their witnesses show it, whatever has been deleted or put back under `index/`.
 //!
-//! **Invariant:** every file that a shard has named is under `index/new/`, or in a run of the newest state, or among the files which
+//! **Invariant:** every file that a shard has named is listed as new, or is in a run of the newest state, or among the files which
 //! that state says it lacks. A file's terms are stored and listed before its write ends, and deleted only once a state has them. A search lists
 //! them before it reads the state, so it cannot miss both.
 
@@ -18,6 +20,7 @@ mod inherited;
 mod runs;
 mod state;
 mod terms;
+mod witness;
 
 use std::{
     collections::BTreeMap,

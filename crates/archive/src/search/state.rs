@@ -1,7 +1,7 @@
 //! The index's state. Each change creates an object with the next number, which the store refuses to all but one writer. So any
 //! number of nodes may work on the index at once, and only waste their time.
 //!
-//! **Invariant:** whatever a change has replaced is deleted only once its writer has seen its state listed as the newest. The newest is
+//! **Invariant:** whatever a change has replaced is deleted only once its writer has seen its state and its witness listed, as the newest. The newest is
 //! never deleted, so a writer that has stalled, and reuses the number of a deleted state, deletes nothing.
 
 use std::{collections::BTreeSet, num::NonZeroU64};
@@ -10,7 +10,10 @@ use ledger::FileId;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use super::runs::Run;
+use super::{
+    runs::Run,
+    witness::{Listed, with_witness},
+};
 use crate::{Archive, Error, listings::await_listing, sealed};
 
 /// The number is the version of the index's layout. A later one can keep its own states, and build its index beside this.
@@ -41,13 +44,19 @@ fn path(number: u64) -> Path {
 }
 
 impl Archive {
-    /// The newest, with its number. One that is damaged counts as the default.
+    /// The newest, with its number. One that is damaged or lost counts as the default.
     pub(super) async fn index_state(&self) -> Result<(u64, State), Error> {
+        let mut missed = 0;
         loop {
-            let Some(number) = self.state_numbers().await?.pop() else { return Ok((0, State::default())) };
+            let number = self.list_witnessed(STATES).await?.either().pop().unwrap_or(0);
+            // Had an indexer deleted it, a later one would be listed.
+            if number == missed {
+                return Ok((number, State::default()));
+            }
             if let Some(bytes) = self.store.get(&path(number)).await? {
                 return Ok((number, sealed::unseal(&path(number), &bytes).unwrap_or_default()));
             }
+            missed = number;
         }
     }
 
@@ -66,12 +75,17 @@ impl Archive {
             if state.generation == 0 {
                 state.generation = rand::random::<u64>() | 1;
             }
-            let is_ours = self.store.create(&path(number + 1), sealed::seal(&path(number + 1), &state)).await?;
-            let is_late = |listed: &Result<Vec<u64>, _>| listed.as_ref().is_ok_and(|it| it.last() <= Some(&number));
-            let numbers = await_listing(|| self.state_numbers(), is_late).await?;
+            let next = number + 1;
+            let is_ours = self.store.create(&path(next), sealed::seal(&path(next), &state)).await?;
+            self.add_witness(&path(next)).await?;
+            let is_late = |listed: &Result<Listed, _>| {
+                listed.as_ref().is_ok_and(|it| !it.has_both(next) && it.either().last() <= Some(&next))
+            };
+            let listed = await_listing(|| self.list_witnessed(STATES), is_late).await?;
             if is_ours {
-                if numbers.last() == Some(&(number + 1)) {
-                    let old = numbers.iter().rev().skip(KEPT_STATES).map(|&number| path(number));
+                let numbers = listed.either();
+                if listed.has_both(next) && numbers.last() == Some(&next) {
+                    let old = numbers.iter().rev().skip(KEPT_STATES).flat_map(|&number| with_witness(path(number)));
                     self.store.delete_all(replaced.into_iter().chain(old).collect()).await?;
                 }
                 return Ok(true);
@@ -84,13 +98,5 @@ impl Archive {
         let forget = |state: &mut State| std::mem::take(state).generation == damaged.generation;
         self.change_index(forget, damaged.runs.iter().flat_map(Run::paths).collect()).await?;
         self.index_state().await
-    }
-
-    /// In order.
-    async fn state_numbers(&self) -> Result<Vec<u64>, Error> {
-        let names = self.store.names(&STATES.into()).await?;
-        let mut numbers = Vec::from_iter(names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()));
-        numbers.sort_unstable();
-        Ok(numbers)
     }
 }

@@ -5,14 +5,14 @@
 //! [fingerprints](crate::fingerprints) in those to its row group. A key that was used late has the same path, since its second is
 //! listed for the file that has it.
 
-use std::sync::Arc;
+use std::{num::NonZeroU64, sync::Arc};
 
 use ledger::{Day, FileId, Record, SearchTerm, Timestamp, TransferId, mix};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Archive, Error, file_named,
+    Archive, Error,
     fingerprints::{hash_id, hash_reference},
     listings::await_listing,
     sealed,
@@ -122,19 +122,20 @@ impl Archive {
     pub(crate) async fn note_terms(&self, file: FileId, sealed: bytes::Bytes) -> Result<(), Error> {
         // An indexer may take them, and delete them, before they have been seen. It does no harm to store them again.
         let store = async || {
-            self.store.create(&path_of_new(file), sealed.clone()).await?;
-            let is_listed = self.new_files().await?.contains(&file);
-            is_listed.then_some(()).ok_or_else(|| Error::Unreachable(format!("`{}` is not listed", path_of_new(file))))
+            let path = path_of_new(file);
+            tokio::try_join!(self.store.create(&path, sealed.clone()), self.add_witness(&path))?;
+            let is_listed = self.list_witnessed(NEW).await?.has_both(file.0.get());
+            is_listed.then_some(()).ok_or_else(|| Error::Unreachable(format!("`{path}` is not listed")))
         };
         await_listing(store, |stored| matches!(stored, Err(Error::Unreachable(_)))).await
     }
 
     /// The files whose terms are not known to be in a run.
     pub(super) async fn new_files(&self) -> Result<Vec<FileId>, Error> {
-        Ok(self.store.names(&NEW.into()).await?.iter().filter_map(|name| file_named(name)).collect())
+        Ok(self.list_witnessed(NEW).await?.either().into_iter().filter_map(NonZeroU64::new).map(FileId).collect())
     }
 
-    /// None if they have been deleted since they were listed, or are damaged.
+    /// None if they have been deleted, or are damaged.
     pub(super) async fn new_terms(&self, file: FileId) -> Result<Option<Arc<Terms>>, Error> {
         let fetch = async { Ok(self.store.get(&path_of_new(file)).await?.and_then(|it| Terms::unseal(file, &it))) };
         self.reader.of_index(file, |terms: &Terms| size_of_val(&terms.terms[..]), fetch).await

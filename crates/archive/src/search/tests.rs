@@ -175,13 +175,58 @@ async fn assert_none_is_denied_without_the_last_of(kind: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a false \"not found\"")]
-async fn known_bug_1351_a_search_notices_that_a_new_files_terms_have_been_deleted() {
+async fn a_search_notices_that_a_new_files_terms_have_been_deleted() {
     assert_none_is_denied_without_the_last_of("new").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "a false \"not found\"")]
-async fn known_bug_1351_a_search_notices_that_the_newest_state_has_been_deleted() {
+async fn a_search_notices_that_the_newest_state_has_been_deleted() {
     assert_none_is_denied_without_the_last_of("states-1").await;
+}
+
+/// In turn, the index loses objects at random, is put back to an earlier time, or loses its witnesses. Files keep coming.
+#[tokio::test]
+async fn no_payment_is_denied_whatever_is_deleted_from_the_index_or_put_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = archive(folder.path()).await.store;
+    let (objects, mut earlier) = (async |area: &str| store.objects(&area.into()).await.unwrap(), Vec::new());
+    for round in 0..18 {
+        let (writer, end) = (archive(folder.path()).await, 5 * round + 5);
+        for file in 5 * round..end {
+            writer.write(name(file), contents(file)).await.unwrap();
+            writer.tend_index().await.unwrap();
+        }
+        let (searcher, mut now) = (archive(folder.path()).await, Vec::new());
+        searcher.complete_index().await.unwrap();
+        for file in 0..end {
+            assert_finds(&searcher, file).await;
+        }
+        for object in objects("index").await {
+            now.push((store.get(&object.path).await.unwrap().unwrap(), object.path));
+        }
+        for (place, object) in objects(if round % 3 == 2 { "marks" } else { "index" }).await.iter().enumerate() {
+            if round % 3 > 0 || mix(round << 32 | place as u64).is_multiple_of(2) {
+                store.delete(&object.path).await.unwrap();
+            }
+        }
+        for (bytes, path) in std::mem::replace(&mut earlier, now).into_iter().filter(|_| round % 3 == 1) {
+            store.create(&path, bytes).await.unwrap();
+        }
+        let searcher = archive(folder.path()).await;
+        for file in 0..end {
+            let page = searcher.find_payments(&by_reference(&format!("order {file}/1")), DEPTH).await.unwrap();
+            assert!(page.payments.len() == 1 || page.unsearched.is_some(), "file {file} in round {round}");
+        }
+        // An object that is left without its twin is in a run before the next harm.
+        for file in 1000 + 8 * round..1008 + 8 * round {
+            searcher
+                .write(
+                    name(file),
+                    Contents { pieces: vec![vec![contents(0).pieces[0][4].clone()]], ..Contents::default() },
+                )
+                .await
+                .unwrap();
+        }
+        searcher.tend_index().await.unwrap();
+    }
 }

@@ -3,6 +3,7 @@
 mod careless;
 mod credentials;
 mod dataset;
+mod descent;
 mod disasters;
 mod fences;
 mod gateways;

@@ -110,16 +110,9 @@ impl Shard {
 
     /// Notes that every record so far was made by that cluster, and moves the present past them all.
     pub fn end_inheritance(&mut self, cluster: u64) {
-        if self.present != FeedTime::START {
+        if let Some(served) = self.served().filter(|_| self.present != FeedTime::START) {
             self.set_present(self.present.next());
-            self.end_inheritance_at(cluster, self.present);
-        }
-    }
-
-    /// The same for the records before this time, which the present must have reached.
-    pub(crate) fn end_inheritance_at(&mut self, cluster: u64, time: FeedTime) {
-        if let Some(served) = self.served() {
-            self.cursors.raise(inheritance(cluster), served, time.0);
+            self.cursors.raise(inheritance(cluster), served, self.present.0);
         }
     }
 

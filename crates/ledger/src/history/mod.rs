@@ -12,6 +12,7 @@
 //! in `store::dates`, so that an id from a wrong clock does not make every fresh id below it look forgotten.
 
 mod catalogue;
+mod descent;
 mod file;
 mod last_records;
 mod look_up;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     catalogue::{Fold, Link},
+    descent::{Descent, Heirlooms},
     file::{Contents, Excerpt, Row, Rows, Wanted},
     last_records::PlacedRecord,
     look_up::Absence,

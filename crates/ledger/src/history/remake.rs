@@ -75,20 +75,29 @@ impl LostFork {
         LostFork { place, inherited, found: Vec::new() }
     }
 
-    /// A span that covers the dates of its records.
-    pub fn dates(&self) -> Option<(Timestamp, Timestamp)> {
-        self.place.link.entry_times()
+    /// A span that covers the dates of its records. It has no such bounds in era 0, where a link has only its entries' dates.
+    pub fn dates(&self) -> (Timestamp, Timestamp) {
+        self.place.link.entry_times().filter(|_| !self.reaches_era_0()).unwrap_or((Timestamp(0), Timestamp(u64::MAX)))
     }
 
-    /// Takes all of the bucket's rows in one file.
+    pub fn reaches_era_0(&self) -> bool {
+        self.place.link.feed_times().is_none_or(|(earliest, _)| earliest.era() == 0)
+    }
+
+    /// Takes all of the bucket's rows in one file. Those of era 0 must be known to be this ledger's.
     pub fn see(&mut self, file: FileId, era: u16, rows: &[Row]) {
-        let Some((earliest, latest)) = self.place.link.feed_times() else { return };
-        let time = |record: &Record| FeedTime::new(era, record.at);
+        let (link, time) = (self.place.link, |record: &Record| FeedTime::new(era, record.at));
         let records = || rows.iter().map(|row| &row.record);
-        let below = || records().filter(|it| (earliest..=latest).contains(&time(it)));
+        let goes_by_keys = era == 0 && self.reaches_era_0() && records().all(|it| it.sequence().is_none());
+        let below = || {
+            records().filter(|it| {
+                link.feed_times().is_some_and(|(earliest, latest)| (earliest..=latest).contains(&time(it)))
+                    || goes_by_keys && it.is_keyed() && link.may_hold(it.transfer.id.date())
+            })
+        };
         let Some((first, last)) = below().map(time).min().zip(below().map(time).max()) else { return };
         // Only a file that was collected before the fold is known to have no record that a restore has lost.
-        if first == latest && records().any(|it| time(it) > latest) {
+        if era > 0 && link.feed_times().is_some_and(|(_, it)| first == it) && records().any(|it| time(it) > first) {
             return;
         }
         self.found.push(Holding {
@@ -114,7 +123,7 @@ impl LostFork {
         // A fork has eight records at least.
         let last = end.unwrap_or(lost.start + 8) - 1;
         if self.inherited.is_empty() && self.place.records() == Some(apart.iter().map(|it| it.records).sum()) {
-            return links(apart, lost.start, last).collect();
+            return links(apart, lost, lost.start, last).collect();
         }
 
         // A look-up passes over the links before the last that starts where it does, so the doubt about keys comes first. A statement
@@ -127,14 +136,26 @@ impl LostFork {
         let keys = Link { start, times: since.zip(since), ..gap };
         let times =
             Link { start: last, dates: None, times: since.zip(lost.times).map(|(since, it)| (since, it.1)), ..gap };
-        self.inherited.iter().copied().chain([keys]).chain(links(&self.found, start + 1, last)).chain([times]).collect()
+        self.inherited
+            .iter()
+            .copied()
+            .chain([keys])
+            .chain(links(&self.found, lost, start + 1, last))
+            .chain([times])
+            .collect()
     }
 }
 
-/// Numbers the files' records from `start`, but lets no link start beyond `last`.
-fn links<'a>(files: impl IntoIterator<Item = &'a Holding>, start: u64, last: u64) -> impl Iterator<Item = Link> {
+/// Numbers the files' records from `start`, but lets no link start beyond `last`, or have a time that the `lost` one had not.
+fn links<'a>(
+    files: impl IntoIterator<Item = &'a Holding>,
+    lost: Link,
+    start: u64,
+    last: u64,
+) -> impl Iterator<Item = Link> {
     files.into_iter().scan(start, move |next, &Holding { file, records, times: (first, latest), dates, .. }| {
         let start = std::mem::replace(next, *next + records).min(last);
-        Some(Link { file, level: 0, start, dates, times: Some((Timestamp(first.0), Timestamp(latest.0))) })
+        let times = lost.times.map(|(low, high)| [first, latest].map(|it| Timestamp(it.0).clamp(low, high)).into());
+        Some(Link { file, level: 0, start, dates, times })
     })
 }

@@ -1,62 +1,53 @@
-//! The events that only a minority's tail has. The old cluster may never have committed them, so they are news to a consumer of the feed
-//! that began later, whatever their dates. So are their accounts' later events, since an account's come with no gap.
+//! Which of a salvaged ledger's events a consumer of the feed that began later can pass over.
+//!
+//! **Invariant:** an event of a minority's tail was committed if any consumer has begun after its time. That consumer saw the shard's
+//! present beyond the event, so the shard had committed a later entry. And a tail is used only if nothing can have been
+//! [committed in its place](super::Provenance::of_replica). So the tail counts as the old ledger's, even if it was never committed.
+//!
+//! That rests on the log marks, which an old copy or an overruled shard can get past. The archive may then show it, by having a later
+//! record of an event's bucket without that event. Such an event is in *doubt*: it is news to every consumer, whatever its date. So are its
+//! account's later events, since an account's come with no gap.
 
-use std::{
-    cell::LazyCell,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    order::Timed,
     pieces::{Piece, Pieces},
+    replay::Archived,
 };
 use crate::{FeedTime, Key, Prefix};
 
-/// From when one piece's events are in doubt.
-#[derive(Default)]
-pub(super) struct Doubt {
-    /// The first such event after all that the archive has.
-    of_all: Option<FeedTime>,
-    /// For each account with an earlier one, its first.
-    of_keys: BTreeMap<Key, FeedTime>,
-}
+/// For each account of one piece that has an event in doubt, the time of its first.
+pub(super) type Doubt = BTreeMap<Key, FeedTime>;
 
-/// For each piece with a tail that may have been overwritten.
-pub(super) fn find(pieces: &Pieces, cluster: u64, archived: &[Timed]) -> BTreeMap<Prefix, Doubt> {
-    let proven = LazyCell::new(|| BTreeSet::from_iter(archived.iter().filter_map(|(_, it)| it.event_id())));
+/// For each piece with a minority's tail. A lost file explains any event that the archive lacks, so it leaves no doubt.
+pub(super) fn find(pieces: &Pieces, cluster: u64, archived: &Archived) -> BTreeMap<Prefix, Doubt> {
     let doubt = |Piece { prefix, shard, .. }: &Piece| {
-        let cut = shard.shared_with(cluster, *prefix);
-        // The records of era 0 get their feed times from their files.
-        if cut.era() == 0 {
-            return (*prefix, Doubt { of_all: Some(cut), ..Doubt::default() });
+        let (mut proven, mut last_archived, mut doubt) = (BTreeSet::new(), BTreeMap::new(), Doubt::new());
+        for (time, record) in archived.late.iter().filter(|(_, it)| prefix.contains(it.account().key())) {
+            let last = last_archived.entry(shard.store.prefix_of(record.account().key()).first()).or_insert(*time);
+            *last = *time.max(last);
+            proven.extend(record.event_id());
         }
-        let own = archived.iter().filter(|(_, it)| prefix.contains(it.account().key()));
-        let (last_archived, mut doubt) = (own.map(|&(time, _)| time).max(), Doubt::default());
-        for history in shard.store.buckets(Prefix::ROOT).map(|bucket| &bucket.history) {
-            for (position, stored, _) in history.range(history.position_of(cut)..history.positions().end) {
-                let time = stored.time();
+        // The records of era 0 are in no order, and are before any consumer's start.
+        let cut = shard.shared_with(cluster, *prefix).max(FeedTime::FIRST_ERA);
+        for (bucket, last) in last_archived.into_iter().filter(|&(_, last)| last > cut) {
+            let Some(history) = shard.store.bucket(bucket).map(|it| &it.history) else { continue };
+            for (position, stored, _) in history.range(history.position_of(cut)..history.position_of(last)) {
                 if history.record(position, &stored).event_id().is_some_and(|id| !proven.contains(&id)) {
-                    let first = match Some(time) > last_archived {
-                        true => doubt.of_all.get_or_insert(time),
-                        false => doubt.of_keys.entry(stored.account().key()).or_insert(time),
-                    };
-                    *first = time.min(*first);
+                    doubt.entry(stored.account().key()).or_insert(stored.time());
                 }
             }
         }
         (*prefix, doubt)
     };
-    pieces.all.iter().filter(|piece| pieces.unproven_tails.contains(&piece.source)).map(doubt).collect()
+    let is_unproven = |piece: &&Piece| pieces.unproven_tails.contains(&piece.source) && archived.unreadable.is_empty();
+    pieces.all.iter().filter(is_unproven).map(doubt).collect()
 }
 
 /// Notes that the records so far are the old cluster's, at their old feed times or later, but for those in doubt.
 pub(super) fn end_inheritance(pieces: &mut Pieces, cluster: u64, doubts: &BTreeMap<Prefix, Doubt>) {
     for Piece { prefix, shard, .. } in &mut pieces.all {
-        let doubt = doubts.get(prefix);
-        match doubt.and_then(|it| it.of_all) {
-            Some(time) => shard.end_inheritance_at(cluster, time),
-            None => shard.end_inheritance(cluster),
-        }
-        doubt.into_iter().for_each(|it| shard.end_inheritance_of(cluster, &it.of_keys));
+        shard.end_inheritance(cluster);
+        doubts.get(prefix).into_iter().for_each(|doubt| shard.end_inheritance_of(cluster, doubt));
     }
 }

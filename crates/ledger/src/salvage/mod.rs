@@ -199,7 +199,7 @@ fn attempt<E: Evidence>(
     let archived = replay::gather(&pieces, evidence, baseline)?;
     pieces.allow_for_steps(archived.era, now);
     pairing::check_tails(&pieces, evidence)?;
-    let doubts = doubt::find(&pieces, ending.cluster, &archived.late);
+    let doubts = doubt::find(&pieces, ending.cluster, &archived);
     let replayed = replay::replay(&mut pieces, &archived.late, evidence)?;
     doubt::end_inheritance(&mut pieces, ending.cluster, &doubts);
     let mut report = SalvageReport { replayed: replayed.len() as u64, ..SalvageReport::default() };

@@ -844,8 +844,7 @@ fn a_file_that_a_salvage_has_given_up_hides_no_key_of_an_intact_one() {
 /// An earlier version's restore leaves none, and they can be made only from a backup.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "the key of an intact file is undecided")]
-fn known_bug_1156_nor_does_it_without_origin_links() {
+fn a_given_up_file_hides_no_key_of_an_intact_one_without_origin_links() {
     assert_no_intact_key_is_hidden(false);
 }
 

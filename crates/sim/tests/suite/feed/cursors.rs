@@ -33,6 +33,8 @@ struct Ledger {
     rows_read: usize,
     /// The questions for shards that are down.
     silences: usize,
+    /// The commands of all shards, as a tail has them.
+    log: Vec<(Timestamp, Vec<Command>)>,
 }
 
 impl Ledger {
@@ -53,6 +55,7 @@ impl Ledger {
             rng,
             rows_read: 0,
             silences: 0,
+            log: Vec::new(),
         };
         ledger.run(Key(0), Command::BeginEra(has_feed.into()));
         ledger.run(Key(0), Command::Issue { currency, supply: Amount::MAX });
@@ -68,6 +71,7 @@ impl Ledger {
     }
 
     fn run(&mut self, key: Key, command: Command) {
+        self.log.push((self.now, vec![command.clone()]));
         self.shards.get_mut(&self.owner(key)).unwrap().apply(self.now, command).unwrap();
     }
 
@@ -490,17 +494,71 @@ fn a_consumer_from_now_rewinds_no_further_than_its_start() {
     }
 }
 
-/// A salvage cannot vouch for an event of such a tail that the archive lacks, and the cursor does not say what was committed.
+/// All that is left of a ledger of one shard: a minority's replica, and some files.
+struct Survivor(Option<Remnant>, Vec<Contents>);
+
+impl Evidence for Survivor {
+    type Error = Invalid;
+
+    fn remnants(&mut self) -> Result<Vec<Remnant>, Invalid> {
+        Ok(vec![self.0.take().expect("the tail has been refuted")])
+    }
+
+    fn has_whole_history(&self) -> bool {
+        true
+    }
+
+    fn gives_up_backup(&self) -> bool {
+        false
+    }
+
+    fn backed_up(&mut self, _: Key) -> Result<Option<Shard>, Invalid> {
+        Ok(None)
+    }
+
+    fn scan(&mut self, _: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>, Invalid> {
+        self.1.iter().for_each(|file| each(file.into()));
+        Ok(Vec::new())
+    }
+
+    fn missing(&mut self, _: &[(Key, Link)], _: &[(Key, Link)]) -> Result<Vec<FileId>, Invalid> {
+        Ok(Vec::new())
+    }
+
+    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>, Invalid> {
+        Ok(parts.into_iter().map(|(file, _)| Err(file)).collect())
+    }
+}
+
+/// The survivor has applied none of the payments. The archive has none either, or those of the first buckets, as when a file is full.
 #[test]
-#[should_panic(expected = "events from before its start")]
-fn known_bug_636_a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tail() {
-    let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::now(Prefix::ROOT));
-    ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
-    ledger.pay_some(100);
-    assert_eq!(ledger.catch_up(&mut cursor, 1000), []);
-    ledger.cluster += 2;
-    let rewind = ledger.rewind(&cursor).by_range;
-    assert!(rewound(&mut ledger, Vec::new(), rewind).is_empty(), "it has events from before its start");
+fn a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tail() {
+    for archived in [0, 2500] {
+        let ([mut ledger, mut survivor], mut cursor) =
+            ([0; 2].map(|_| Ledger::new(4, true)), FeedCursor::now(Prefix::ROOT));
+        ledger.log.clear();
+        ledger.pay_some(100);
+        assert_eq!(ledger.catch_up(&mut cursor, 1000), []);
+        let mut first = cursor.clone();
+        ledger.pay_some(50);
+        let events = ledger.catch_up(&mut cursor, 1000);
+        // Nobody ever saw these, and they may never have been committed.
+        ledger.pay_some(50);
+        let expected = by_account(ledger.catch_up(&mut first, 1000));
+
+        let mut collecting = Collecting::default();
+        collecting.step(&ledger.shards[&Key(0)], archived);
+        let (shard, tail) = (survivor.shards.remove(&Key(0)).unwrap(), std::mem::take(&mut ledger.log));
+        let remnant = Remnant { shard, tail, provenance: Provenance::Minority };
+        let ending = Ending { cluster: ledger.cluster, max_depth: 4, now: ledger.now };
+        let salvaged = salvage(&mut Survivor(Some(remnant), vec![collecting.contents]), ending, || GroupId(0)).unwrap();
+        ledger.shards = salvaged.ledger.into_shards().into_iter().map(|shard| (Key(0), shard)).collect();
+        ledger.cluster += 2;
+        let rewind = ledger.rewind(&cursor).by_range;
+        let given = rewound(&mut ledger, events, rewind);
+        assert!(given.len() <= expected.len(), "it has events from before its start");
+        assert!(given == expected && given.len() == 200);
+    }
 }
 
 #[test]
