@@ -55,18 +55,22 @@ fn the_largest_credit_of_format_4_is_taken_for_the_payment() {
     assert_eq!(originals, [Original::Missing, Original::Paid(4.try_into().unwrap())]);
 }
 
-/// A rewind passes over what a consumer from `now` had begun after, up to this time. A payment that only a deposed leader has may never have
-/// been committed, and is then news to every consumer.
+/// A rewind passes over what a consumer from `now` had begun after, up to this time. A payment of the tail that the archive has passed over in
+/// its bucket was never committed, and is then news to every consumer. One in a bucket that no later file has reached may have been.
 #[test]
 fn a_minoritys_tail_counts_as_the_old_ledgers_as_far_as_the_archive_bears_it_out() {
-    for is_overwritten in [false, true] {
+    for (is_unarchived, is_overwritten) in [(false, false), (true, false), (true, true)] {
         let (mut cluster, [card, shop, bank]) = card_shop_and_bank(SUPPLY);
         cluster.archive_all(0);
         let applied = cluster.groups[0].log.len();
         (100..103).for_each(|id| cluster.pay(0, transfer(id, card, shop, 1).into()));
         let (mut tail, unanswered) = (cluster.groups[0].log[applied..].to_vec(), Timestamp(cluster.now.0 + 1));
-        tail.extend(is_overwritten.then(|| (unanswered, payment(&transfer(103, bank, 1.into(), 1).into()))));
+        tail.extend(is_unarchived.then(|| (unanswered, payment(&transfer(103, bank, 1.into(), 1).into()))));
         cluster.now.0 += 10;
+        if is_overwritten {
+            let is_neighbour = |it: &AccountId| Prefix::of(bank.key(), DEPTH).contains(it.key()) && *it != bank;
+            cluster.pay(0, transfer(105, (1000..).map(AccountId::from).find(is_neighbour).unwrap(), shop, 1).into());
+        }
         cluster.pay(0, transfer(104, card, shop, 1).into());
         let replayed = cluster.now;
         cluster.archive_all(0);
