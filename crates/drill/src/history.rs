@@ -1,4 +1,4 @@
-//! One part's history as a file, which grows while the part plays.
+//! One part's history, and its file, which grows while the part plays.
 //!
 //! **Invariant:** whatever is left of a file after a crash can be judged, and is never taken for a finished one.
 //! A file is a heading and then records. Only its last record says that every call is in it.
@@ -7,16 +7,55 @@ use std::{
     fs::File,
     io::{Seek, Write},
     sync::{Arc, Mutex},
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result};
+use ledger::Marker;
 use serde::{Deserialize, Serialize};
+use wire::Addr;
 
 use crate::{
+    audits::Audits,
+    conduct::Occurrence,
+    feed::Followed,
     fleet::{Packed, read_frame},
-    play::{Heading, Recording, Watched},
+    load::Part,
+    scenario::Source,
+    site::Usage,
     watch::Entry,
 };
+
+pub struct Recording {
+    pub heading: Heading,
+    pub batches: Vec<Packed>,
+    /// Whether every call of the part is in them.
+    pub is_finished: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Heading {
+    pub source: Source,
+    pub part: Part,
+    pub start: SystemTime,
+    pub nodes: Vec<Addr>,
+    /// Only the first part watches the nodes and fires the events.
+    pub watched: Option<Watched>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Watched {
+    /// The shards at the start.
+    pub markers: Vec<Marker>,
+    pub log: Vec<Entry>,
+    pub occurrences: Vec<Occurrence>,
+    pub audits: Audits,
+    pub consumers: Vec<Followed>,
+    /// None if the nodes are not the drill's own.
+    pub usage: Option<Usage>,
+    /// In each second, if there was a scheduler.
+    pub machines_off: Vec<usize>,
+}
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -96,10 +135,8 @@ pub fn read(file: File) -> Result<Recording> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::SystemTime;
-
     use super::*;
-    use crate::{Part, Source, fleet::Batch};
+    use crate::fleet::Batch;
 
     #[test]
     fn a_file_that_is_cut_anywhere_gives_its_whole_batches_and_is_unfinished() {

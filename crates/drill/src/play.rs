@@ -1,4 +1,4 @@
-//! One machine's share of a run, from the start of the load to the end of the calm, and the record of it.
+//! One machine's share of a run, from the start of the load to the end of the calm.
 
 use std::{
     collections::BTreeMap,
@@ -9,66 +9,33 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use anyhow::Result;
 use ledger::Marker;
-use serde::{Deserialize, Serialize};
 use server::drill::Remote;
 use wire::{Addr, Policy};
 
 use crate::{
-    CALM,
-    audits::{self, Audits},
+    CALM, audits,
     barrier::Start,
     clock::Clock,
-    conduct::{Conductor, Occurrence},
-    feed::{self, Followed},
-    fleet::{Fleet, Orders, Packed},
-    history::HistoryFile,
+    conduct::Conductor,
+    feed,
+    fleet::{Fleet, Orders},
+    history::{Heading, HistoryFile, Recording, Watched},
     load::{Book, Part},
     operator::{self, Operator},
     scenario::Source,
     scheduler::Scheduler,
     site::{Site, Usage},
     view::{Glimpse, View},
-    watch::{Entry, Picture, Watch},
+    watch::{Picture, Watch},
 };
 
 /// How often the processes are measured and the view is drawn.
 const PULSE: Duration = Duration::from_millis(250);
-
-pub struct Recording {
-    pub heading: Heading,
-    pub batches: Vec<Packed>,
-    /// Whether every call of the part is in them.
-    pub is_finished: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Heading {
-    pub source: Source,
-    pub part: Part,
-    pub start: SystemTime,
-    pub nodes: Vec<Addr>,
-    /// Only the first part watches the nodes and fires the events.
-    pub watched: Option<Watched>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Watched {
-    /// The shards at the start.
-    pub markers: Vec<Marker>,
-    pub log: Vec<Entry>,
-    pub occurrences: Vec<Occurrence>,
-    pub audits: Audits,
-    pub consumers: Vec<Followed>,
-    /// None if the nodes are not the drill's own.
-    pub usage: Option<Usage>,
-    /// In each second, if there was a scheduler.
-    pub machines_off: Vec<usize>,
-}
 
 pub struct Play<'a> {
     pub program: &'a Path,

@@ -1,6 +1,6 @@
 # Tests that changed with the fixes of 1450 to 1455
 
-These have had no second reader.
+A second reader has read this table and the bugs' files, though not the checkers' code. Each change asks for more than before. What stays of 1452 is within promise 41, which speaks of a list that has `drawn`.
 
 | test | change | why |
 | --- | --- | --- |

@@ -10,8 +10,8 @@ use super::*;
 use crate::{
     balances::Reading,
     fleet::Recorder,
+    history::Watched,
     load::{Part, Schedule},
-    play::Watched,
     watch::sample::ROOT,
 };
 

@@ -26,7 +26,7 @@ use crate::{
     clock::seconds,
     conduct::Occurrence,
     histogram::{Latencies, Percentiles},
-    play::Watched,
+    history::Watched,
     scenario::Scenario,
     site::SlowCauses,
     watch::{Picture, Progress},
