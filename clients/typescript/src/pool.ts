@@ -168,7 +168,8 @@ export class Pool {
   }
 
   #dialLater(ms: number): void {
-    this.#timer ??= setTimeout(() => {
+    if (this.#timer) return;
+    this.#timer = setTimeout(() => {
       this.#timer = undefined;
       this.#dialIfShort();
     }, ms).unref();
