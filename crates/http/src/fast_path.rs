@@ -16,7 +16,7 @@ use wire::TokenId;
 use crate::{
     BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, MIXED, OPENINGS, Problem, TRANSFERS,
     batch::{self, Batch, Prepayment},
-    field::{Field, Object},
+    field::Object,
     framing::Head,
     guard,
     history::{Listing, LookUp, PageQuery},
@@ -214,7 +214,7 @@ fn start_mixed(
     }
     let claim = caller.unanswered_transfers.claim(requests.len());
     let jobs = requests.into_iter().zip(0..).map(|(Object(BatchedRequest { method, path, key, body }), place)| {
-        let keys = key.as_ref().and_then(Field::as_str).map(str::as_bytes).into_iter();
+        let keys = key.iter().map(String::as_bytes);
         let found = FastPath::of(&method, &path).and_then(|path| Some((path.route(), path.single(keys)?)));
         let (route, request) = found.ok_or_else(Problem::not_for_a_batch)?;
         guard::check_batched(caller, &method, route)?;

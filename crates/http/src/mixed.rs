@@ -11,7 +11,7 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 use wire::Claim;
 
-use crate::{Answer, Problem, field::Object, limits::MAX_TRANSFERS, parse, problem::MEDIA_TYPE, schema};
+use crate::{Answer, Problem, field::Object, limits::MAX_TRANSFERS, parse, problem::MEDIA_TYPE};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -31,8 +31,7 @@ pub(crate) struct BatchedRequest<'a> {
     #[schema(value_type = String, example = "/v1/accounts/1001")]
     pub path: Cow<'a, str>,
     /// Its `Idempotency-Key`.
-    #[schema(value_type = Option<schema::IdempotencyKey>)]
-    pub key: Option<crate::field::Field<'a>>,
+    pub key: Option<String>,
     #[schema(value_type = Option<Object>)]
     pub body: Option<&'a RawValue>,
 }
@@ -83,7 +82,10 @@ pub(crate) fn post_requests(body: &[u8]) -> Result<Vec<Object<BatchedRequest<'_>
     if requests.len() > MAX_TRANSFERS {
         return Err(Problem::invalid(format!("send {MAX_TRANSFERS} at most")).of_batch("requests"));
     }
-    Ok(requests)
+    match requests.iter().position(|Object(request)| request.body.is_some_and(|body| !body.get().starts_with('{'))) {
+        Some(place) => Err(Problem::invalid("body: give a JSON object").of_batch(&format!("requests[{place}]"))),
+        None => Ok(requests),
+    }
 }
 
 /// A batch's jobs, on their way to its answer.

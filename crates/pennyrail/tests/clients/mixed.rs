@@ -68,7 +68,8 @@ fn a_mixed_batch_opens_no_other_path_and_widens_no_token() {
     let nested = json!({ "method": "POST", "path": "/v1/batch", "body": { "requests": [] } });
     let others = json!([nested, get("/v1/tokens"), get("/v1/accounts/1/entries"), get("/v1/accounts/1?limit=1")]);
     assert!(outcomes(&up, others).iter().all(|outcome| outcome["body"]["code"] == "not_found"));
-    for malformed in [json!([{ "path": "/v1/accounts/1" }]), json!([["GET", "/"]]), json!(vec![get("/"); 1001])] {
+    let text = json!([{ "method": "PUT", "path": "/v1/accounts/9", "body": r#"{"currency": "PNY"}"# }]);
+    for malformed in [text, json!([{ "path": "/v1/accounts/1" }]), json!([["GET", "/"]]), json!(vec![get("/"); 1001])] {
         assert_eq!(up.send("POST", "/v1/batch", json!({ "requests": malformed })).body["code"], "invalid_batch");
     }
 
