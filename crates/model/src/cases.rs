@@ -13,6 +13,9 @@ const REPLACING: &[Set] = &[0b00111, 0b01011, 0b11001];
 const GROWING: &[Set] = &[0b00111, 0b11111];
 const SHRINKING: &[Set] = &[0b11111, 0b00111];
 
+const SCRIBES: &[Set] = &[0b0111];
+const CHANGING_SCRIBES: &[Set] = &[0b0111, 0b1011];
+
 fn anyone_at_risk(voters: &[Set]) -> World {
     World { at_risk: 0b11111 & voters.iter().fold(0, |all, it| all | it), ..World::of(voters, 0) }
 }
@@ -36,6 +39,18 @@ fn worlds() -> Vec<(&'static str, World)> {
         ("a follower is rebuilt from", rebuilt(REPLACING, 0b001, 1)),
         ("the leader is rebuilt from", rebuilt(REPLACING, 0b010, 0)),
         ("one of five is rebuilt from", rebuilt(FIVE, 0b00011, 4)),
+        ("the leader and a scribe are harmed", World::of(THREE, 0b001).with_scribes(SCRIBES, true, 0b1)),
+        ("a follower and a scribe are harmed", World::of(THREE, 0b010).with_scribes(SCRIBES, true, 0b1)),
+        ("a harmed leader changes scribes", World::of(THREE, 0b001).with_scribes(CHANGING_SCRIBES, true, 0b1100)),
+        ("scribes are enlisted and changed", anyone_at_risk(THREE).with_scribes(CHANGING_SCRIBES, false, 0b1)),
+        ("voters and scribes are replaced", anyone_at_risk(REPLACING).with_scribes(CHANGING_SCRIBES, true, 0b1)),
+        ("three with scribes grow to five", anyone_at_risk(GROWING).with_scribes(SCRIBES, true, 0b1)),
+        (
+            "a split's new group enlists scribes",
+            World { is_new: true, ..World::of(REPLACING, 0b100) }.with_scribes(SCRIBES, false, 0b1),
+        ),
+        ("a follower with scribes is rebuilt from", rebuilt(REPLACING, 0b001, 1).with_scribes(SCRIBES, true, 0b1)),
+        ("a leader with scribes is rebuilt from", rebuilt(REPLACING, 0b010, 0).with_scribes(SCRIBES, true, 0b1)),
     ]
 }
 
@@ -70,9 +85,28 @@ fn by_hand_every_state_of_small_worlds() {
         World::of(THREE, 0b001).within(1, 2, 1),
         World::of(THREE, 0b010).within(1, 2, 2),
         rebuilt(THREE, 0b010, 2).within(1, 2, 2),
+        World::of(THREE, 0b010).with_scribes(SCRIBES, true, 0b1).within(1, 2, 1),
     ];
     small.par_iter().enumerate().for_each(|(place, world)| println!("{place}: {} states", every_state(world).unwrap()));
 }
+
+const FLAWS_OF_SCRIBES: &[Flaw] = &[
+    TwoScribesStandIn,
+    OneScribeMeets,
+    ElectionIgnoresScribes,
+    MarksIgnoreScribes,
+    CrewIgnoresScribes,
+    RebuildIgnoresScribes,
+    ScribeTakesEarlierTerm,
+    ScribeTakesRivalTip,
+    WinnerIgnoresScribesTip,
+    EnlistmentCountsAtOnce,
+    DismissalCountsAtOnce,
+    DismissedScribesStandIn,
+    ScribesChangeUnsettled,
+    RenouncingDropsDismissal,
+    AnyVoterDisownsItsLog,
+];
 
 /// The world in which a flaw shows soonest.
 fn world_for(flaw: Flaw) -> World {
@@ -81,6 +115,11 @@ fn world_for(flaw: Flaw) -> World {
         CrewOutlastsGrowth => anyone_at_risk(GROWING),
         RosterDropsRecordedMember => World::of(REPLACING, 0),
         RebuildIgnoresCrews => rebuilt(THREE, 0, 2),
+        RebuildIgnoresScribes => rebuilt(THREE, 0, 2).with_scribes(SCRIBES, true, 0),
+        EnlistmentCountsAtOnce => World::of(THREE, 0b010).with_scribes(SCRIBES, false, 0b1),
+        ScribesChangeUnsettled => World::of(THREE, 0b001).with_scribes(CHANGING_SCRIBES, true, 0b1),
+        RenouncingDropsDismissal | AnyVoterDisownsItsLog => World::of(THREE, 0b010).with_scribes(SCRIBES, true, 0b1),
+        _ if FLAWS_OF_SCRIBES.contains(&flaw) => World::of(THREE, 0b001).with_scribes(SCRIBES, true, 0b1),
         _ => World::of(THREE, 0b001),
     };
     World { flaw: Some(flaw), ..world }
@@ -108,13 +147,24 @@ fn each_rule_is_needed() {
         ReadsAreAlike,
         RebuildIgnoresCrews,
     ];
-    let needless = Vec::from_iter(flaws.into_iter().filter(|&flaw| walks(&world_for(flaw), 300_000).is_none()));
+    assert_each_fails(&flaws);
+}
+
+#[test]
+#[ignore = "long"]
+fn each_rule_of_scribes_is_needed() {
+    assert_each_fails(FLAWS_OF_SCRIBES);
+}
+
+fn assert_each_fails(flaws: &[Flaw]) {
+    let needless = Vec::from_iter(flaws.iter().filter(|&&flaw| walks(&world_for(flaw), 300_000).is_none()));
     assert!(needless.is_empty(), "no history fails with {needless:?}");
 }
 
 #[test]
 fn harm_beyond_the_fault_model_confirms_rival_entries() {
-    for world in [World::of(THREE, 0b011), World::of(FIVE, 0b00111), rebuilt(THREE, 0b100, 2)] {
+    let two_scribes = World::of(THREE, 0b001).with_scribes(SCRIBES, true, 0b11);
+    for world in [two_scribes, World::of(THREE, 0b011), World::of(FIVE, 0b00111), rebuilt(THREE, 0b100, 2)] {
         assert!(walks(&world, 100_000).is_some());
     }
 }

@@ -16,6 +16,9 @@ use crate::{
 };
 
 const WALK_STEPS: usize = 60;
+/// Scribes take about a third of the steps.
+const WALK_STEPS_WITH_SCRIBES: usize = 90;
+const KINDS: usize = 15;
 
 /// What went wrong, and the history that led there.
 pub type Breach = (&'static str, Vec<Step>);
@@ -44,13 +47,13 @@ pub fn walks(w: &World, seeds: u64) -> Option<Breach> {
     (0..seeds).into_par_iter().find_map_first(|seed| walk(w, seed))
 }
 
-/// A step's kind, how likely that usually is, and the voter that takes it, if it is no leader.
+/// A step's kind, how likely that usually is, and who takes it, if that is no leader. The scribes come after five voters.
 fn classify(step: &Step) -> (usize, u32, Option<u8>) {
     match *step {
         Step::Harm { .. } => (0, 4, None),
         Step::Campaign { .. } | Step::Rebuild { .. } => (1, 1, None),
         Step::Vote { by, .. } | Step::Endorse { by, .. } => (2, 32, Some(by)),
-        Step::WinUnopposed { .. } | Step::WinWithMark { .. } => (3, 16, None),
+        Step::WinUnopposed { .. } | Step::WinWithScribes { .. } | Step::WinWithMark { .. } => (3, 16, None),
         Step::Propose { kind: Kind::Payment | Kind::Read, .. } => (4, 2, None),
         Step::Propose { kind: Kind::Empty, .. } => (5, 1, None),
         Step::Propose { kind: Kind::Roster, .. } => (6, 16, None),
@@ -59,22 +62,25 @@ fn classify(step: &Step) -> (usize, u32, Option<u8>) {
         Step::Commit { .. } => (9, 32, None),
         Step::Mark { crew: 0, .. } => (10, 4, None),
         Step::Mark { .. } => (11, 2, None),
+        Step::Promise { scribe, .. } | Step::Note { scribe, .. } => (12, 32, Some(5 + scribe)),
+        Step::Propose { kind: Kind::Scribes, .. } => (13, 2, None),
+        Step::Renounce { .. } => (14, 2, None),
     }
 }
 
-/// Each walk has its own liking for each kind of step, and now and then changes which voters are cut off.
+/// Each walk has its own liking for each kind of step, and now and then changes who is cut off.
 fn walk(w: &World, seed: u64) -> Option<Breach> {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let liking = [(); 12].map(|()| 1 << rng.random_range(0..4));
-    let (mut state, mut history, mut steps, mut is_cut) = (State::start(w), Vec::new(), Vec::new(), [false; 5]);
-    for turn in 0..WALK_STEPS {
+    let liking = [(); KINDS].map(|()| 1 << rng.random_range(0..4));
+    let (mut state, mut history, mut steps, mut is_cut) = (State::start(w), Vec::new(), Vec::new(), [false; 9]);
+    for turn in 0..if w.scribes.is_empty() { WALK_STEPS } else { WALK_STEPS_WITH_SCRIBES } {
         if turn == 0 || rng.random_ratio(1, 8) {
             is_cut = is_cut.map(|_| rng.random_ratio(2, 5));
         }
         state.steps(w, &mut steps);
         steps.retain(|step| classify(step).2.is_none_or(|by| !is_cut[usize::from(by)]));
         // A kind is no likelier for having many steps.
-        let mut counts = [0; 12];
+        let mut counts = [0; KINDS];
         steps.iter().for_each(|step| counts[classify(step).0] += 1);
         let weigh = |step: &Step| {
             let (kind, usual, _) = classify(step);

@@ -58,6 +58,21 @@ pub enum Flaw {
     EndorsementIsNotSynced,
     ReadsAreAlike,
     RebuildIgnoresCrews,
+    TwoScribesStandIn,
+    OneScribeMeets,
+    ElectionIgnoresScribes,
+    MarksIgnoreScribes,
+    CrewIgnoresScribes,
+    RebuildIgnoresScribes,
+    ScribeTakesEarlierTerm,
+    ScribeTakesRivalTip,
+    WinnerIgnoresScribesTip,
+    EnlistmentCountsAtOnce,
+    DismissalCountsAtOnce,
+    DismissedScribesStandIn,
+    ScribesChangeUnsettled,
+    RenouncingDropsDismissal,
+    AnyVoterDisownsItsLog,
 }
 
 #[derive(Clone)]
@@ -72,6 +87,11 @@ pub struct World {
     pub is_new: bool,
     /// The voter that an operator may rebuild from, and has rightly called sound.
     pub survivor: Option<u8>,
+    /// The group enlists and dismisses each of these sets of scribes in turn, and may begin with the first enlisted.
+    pub scribes: Vec<Set>,
+    pub has_enlisted: bool,
+    /// One of each set at most. It need not be in a harmed voter's zone.
+    pub harmed_scribes: Set,
     pub flaw: Option<Flaw>,
     pub campaigns: usize,
     pub entries: usize,
@@ -89,6 +109,9 @@ impl World {
             at_risk: 0,
             is_new: false,
             survivor: None,
+            scribes: Vec::new(),
+            has_enlisted: false,
+            harmed_scribes: 0,
             flaw: None,
             campaigns: 4,
             entries: 14,
@@ -98,6 +121,10 @@ impl World {
 
     pub fn within(self, campaigns: usize, entries: usize, marks: u8) -> World {
         World { campaigns, entries, marks, ..self }
+    }
+
+    pub fn with_scribes(self, scribes: &[Set], has_enlisted: bool, harmed_scribes: Set) -> World {
+        World { scribes: scribes.into(), has_enlisted, harmed_scribes, ..self }
     }
 
     pub fn has(&self, flaw: Flaw) -> bool {

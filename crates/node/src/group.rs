@@ -11,7 +11,7 @@ use wire::{Condition, Member, Note, PeerOp, RaftEntry, ReplicaId, Roster, Route,
 use crate::{
     Effect, Office,
     cluster::gossip::Hints,
-    consensus::{Consensus, Position, crew::is_recall},
+    consensus::{Consensus, Position, is_about_backing, scribes::enlisted_by},
     context::{LeaderRpc, Network, RpcTag},
     env::Env,
 };
@@ -30,7 +30,7 @@ pub(crate) struct Batch {
 
 /// What a log entry holds.
 pub(crate) enum Change {
-    /// An empty entry: a new leader's no-op, or a probe of the followers' disks. Or the recall of a crew.
+    /// An empty entry: a new leader's no-op, or a probe of the followers' disks. Or the recall of a crew, or a change of scribes.
     Nothing,
     Batch(Batch),
     Roster(Roster),
@@ -39,13 +39,14 @@ pub(crate) enum Change {
 impl Change {
     /// Whether the entry holds a batch. It decodes nothing.
     pub fn is_batch(entry: &RaftEntry) -> bool {
-        !(entry.changes_roster || entry.data.is_empty() || is_recall(&entry.data))
+        !(entry.changes_roster || entry.data.is_empty() || is_about_backing(&entry.data))
     }
 
     /// It passes over the digest with which an entry of format 5 ends.
     pub fn of(entry: &RaftEntry) -> postcard::Result<Change> {
         match &entry.data[..] {
             data if entry.changes_roster => postcard::from_bytes(data).map(Change::Roster),
+            data if let Some(scribes) = enlisted_by(data) => scribes.map(|_| Change::Nothing),
             _ if !Change::is_batch(entry) => Ok(Change::Nothing),
             data => postcard::from_bytes(data).map(Change::Batch),
         }
@@ -133,7 +134,8 @@ impl Group {
 
     pub fn snapshot_end(&self) -> SnapshotEnd {
         let Position { index, term } = self.applied;
-        SnapshotEnd { index, term, commands: self.commands, roster: self.consensus.roster().clone() }
+        let (roster, scribes) = (self.consensus.roster().clone(), self.consensus.applied_scribes().into());
+        SnapshotEnd { index, term, commands: self.commands, roster, scribes }
     }
 
     /// Calls another node for this group's leader, which gets the answer only if it still leads in this term.

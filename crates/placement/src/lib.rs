@@ -15,6 +15,7 @@
 //! | [`rebalance`], with `consolidate` | Should one of its replicas move? | [`MoveProposal`] |
 //! | [`leaders`] | Should another replica lead it? | [`Handover`] |
 //! | [`targets`], with `copysets` | Which nodes should hold new replicas? | [`wire::NodeCapacity`] |
+//! | [`scribes`] | Which nodes should be the shard's scribes? | [`wire::Addr`] |
 //! | [`zones`] | Should a replica wait for its own node, in a zone that returns? | [`ZoneReturn`] |
 //! | [`fleet`] | How many machines should be switched on, and which? | [`fleet::FleetPlan`] |
 //!
@@ -32,6 +33,7 @@ pub mod node_load;
 pub mod params;
 pub mod rebalance;
 pub mod scaler;
+pub mod scribes;
 pub mod shard_load;
 mod split;
 pub mod targets;

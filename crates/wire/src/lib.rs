@@ -44,6 +44,7 @@ pub use peer::packet::{
     Birth, Create, Envelope, Gossip, Jumps, LatestBoot, MemoryQuota, Packet, Payload, PeerMessage, RaftEntry,
     RaftMessage, SnapshotEnd, SnapshotSlice,
 };
+pub use peer::scribing::{FromScribe, ToScribe};
 pub use peer::shipping::{Duty, LeadReport, LogReport, Poll, Shipped, Stand};
 pub use request::{Op, Relay, Request, Response};
 pub use stored::backup::{
@@ -54,6 +55,7 @@ pub use stored::format::{Format, Formats, Unsupported};
 pub use stored::log_mark::{Crew, LogMark, Rebuilt, Tip};
 pub use stored::member::{Addr, Boot, ClusterId, DiskId, Joint, Member, ReplicaId, Roster, Route, RouteVersion};
 pub use stored::node_record::{Condition, Intent, NodeRecord};
+pub use stored::scribe::{Page, Post, PostId, SCRIBES, Scribe};
 pub use stored::settings::{
     Basis, Choices, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyDigest, PolicyEdit, Settings,
 };

@@ -107,7 +107,7 @@ impl Upload {
         let mut upload = Upload {
             copy: Some(group.shard.start_copy()),
             tail: entries
-                .filter(|it| !it.changes_roster && !it.data.is_empty() && !crate::is_recall(&it.data))
+                .filter(|it| !it.changes_roster && !it.data.is_empty() && !crate::is_about_backing(&it.data))
                 .map(|it| it.data)
                 .collect(),
             next: PartId { backup, copy: env.rng.random(), number: 0 },

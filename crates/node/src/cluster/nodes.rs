@@ -86,6 +86,11 @@ impl Hints {
         self.is_released || self.is_offered
     }
 
+    /// Whether that is so, or it has had a termination notice.
+    pub fn is_going(&self) -> bool {
+        self.refuses_replicas() || self.notice != Notice::None
+    }
+
     /// Why the node with this record, which is known to hold so many `replicas`, cannot be released, if so.
     pub fn why_not_release(&self, node_record: &NodeRecord, replicas: usize, env: &Env) -> Option<String> {
         let name = &node_record.name;

@@ -72,7 +72,7 @@ impl Consensus {
         // A roster that is still in the log may leave it without a majority again.
         let has_majority =
             log.match_term(log.committed, raft.term) && !raft.has_pending_conf() && self.roster.is_quorum(has_all);
-        if has_majority && !matches!(self.backing.bypass, Bypass::Owed(_)) {
+        if has_majority && self.could_meet_scribes() && !matches!(self.backing.bypass, Bypass::Owed(_)) {
             self.backing.mandate = Mandate::Quorum;
         } else {
             self.backing.on_quorum = self.backing.on_quorum.max(log.persisted);

@@ -25,7 +25,7 @@ use super::{
 const RECALL: [u8; 10] = [0xff; 10];
 
 /// Whether an entry with these contents is a recall, which changes nothing in the shard.
-pub fn is_recall(data: &[u8]) -> bool {
+pub(super) fn is_recall(data: &[u8]) -> bool {
     data.starts_with(&RECALL)
 }
 
@@ -85,8 +85,7 @@ impl Consensus {
     }
 
     /// The last entry that the archive may acknowledge, given the crews on its record. It is 0 if there is none of this term.
-    pub fn last_markable(&self, crews: &[Crew]) -> u64 {
-        let on_quorum = self.last_on_quorum();
+    pub fn last_markable(&self, crews: &[Crew], on_quorum: u64) -> u64 {
         let open = self.open_among(crews).filter(|crew| !self.has_disbanded(crew, on_quorum));
         open.map(|crew| self.of_own_term(self.last_meeting(crew))).fold(on_quorum, u64::min)
     }
@@ -111,13 +110,14 @@ impl Consensus {
     }
 
     /// Such a disk is one of the minority that may be harmed, so it leaves one less among the others. A majority of them shows nothing.
-    fn is_given_up(&self, voter: ReplicaId) -> bool {
+    pub(super) fn is_given_up(&self, voter: ReplicaId) -> bool {
         let given_up = &self.absences.given_up;
         given_up.contains(&voter) && 2 * given_up.len() < self.roster.old_voters().len()
     }
 
     pub fn review_bypass(&mut self, crews: &[Crew]) {
-        self.backing.bypass = match (self.backing.bypass, crews.iter().any(|crew| self.has_bypassed(crew))) {
+        let has_bypassed = self.has_bypassed_scribes() || crews.iter().any(|crew| self.has_bypassed(crew));
+        self.backing.bypass = match (self.backing.bypass, has_bypassed) {
             (Bypass::None, true) => Bypass::Owed(None),
             (Bypass::Owed(_), false) => Bypass::None,
             (bypass, _) => bypass,

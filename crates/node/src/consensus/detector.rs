@@ -59,6 +59,7 @@ impl Consensus {
     /// The connection to `node` has broken.
     pub fn disconnected(&mut self, node: &Addr, env: &Env) {
         self.note_broken_connection(node);
+        self.suspect_scribe(node);
         if self.leader().and_then(|leader| self.addr_of(leader)) == Some(node) {
             self.give_up_on_leader(env);
             self.campaign_if_due(env);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use raft::eraftpb::Message;
-use wire::{Addr, Crew, LatestBoot, PeerMessage, ReplicaId, Tip};
+use wire::{Addr, Crew, LatestBoot, PeerMessage, ReplicaId, Scribe, Tip};
 
 use super::tail::Position;
 
@@ -123,7 +123,7 @@ pub(super) enum Duty {
     },
 }
 
-/// Whether a leader has taken office, on an operator's word, with voters that do not meet a crew.
+/// Whether a leader has taken office, on an operator's word, without meeting a crew or its scribes.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Bypass {
     #[default]
@@ -164,18 +164,37 @@ impl ArchiveVote {
     }
 }
 
+/// What a leader has asked one scribe in its term, and has been shown.
+#[derive(Default)]
+pub(super) struct Contact {
+    pub scribe: Scribe,
+    pub is_promise_asked: bool,
+    /// The latest few tips that it has been sent, and has not shown yet.
+    pub sent: Vec<Tip>,
+    pub asked_at: Duration,
+    pub unanswered_since: Option<Duration>,
+    /// The latest tip that the scribe has shown, of those that the leader's log covers.
+    pub shown: Tip,
+    /// The last entry of this term that the scribe has synced.
+    pub taken: u64,
+    /// Once it has promised a winner its term: whether that one's log covers its tip.
+    pub endorses: Option<bool>,
+    pub has_no_post: bool,
+    pub resigns: bool,
+}
+
 /// What a candidate or a leader has gathered in one term. These states change apart from each other:
 ///
 /// | state | from | to | when |
 /// | --- | --- | --- | --- |
 /// | [`Tenure`] | `InOffice` | `Withheld` | It has just won, and lacks an endorsement. |
-/// | | `Withheld` | `InOffice` | Every voter endorses it, or a majority and the archive. |
+/// | | `Withheld` | `InOffice` | Every voter endorses it, or a majority and the scribes or the archive. |
 /// | [`ArchiveVote`] | any | `Read` | It may be an old copy, and the newest mark has nothing against it. |
 /// | | `None` | `Stored` | Its first mark is stored. |
 /// | [`Duty`] | any | `Crew` | Its own mark has recorded one. |
 /// | | any | `Recalled` | It proposes a recall. |
 /// | [`Mandate`] | `Alone` | `Quorum` | A survivor has a majority again, and owes the fence nothing. |
-/// | [`Bypass`] | `None` | `Owed` | Its voters meet a crew only on an operator's word. |
+/// | [`Bypass`] | `None` | `Owed` | It meets a crew or the scribes only on an operator's word. |
 /// | | `Owed` | `Recorded`, `None` | The fence has that, or enough members have returned. |
 #[derive(Default)]
 pub(super) struct Backing {
@@ -204,6 +223,15 @@ pub(super) struct Backing {
     /// The last entry of this term that a majority has synced.
     pub on_quorum: u64,
     pub archive: ArchiveVote,
+    pub contacts: Vec<Contact>,
+    /// Whether a majority and all three scribes have endorsed it.
+    pub has_scribes_vote: bool,
+    /// Whether two scribes, or every voter, have at some moment had all that it had committed. No operator's word counts after that.
+    pub has_met_scribes: bool,
+    /// An entry that waits for the last voter, and since when.
+    pub late_since: Option<(u64, Duration)>,
+    /// Whether the scribes have been quicker than the last voter, and so are asked at once.
+    pub is_dictating: bool,
     /// The commit index as of its victory, or of the last check of its backing.
     pub granted: u64,
     /// The last entry that it has committed without backing.

@@ -36,6 +36,15 @@ pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// A shorter silence is not reported. A follower forgets an absence that its leader has not confirmed for this long.
 pub(super) const MIN_ABSENCE: Duration = Duration::from_secs(1);
 
+/// How long a leader waits for the last voter, before it asks the scribes. Their round takes about as long.
+pub(super) const DICTATION_DELAY: Duration = Duration::from_millis(4);
+/// The least pause before a scribe is asked the same again.
+pub(super) const DICTATION_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A scribe or a voter that has been silent for this long is not waited for. It is four heartbeats.
+pub(super) const SCRIBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A whole group reads its scribes' pages so many times in `Limits::replace_after`.
+pub(super) const SCRIBE_CHECKS_PER_REPLACEMENT: u32 = 3;
+
 const _: () = {
     // One lost heartbeat is no failure.
     assert!(2 * HEARTBEAT_TICKS < MIN_SILENCE_TICKS);

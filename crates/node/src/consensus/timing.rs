@@ -43,6 +43,7 @@ impl Consensus {
         }
         if self.leads() {
             self.watch_members(env);
+            self.check_scribes(env);
             self.check_quorum(env);
             if is_slow {
                 self.force_handover();

@@ -176,7 +176,7 @@ impl Rebuilds {
     /// Gives the message back, unless it must wait for a search.
     pub fn hold(&mut self, from: &Addr, message: PeerMessage, env: &Env) -> Option<PeerMessage> {
         let is_quiet = self.held.is_empty() && self.suspected.is_none_or(|it| self.is_settled(it, env));
-        if is_quiet || message.raft().is_none() {
+        if is_quiet || message.raft().is_none() && !matches!(message, PeerMessage::FromScribe(..)) {
             return Some(message);
         }
         // It must not overtake those that are about to be released.

@@ -86,6 +86,12 @@ pub(crate) enum Record {
     Rebuilt(wire::Rebuilt),
     /// The tokens so far include every revocation of the cluster that this one has replaced. Since [`Format::V6`].
     Inherited,
+    /// It follows `Saved` in the same write, if the group had scribes as of that snapshot. Since [`Format::V6`].
+    SnapshotScribes(ReplicaId, Vec<wire::Scribe>),
+    /// Since [`Format::V6`].
+    Post(wire::Post),
+    /// Since [`Format::V6`].
+    PostDeleted(wire::PostId),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.
@@ -111,6 +117,15 @@ pub(crate) struct HardState {
 pub(crate) struct Saved {
     pub file: SnapshotId,
     pub end: SnapshotEnd,
+}
+
+impl Saved {
+    /// The records that name it as this replica's snapshot.
+    pub fn records(&self, replica: ReplicaId, replaces_log: bool) -> impl Iterator<Item = Record> + use<> {
+        let scribes =
+            (!self.end.scribes.is_empty()).then(|| Record::SnapshotScribes(replica, self.end.scribes.clone()));
+        [Record::Saved { replica, snapshot: self.clone(), replaces_log }].into_iter().chain(scribes)
+    }
 }
 
 pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {

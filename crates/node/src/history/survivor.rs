@@ -3,13 +3,13 @@
 //!
 //! **Invariant:** a replica that passes is complete, unless it is an old copy, or its group was overruled and no news of that has reached it.
 //!
-//! Each commit is on every voter, on a recorded crew, or under a log mark, and the newest mark covers all earlier ones. So a voter that
-//! holds the newest mark's tip, and belongs to each of its open crews, has everything.
+//! Each commit is on every voter, on all three scribes, on a recorded crew, or under a log mark, and the newest mark covers all earlier
+//! ones. So a voter has everything if it holds the tips of the newest mark and of one sound scribe, and belongs to each open crew.
 //! The commit of a roster is no exception, so its log also shows whether it is still a voter.
 //! Any new way to commit without a voter must leave a trace that is checked here.
 
 use ledger::{ArchiveMark, Command};
-use wire::{Incomplete, LogMark, Rebuilt, Roster};
+use wire::{Incomplete, LogMark, Page, Rebuilt, Roster};
 
 use crate::{
     context::rebuilds::Rebuilds,
@@ -51,8 +51,15 @@ pub(crate) fn check_log_mark(group: &Group, newest: Option<&LogMark>) -> Result<
     }
 }
 
-/// A leader that neither this replica nor the archive knows of can have served only on an operator's word. `marked` is the newest log
-/// mark's term, and `gossiped` the latest that its node has heard of.
+/// `pages` are those of the scribes that have answered, of which there must be one. Two of them include a sound one. One alone does on
+/// the operator's word.
+pub(crate) fn check_scribes(group: &Group, pages: &[Page]) -> Result<(), Incomplete> {
+    let covered = pages.iter().filter(|page| group.consensus.covers(page.tip)).count();
+    if covered >= pages.len().clamp(1, 2) { Ok(()) } else { Err(Incomplete::Late) }
+}
+
+/// A leader that neither this replica, the archive nor a scribe knows of can have served only on an operator's word. `marked` is the
+/// latest term of the newest log mark and the scribes, and `gossiped` the latest that its node has heard of.
 pub(crate) fn check_terms(group: &Group, marked: u64, gossiped: u64) -> Result<(), Incomplete> {
     if gossiped <= marked.max(group.consensus.term()) { Ok(()) } else { Err(Incomplete::Overruled) }
 }

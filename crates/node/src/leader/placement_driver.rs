@@ -124,7 +124,7 @@ impl Placement {
             None => {}
         }
         let replication = group_view(group, cx.net.env);
-        // An election without a voter waits for the archive. That is worth it only once the voter is known to be out.
+        // An election without a voter may wait for the archive. That is worth it only once the voter is known to be out.
         let is_brief = replication.voters.iter().all(|voter| voter.is_responsive)
             || group.consensus.crew().is_some() && archive.is_reached
             || cx.net.env.format < wire::Format::V6;

@@ -1,4 +1,4 @@
-//! The timeouts of repairs and censuses.
+//! The timeouts of repairs, scribes and censuses.
 
 use std::time::Duration;
 
@@ -15,6 +15,15 @@ pub(super) const ZONES_JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A learner may be promoted once it has needed no longer than this for all that was committed. A count of entries would
 /// shut out one that is only far away.
 pub(super) const MAX_LEARNER_LAG: Duration = Duration::from_millis(500);
+
+/// A node that has not taken a scribe's post in this time is passed over. It is the longest round trip at which a group works, and a sync.
+pub(super) const HIRING_TIMEOUT: Duration = Duration::from_millis(600);
+/// The pause before a group that has found no scribes looks again.
+pub(super) const HIRING_PAUSE: Duration = Duration::from_secs(2);
+/// Scribes are dismissed once one has been silent for this long. Until then they only make the group depend on more.
+pub(super) const DISMISSAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a node takes no post after an operator has asked for its release. The request is repeated sooner than that.
+pub(super) const RESIGNATION_TTL: Duration = Duration::from_secs(5);
 
 /// The pause between calls to a node that has left, which show whether it still runs.
 pub(super) const LEAVER_PROBE_INTERVAL: Duration = Duration::from_secs(1);

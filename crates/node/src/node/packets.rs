@@ -1,6 +1,6 @@
 //! Hands each message from another node to the part of this one that it is for.
 
-use wire::{Addr, Create, Envelope, Op, Packet, Payload, PeerMessage, PeerOp, Request};
+use wire::{Addr, Condition, Create, Envelope, Op, Packet, Payload, PeerMessage, PeerOp, Request, SnapshotEnd};
 
 use crate::{
     Node,
@@ -56,6 +56,8 @@ impl Node {
             | PeerMessage::Snapshot(_)
             | PeerMessage::SnapshotFragment(_)
             | PeerMessage::SnapshotEntries(_)
+            | PeerMessage::LastSlice { .. }
+            | PeerMessage::ToScribe(_)
             | PeerMessage::Create(_)
             | PeerMessage::CreateSized(..)
             | PeerMessage::Request(Request {
@@ -101,9 +103,21 @@ impl Node {
             PeerMessage::Stopping { from, to } => {
                 self.replicas.get_mut(&to).into_iter().for_each(|it| it.stand_in.hear_of_stop(from, &cx.env))
             }
+            PeerMessage::ToScribe(message) => {
+                let is_fit = cx.condition() != Condition::Leaving && !cx.condition().is_slow();
+                self.replicas.posts.receive(from, *message, is_fit, &cx.hints, &mut cx.env)
+            }
+            PeerMessage::FromScribe(to, message) => {
+                let Some(replica) = self.replicas.get_mut(&to) else { return };
+                replica.hear_scribe(from, *message, &mut cx.env);
+            }
             // The sender takes the silence for the end of its copy.
-            PeerMessage::Snapshot(_) | PeerMessage::SnapshotFragment(_) | PeerMessage::SnapshotEntries(_)
-                if cx.env.disk_stall.have_snapshots_hung() => {}
+            _ if message.is_snapshot() && cx.env.disk_stall.have_snapshots_hung() => {}
+            PeerMessage::LastSlice { mut slice, holds_entries, scribes } => {
+                slice.end = slice.end.map(|end| SnapshotEnd { scribes, ..end });
+                let kind = if holds_entries { SliceKind::Entries } else { SliceKind::Records };
+                self.replicas.receive_slice(from, *slice, kind, cx)
+            }
             PeerMessage::Snapshot(slice) => self.replicas.receive_slice(from, *slice, SliceKind::Records, cx),
             PeerMessage::SnapshotFragment(slice) => self.replicas.receive_slice(from, *slice, SliceKind::Fragment, cx),
             PeerMessage::SnapshotEntries(slice) => self.replicas.receive_slice(from, *slice, SliceKind::Entries, cx),

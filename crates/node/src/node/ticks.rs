@@ -50,6 +50,7 @@ impl Node {
         if gossips {
             self.replicas.drop_ended(&mut self.cx);
             self.replicas.ask_about_twins(network!(self.cx));
+            self.replicas.posts.review(&self.cx.hints, &mut self.cx.env);
             self.offer.withdraw_offer(network!(mut self.cx));
         }
         let cx = &mut self.cx;

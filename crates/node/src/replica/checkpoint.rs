@@ -86,6 +86,7 @@ impl Checkpoint {
         let time = cx.clock.restate(cx.env.format);
         let joined = cx.env.cluster_config.map(Record::Joined).into_iter();
         let joined = joined.chain(cx.quotas.restate()).chain(cx.rebuilds.all().map(Record::Rebuilt));
+        let joined = joined.chain(replicas.posts.all().map(Record::Post));
         let tokens = tokens.all().cloned().map(Record::Token).chain(tokens.inheritance(cx.env.format));
         let tombstones = replicas.tombstones().map(Record::Dropped).chain(lost_disks.restate());
         let states = replicas.values().flat_map(|replica| replica.restate(cx.env.identity.boot));

@@ -37,7 +37,8 @@ pub fn found_restored(
     records.extend(manifest.tokens.iter().cloned().map(Record::Token));
     for &(group, file) in groups {
         let origin = first_replica(founder(config, identity, &mut rng), group);
-        let end = SnapshotEnd { index: GENESIS.index, term: GENESIS.term, commands: 0, roster: origin.roster.clone() };
+        let (roster, scribes) = (origin.roster.clone(), Vec::new());
+        let end = SnapshotEnd { index: GENESIS.index, term: GENESIS.term, commands: 0, roster, scribes };
         let (replica, snapshot) = (origin.member.replica, Saved { file, end });
         records.extend([Record::Created(origin), Record::Saved { replica, snapshot, replaces_log: true }]);
     }

@@ -5,14 +5,15 @@
 //!
 //! It then [leads alone](crate::consensus::Consensus::leads_alone), and its leader does nothing but the ordinary repair.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledger::ArchiveMark;
-use wire::{Incomplete, LogMark, Member, RebuildProgress, ReplicaId};
+use wire::{Incomplete, LogMark, Member, Page, PostId, RebuildProgress, ReplicaId, SCRIBES};
 
-use super::timeouts::{REBUILD_DELAY, REBUILD_RESULT_TTL, REBUILD_RETRY_INTERVAL};
+use super::timeouts::{REBUILD_DELAY, REBUILD_RESULT_TTL, REBUILD_RETRY_INTERVAL, SCRIBES_TIMEOUT};
 use crate::{
     ArchiveTask, Office,
+    consensus::dictation::read_page,
     context::{Network, rebuilds::Rebuilds},
     env::Env,
     group::Group,
@@ -33,7 +34,14 @@ pub(crate) enum Rebuild {
     ReadingArchiveMarks {
         term: u64,
     },
-    /// The archive has nothing against it, and it leads as soon as its log is at rest.
+    /// The archive has nothing against it. These scribes have shown their pages.
+    ReadingPages {
+        term: u64,
+        since: Duration,
+        asked_at: Option<Duration>,
+        pages: BTreeMap<PostId, Page>,
+    },
+    /// Nor has any scribe, and it leads as soon as its log is at rest.
     Complete {
         term: u64,
     },
@@ -73,6 +81,9 @@ impl Rebuild {
                 let is_alive = |it: &Member| !lost.contains(&it.replica) || group.is_responsive(it, env);
                 let has_place = consensus.roster().joint.is_some() || consensus.roster().learners.iter().any(is_alive);
                 if has_place { RebuildProgress::Copying } else { RebuildProgress::AwaitsPlace }
+            }
+            Rebuild::ReadingPages { since, .. } if env.now >= since + 2 * SCRIBES_TIMEOUT => {
+                RebuildProgress::AwaitsScribe
             }
             Rebuild::Due { has_failed: true, .. } => RebuildProgress::AwaitsArchive,
             _ if is_archive_failing => RebuildProgress::AwaitsArchive,
@@ -120,6 +131,7 @@ impl Rebuild {
                 net.env.use_archive(ArchiveTask::ReadLogMark(office));
                 *self = Rebuild::ReadingLogMark(office);
             }
+            Rebuild::ReadingPages { .. } => self.read_pages(group, net.env),
             Rebuild::Complete { term } if consensus.can_lead_alone() => {
                 let rosters = [consensus.roster(), &consensus.last_roster()];
                 let lost = rosters.iter().flat_map(|roster| roster.members()).map(|it| it.replica).collect();
@@ -128,6 +140,27 @@ impl Rebuild {
                 *self = Rebuild::Leading { lost };
             }
             _ => {}
+        }
+    }
+
+    fn read_pages(&mut self, group: &Group, env: &mut Env) {
+        let Rebuild::ReadingPages { term, since, asked_at, pages } = self else { return };
+        let scribes = group.consensus.scribes();
+        let shown = Vec::from_iter(scribes.iter().filter_map(|scribe| pages.get(&scribe.post).copied()));
+        if shown.len() == SCRIBES || !shown.is_empty() && env.now >= *since + SCRIBES_TIMEOUT {
+            match survivor::check_scribes(group, &shown) {
+                Ok(()) => *self = Rebuild::Complete { term: shown.iter().map(|it| it.term).fold(*term, u64::max) },
+                refusal => self.end(refusal, env),
+            }
+        } else if asked_at.is_none_or(|at| env.now >= at + SCRIBES_TIMEOUT / 2) {
+            *asked_at = Some(env.now);
+            scribes.iter().for_each(|scribe| read_page(group.consensus.id(), scribe, env));
+        }
+    }
+
+    pub fn hear_page(&mut self, post: PostId, page: Option<Page>) {
+        if let Rebuild::ReadingPages { pages, .. } = self {
+            pages.extend(page.map(|page| (post, page)));
         }
     }
 
@@ -162,7 +195,10 @@ impl Rebuild {
         let Rebuild::ReadingArchiveMarks { term } = *self else { return };
         match marks.map(|marks| survivor::check_archive_marks(group, marks)) {
             None => self.retry(env),
-            Some(Ok(())) => *self = Rebuild::Complete { term },
+            Some(Ok(())) if group.consensus.scribes().is_empty() => *self = Rebuild::Complete { term },
+            Some(Ok(())) => {
+                *self = Rebuild::ReadingPages { term, since: env.now, asked_at: None, pages: BTreeMap::new() }
+            }
             Some(refusal) => self.end(refusal, env),
         }
     }

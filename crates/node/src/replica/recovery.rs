@@ -34,6 +34,7 @@ pub struct Recovery {
     pub(crate) tokens: Tokens,
     pub(crate) quotas: BTreeMap<Addr, MemoryQuota>,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
+    pub(crate) posts: BTreeMap<wire::PostId, wire::Post>,
     pub(crate) lost_disks: LostDisks,
     pub(crate) rebuilds: crate::context::rebuilds::Rebuilds,
     pub(crate) tombstones: BTreeSet<ReplicaId>,
@@ -132,6 +133,12 @@ impl Recovery {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
                 replica.snapshot_tip = tip;
             }
+            Record::SnapshotScribes(replica, scribes) => {
+                let Some(saved) = self.replicas.get_mut(&replica).and_then(|it| it.snapshot.as_mut()) else { return };
+                saved.end.scribes = scribes;
+            }
+            Record::Post(post) => _ = self.posts.insert(post.id, post),
+            Record::PostDeleted(post) => _ = self.posts.remove(&post),
             Record::OldCopy(replica) => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
                 replica.boots.flaw = Flaw::OldCopy;

@@ -20,3 +20,6 @@ pub(super) const REBUILD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How long the end of a rebuild is kept for the operator's next request. A later one means another rebuild.
 pub(super) const REBUILD_RESULT_TTL: Duration = Duration::from_secs(5);
+
+/// How long a survivor waits for all of its scribes, before it goes by those that have answered.
+pub(super) const SCRIBES_TIMEOUT: Duration = Duration::from_millis(500);

@@ -72,6 +72,10 @@ fn describe(node: &str, answer: &Result<RebuildProgress, Error>) -> String {
             format!("{node} is still waiting for the archive or its own disk; run this again")
         }
         Err(Error::Unknown(_)) => format!("no answer from {node}; if it is up, run this again"),
+        Ok(RebuildProgress::AwaitsScribe) => format!(
+            "{node}: none of the shard's scribes answers, and only they can show what was confirmed. Start one on its own folder; \
+             `pennyrail status --json` names them. If all three are gone for good, see docs/guides/salvage.md"
+        ),
         Err(error) => format!("{node}: {error}"),
     }
 }

@@ -17,6 +17,9 @@ fn since(message: &PeerMessage) -> Format {
         | PeerMessage::Request(Request { op: Op::Data(wire::DataOp::Search(ledger::Query::Placed { .. })), .. })
         | PeerMessage::Marked { .. }
         | PeerMessage::Stopping { .. }
+        | PeerMessage::ToScribe(_)
+        | PeerMessage::FromScribe(..)
+        | PeerMessage::LastSlice { .. }
         | PeerMessage::Request(Request {
             op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_) | PeerOp::Poll(_)),
             ..
@@ -29,7 +32,7 @@ fn since(message: &PeerMessage) -> Format {
         _ => {}
     }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
-    if entries.clone().any(|entry| !entry.changes_roster && node::is_recall(&entry.data)) {
+    if entries.clone().any(|entry| !entry.changes_roster && node::is_about_backing(&entry.data)) {
         return Format::V6;
     }
     let commands = entries.filter(|entry| !entry.changes_roster && !entry.data.is_empty()).flat_map(|entry| {

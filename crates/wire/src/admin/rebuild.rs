@@ -17,6 +17,8 @@ pub enum RebuildProgress {
     /// The node has deleted the replica, since its group has ended or has gone on without it.
     Gone,
     Refused(Incomplete),
+    /// None of the shard's scribes answers, and one must. It keeps asking.
+    AwaitsScribe,
 }
 
 impl RebuildProgress {
@@ -29,7 +31,9 @@ impl RebuildProgress {
 /// Why a replica cannot be shown to hold all that its shard has confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Incomplete {
-    #[error("it was late: the archive shows that the shard went on without it, so it may lack confirmed payments")]
+    #[error(
+        "it was late: the archive or a scribe shows that the shard went on without it, so it may lack confirmed payments"
+    )]
     Late,
     #[error("the shard may have served on `trust --without-archive`, so the archive cannot show what was confirmed")]
     Overruled,

@@ -4,4 +4,5 @@ pub(crate) mod health;
 pub(crate) mod mail;
 pub(crate) mod op;
 pub(crate) mod packet;
+pub(crate) mod scribing;
 pub(crate) mod shipping;

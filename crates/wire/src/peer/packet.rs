@@ -142,6 +142,17 @@ pub enum PeerMessage {
         from: ReplicaId,
         to: ReplicaId,
     },
+    /// Since [`Format::V6`].
+    ToScribe(Box<crate::ToScribe>),
+    /// For this replica. Since [`Format::V6`].
+    FromScribe(ReplicaId, Box<crate::FromScribe>),
+    /// The last `Snapshot` of a copy, or its last `SnapshotEntries`, with the scribes that its end leaves out. Since [`Format::V6`].
+    #[strum(serialize = "snapshot")]
+    LastSlice {
+        slice: Box<SnapshotSlice>,
+        holds_entries: bool,
+        scribes: Vec<crate::Scribe>,
+    },
 }
 
 /// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.
@@ -242,8 +253,9 @@ impl PeerMessage {
             )
     }
 
-    fn is_snapshot(&self) -> bool {
-        matches!(self, PeerMessage::Snapshot(_) | PeerMessage::SnapshotFragment(_) | PeerMessage::SnapshotEntries(_))
+    pub fn is_snapshot(&self) -> bool {
+        use PeerMessage::*;
+        matches!(self, Snapshot(_) | SnapshotFragment(_) | SnapshotEntries(_) | LastSlice { .. })
     }
 
     fn peer_op(&self) -> Option<&PeerOp> {
@@ -340,6 +352,9 @@ pub struct SnapshotEnd {
     pub term: u64,
     pub commands: u64,
     pub roster: Roster,
+    /// They travel beside the rest, in [`PeerMessage::LastSlice`] and in a record of their own.
+    #[serde(skip)]
+    pub scribes: Vec<crate::Scribe>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use types::{GroupId, Marker};
 use crate::{FailureDomain, NodeRecord};
 
 /// Where a node listens, as `host:port`. A short one is held inline, since every forwarded message has two.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Addr(SmolStr);
 
 impl Addr {

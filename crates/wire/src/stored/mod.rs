@@ -6,6 +6,7 @@ pub(crate) mod format;
 pub(crate) mod log_mark;
 pub(crate) mod member;
 pub(crate) mod node_record;
+pub(crate) mod scribe;
 pub(crate) mod settings;
 mod settings_format5;
 pub(crate) mod standing_order;

@@ -48,7 +48,16 @@ fn start(me: usize, replicas: usize, folder: &Folder) -> (Consensus, Env) {
     let mut env = Env::new(testing::config("n"), identity, cluster_config, Wal::new(0, 1), Duration::ZERO);
     let (roster, (hard_state, entries)) = (Roster::of((0..replicas).map(member).collect()), Default::default());
     let Folder { boots, vouched, .. } = folder.clone();
-    let start = Start { base: GENESIS, roster, hard_state, entries, applied: GENESIS.index, vouched, boots };
+    let start = Start {
+        base: GENESIS,
+        roster,
+        scribes: Vec::new(),
+        hard_state,
+        entries,
+        applied: GENESIS.index,
+        vouched,
+        boots,
+    };
     (Consensus::new(member(me).replica, start, &mut env), env)
 }
 

@@ -20,7 +20,16 @@ fn campaign(candidate: Candidate, replicas: usize) -> (Consensus, Env) {
     let cluster_config = Some(ClusterConfig::new(ClusterId(0), replicas as u8, 0));
     let mut env = Env::new(testing::config("n"), testing::IDENTITY, cluster_config, Wal::new(0, 1), Duration::ZERO);
     let (roster, (hard_state, entries, boots)) = (Roster::of((0..replicas).map(member).collect()), Default::default());
-    let start = Start { base: GENESIS, roster, hard_state, entries, applied: GENESIS.index, vouched: true, boots };
+    let start = Start {
+        base: GENESIS,
+        roster,
+        scribes: Vec::new(),
+        hard_state,
+        entries,
+        applied: GENESIS.index,
+        vouched: true,
+        boots,
+    };
     let mut consensus = Consensus::new(member(0).replica, start, &mut env);
     match candidate {
         Candidate::Outright => {}

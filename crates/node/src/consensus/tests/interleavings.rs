@@ -101,7 +101,16 @@ fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus,
     let roster =
         Roster { learners: (VOTERS..replicas).map(member).collect(), ..Roster::of((0..VOTERS).map(member).collect()) };
     let Disk { hard_state, entries, vouched, boots, .. } = disk;
-    let start = Start { base: GENESIS, roster, hard_state, entries, applied: GENESIS.index, vouched, boots };
+    let start = Start {
+        base: GENESIS,
+        roster,
+        scribes: Vec::new(),
+        hard_state,
+        entries,
+        applied: GENESIS.index,
+        vouched,
+        boots,
+    };
     (Consensus::new(member(voter).replica, start, &mut env), env)
 }
 

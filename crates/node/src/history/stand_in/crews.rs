@@ -42,20 +42,25 @@ impl StandIn {
             if !is_kept && !consensus.has_recalled(crew.number) && consensus.can_propose() {
                 consensus.recall(crew.number);
             }
-            if !consensus.has_disbanded(crew, consensus.last_on_quorum()) {
+            if !consensus.has_disbanded(crew, consensus.last_offerable()) {
                 return None;
             }
         }
         let consensus = &group.consensus;
         let is_plain = !consensus.is_in_doubt() && !consensus.is_overruled() && !consensus.leads_alone();
-        self.muster.crew_to_record(is_mark_due, group, env).filter(|_| is_plain && self.ruined.is_none())
+        let is_needed = is_mark_due || !consensus.do_scribes_serve(env);
+        if is_plain && is_needed && self.ruined.is_none() {
+            self.muster.crew_to_record(is_mark_due, group, env)
+        } else {
+            None
+        }
     }
 
     /// Whether a crew that does not commit is, or may come to be, on record, and the next mark would see to that.
     pub(super) fn must_drop_crew(&self, group: &Group) -> bool {
         let consensus = &group.consensus;
         self.proposed.is_some()
-            || self.own_crew().is_some_and(|crew| consensus.has_disbanded(crew, consensus.last_on_quorum()))
+            || self.own_crew().is_some_and(|crew| consensus.has_disbanded(crew, consensus.last_offerable()))
     }
 
     /// Whether this leader could go on with a mark, were it not for a crew that its voters do not meet.
@@ -67,7 +72,10 @@ impl StandIn {
             crews if consensus.is_victory_withheld() => {
                 !consensus.has_archives_vote() && !consensus.do_endorsers_meet(crews)
             }
-            crews => consensus.last_on_quorum() > commit && consensus.last_markable(crews) <= commit,
+            crews => {
+                let on_quorum = consensus.last_on_quorum();
+                on_quorum > commit && consensus.last_markable(crews, on_quorum) <= commit
+            }
         }
     }
 
@@ -78,12 +86,16 @@ impl StandIn {
         !group.consensus.is_victory_withheld() || self.awaited_crew(group, env).iter().any(is_back)
     }
 
-    /// The members of open crews that this winner has long been waiting for.
+    /// The members of open crews that this winner has long been waiting for. One that lacks its scribes waits for every voter.
     pub fn awaited_crew(&self, group: &Group, env: &Env) -> Vec<ReplicaId> {
         let consensus = &group.consensus;
-        let waits = consensus.is_victory_withheld() && self.is_stalled(env) && self.lacks_crew(group);
-        let members = consensus.open_among(self.crews()).flat_map(|crew| crew.members.iter().copied());
-        members.filter(|&member| waits && !consensus.endorses(member)).collect()
+        let members = match () {
+            _ if !consensus.is_victory_withheld() || !self.is_stalled(env) => Vec::new(),
+            _ if consensus.lacks_scribes() => consensus.roster().voters.iter().map(|it| it.replica).collect(),
+            _ if !self.lacks_crew(group) => Vec::new(),
+            _ => consensus.open_among(self.crews()).flat_map(|crew| crew.members.iter().copied()).collect(),
+        };
+        members.into_iter().filter(|&member| !consensus.endorses(member)).collect()
     }
 
     /// Whether this replica leads, and its successor would need a crew that does without this voter.

@@ -19,6 +19,7 @@ impl StandIn {
             && voters.len() > 2
             && voters.iter().any(|voter| voter.replica == consensus.id())
             && consensus.is_vouched()
+            && !consensus.has_scribes()
             && !self.crews().iter().any(relieves)
     }
 

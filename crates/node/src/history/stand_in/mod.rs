@@ -45,6 +45,7 @@ pub(crate) struct StandIn {
     read_at: Option<Duration>,
     term: u64,
     has_won: bool,
+    /// When it won, or else when enough of its scribes had agreed for a mark to be of use.
     won_at: Duration,
     state: State,
     /// An entry that waits for the last voter, and since when. One is timed at once.
@@ -128,6 +129,9 @@ impl StandIn {
             }
         }
         consensus.require_backing(needs_backing);
+        if !is_condemned {
+            consensus.dictate(may_store, env);
+        }
         if let Some(Ruined { number, roll_call: roll_call @ None }) = &mut self.ruined
             && consensus.can_propose()
         {
@@ -141,7 +145,8 @@ impl StandIn {
         let is_wanted = !is_condemned && self.is_wanted(group, peers, env);
         let crew = if is_condemned { None } else { self.review_crew(is_wanted, is_archive_failing, group, env) };
 
-        let (is_failing, lacks_crew) = (self.failing_since.is_some(), self.lacks_crew(group));
+        let is_failing = self.failing_since.is_some();
+        let lacks_crew = self.lacks_crew(group) || self.is_stalled(env) && group.consensus.lacks_scribes();
         if lacks_crew {
             group.consensus.note_lack_of_crew();
         }
@@ -195,7 +200,7 @@ impl StandIn {
         let consensus = &group.consensus;
         let is_withheld = consensus.is_victory_withheld();
         let is_lacked = |voter: &Member| consensus.counts_on(voter.replica) && consensus.misses(voter.replica, env);
-        let lacks_voter = || consensus.roster().voters.iter().any(is_lacked);
+        let lacks_voter = || consensus.roster().voters.iter().any(is_lacked) && !consensus.do_scribes_serve(env);
         consensus.leads()
             && !self.is_waived(group)
             && (self.is_stalled(env) && (is_withheld || self.failing_since.is_some())
@@ -209,22 +214,28 @@ impl StandIn {
         if owes_reading || self.owes_check(group) || self.ruined.is_some() {
             return true;
         }
+        if consensus.lacks_scribes() {
+            // No mark can help, but the newest may show that this log is a rival.
+            self.won_at = env.now;
+            return self.held_back.is_some_and(|(_, since)| env.is_due(since + STALL_TIMEOUT));
+        }
         if !consensus.is_endorsed() {
             return env.is_due(self.won_at + VOTER_TIMEOUT);
         }
-        let (shared, on_quorum) = (consensus.last_on_duty(), consensus.last_on_quorum());
+        let (shared, on_quorum) = (consensus.last_on_duty(), consensus.last_offerable());
         self.probe.take_if(|(index, _)| *index <= shared);
         let is_slow = |voter: &Member| {
             consensus.counts_on(voter.replica) && peers.report(&voter.addr).is_some_and(|it| it.condition.is_slow())
         };
         consensus.awaits_backing()
             && (env.is_due(self.probe.get_or_insert((on_quorum, env.now)).1 + VOTER_TIMEOUT)
-                || consensus.roster().voters.iter().any(is_slow))
+                || consensus.roster().voters.iter().any(is_slow) && !consensus.do_scribes_serve(env))
     }
 
     fn ask(&mut self, may_store: bool, crew: Option<Vec<ReplicaId>>, group: &mut Group, env: &mut Env) {
         let Some(office) = group.office().filter(|_| env.is_due(self.next_attempt)) else { return };
-        let (owes_check, lacks_crew) = (self.owes_check(group), self.lacks_crew(group));
+        let (owes_check, lacks_crew) =
+            (self.owes_check(group), self.lacks_crew(group) || group.consensus.lacks_scribes());
         let consensus = &mut group.consensus;
         let is_outranked =
             |mark: &LogMark| mark.term > office.term || mark.term == office.term && mark.leader != office.leader;
@@ -272,7 +283,7 @@ impl StandIn {
     fn write_successor(&mut self, office: Office, members: Option<Vec<ReplicaId>>, group: &mut Group, env: &mut Env) {
         let consensus = &mut group.consensus;
         let (number, earlier) = self.newest().map_or_else(Default::default, |it| (it.number + 1, it.tip));
-        let index = consensus.last_markable(self.crews());
+        let index = consensus.last_markable(self.crews(), consensus.last_offerable());
         let is_offered = consensus.awaits_backing()
             || !consensus.is_victory_withheld() && (members.is_some() || !self.crews().is_empty());
         let tip = if is_offered && index > earlier.index { consensus.offer_tip(index) } else { earlier };

@@ -68,6 +68,12 @@ impl Node {
             AdminOp::ProbeAssign(node, _) => Answer::OtherVersion(self.record_version(&node).unwrap_or(0)),
             // A node that is not enrolled lets a release in only so that a retry can learn of its success.
             AdminOp::AssignIf(_, Intent::Released, _) if !self.is_enrolled() && !self.cx.hints.is_released => RETRY,
+            AdminOp::AssignIf(node, Intent::Released, _)
+                if node == *own && self.replicas.is_empty() && !self.replicas.posts.is_empty() =>
+            {
+                self.replicas.posts.resign(&self.cx.hints, &mut self.cx.env);
+                RETRY
+            }
             AdminOp::AssignIf(node, Intent::Released, named) if node == *own => {
                 return self.offer.release(sender.caller, named, self.replicas.len(), network!(mut self.cx));
             }

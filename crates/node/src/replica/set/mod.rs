@@ -22,12 +22,15 @@ use crate::{
     flow::budget::Job,
     group::{Group, Groups},
     leader::Leader,
+    membership::posts::Posts,
 };
 
 #[derive(Default)]
 pub(crate) struct Replicas {
     by_id: BTreeMap<ReplicaId, Replica>,
     by_group: BTreeSet<(GroupId, ReplicaId)>,
+    /// Its work as a scribe of other groups.
+    pub posts: Posts,
     pub appliers: Option<Box<dyn Appliers>>,
     /// Replicas that this node has deleted. A late `Create` must not bring one back without the votes and entries that
     /// it had.
@@ -40,8 +43,8 @@ pub(crate) struct Replicas {
 }
 
 impl Replicas {
-    pub fn new(replicas: impl Iterator<Item = Replica>, tombstones: BTreeSet<ReplicaId>) -> Replicas {
-        let mut set = Replicas { tombstones, ..Replicas::default() };
+    pub fn new(replicas: impl Iterator<Item = Replica>, tombstones: BTreeSet<ReplicaId>, posts: Posts) -> Replicas {
+        let mut set = Replicas { tombstones, posts, ..Replicas::default() };
         replicas.for_each(|replica| set.insert(replica));
         set
     }

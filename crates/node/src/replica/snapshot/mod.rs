@@ -128,7 +128,7 @@ impl Snapshots {
     /// that it has beyond that index can have been committed.
     fn restart_from(&mut self, shard: Shard, snapshot: Saved, group: &mut Group, env: &mut Env) -> Displaced {
         self.abandon(group, env);
-        let SnapshotEnd { index, term, commands, roster } = snapshot.end.clone();
+        let SnapshotEnd { index, term, commands, roster, scribes } = snapshot.end.clone();
         let (replica, hard_state) = (group.consensus.id(), group.consensus.hard_state());
         self.saved_bytes = shard.copy_bytes();
         let old = self.adopt(snapshot, true, group, env);
@@ -139,6 +139,7 @@ impl Snapshots {
         let start = Start {
             base: group.applied,
             roster,
+            scribes,
             hard_state,
             entries: Vec::new(),
             applied: index,
@@ -161,7 +162,7 @@ impl Snapshots {
 
     /// Returns the one that the log named before.
     fn adopt(&mut self, snapshot: Saved, replaces_log: bool, group: &Group, env: &mut Env) -> Option<Saved> {
-        env.wal.append(&Record::Saved { replica: group.consensus.id(), snapshot: snapshot.clone(), replaces_log });
+        snapshot.records(group.consensus.id(), replaces_log).for_each(|record| _ = env.wal.append(&record));
         self.saved.replace(snapshot)
     }
 }

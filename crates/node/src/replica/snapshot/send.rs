@@ -258,15 +258,18 @@ impl Sending {
         }
     }
 
-    fn send(&mut self, Fragment { slice, kind }: Fragment, link: &mut CopyLink, env: &mut Env) {
+    fn send(&mut self, Fragment { mut slice, kind }: Fragment, link: &mut CopyLink, env: &mut Env) {
         link.count(slice.contents.len(), env.now);
         let from = slice.from;
+        let scribes = slice.end.as_mut().map_or_else(Vec::new, |end| std::mem::take(&mut end.scribes));
+        let (slice, holds_entries) = (Box::new(slice), kind == SliceKind::Entries);
         let message = match kind {
-            SliceKind::Records => PeerMessage::Snapshot,
-            SliceKind::Entries => PeerMessage::SnapshotEntries,
-            SliceKind::Fragment => PeerMessage::SnapshotFragment,
+            _ if !scribes.is_empty() => PeerMessage::LastSlice { slice, holds_entries, scribes },
+            SliceKind::Records => PeerMessage::Snapshot(slice),
+            SliceKind::Entries => PeerMessage::SnapshotEntries(slice),
+            SliceKind::Fragment => PeerMessage::SnapshotFragment(slice),
         };
-        env.output.send(&self.to.addr, message(Box::new(slice)));
+        env.output.send(&self.to.addr, message);
         (self.marker, self.resend_at) = (link.marker(), resend_time(env));
         self.ask(self.marker, from, env);
     }

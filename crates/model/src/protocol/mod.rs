@@ -1,5 +1,8 @@
 //! The states of one group, and the steps between them.
 
+mod scribes;
+
+use self::scribes::Scribe;
 use crate::world::{Flaw::*, Roster, Set, World, bit, contains, each};
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -13,6 +16,8 @@ pub enum Kind {
     Roster,
     /// Of the crews that were recorded up to the mark with this number.
     Recall(u8),
+    /// Enlists the world's next scribes, or dismisses the present ones.
+    Scribes,
 }
 
 /// Its id stands for the digest of the log that ends in it. So two leaders that write the same there make one entry.
@@ -24,10 +29,14 @@ struct Entry {
     path: Set,
     /// The last roster in that log.
     roster: u8,
+    /// How many enlistments and dismissals that log has.
+    scribes: u8,
     /// What its leader had committed. Its append says so.
     commit: u8,
     /// Those that have synced it in its term.
     acks: Set,
+    /// The sound scribes that have had it under their tips, in its term.
+    noted: Set,
 }
 
 #[derive(Clone, Copy, Hash, PartialEq)]
@@ -66,6 +75,8 @@ struct Campaign {
     votes: Set,
     /// They include its voters.
     endorsers: Set,
+    /// The sound scribes that have promised it their terms, and whose tips its log covers.
+    scribes: Set,
     is_alone: bool,
 }
 
@@ -92,6 +103,7 @@ struct Mark {
 pub struct State {
     voters: [Voter; 5],
     harmed: Set,
+    scribes: [Scribe; 4],
     entries: Vec<Entry>,
     campaigns: Vec<Campaign>,
     /// A sound leader has one. A harmed one has each that it has ever had.
@@ -128,6 +140,13 @@ pub enum Step {
     WinUnopposed {
         campaign: usize,
     },
+    Promise {
+        scribe: u8,
+        campaign: usize,
+    },
+    WinWithScribes {
+        campaign: usize,
+    },
     WinWithMark {
         campaign: usize,
         crew: Set,
@@ -160,16 +179,28 @@ pub enum Step {
     AdoptCrew {
         office: usize,
     },
+    Note {
+        scribe: u8,
+        office: usize,
+        tip: u8,
+    },
+    /// It drops the entries after this one.
+    Renounce {
+        by: u8,
+        keeps: u8,
+    },
 }
 
 impl State {
     /// Everybody holds entry 0.
     pub fn start(w: &World) -> State {
         let first = Office { leader: 0, log: 0, commit: 0, duty: Duty::EveryVoter, is_alone: false, read: (0, 0) };
+        let (kind, scribes, acks) = (Kind::Empty, u8::from(w.has_enlisted), w.everyone());
         State {
             voters: [Voter { term: 1, voted_for: Some(0), ..Voter::default() }; 5],
             harmed: w.harmed,
-            entries: vec![Entry { term: 1, kind: Kind::Empty, path: 1, roster: 0, commit: 0, acks: w.everyone() }],
+            scribes: Default::default(),
+            entries: vec![Entry { term: 1, kind, path: 1, roster: 0, scribes, commit: 0, acks, noted: 0 }],
             campaigns: Vec::new(),
             offices: Vec::from_iter((!w.is_new).then_some(first)),
             mark: Mark::default(),
@@ -276,6 +307,7 @@ impl State {
         (0..self.campaigns.len()).for_each(|campaign| self.election_steps(w, campaign, out));
         (0..self.offices.len()).for_each(|office| self.office_steps(w, office, out));
         each(w.everyone() & !self.harmed).for_each(|by| self.follower_steps(by, out));
+        each(w.everyone() & !self.harmed).for_each(|by| self.renouncing_steps(w, by, out));
     }
 
     /// An old copy counts against the roster that it knows, and against each later one that has it.
@@ -319,12 +351,20 @@ impl State {
             }
         }
         let own = self.voter(c.by);
-        let is_running = self.is_harmed(c.by) || (own.term, own.voted_for, own.log) == (c.term, Some(c.by), c.log);
+        // A harmed voter cannot go back to a campaign that had ended before its harm began.
+        let is_running = self.is_harmed(c.by) && c.term > own.term || (own.term, own.voted_for, own.log) == (c.term, Some(c.by), c.log);
         if !has_won || !is_running || self.entries.len() > w.entries {
             return;
         }
         if contains(c.endorsers, roster.voters()) {
             out.push(Step::WinUnopposed { campaign });
+        }
+        self.promise_steps(w, campaign, out);
+        if !c.is_alone && self.do_scribes_stand_in(w, c.log, c.commit, c.scribes) {
+            out.push(Step::WinWithScribes { campaign });
+        }
+        if !self.meets_scribes(w, c.log, c.commit, c.scribes, c.is_alone) && !w.has(ElectionIgnoresScribes) {
+            return;
         }
         let are_met = self.open_crews(c.log).all(|crew| Self::meets(w, crew, c.endorsers, c.is_alone));
         if self.may_succeed_mark(w, c.by, c.term, c.log) && (are_met || w.has(ElectionIgnoresCrews)) {
@@ -352,7 +392,7 @@ impl State {
             let next = w.rosters.get(usize::from(version) + 1).filter(keeps_crew);
             let change = next.filter(|it| is_settled && it.voters() & bit(o.leader) != 0).map(|_| Kind::Roster);
             let kinds = [Kind::Payment, Kind::Read, Kind::Empty].into_iter().chain(recall).chain(change);
-            out.extend(kinds.map(|kind| Step::Propose { office, kind }));
+            out.extend(kinds.chain(self.change_of_scribes(w, o)).map(|kind| Step::Propose { office, kind }));
         }
         if w.has(CrewIsTakenFromAReading) && own_crew.is_some() && o.duty == Duty::EveryVoter {
             out.push(Step::AdoptCrew { office });
@@ -363,14 +403,21 @@ impl State {
             if !roster.is_quorum(holders) && !o.is_alone && e != o.commit {
                 continue;
             }
-            let has_crew =
-                matches!(o.duty, Duty::Crew(it) if Self::fits(w, &it, roster) && contains(holders, it.members));
-            if e != o.commit && (contains(holders, roster.voters()) || has_crew || w.has(CrewCommitsUnrecorded)) {
+            self.note_steps(w, office, e, out);
+            let noted = self.entry(e).noted;
+            let meets_scribes = self.meets_scribes(w, o.log, o.commit, noted, o.is_alone)
+                || e == o.commit
+                || contains(holders, roster.voters());
+            let has_crew = (meets_scribes || w.has(CrewIgnoresScribes))
+                && matches!(o.duty, Duty::Crew(it) if Self::fits(w, &it, roster) && contains(holders, it.members));
+            let has_stand_in = has_crew || !o.is_alone && self.do_scribes_stand_in(w, o.log, o.commit, noted);
+            if e != o.commit && (contains(holders, roster.voters()) || has_stand_in || w.has(CrewCommitsUnrecorded)) {
                 out.push(Step::Commit { office, entry: e });
             }
             let mut open = self.open_crews(o.log).filter(|crew| !self.has_disbanded(w, o, crew, e));
             let may_record = !o.is_alone && open.next().is_none();
             let is_met = |crew| Self::meets(w, crew, holders, o.is_alone) || w.has(MarksIgnoreCrews);
+            let may_mark = may_mark && (meets_scribes || w.has(MarksIgnoreScribes));
             if may_mark && (may_record || self.open_crews(o.log).all(is_met)) {
                 for crew in self.recordable(w, o.log, o.commit) {
                     let is_news = e != o.commit || own_crew.is_some() && may_record;
@@ -389,9 +436,11 @@ impl State {
             let ends = each(self.entry(under).path & !self.entry(voter.log).path).filter(is_earlier);
             out.extend(ends.map(|entry| Step::Append { by, entry, under }));
         }
-        // Only a roster makes a follower's commit index matter.
+        // Only a roster, or a change of scribes, makes a follower's commit index matter.
+        let known = self.entry(voter.commit);
         let changes = each(self.entry(voter.log).path & self.confirmed);
-        let changes = changes.filter(|&it| self.entry(it).roster > self.entry(voter.commit).roster);
+        let changes =
+            changes.filter(|&it| self.entry(it).roster > known.roster || self.entry(it).scribes > known.scribes);
         out.extend(changes.map(|entry| Step::LearnCommit { by, entry }));
     }
 
@@ -441,7 +490,8 @@ impl State {
         let same = self.ids().find(is_same).filter(|_| !matches!(kind, Kind::Payment | Kind::Read));
         same.unwrap_or_else(|| {
             let roster = before.roster + u8::from(kind == Kind::Roster);
-            self.entries.push(Entry { term, kind, path: before.path | bit(id), roster, commit: o.commit, acks: 0 });
+            let (path, scribes) = (before.path | bit(id), before.scribes + u8::from(kind == Kind::Scribes));
+            self.entries.push(Entry { term, kind, path, roster, scribes, commit: o.commit, acks: 0, noted: 0 });
             id
         })
     }
@@ -471,7 +521,8 @@ impl State {
     }
 
     fn begin_campaign(&mut self, by: u8, term: u8, log: u8, is_alone: bool) {
-        let c = Campaign { by, term, log, commit: self.known_commit(by, log), votes: 0, endorsers: 0, is_alone };
+        let commit = self.known_commit(by, log);
+        let c = Campaign { by, term, log, commit, votes: 0, endorsers: 0, scribes: 0, is_alone };
         let harmed = each(self.harmed).filter(|&it| !is_alone && self.may_vote(it, &c));
         let votes = harmed.fold(bit(by), |votes, it| votes | bit(it));
         self.campaigns.push(Campaign { votes, endorsers: votes, ..c });
@@ -496,7 +547,15 @@ impl State {
                     self.change(by, c.term, |voter| voter.voted_for = voter.voted_for.map(|_| c.by));
                 }
             }
-            Step::WinUnopposed { campaign } => self.take_office(w, self.campaigns[campaign], Duty::EveryVoter),
+            Step::WinUnopposed { campaign } | Step::WinWithScribes { campaign } => {
+                self.take_office(w, self.campaigns[campaign], Duty::EveryVoter)
+            }
+            Step::Promise { scribe, campaign } => self.promise(w, scribe, campaign),
+            Step::Note { scribe, office, tip } => self.note(scribe, office, tip),
+            Step::Renounce { by, keeps } => {
+                self.offices.retain(|it| it.leader != by);
+                self.change(by, 0, |voter| voter.log = keeps);
+            }
             Step::WinWithMark { campaign, crew, hears } => {
                 let c = self.campaigns[campaign];
                 self.mark.crews.retain(|_| !w.has(ElectionDropsCrews));
