@@ -29,6 +29,11 @@ impl Client {
         ask!(self, Ask::Shipped(node), Reply::Shipped)
     }
 
+    /// The scribes of a node's replicas, and its own posts as a scribe. The cluster must be in format 6.
+    pub async fn scribing(&self, node: Addr) -> Result<wire::Scribing, Error> {
+        ask!(self, Ask::Scribing(node), Reply::Scribing)
+    }
+
     /// The hints of one node, or of any.
     pub async fn routes(&self, node: Option<Addr>) -> Result<Vec<Arc<Route>>, Error> {
         ask!(self, Ask::Routes(node), Reply::Routes)

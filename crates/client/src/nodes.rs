@@ -31,7 +31,7 @@ pub struct Node {
     pub withholds_status: bool,
     /// The replicas that it holds, or that shards still expect it to hold.
     pub replicas: usize,
-    /// None are counted, but some shard has not shown that it does without this node. Its folder must be kept.
+    /// None are counted, but some shard has not shown that it does without this node, as a scribe too. Its folder must be kept.
     pub may_hold_more: bool,
 }
 
@@ -267,6 +267,10 @@ impl Client {
         let heard = Vec::from_iter(ask_all!(hasty, asks, Reply::NodeRecords));
         let statuses = self.prompt_statuses(asked).await;
         let (is_current, is_any_splitting) = (is_confirmed(routes, &statuses), statuses.values().any(is_splitting));
+        let may_scribe = |it: &&NodeStatus| it.format >= wire::Format::V6 && it.replicas.is_empty();
+        let empty = Vec::from_iter(statuses.values().filter(may_scribe).map(|it| it.addr.clone()));
+        let posts = empty.iter().zip(ask_all!(hasty, empty.iter().cloned().map(Ask::Scribing), Reply::Scribing));
+        let scribes = BTreeSet::from_iter(posts.filter_map(|(node, it)| (!it.ok()?.posts.is_empty()).then_some(node)));
         for node in nodes {
             let NodeRecord { addr, version, intent, .. } = &node.record;
             let is_the_drain = |it: &NodeRecord| it.addr == *addr && it.version >= *version && it.intent == *intent;
@@ -274,7 +278,7 @@ impl Client {
                 || heard.iter().all(|records| records.as_ref().is_ok_and(|records| records.iter().any(is_the_drain)));
             // A split's seal may be in its log already, and only a node that answers can show that it has no part in that.
             let holds_nothing = statuses.get(addr).map_or(!is_any_splitting, |it| it.replicas.is_empty());
-            node.may_hold_more = !(is_current && is_heard && holds_nothing);
+            node.may_hold_more = !(is_current && is_heard && holds_nothing) || scribes.contains(addr);
         }
     }
 

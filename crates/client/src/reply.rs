@@ -57,6 +57,8 @@ pub enum Reply {
     Policy(Result<Box<crate::Ordered>, Error>),
     /// For [`Ask::Shipped`](crate::Ask::Shipped).
     Shipped(Result<wire::Shipped, Error>),
+    /// For [`Ask::Scribing`](crate::Ask::Scribing).
+    Scribing(Result<wire::Scribing, Error>),
     /// A change with no result has been made.
     Done(Result<(), Error>),
     /// How many replicas may now vote.
@@ -405,6 +407,7 @@ pub(crate) enum Kind {
     Whole,
     Policy,
     Shipped,
+    Scribing,
     Done,
     Trusted,
     Audited,
@@ -489,6 +492,7 @@ impl Kind {
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
             (Kind::Rebuild, Answer::Rebuild(progress)) => Reply::Rebuild(Ok(progress)),
             (Kind::Shipped, Answer::Shipped(shipped)) => Reply::Shipped(Ok(*shipped)),
+            (Kind::Scribing, Answer::Scribing(scribing)) => Reply::Scribing(Ok(*scribing)),
             (Kind::Backup, Answer::Backup(progress)) => Reply::Backup(Ok(progress)),
             (Kind::Salvage, Answer::Salvage(answer)) => Reply::Salvage(Ok(answer)),
             (Kind::Tokens, Answer::Tokens(tokens)) => Reply::Tokens(Ok(tokens)),
@@ -528,6 +532,7 @@ impl Kind {
             Kind::Audited => Reply::Audited(Err(error)),
             Kind::Rebuild => Reply::Rebuild(Err(error)),
             Kind::Shipped => Reply::Shipped(Err(error)),
+            Kind::Scribing => Reply::Scribing(Err(error)),
             Kind::Backup => Reply::Backup(Err(error)),
             Kind::Salvage => Reply::Salvage(Err(error)),
             Kind::Tokens => Reply::Tokens(Err(error)),

@@ -45,13 +45,16 @@ pub struct LatestReplica {
     pub group: GroupId,
     /// That of its last entry.
     pub term: u64,
+    /// Whether it has scribes, and one has a tip of a later term, or none is left to tell.
+    pub may_scribes_be_ahead: bool,
 }
 
 impl LatestReplica {
     /// Whether the group, whose newest log mark this is, may have committed other entries in the place of this replica's last ones.
-    /// That takes a later term, and a commit without this replica needs the archive, or a crew that it has recorded.
+    /// That takes a later term, and a commit without this replica needs the scribes, the archive, or a crew that it has recorded.
     pub fn may_be_overwritten(&self, mark: Option<wire::LogMark>) -> bool {
-        mark.is_some_and(|mark| mark.tip.term > self.term || mark.crews.iter().any(|crew| crew.term > self.term))
+        self.may_scribes_be_ahead
+            || mark.is_some_and(|mark| mark.tip.term > self.term || mark.crews.iter().any(|it| it.term > self.term))
     }
 }
 
@@ -113,7 +116,12 @@ impl Survivors {
     pub fn latest_replicas(&self) -> Vec<LatestReplica> {
         let of = |group: Group| {
             let (node, latest, &LogEnd { last: (term, _), .. }) = group.latest();
+            let shown = || self.0.iter().map(|survivor| &survivor.scribing);
+            let scribes = Vec::from_iter(shown().flat_map(|it| it.scribes_of(latest.replica)));
+            let pages = scribes.iter().flat_map(|scribe| shown().filter_map(|it| it.page(scribe.post)));
+            let latest_term = pages.map(|page| page.tip.term).max();
             LatestReplica {
+                may_scribes_be_ahead: !scribes.is_empty() && latest_term.is_none_or(|it| it > term),
                 node: node.clone(),
                 replica: latest.replica,
                 has_majority: group.has_majority(),
@@ -304,8 +312,8 @@ impl Client {
             ask_all!(self, nodes.iter().map(|node| Ask::Salvage(Some(node.clone()), step.into())), Reply::Salvage);
         let (mut survivors, mut silent) = (Vec::new(), Vec::new());
         for (node, answer) in nodes.iter().zip(answers) {
-            match answer {
-                Ok(SalvageAnswer::Survivor(survivor)) if survivor.status.addr == *node => survivors.push(*survivor),
+            match answer.map(SalvageAnswer::into_survivor) {
+                Ok(Some(survivor)) if survivor.status.addr == *node => survivors.push(survivor),
                 Ok(_) | Err(Error::Unknown(Unknown::Silence | Unknown::Version(_)) | Error::Invalid(_)) => {
                     silent.push(node.clone())
                 }
@@ -317,10 +325,8 @@ impl Client {
 
     /// A node as a salvage sees it. Unlike its status, this is answered after a halt too.
     pub async fn survivor(&self, node: Addr) -> Result<Survivor, Error> {
-        match ask!(self, Ask::Salvage(Some(node), SalvageStep::Survey.into()), Reply::Salvage)? {
-            SalvageAnswer::Survivor(survivor) => Ok(*survivor),
-            _ => Err(Error::Unknown(Unknown::Silence)),
-        }
+        let answer = ask!(self, Ask::Salvage(Some(node), SalvageStep::Survey.into()), Reply::Salvage)?;
+        answer.into_survivor().ok_or(Error::Unknown(Unknown::Silence))
     }
 
     /// Has halted nodes copy these replicas to that backup's folder. `progress` is told how many are there.

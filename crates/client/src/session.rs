@@ -142,6 +142,8 @@ pub enum Ask {
     Paused(Addr),
     /// Ends in [`Reply::Shipped`]. Since format 6.
     Shipped(Addr),
+    /// Ends in [`Reply::Scribing`]. Since format 6.
+    Scribing(Addr),
     /// Ends in [`Reply::Salvage`], from that node, or from any.
     Salvage(Option<Addr>, Box<wire::SalvageStep>),
     /// Ends in [`Reply::Tokens`]: a page of them, from any node.
@@ -214,6 +216,7 @@ impl Ask {
             Ask::Status(_) | Ask::StatusThrough(..) => Kind::Status,
             Ask::Census(_) => Kind::Whole,
             Ask::Shipped(_) => Kind::Shipped,
+            Ask::Scribing(_) => Kind::Scribing,
             Ask::Policy => Kind::Policy,
             Ask::PolicyVersion | Ask::NodeVersion(_) | Ask::ClearCap(_) => Kind::Done,
             Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
@@ -296,6 +299,7 @@ impl Ask {
             Ask::Resume(key) => (Op::Admin(AdminOp::Resume(key)), None),
             Ask::Admit(ref line) => (Op::Admin(AdminOp::Admit(line.clone())), None),
             Ask::Shipped(node) => (Op::Admin(AdminOp::Shipped), Some(node)),
+            Ask::Scribing(node) => (Op::Admin(AdminOp::Scribing), Some(node)),
             Ask::Paused(node) => (Op::Admin(AdminOp::Paused), Some(node)),
             Ask::Salvage(node, step) => (Op::Admin(AdminOp::Salvage(step)), node),
             Ask::Backup(node, request) => (Op::Admin(AdminOp::Backup(request)), Some(node)),

@@ -67,6 +67,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         outdated(status),
         rebuilding(status),
         awaits_crew(status),
+        awaits_scribes(status),
         disks_lost(status).map(with_moves),
         no_majority(status, survey).map(with_moves),
         stranded(status).map(with_moves),
@@ -190,7 +191,7 @@ fn rebuilding(status: &Status) -> Option<Finding> {
 }
 
 fn awaits_crew(status: &Status) -> Option<Finding> {
-    let waits = |shard: &Shard| !shard.awaited_crew.is_empty();
+    let waits = |shard: &Shard| !shard.awaited_crew.is_empty() && !lacks_scribes(shard);
     let (waiting, awaited) = (shards(status, waits)?, names(status, waits, |shard| shard.awaited_crew.clone())?);
     let summary = format!(
         "No payments for {waiting} without {awaited}, which served while another replica was out, and failed before that was taken back."
@@ -200,6 +201,23 @@ fn awaits_crew(status: &Status) -> Option<Finding> {
         if_destroyed(&status.shards, waits)
     );
     finding(Severity::Critical, "awaits_crew", summary, advice)
+}
+
+fn lacks_scribes(shard: &Shard) -> bool {
+    !shard.awaited_crew.is_empty() && shard.missing_scribes.len() > 1
+}
+
+fn awaits_scribes(status: &Status) -> Option<Finding> {
+    let (waiting, voters) =
+        (shards(status, lacks_scribes)?, names(status, lacks_scribes, |it| it.awaited_crew.clone())?);
+    let scribes = names(status, lacks_scribes, |shard| shard.missing_scribes.clone())?;
+    let summary =
+        format!("No payments for {waiting} without both the replica on {voters} and the scribes on {scribes}.");
+    let advice = format!(
+        "Bring back {voters}, or enough of {scribes} for each shard to have two scribes, with the same data folders. If the \
+         replica's disk is gone for good, `pennyrail trust --lost` is enough."
+    );
+    finding(Severity::Critical, "awaits_scribes", summary, advice)
 }
 
 /// What to do about the nodes of such shards that run on other folders than before. None if there are none.

@@ -66,7 +66,12 @@ pub(crate) fn nodes(survey: &Survey, shards: &[Shard]) -> Vec<Node> {
     let node = |node_record: &NodeRecord| {
         let votes = *votes.get(&node_record.addr).unwrap_or(&0);
         let node = Node::new(node_record, survey.statuses.get(&node_record.addr), votes, are_all_placed);
-        if survey.withheld.contains(&node_record.addr) { Node { state: NodeState::Withheld, ..node } } else { node }
+        let is_scribe = survey.scribing.get(&node_record.addr).is_some_and(|it| !it.posts.is_empty());
+        match node.state {
+            _ if survey.withheld.contains(&node_record.addr) => Node { state: NodeState::Withheld, ..node },
+            NodeState::Idle if node.drained && is_scribe => Node { state: NodeState::Draining, ..node },
+            _ => node,
+        }
     };
     let mut nodes: Vec<_> = survey.node_records.iter().map(node).collect();
     nodes.sort_by(|one, other| (one.name.len(), &one.name).cmp(&(other.name.len(), &other.name)));

@@ -6,7 +6,7 @@ use client::Routes;
 use serde::Serialize;
 use types::{GroupId, Prefix};
 use utoipa::ToSchema;
-use wire::{Addr, Member, ReplicaId, ReplicaStatus, Role, Route, Stage};
+use wire::{Addr, Member, ReplicaId, ReplicaStatus, Role, Route, Scribe, Stage};
 
 use crate::{Survey, survey::sealed_split};
 
@@ -42,9 +42,15 @@ pub struct Shard {
     /// Whether a survivor leads it alone.
     #[serde(skip)]
     pub is_rebuilding: bool,
-    /// The nodes that it waits for though it has a majority, since they served it while the others were recorded as out.
+    /// The nodes that it waits for though it has a majority, since they served it while the others were recorded as out, or
+    /// since it lacks its scribes.
     #[serde(skip)]
     pub awaited_crew: Vec<String>,
+    /// The nodes that stand in for a replica that is late or away. It is empty if the shard has no scribes.
+    pub scribes: Vec<String>,
+    /// Those of them that do not answer, or have lost their posts.
+    #[serde(skip)]
+    pub missing_scribes: Vec<String>,
     pub accounts: u64,
     /// Transfers and reads a second.
     pub ops: u32,
@@ -105,9 +111,19 @@ pub(crate) fn shards(survey: &Survey) -> Vec<Shard> {
     // A roster keeps the name that a node had when its replica was made.
     let names = HashMap::<_, _>::from_iter(survey.node_records.iter().map(|record| (&record.addr, &record.name)));
     let name = |member: &Member| names.get(&member.addr).copied().unwrap_or(&member.name).to_string();
+    let scribes = survey.scribing.values().flat_map(|it| &it.scribes).map(|(replica, scribes)| (replica, scribes));
+    let scribes = HashMap::<_, _>::from_iter(scribes);
     let shard = |prefix: Prefix, route: &Route| {
         let replicas = groups.get(&route.marker.group).map_or(&[][..], Vec::as_slice);
-        Shard::new(prefix, route, replicas, wanted, survey, &name)
+        let latest = replicas.iter().max_by_key(|it| (it.term, it.applied)).map(|it| it.replica);
+        let scribes = latest.and_then(|it| scribes.get(&it)).map_or(&[][..], |it| it);
+        let name_of = |it: &Scribe| names.get(&it.addr).map_or_else(|| it.addr.to_string(), |name| name.to_string());
+        let is_missing = |it: &&Scribe| survey.scribing.get(&it.addr).is_none_or(|own| own.page(it.post).is_none());
+        Shard {
+            scribes: scribes.iter().map(name_of).collect(),
+            missing_scribes: scribes.iter().filter(is_missing).map(name_of).collect(),
+            ..Shard::new(prefix, route, replicas, wanted, survey, &name)
+        }
     };
     let (mut shards, mut left) = (Vec::new(), vec![Prefix::ROOT]);
     let mut spans = routes.spans().peekable();
@@ -238,6 +254,8 @@ impl Shard {
             survivors: route.roster.old_voters().iter().filter(|it| is_up(it) && !is_useless(it)).map(name).collect(),
             is_rebuilding,
             awaited_crew: voters.iter().filter(is_awaited).map(name).collect(),
+            scribes: Vec::new(),
+            missing_scribes: Vec::new(),
             accounts: latest.map_or(0, |replica| replica.accounts),
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),

@@ -54,6 +54,8 @@ pub struct Survey {
     pub paused: BTreeSet<types::Prefix>,
     /// None before format 6, or if the node that was asked gave no answer.
     pub shipped: Option<wire::Shipped>,
+    /// What the nodes that may have scribes, or be one, have said of that.
+    pub scribing: BTreeMap<Addr, wire::Scribing>,
     pub(crate) refusals: Refusals,
     /// Refusals a second. It takes two readings, as [`Survey::measure_refusals`] makes.
     pub(crate) refusal_rates: BTreeMap<Unavailable, f64>,
@@ -68,6 +70,15 @@ async fn find_paused(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>) -> 
     let nodes = statuses.values().filter(may_have_any).map(|node| node.addr.clone()).collect();
     let answers = ask_each(client, nodes, |client, node| async move { client.paused_shards(node).await }).await;
     answers.into_iter().flat_map(|(_, shards)| shards.unwrap_or_default()).collect()
+}
+
+/// A group with scribes has six nodes.
+async fn find_scribes(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>) -> BTreeMap<Addr, wire::Scribing> {
+    let may_know =
+        |node: &&NodeStatus| node.format >= wire::Format::V6 && node.known_nodes as usize >= 2 * wire::SCRIBES;
+    let nodes = statuses.values().filter(may_know).map(|node| node.addr.clone()).collect();
+    let answers = ask_each(client, nodes, |client, node| async move { client.scribing(node).await }).await;
+    answers.into_iter().filter_map(|(node, scribing)| Some((node, scribing.ok()?))).collect()
 }
 
 impl Survey {
@@ -98,6 +109,7 @@ impl Survey {
             ask_each(client, silent.iter().take(AT_ONCE).cloned().collect(), contact),
         );
         let (out_of_reach, contacts) = (relayed.keys().cloned().collect(), contacts.into_iter().collect());
+        let scribing = find_scribes(client, &statuses).await;
         statuses.extend(relayed);
         let (forgotten, receivers, cut_off, parted, untried_links) = Default::default();
         let survey = Survey {
@@ -105,6 +117,7 @@ impl Survey {
             refusal_rates: BTreeMap::new(),
             paused: find_paused(client, &statuses).await,
             shipped: crate::shipped::find(client, &statuses, STATUS_TIMEOUT).await,
+            scribing,
             node_records,
             statuses,
             other_versions,

@@ -170,6 +170,8 @@ pub enum Answer {
     Logs(Vec<(types::GroupId, crate::ReplicaId, crate::LogReport)>),
     /// Since format 6.
     Shipped(Box<crate::Shipped>),
+    /// Since format 6.
+    Scribing(Box<crate::Scribing>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -110,6 +110,7 @@ table! {
         64 SetLabels(change: Box<types::SetLabels>) in DataOp,
         65 AuditInFull,
         66 Shipped in AdminOp,
+        67 Scribing in AdminOp,
     }
     write {
         Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() && line.3.is_empty() => Flat::Admit(&(line.0, line.1).into()),

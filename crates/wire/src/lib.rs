@@ -28,6 +28,7 @@ pub use admin::note::{Failpoint, Note, Stage};
 pub use admin::op::AdminOp;
 pub use admin::rebuild::{Incomplete, RebuildProgress};
 pub use admin::salvage::{LogEnd, SalvageAnswer, SalvageStep, Survivor};
+pub use admin::scribing::Scribing;
 pub use admin::status::{DiskSpace, Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use admin::trust::{DiskFate, Trust};
 pub use answer::{Answer, FullCut, Unavailable};

@@ -118,7 +118,7 @@ impl AdminOp {
         use AdminOp::*;
         match self {
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit
-            | AuditInFull | Paused | Shipped | Policy => Scope::Read,
+            | AuditInFull | Paused | Shipped | Scribing | Policy => Scope::Read,
             Backup(_) | Split(_) | Merge(_) | AssignIf(..) | EditPolicyIf(..) | Upgrade(_) => Scope::Admin,
             ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) | SetReplicasIf(..) | Salvage(_) | Resume(_)
             | Pause(_) | Admit(_) => Scope::Admin,
@@ -178,7 +178,7 @@ impl Op {
         use AdminOp::*;
         match self {
             Op::Data(op) => matches!(op, DataOp::Cluster | DataOp::Routes),
-            Op::Admin(NodeRecords | Status | StatusAndFacts | Reach(_) | StatusOf(_) | Census) => true,
+            Op::Admin(NodeRecords | Status | StatusAndFacts | Scribing | Reach(_) | StatusOf(_) | Census) => true,
             Op::Admin(ProbeAssign(_, intent) | AssignIf(_, intent, _)) => *intent == Intent::Released,
             Op::Admin(op) => op.is_trust(),
             Op::Peer(_) => false,

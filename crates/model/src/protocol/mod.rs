@@ -352,7 +352,8 @@ impl State {
         }
         let own = self.voter(c.by);
         // A harmed voter cannot go back to a campaign that had ended before its harm began.
-        let is_running = self.is_harmed(c.by) && c.term > own.term || (own.term, own.voted_for, own.log) == (c.term, Some(c.by), c.log);
+        let is_running = self.is_harmed(c.by) && c.term > own.term
+            || (own.term, own.voted_for, own.log) == (c.term, Some(c.by), c.log);
         if !has_won || !is_running || self.entries.len() > w.entries {
             return;
         }

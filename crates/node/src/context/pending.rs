@@ -214,6 +214,8 @@ pub(crate) enum RpcTag {
 pub(crate) enum CensusRpc {
     /// A voter's node, about itself.
     Status,
+    /// A leader's node or a scribe's, by its place among those that have been asked about scribes.
+    Scribing(usize),
     /// The giver of the split that makes this group, about its members.
     Receiver(GroupId),
     /// The taker of another prefix's census.

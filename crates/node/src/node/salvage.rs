@@ -47,7 +47,7 @@ impl Node {
                 Answer::Salvage(SalvageAnswer::NodeRecords(self.cx.hints.current_node_records().cloned().collect()))
             }
             (SalvageStep::Survey, _) | (SalvageStep::Halt(_), Some(_)) => {
-                Answer::Salvage(SalvageAnswer::Survivor(self.survivor().into()))
+                Answer::Salvage(SalvageAnswer::of_survivor(self.survivor()))
             }
             (_, None) => Answer::Retry(Unavailable::Overloaded),
             (SalvageStep::Copy(backup, replica), Some(halt)) => match self.replicas.get_mut(&replica) {
@@ -71,6 +71,7 @@ impl Node {
             archive: self.salvage.archive.clone(),
             policy_version: self.cx.hints.settings().version,
             tokens: self.tokens.version(),
+            scribing: self.scribing(),
         }
     }
 

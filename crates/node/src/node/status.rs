@@ -5,7 +5,8 @@ use std::time::Duration;
 use ledger::{GroupId, Handoff, Shard};
 use placement::node_load::accounts_that_fit;
 use wire::{
-    Answer, ClusterId, Condition, Facts, NodeCapacity, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Stage,
+    Answer, ClusterId, Condition, Facts, NodeCapacity, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Scribing,
+    Stage,
 };
 
 use super::gate::State;
@@ -125,6 +126,15 @@ impl Node {
                 disk_space: self.disk_space,
                 min_voters: self.cluster().map(|_| cx.env.min_voters()),
             },
+        }
+    }
+
+    pub fn scribing(&self) -> Scribing {
+        let scribes = self.replicas.iter().map(|(&id, replica)| (id, replica.group.consensus.scribes().into_owned()));
+        Scribing {
+            posts: self.replicas.posts.all().collect(),
+            scribes: scribes.filter(|(_, scribes)| !scribes.is_empty()).collect(),
+            is_leaving: self.cx.condition() == Condition::Leaving || self.cx.env.disk_stall.must_go_silent(),
         }
     }
 

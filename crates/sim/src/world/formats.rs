@@ -20,6 +20,7 @@ fn since(message: &PeerMessage) -> Format {
         | PeerMessage::ToScribe(_)
         | PeerMessage::FromScribe(..)
         | PeerMessage::LastSlice { .. }
+        | PeerMessage::Request(Request { op: Op::Admin(wire::AdminOp::Scribing), .. })
         | PeerMessage::Request(Request {
             op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_) | PeerOp::Poll(_)),
             ..

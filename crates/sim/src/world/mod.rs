@@ -372,6 +372,10 @@ impl World {
         self.hosts[node].process.as_ref().map(|process| process.node.status())
     }
 
+    pub fn scribing(&self, node: usize) -> Option<wire::Scribing> {
+        self.hosts[node].process.as_ref().map(|process| process.node.scribing())
+    }
+
     /// What a node says of itself, if it runs.
     pub fn condition(&self, node: usize) -> Option<Condition> {
         self.hosts[node].process.as_ref().map(|process| process.node.status().condition)

@@ -23,9 +23,7 @@ impl World {
         let mut survivors = Vec::new();
         for node in Vec::from_iter(self.nodes().filter(|&node| self.is_in_cluster(node))) {
             let step = if halts { SalvageStep::Halt(self.cluster) } else { SalvageStep::Survey };
-            if let SalvageAnswer::Survivor(survivor) = self.take_step(&Party::Node(node).addr(), step)? {
-                survivors.push(*survivor);
-            }
+            survivors.extend(self.take_step(&Party::Node(node).addr(), step)?.into_survivor());
         }
         Ok(Survivors(survivors))
     }

@@ -29,12 +29,12 @@ fn cluster<const N: usize>(seed: u64) -> Result<(World, [usize; N]), Failure> {
 }
 
 /// How many voters each mark since the last call has recorded as out. One that takes them all back counts as 0.
-fn records(world: &mut World) -> Vec<usize> {
+pub fn records(world: &mut World) -> Vec<usize> {
     let out = |(_, note)| if let Note::Crew { out, .. } = note { Some(out.len()) } else { None };
     world.take_notes().into_iter().filter_map(out).collect()
 }
 
-fn pay_for(time: Duration, world: &mut World) -> Result<(), Failure> {
+pub fn pay_for(time: Duration, world: &mut World) -> Result<(), Failure> {
     (0..time.as_millis() / 10).try_for_each(|_| {
         pay(world);
         world.run_for(10 * MS)
@@ -42,7 +42,7 @@ fn pay_for(time: Duration, world: &mut World) -> Result<(), Failure> {
 }
 
 /// What `/readyz` asks.
-fn is_ready(world: &mut World) -> Result<bool, Failure> {
+pub fn is_ready(world: &mut World) -> Result<bool, Failure> {
     let call = world.ask(0, Ask::Census(None))?;
     while world.calls()[call].is_open() && world.step(Duration::MAX)? {}
     Ok(matches!(world.calls()[call].reply, Some((_, Reply::Whole(Ok(true))))))

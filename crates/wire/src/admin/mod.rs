@@ -6,5 +6,6 @@ pub(crate) mod note;
 pub(crate) mod op;
 pub(crate) mod rebuild;
 pub(crate) mod salvage;
+pub(crate) mod scribing;
 pub(crate) mod status;
 pub(crate) mod trust;

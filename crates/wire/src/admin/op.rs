@@ -43,6 +43,8 @@ pub enum AdminOp {
     Paused,
     /// `Shipped`, from the node that is asked. Since [`Format::V6`].
     Shipped,
+    /// `Scribing`, from the node that is asked. Since [`Format::V6`].
+    Scribing,
 
     /// `Begun` or `Conflict`. The prefix must be exactly a shard's.
     Split(Prefix),
@@ -109,7 +111,7 @@ impl AdminOp {
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Paused => {
                 None
             }
-            Audit | AuditInFull | Backup(_) | Shipped | Salvage(_) | ProbeAssign(..) => None,
+            Audit | AuditInFull | Backup(_) | Shipped | Scribing | Salvage(_) | ProbeAssign(..) => None,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,
             TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Rebuild(_) | Retired => None,
         }

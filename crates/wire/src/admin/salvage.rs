@@ -35,6 +35,27 @@ pub enum SalvageAnswer {
     Admitted,
     /// The shards that have paused keys, of those that the request is about.
     Paused(Vec<Prefix>),
+    /// `Survivor`, with what that leaves out. Since format 6.
+    SurvivorAndScribing(Box<Survivor>, Box<crate::Scribing>),
+}
+
+impl SalvageAnswer {
+    pub fn of_survivor(mut survivor: Survivor) -> SalvageAnswer {
+        match std::mem::take(&mut survivor.scribing) {
+            none if none.posts.is_empty() && none.scribes.is_empty() => SalvageAnswer::Survivor(survivor.into()),
+            scribing => SalvageAnswer::SurvivorAndScribing(survivor.into(), scribing.into()),
+        }
+    }
+
+    pub fn into_survivor(self) -> Option<Survivor> {
+        match self {
+            SalvageAnswer::Survivor(survivor) => Some(*survivor),
+            SalvageAnswer::SurvivorAndScribing(survivor, scribing) => {
+                Some(Survivor { scribing: *scribing, ..*survivor })
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A node, as a salvage sees it.
@@ -51,6 +72,8 @@ pub struct Survivor {
     pub archive: Option<Arc<str>>,
     pub policy_version: u64,
     pub tokens: TokensVersion,
+    #[serde(skip)]
+    pub scribing: crate::Scribing,
 }
 
 /// What a replica has logged and not applied.

@@ -171,6 +171,6 @@ pub enum Role {
     /// It leads alone, and answers nobody, until its rebuild has given the shard a majority. Since [`Format::V6`].
     Survivor,
     /// It has won, but may write nothing until the voters that it shows as `missing` return. They may have confirmed payments while
-    /// the others were recorded as out. Since [`Format::V6`].
+    /// the others were recorded as out, or beside scribes that are away too. Since [`Format::V6`].
     AwaitsCrew,
 }

@@ -2,7 +2,8 @@
 //!
 //! A group is *whole* if it has a leader that serves and misses nobody, and each of that leader's voters says for itself that it
 //! is vouched for, is in the leader's term and knows the same voters, on a machine of its own that has a lease and is not leaving.
-//! Each must reach the archive too, which has to stand in for the machine that is taken away.
+//! Each must reach the archive too, which may have to stand in for the machine that is taken away. Each of its scribes must say that it
+//! has its post, and is not leaving.
 //!
 //! A promotion or a seal may be in the log already. So a learner must be there too, however far behind, and a shard that is
 //! splitting is whole only if its new group is.
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{GroupId, Handoff, Prefix};
 use routing::Routes;
-use wire::{Addr, Condition, NodeStatus, ReplicaStatus, Role, Roster, Stage};
+use wire::{Addr, Condition, Format, NodeStatus, ReplicaStatus, Role, Roster, Scribing, Stage};
 
 #[derive(Default)]
 pub(super) struct Evidence {
@@ -19,6 +20,8 @@ pub(super) struct Evidence {
     statuses: BTreeMap<Addr, NodeStatus>,
     /// No route names a split's new group, so its giver is asked where that is. None until it has said.
     receivers: BTreeMap<GroupId, Option<Roster>>,
+    /// The nodes that have been asked about scribes, in order, with their answers.
+    scribings: Vec<(Addr, Option<Scribing>)>,
 }
 
 pub(super) enum Verdict {
@@ -32,6 +35,8 @@ pub(super) enum Verdict {
         nodes: Vec<Addr>,
         giver: Option<(Addr, Handoff)>,
     },
+    /// The same, and these nodes have not been asked about scribes yet.
+    OpenOnScribes(Vec<Addr>),
 }
 
 impl Evidence {
@@ -41,6 +46,36 @@ impl Evidence {
 
     pub fn add_receiver(&mut self, group: GroupId, roster: Roster) {
         self.receivers.insert(group, Some(roster));
+    }
+
+    /// Returns the place of its answer.
+    pub fn ask_about_scribes(&mut self, node: Addr) -> usize {
+        self.scribings.push((node, None));
+        self.scribings.len() - 1
+    }
+
+    pub fn add_scribing(&mut self, place: usize, scribing: Scribing) {
+        self.scribings[place].1 = Some(scribing);
+    }
+
+    /// What these nodes have said about scribes.
+    fn scribings<'a>(&self, nodes: impl Iterator<Item = &'a Addr> + Clone) -> Result<Vec<&Scribing>, Verdict> {
+        let find = |node: &Addr| self.scribings.iter().find(|(asked, _)| asked == node);
+        let answers = Option::from_iter(nodes.clone().map(|node| find(node)?.1.as_ref()));
+        answers.ok_or_else(|| Verdict::OpenOnScribes(nodes.filter(|node| find(node).is_none()).cloned().collect()))
+    }
+
+    fn check_scribes(&self, node: &Addr, leader: &ReplicaStatus) -> Result<(), Verdict> {
+        if self.statuses[node].format < Format::V6 {
+            return Ok(());
+        }
+        let scribes = self.scribings([node].into_iter())?[0].scribes_of(leader.replica);
+        let mut shown = scribes.iter().zip(self.scribings(scribes.iter().map(|it| &it.addr))?);
+        if shown.all(|(scribe, it)| it.page(scribe.post).is_some() && !it.is_leaving) {
+            Ok(())
+        } else {
+            Err(Verdict::Short)
+        }
     }
 
     /// Judges the shard of the prefix's lowest key. It names each question only once.
@@ -108,7 +143,11 @@ impl Evidence {
                 machines.push(&node.domain);
             }
         }
-        if machines.len() < replicas { Err(Verdict::Short) } else { Ok((addr, leader)) }
+        if machines.len() < replicas {
+            Err(Verdict::Short)
+        } else {
+            self.check_scribes(addr, leader).map(|()| (addr, leader))
+        }
     }
 
     fn ask(&self, roster: &Roster) -> Verdict {
@@ -161,6 +200,8 @@ mod tests {
         let (mut evidence, mut routes) = (Evidence::default(), Routes::default());
         routes.learn(Arc::new(Route::leaderless(first.marker.unwrap(), &roster)));
         statuses.into_iter().for_each(|status| evidence.add_status(status));
+        let place = evidence.ask_about_scribes("a".into());
+        evidence.add_scribing(place, Scribing::default());
         matches!(evidence.judge(Prefix::ROOT, &routes, 3), Verdict::Whole { .. })
     }
 

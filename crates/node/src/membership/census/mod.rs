@@ -1,6 +1,6 @@
 //! Finds out whether every key's group is whole, so that any one machine may be taken away.
 //!
-//! **Invariant:** a caller is told yes only if every voter of every group has spoken since that caller asked. Anything else,
+//! **Invariant:** a caller is told yes only if every voter and scribe of every group has spoken since that caller asked. Anything else,
 //! silence included, is a no. Routes say only whom to ask.
 //!
 //! The census of a prefix first judges the shard of its lowest key, by the [`evidence`] of that shard's voters. The rest of the
@@ -127,6 +127,7 @@ impl Round {
                     (CensusRpc::Status, Answer::StatusAndFacts(status, facts)) => {
                         evidence.add_status(NodeStatus { facts: *facts, ..*status })
                     }
+                    (CensusRpc::Scribing(place), Answer::Scribing(scribing)) => evidence.add_scribing(place, *scribing),
                     (CensusRpc::Receiver(group), Answer::ReceiverRoster(Some(roster))) => {
                         evidence.add_receiver(group, *roster)
                     }
@@ -147,6 +148,13 @@ impl Round {
                         call(self.id, node, Op::Admin(AdminOp::StatusAndFacts), CensusRpc::Status, net)
                     });
                     giver.into_iter().for_each(|(node, split)| ask_for_receiver(self.id, node, split, net));
+                }
+                Verdict::OpenOnScribes(nodes) => {
+                    *calls += nodes.len();
+                    for node in nodes {
+                        let rpc = CensusRpc::Scribing(evidence.ask_about_scribes(node.clone()));
+                        call(self.id, node, Op::Admin(AdminOp::Scribing), rpc, net)
+                    }
                 }
                 Verdict::Whole { rest } => {
                     self.step = Step::Rest { parts: rest.len() };

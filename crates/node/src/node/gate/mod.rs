@@ -67,6 +67,7 @@ fn need_of_admin(op: &AdminOp) -> Need {
     use AdminOp::*;
     match op {
         Status | StatusAndFacts | NodeRecords | ReceiverRoster(_) | Salvage(_) | Paused | Shipped => Need::Nothing,
+        Scribing => Need::Nothing,
         Rebuild(_) => Need::Membership,
         TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Retired => Need::Nothing,
         StatusOf(_) | Reach(_) | Census | Backup(_) | TokensAfter(_) | TokenAt(..) | Policy => Need::Membership,
@@ -101,7 +102,7 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
         Redirect(_) | Retry(_) | Invalid(_) | Denied(_) | Unaudited(_) => false,
         Routes(_) | Cluster(_) | StillLeads { .. } | NodeRecords(_) | Tokens(_) => false,
         Status(_) | StatusAndFacts(..) | ReceiverRoster(_) | Reached(_) | Whole(_) | Capacity(_) => false,
-        Trusted(_) | Rebuild(_) | Backup(_) | Shipped(_) | Salvage(_) | Policy(..) => false,
+        Trusted(_) | Rebuild(_) | Backup(_) | Shipped(_) | Scribing(_) | Salvage(_) | Policy(..) => false,
         // Only nodes get these, and what they conclude passes their own gates.
         Holds(_) | Currencies { .. } | Delivered(_) | Load { .. } | Logged(_) => false,
         FullCut(_) => false,

@@ -37,6 +37,7 @@ impl Node {
             AdminOp::StatusAndFacts => return self.show_in_turn(sender, View::StatusAndFacts),
             AdminOp::Paused => self.paused_shards(),
             AdminOp::Shipped => Answer::Shipped(self.shipped().into()),
+            AdminOp::Scribing => Answer::Scribing(self.scribing().into()),
             AdminOp::NodeRecords => return self.show_in_turn(sender, View::NodeRecords),
             AdminOp::ReceiverRoster(split) => Answer::ReceiverRoster(self.receiver_roster(*split).map(Box::new)),
             // Trust is given when the folders may be old, and may then lack any revocation.
