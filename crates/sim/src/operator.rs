@@ -91,13 +91,18 @@ impl World {
         asks.into_iter().try_for_each(|ask| self.ask(0, ask).map(drop))
     }
 
-    /// Those that wait for a crew's lost member, by node and anchor, once a rebuild has been refused from each voter that is left.
-    /// All of those must be unharmed.
+    /// Those that wait for a crew's lost member, by node and anchor, once a rebuild from each voter that is left has been refused, or finds
+    /// no scribe. All of those must be unharmed.
     fn winners_that_no_rebuild_helps(&self) -> Vec<(usize, Key)> {
         let census = self.census();
         let was_refused = |of: &ReplicaStatus| {
             let mut asked = self.calls().iter().filter(|it| matches!(it.ask, Ask::Rebuild(_, id) if id == of.replica));
-            asked.any(|it| matches!(it.rebuild_progress(), Some(Refused(Incomplete::Late | Incomplete::Out))))
+            asked.any(|it| {
+                matches!(
+                    it.rebuild_progress(),
+                    Some(Refused(Incomplete::Late | Incomplete::Out) | wire::RebuildProgress::AwaitsScribe)
+                )
+            })
         };
         let is_beyond_rebuilding = |winner: &ReplicaStatus| {
             let votes = |it: &&ReplicaStatus| winner.roster.voters.iter().any(|voter| voter.replica == it.replica);

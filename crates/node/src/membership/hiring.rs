@@ -147,6 +147,6 @@ fn why_dismiss(group: &Group, cx: &mut Placing) -> Option<String> {
         Some(format!("the policy asks for {} replicas", env.replicas()))
     } else {
         let is_misplaced = is_whole(group, env) && !scribes::are_apart(&scribes, consensus.roster(), &cx.view().0);
-        is_misplaced.then(|| "one shares a machine with a replica, or a zone with another".into())
+        is_misplaced.then(|| "they are no longer in three zones, on machines without a replica".into())
     }
 }

@@ -198,7 +198,17 @@ mod tests {
     /// The old leader is sent the fare, but not the top-up that its successor takes first. It crashes before it can retract that entry.
     #[test]
     fn a_deposed_leaders_rejection_does_not_displace_the_payment_that_its_successor_has_confirmed() {
-        let mut world = World::new(Shape { clients: 2, ..Shape::plain(3) }, 0, 0).unwrap();
+        salvage_from_a_deposed_leader(Shape::plain(3));
+    }
+
+    /// The archive then has no trace of the successor.
+    #[test]
+    fn nor_if_the_scribes_have_elected_that() {
+        salvage_from_a_deposed_leader(Shape { zones: 3, ..Shape::plain(6) });
+    }
+
+    fn salvage_from_a_deposed_leader(shape: Shape) {
+        let mut world = World::new(Shape { clients: 2, ..shape }, 0, 0).unwrap();
         let (currency, [card, shop]) = ("PNY".parse().unwrap(), [1, 2].map(AccountId::from));
         let pay = |world: &World, from, to| {
             let id = TransferId::new(world.date(), world.calls().len() as u128);
@@ -228,7 +238,7 @@ mod tests {
         }
         assert!(matches!(world.calls()[fare].paid().unwrap().outcome, Outcome::Committed { .. }));
 
-        for node in (0..3).filter(|&node| node != leader) {
+        for node in Vec::from_iter(world.nodes().filter(|&node| node != leader && !world.replicas(node).is_empty())) {
             world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap();
         }
         world.heal(down).and_then(|()| world.run_for(Duration::from_secs(1))).unwrap();

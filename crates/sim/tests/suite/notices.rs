@@ -76,11 +76,28 @@ fn all_three_nodes_of_a_shard_leave_at_once_and_no_payment_waits() {
 
 #[test]
 fn a_node_leaves_while_the_shard_of_the_first_key_is_down() {
-    let mut cluster = in_three_zones(9, 2, 1);
-    let first = cluster.holders(Key(0));
-    let node = cluster.holders(Key(1 << 63)).into_iter().find(|node| !first.contains(node)).unwrap();
-    first.into_iter().for_each(|node| _ = cluster.world.inject(kill(node)).unwrap());
+    let (mut cluster, scribes) = without_the_first_shard();
+    let has_part_in_another =
+        |node: &usize| cluster.world.is_running(*node) && !cluster.world.replicas(*node).is_empty();
+    let node = cluster.world.nodes().filter(has_part_in_another).find(|node| !scribes.contains(node)).unwrap();
     assert!(cluster.leave(&[node]));
+}
+
+/// Its page may be all that shows whether a survivor of that shard is complete.
+#[test]
+fn a_scribe_of_a_shard_that_is_down_does_not_leave() {
+    let (mut cluster, scribes) = without_the_first_shard();
+    assert!(!cluster.leave(&scribes[..1]));
+}
+
+/// Kills the nodes of the first key's shard, and gives its scribes.
+fn without_the_first_shard() -> (Cluster, Vec<usize>) {
+    let mut cluster = in_three_zones(9, 4, 1);
+    let first = cluster.holders(Key(0));
+    let is_of_first = |node: &usize| cluster.world.scribing(*node).unwrap().posts.iter().any(|it| it.anchor == Key(0));
+    let scribes = Vec::from_iter(cluster.world.nodes().filter(is_of_first));
+    first.into_iter().for_each(|node| _ = cluster.world.inject(kill(node)).unwrap());
+    (cluster, scribes)
 }
 
 #[test]

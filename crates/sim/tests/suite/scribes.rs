@@ -202,6 +202,46 @@ fn a_payment_that_one_scribe_has_missed_needs_the_archive() {
     });
 }
 
+/// Its successor has been elected by the scribes alone, so the archive has nothing against it.
+#[test]
+fn a_leader_that_lacks_its_scribes_confirms_nothing_with_a_reverted_follower_and_the_archive() {
+    assert_spends_once(|seed| {
+        let (mut world, [first, followers @ ..], _) = cluster(seed)?;
+        let sleep = world.inject(Fault::Pause { node: first, suspended: true })?;
+        world.run_for(SECOND)?;
+        assert!(pays(&mut world)?);
+        world.allow_forks();
+        let reverted = followers[seed as usize % 2];
+        world.revert_machine(reverted, cluster(seed)?.0)?;
+        let pair = Parties::from_iter([first, reverted].map(Party::Node));
+        world.inject(Fault::Cut { from: pair, to: Parties::NODES.without(pair), both_ways: true })?;
+        world.heal(sleep)?;
+        assert!(!pays(&mut world)?, "with seed {seed} they have confirmed a payment");
+        Ok(world)
+    });
+}
+
+/// It has not yet read their pages, and gives the laggard a rival of what they hold.
+#[test]
+fn a_reverted_leader_gets_no_rival_tip_taken() {
+    assert_spends_once(|seed| {
+        let (mut world, [first, holder, laggard], _) = cluster(seed)?;
+        let lag = world.inject(Fault::Lag(laggard))?;
+        assert!(pays_within(TWO_ROUNDS, &mut world));
+        let absence = isolate(&mut world, holder);
+        world.allow_forks();
+        world.revert_machine(first, cluster(seed)?.0).and_then(|()| world.heal(lag))?;
+        for _ in 0..=seed % 3 {
+            pay(&mut world);
+            world.run_for(MS)?;
+        }
+        assert!(!pays(&mut world)?, "with seed {seed} it has confirmed a payment");
+        world.heal(absence)?;
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve again");
+        Ok(world)
+    });
+}
+
 /// Stops a replica and two scribes at once. Gives those faults, and the other replicas.
 fn lose_three(seed: u64) -> Result<(World, [FaultId; 3], [usize; 2]), Failure> {
     let (mut world, mut voters, scribes) = cluster(seed)?;
@@ -278,13 +318,15 @@ fn a_rebuild_shuts_the_lost_pair_out_at_its_one_scribe() {
     assert_spends_once(|seed| {
         let (mut world, [first, second, survivor], [one, other, kept]) = cluster_of(Shape::plain(9), seed)?;
         let lost = Parties::from_iter([first, second, one, other].map(Party::Node));
+        // A write that fails may still land.
+        let hang = |nodes| Fault::Archive { nodes, delay: 1000 * SECOND, failing: 0.0 };
         let apart = |from: Parties| Fault::Cut { from, to: Parties::NODES.without(from), both_ways: true };
-        let split = world.inject(cut(lost)).and_then(|_| world.inject(apart(lost)))?;
+        let split = world.inject(hang(lost)).and_then(|_| world.inject(apart(lost)))?;
         world.rebuild(&[survivor], [survivor], 15 * SECOND)?;
         assert!(pays(&mut world)?, "with seed {seed} the shard is not rebuilt");
         let with_scribe = Parties::from_iter([first, second, one, other, kept].map(Party::Node));
         world
-            .inject(cut(with_scribe))
+            .inject(hang(with_scribe))
             .and_then(|_| world.inject(apart(with_scribe)))
             .and_then(|_| world.heal(split))?;
         let applied = world.replicas(first)[0].applied;
