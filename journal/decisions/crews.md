@@ -104,11 +104,9 @@ A disk that `trust` has given up is one of the minority that may be harmed, so i
 But all three leave the crew's other member unfenced. If it was only cut off, and the survivor is later reverted to when it led that crew, the two commit and ask no archive. That is one harmed machine.
 So the fence records such a bypass as it does [a rebuild](rebuild.md#the-old-roster), and with the same limit: an older lease, out of reach of every store. The model lacks this, since it never harms a survivor. It was found by reading.
 
-## Room for scribes
-
-A `Crew` and a `LogMark` can gain fields. `Crew::is_met_by` is the only place that says what sharing a sound voter means, `Consensus::last_on_duty` the only one that says whose acknowledgements commit, and `Muster` the only one that says who is out.
-
 ## What is not covered
+
+[Scribes](scribes.md) came next, for stragglers and for the loss of one node.
 
 - **A member whose disk is wiped while another is out** needs `rebuild`, where the shard used to mend itself. The fault model would allow going on, since the last member must then be sound. But an empty folder may only be mounted late.
 - A group's 33rd mark moves [to the tree](log-mark-tree.md), which costs one failover in its life four requests more.

@@ -40,8 +40,14 @@ pub(super) fn change_in(entry: &Entry) -> Option<Vec<Scribe>> {
 impl Consensus {
     /// The changes of scribes that it has not applied, with the latest first.
     pub(super) fn changes_of_scribes(&self, up_to: u64) -> impl Iterator<Item = (u64, Vec<Scribe>)> {
-        let unapplied = (self.raw.raft.raft_log.applied + 1..=up_to).rev();
+        let unapplied = (self.raw.raft.raft_log.applied + 1..=up_to.min(self.last_change_of_scribes)).rev();
         unapplied.filter_map(|index| Some((index, change_in(self.entry(index)?)?)))
+    }
+
+    /// Call it before Raft sees these entries.
+    pub(super) fn watch_for_scribes(&mut self, entries: &[Entry]) {
+        let changes = entries.iter().filter(|entry| entry.data.starts_with(&CHANGE));
+        self.last_change_of_scribes = changes.map(|entry| entry.index).fold(self.last_change_of_scribes, u64::max);
     }
 
     /// Its scribes as of the last entry applied.
@@ -87,7 +93,8 @@ impl Consensus {
     pub fn propose_scribes(&mut self, scribes: &[Scribe]) {
         assert!(self.can_change_scribes(), "scribes were to change while can_change_scribes was false");
         assert_eq!(scribes.len() + self.scribes().len(), SCRIBES, "scribes were to be replaced in one step");
-        self.propose(&[&CHANGE[..], &encode(&scribes)].concat());
+        let index = self.propose(&[&CHANGE[..], &encode(&scribes)].concat());
+        self.last_change_of_scribes = self.last_change_of_scribes.max(index);
     }
 
     /// How many scribes a mark or a crew needs beside it.

@@ -138,7 +138,13 @@ fn why_dismiss(group: &Group, cx: &mut Placing) -> Option<String> {
         return None;
     }
     let is_leaving = |it: &&Scribe| cx.net.hints.intent(&it.addr) != Intent::Serve;
-    let is_gone = |it: &&Scribe| consensus.silence_of_scribe(it.post, env) >= DISMISSAL_TIMEOUT;
+    let silence = |it: &&Scribe| consensus.silence_of_scribe(it.post, env);
+    // A single scribe is given the time to restart.
+    let is_pressing =
+        !has_every_voter(group, env) || scribes.iter().filter(|it| silence(it) >= DISMISSAL_TIMEOUT).count() > 1;
+    let patience =
+        DISMISSAL_TIMEOUT.max(if is_pressing { Duration::ZERO } else { env.config.limits.replace_after / 2 });
+    let is_gone = |it: &&Scribe| silence(it) >= patience;
     if let Some(scribe) = scribes.iter().find(is_leaving) {
         Some(format!("{} is leaving", name_of(&scribe.addr, cx)))
     } else if let Some(scribe) = scribes.iter().find(is_gone) {

@@ -77,8 +77,9 @@ impl Posts {
             ToScribe::Hire { from, .. } if !is_fit || self.resigns(hints, env) => (from, 0, FromScribe::Hired(None)),
             ToScribe::Hire { from, group, anchor, epoch } => {
                 let known = self.all().find(|post| post.group == group);
-                let new = || Post { id: PostId(env.rng.random()), group, anchor, epoch, page: Page::default() };
-                let post = known.unwrap_or_else(new);
+                // A machine that is reverted draws the same numbers again, perhaps for other groups.
+                let id = PostId(env.rng.random::<u64>() ^ group.0);
+                let post = known.unwrap_or(Post { id, group, anchor, epoch, page: Page::default() });
                 (from, self.keep(post, env), FromScribe::Hired(Some(post.id)))
             }
             ToScribe::Dictate { from, post: id, term, after, tip } => match self.held.get(&id) {

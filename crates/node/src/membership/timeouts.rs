@@ -19,8 +19,8 @@ pub(super) const MAX_LEARNER_LAG: Duration = Duration::from_millis(500);
 /// A node that has not taken a scribe's post in this time is passed over. It is the longest round trip at which a group works, and a sync.
 pub(super) const HIRING_TIMEOUT: Duration = Duration::from_millis(600);
 /// The pause before a group that has found no scribes looks again.
-pub(super) const HIRING_PAUSE: Duration = Duration::from_secs(2);
-/// Scribes are dismissed once one has been silent for this long. Until then they only make the group depend on more.
+pub(super) const HIRING_PAUSE: Duration = Duration::from_secs(1);
+/// Scribes are dismissed once two have been silent for this long, or one beside a voter. The group then depends on each of the rest.
 pub(super) const DISMISSAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a node takes no post after an operator has asked for its release. The request is repeated sooner than that.
 pub(super) const RESIGNATION_TTL: Duration = Duration::from_secs(5);

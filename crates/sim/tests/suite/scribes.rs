@@ -348,7 +348,7 @@ fn a_scribe_that_is_dead_or_wiped_is_replaced_and_the_cluster_is_not_ready_until
         } else {
             destroy(&mut world, [node])?;
         }
-        world.run_for(6 * SECOND)?;
+        world.run_for(10 * SECOND)?;
         assert!(is_ready(&mut world)?, "with seed {seed} the cluster is not ready again");
         world.inject(cut(Parties::NODES)).and_then(|_| crash(&mut world, first))?;
         assert!(pays_within(SECOND, &mut world), "with seed {seed} the new scribes do not stand in");
