@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{FailureDomain, Spread, Zones};
+use wire::{FailureDomain, SCRIBES, Spread, Zones};
 
 use crate::{
     Finding, Node, NodeState, Severity, Shard, Status, Survey,
@@ -19,7 +19,7 @@ pub struct Zone {
     pub up: usize,
     pub replicas: usize,
     pub leads: usize,
-    /// The shards that can commit, and without this zone would lack a majority, or a voter that reaches the archive.
+    /// The shards that can commit, and without this zone would lack a majority, two of their scribes, or a voter that reaches the archive.
     pub loss_stops_shards: usize,
     /// Their share of all keys, from 0 to 1.
     pub loss_stops_keys: f64,
@@ -56,9 +56,13 @@ pub(crate) fn zones(nodes: &[Node], shards: &[Shard]) -> Vec<Zone> {
         zone.leads += node.leads;
     }
     let node_at = HashMap::<_, _>::from_iter(nodes.iter().map(|node| (node.address.as_str(), node)));
+    let zone_of = HashMap::<_, _>::from_iter(nodes.iter().map(|node| (&node.name, node.zone.as_deref())));
     for shard in shards {
-        let can_commit = |voters: &[&Node]| {
-            let has_stand_in = voters.iter().any(|node| node.archive_trouble.is_none());
+        let working = shard.scribes.iter().filter(|name| !shard.missing_scribes.contains(name));
+        let scribes = Vec::from_iter(working.filter_map(|name| zone_of.get(name)));
+        let can_commit = |voters: &[&Node], scribes: usize| {
+            let has_archive = voters.iter().any(|node| node.archive_trouble.is_none());
+            let has_stand_in = scribes == SCRIBES || has_archive && (shard.scribes.is_empty() || scribes > 1);
             2 * voters.len() > shard.staying.len() && (voters.len() == shard.staying.len() || has_stand_in)
         };
         let present = shard.staying.iter().filter(|(_, is_present)| *is_present);
@@ -68,10 +72,11 @@ pub(crate) fn zones(nodes: &[Node], shards: &[Shard]) -> Vec<Zone> {
         let copies = Vec::from_iter(answering.filter(|node| node.is_up() && !shard.wiped.contains(&node.name)));
         for (&name, zone) in &mut zones {
             let here = copies.iter().filter(|node| node.zone.as_deref() == Some(name)).count();
-            zone.stopped_shards += usize::from(here > 0 && !can_commit(&present));
+            zone.stopped_shards += usize::from(here > 0 && !can_commit(&present, scribes.len()));
             zone.last_copies += usize::from(here > 0 && here == copies.len());
             let elsewhere = Vec::from_iter(present.iter().copied().filter(|node| node.zone.as_deref() != Some(name)));
-            if can_commit(&present) && !can_commit(&elsewhere) {
+            let scribes_elsewhere = scribes.iter().filter(|zone| ***zone != Some(name)).count();
+            if can_commit(&present, scribes.len()) && !can_commit(&elsewhere, scribes_elsewhere) {
                 zone.loss_stops_shards += 1;
                 zone.loss_stops_keys += 0.5f64.powi(shard.prefix.len() as i32);
             }

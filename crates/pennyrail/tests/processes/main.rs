@@ -50,6 +50,7 @@ mod rotation;
 mod salvage;
 mod samples;
 mod schema;
+mod scribes;
 mod signals;
 mod slow_archive;
 mod sockets;

@@ -17,7 +17,7 @@ use crate::{
     status::expect,
 };
 
-fn start(nodes: usize) -> Bench {
+pub fn start(nodes: usize) -> Bench {
     let dir = tempfile::tempdir().unwrap();
     Bench::start_as(&Plan { zones: 3, drill: true, ..Plan::new(PROGRAM, dir.path().into(), nodes) }, dir)
 }
@@ -26,7 +26,7 @@ fn column(rows: &Value, name: &str) -> Value {
     rows.as_array().unwrap().iter().map(|row| row[name].clone()).collect()
 }
 
-fn ask(bench: &Bench, command: &str) -> Value {
+pub fn ask(bench: &Bench, command: &str) -> Value {
     serde_json::from_slice(&bench.run([command, "--json"]).stdout).unwrap()
 }
 
