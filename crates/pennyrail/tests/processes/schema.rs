@@ -28,6 +28,7 @@ pub fn schema() -> BTreeSet<String> {
         wire::{Intent, Condition, Origin, Role, Stage, Scope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
         wire::{SalvageStep, SalvageAnswer},
         wire::{Incomplete, RebuildProgress},
+        wire::{ToScribe, FromScribe},
         wire::{StandingOrder, Subject},
         wire::{Base, LegPart, TokenList},
         wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest, Waybill}
