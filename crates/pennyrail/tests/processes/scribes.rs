@@ -39,7 +39,8 @@ fn a_shard_without_a_replica_and_two_scribes_says_so_and_serves_once_that_disk_i
     bench.pay(5);
     let before = bench.balance();
     [scribes[0], scribes[1], lost].into_iter().for_each(|node| bench.cluster.nodes[node].kill());
-    let status = || String::from_utf8(bench.run_as_nodes(["status", "--json"]).stdout).unwrap();
+    let running = bench.cluster.nodes[scribes[2]].addr.as_str();
+    let status = || String::from_utf8(bench.run_as_nodes(["status", "--json", "--node", running]).stdout).unwrap();
     eventually(|| status().contains("awaits_scribes").then_some(()));
     let name = bench.cluster.nodes[lost].name.clone();
     eventually(|| (bench.trust(&["--lost", &name]).status.success()).then_some(()));
