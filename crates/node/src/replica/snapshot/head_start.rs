@@ -156,7 +156,7 @@ pub(super) enum Step {
     /// It has applied one of the leader's slices, other than the last.
     Applied,
     /// The file has its last slice.
-    Whole(Box<Shard>, SnapshotEnd),
+    Whole(Box<Shard>, Box<SnapshotEnd>),
     /// The donor has gone or changed, or a slice is unreadable.
     Lost,
     /// The entries did not lead to the leader's shard.
@@ -241,7 +241,7 @@ impl HeadStart {
                 let Slice { contents, last } = shard.next_slice(copy, records);
                 file.append(contents, last, env);
                 if last {
-                    return Step::Whole(shard, end);
+                    return Step::Whole(shard, end.into());
                 }
                 (Stage::Writing { shard, end, copy, written }, Step::GoesOn)
             }

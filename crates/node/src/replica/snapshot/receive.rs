@@ -229,7 +229,7 @@ impl Incoming {
                 receiving.acknowledge(env);
             }
             Step::Whole(shard, end) => {
-                receiving.state = State::Syncing(shard, end);
+                receiving.state = State::Syncing(shard, *end);
                 env.output.note(note(true));
             }
             Step::Lost => self.abandon(env),
