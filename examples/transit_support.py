@@ -8,7 +8,7 @@ It needs an admin's token in PENNYRAIL_TOKEN, from which it makes one that can l
 
 import argparse
 import os
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 from pennyrail import Client, Incomplete, models
 
@@ -35,7 +35,7 @@ class SupportDesk:
         for card in self.ledger.accounts(label=label):
             print(f"card {card['id']} has {len(self.ledger.holds(card['id']))} trips open")
             for decline in self.ledger.find_transfers(rejected=card["id"]):
-                print(f"declined: {decline.get('reference', decline['id'])}, {decline['code']}")
+                print(f"declined: {decline.get('reference', decline['id'])}, {decline['code']}, at token {decline.get('token')}")
 
     def trace(self, reference: str) -> None:
         """The bank knows only its own name for a deposit."""
@@ -67,6 +67,10 @@ def main() -> None:
         desk.trace("bank deposit 7741")
         desk.trace("bank deposit 7742")
         desk.reconcile(datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0))
+        # The rider's own app gets a token for one session, which reads only that card.
+        expiry = (datetime.now(UTC) + timedelta(minutes=15)).isoformat()
+        session = admin.create_token({"name": "rider", "scopes": ["read"], "payers": [RIDER], "expires_at": expiry})
+        print("the rider's app sees", [card["id"] for card in Client(nodes, session["token"]).accounts()])
     finally:
         admin.revoke_token(token["id"])
 

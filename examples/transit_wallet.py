@@ -254,7 +254,9 @@ def main() -> None:
 
     admin = Client(options.nodes, os.environ["PENNYRAIL_TOKEN"])
     reserve = admin.create_currency(CURRENCY, 1_000_000_000)["reserve"]
-    tokens = [admin.create_token(rights) for rights in [BackOffice.RIGHTS, Gate.RIGHTS, Notifier.RIGHTS]]
+    # They expire, so a run that is killed leaves no token behind for long.
+    expiry = (datetime.now(UTC) + timedelta(hours=1)).isoformat()
+    tokens = [admin.create_token(rights | {"expires_at": expiry}) for rights in [BackOffice.RIGHTS, Gate.RIGHTS, Notifier.RIGHTS]]
     office, gate, feed = (Client(options.nodes, token["token"]) for token in tokens)
     try:
         notifier = Notifier(feed)

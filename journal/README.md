@@ -150,6 +150,7 @@ Older entries also use these words:
 - [orders-in-the-log.md](decisions/orders-in-the-log.md): orders and tokens on the same quorum as a payment.
 - [always-wait.md](decisions/always-wait.md): why no declaration shortens a replacement's wait.
 - [finding.md](decisions/finding.md): an index for searches that no payment waits for, and past balances by undoing.
+- [who-asked.md](decisions/who-asked.md): outcomes name their token, and tokens expire.
 - [first-run.md](decisions/first-run.md): a demo that shares its compiled code with the tests.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 

@@ -1,13 +1,16 @@
 //! The tokens as a node's two ports see them.
 //!
 //! **Invariant:** all connections with one token share one [`TokenState`], and look at it for every request. So the token is
-//! hashed once for a connection, and yet a revocation reaches them all at once.
+//! hashed once for a connection, and yet a revocation or its expiry reaches them all at once.
 
 use std::{
     collections::HashMap,
     sync::{
         Arc, OnceLock, RwLock,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     time::{Duration, Instant},
 };
@@ -30,6 +33,20 @@ pub struct Keyring {
     unlimited: Arc<TokenState>,
     states: RwLock<HashMap<Fingerprint, Arc<TokenState>>>,
     is_current: AtomicBool,
+    time: Arc<ClusterTime>,
+}
+
+/// The node's checked time. It runs on between the node's turns, so a token expires at an idle node too.
+struct ClusterTime {
+    origin: Instant,
+    /// What it was at `origin`, in milliseconds since 1970.
+    at_origin: AtomicU64,
+}
+
+impl ClusterTime {
+    fn elapsed_ms(&self) -> u64 {
+        self.origin.elapsed().as_millis() as u64
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,12 +58,19 @@ pub enum Refusal {
 
 impl Keyring {
     pub fn new(membership: &Membership) -> Keyring {
+        let time = Arc::new(ClusterTime { origin: Instant::now(), at_origin: AtomicU64::new(0) });
         Keyring {
             nodes: membership.secrets().map(|secrets| secrets.map(fingerprint)),
-            unlimited: TokenState::new(TokenId::NONE, Grant::unlimited("nodes")),
+            unlimited: TokenState::new(TokenId::NONE, Grant::unlimited("nodes"), &time),
             states: RwLock::default(),
             is_current: AtomicBool::new(false),
+            time,
         }
+    }
+
+    /// Says what time it is by the cluster's clocks, in milliseconds since 1970.
+    pub fn set_time(&self, now_ms: u64) {
+        self.time.at_origin.store(now_ms.saturating_sub(self.time.elapsed_ms()), Relaxed);
     }
 
     /// `is_current`: the node knows that it has missed no revocation, other than those that named it as unconfirmed.
@@ -58,7 +82,7 @@ impl Keyring {
                 tracing::info!(id, name, ?scopes, "a token is {}", if token.revoked { "revoked" } else { "valid" });
                 let state = states
                     .entry(token.fingerprint)
-                    .or_insert_with(|| TokenState::new(token.fingerprint.into(), token.grant.clone()));
+                    .or_insert_with(|| TokenState::new(token.fingerprint.into(), token.grant.clone(), &self.time));
                 if token.revoked {
                     state.revoked_at.get_or_init(Instant::now);
                 }
@@ -95,8 +119,8 @@ impl Keyring {
         };
         let permit = ConnectionPermit { token: state.clone(), _claim: state.connections.claim(1) };
         let is_over_grant = state.connections.held() > state.grant.connections as usize;
-        if state.is_revoked() {
-            Err(Refusal::Denied(Denial::Revoked))
+        if let Some(end) = state.end() {
+            Err(Refusal::Denied(end))
         } else if is_over_grant || !state.connections.is_within(free_connections) {
             Err(Refusal::Denied(Denial::TooManyConnections))
         } else {
@@ -118,12 +142,13 @@ pub struct TokenState {
     pub buffered_bytes: Share,
     connections: Share,
     revoked_at: OnceLock<Instant>,
+    time: Arc<ClusterTime>,
     requests: RateLimit,
     refusals: RateLimit,
 }
 
 impl TokenState {
-    fn new(id: TokenId, grant: Grant) -> Arc<TokenState> {
+    fn new(id: TokenId, grant: Grant, time: &Arc<ClusterTime>) -> Arc<TokenState> {
         Arc::new(TokenState {
             id,
             grant,
@@ -132,18 +157,30 @@ impl TokenState {
             buffered_bytes: Share::default(),
             connections: Share::default(),
             revoked_at: OnceLock::new(),
+            time: time.clone(),
             requests: RateLimit::new(),
             refusals: RateLimit::new(),
         })
     }
 
-    pub fn is_revoked(&self) -> bool {
+    fn is_revoked(&self) -> bool {
         self.revoked_at.get().is_some()
+    }
+
+    /// Why the token is good for nothing any more, if that is so.
+    #[inline]
+    pub fn end(&self) -> Option<Denial> {
+        let now_ms = || self.time.at_origin.load(Relaxed) + self.time.elapsed_ms();
+        match self.is_revoked() {
+            true => Some(Denial::Revoked),
+            false => self.grant.expires.is_some_and(|expiry| expiry.0 <= now_ms()).then_some(Denial::Expired),
+        }
     }
 
     /// Whether its connections to the binary port must be closed.
     pub fn must_disconnect(&self) -> bool {
-        self.revoked_at.get().is_some_and(|at| !self.grant.has(Scope::Admin) || at.elapsed() >= CONFIRMATION_GRACE)
+        let has_grace = |at: &Instant| self.grant.has(Scope::Admin) && at.elapsed() < CONFIRMATION_GRACE;
+        self.end().is_some() && !self.revoked_at.get().is_some_and(has_grace)
     }
 
     /// Whose share a request on this token's connection takes. Only the nodes' secret may speak for another token.
@@ -152,17 +189,17 @@ impl TokenState {
     }
 
     pub fn permit(&self, op: &Op) -> Result<(), Denial> {
-        match (self.is_revoked(), self.grant.allows(op)) {
+        match (self.end(), self.grant.allows(op)) {
             // The node refuses it too, unless it changes nothing and shows nothing.
-            (true, true)
+            (Some(Denial::Revoked), true)
                 if let Op::Admin(op) = op
                     && op.own_revocation(self.id).is_some() =>
             {
                 Ok(())
             }
-            (true, _) => Err(Denial::Revoked),
-            (false, false) => Err(Denial::Forbidden),
-            (false, true) => Ok(()),
+            (Some(end), _) => Err(end),
+            (None, false) => Err(Denial::Forbidden),
+            (None, true) => Ok(()),
         }
     }
 

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use ledger::{
     AccountId, Amount, Currency, Entry, Fact, FileId, HoldEnd, HoldTerm, Key, KeyRange, ReceiptId, Record, Rejection,
-    Row, Rows, Stream, Terms, Timestamp, Transfer, TransferId,
+    Row, Rows, Stream, Terms, Timestamp, TokenId, Transfer, TransferId,
 };
 use parquet::{
     basic::{Compression, ZstdLevel},
@@ -53,6 +53,7 @@ const MESSAGE: &str = "message history {
     optional fixed_len_byte_array(16) refund_of (UUID);
     optional fixed_len_byte_array(16) hold (UUID);
     optional int64 hold_seconds;
+    optional binary token (STRING);
 }";
 
 /// The places in the schema of the columns that are not simply taken in turn.
@@ -61,7 +62,8 @@ const SEQUENCE: usize = 2;
 const TRANSFER: usize = 6;
 const COUNTERPARTY: usize = 7;
 const REFERENCE: usize = 12;
-const COLUMNS: usize = 17;
+const TOKEN: usize = 17;
+const COLUMNS: usize = 18;
 /// Only these are compressed. The other columns are packed so tightly that it saved a hundredth.
 const IDS: [usize; 3] = [ACCOUNT, TRANSFER, COUNTERPARTY];
 
@@ -77,8 +79,9 @@ const PREFETCHED_ROWS: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
     rows: usize,
-    /// The columns follow each other without a gap.
-    column_bytes: [u32; COLUMNS],
+    /// The columns follow each other without a gap. `token` takes the rest of the group, which is nothing in a file that an earlier
+    /// version wrote. Such a version reads no further than these.
+    column_bytes: [u32; TOKEN],
 }
 
 fn kind(fact: Fact) -> &'static str {
@@ -172,6 +175,7 @@ fn encode(records: &[&Row], rows: usize) -> Option<[Encoded; COLUMNS]> {
     let ([mut streams, mut files], [mut kinds]) = (cells::<u64, _>(rows), cells::<&str, _>(rows));
     let ([mut references], mut added) = (cells::<Cow<[u8]>, _>(rows), 0);
     let ([mut currencies], [mut fee_lists]) = (cells::<Currency, _>(rows), cells::<Vec<u8>, _>(rows));
+    let [mut tokens] = cells::<TokenId, _>(rows);
     for (place, Row { record, previous }) in records.iter().enumerate() {
         let at = place + added;
         if let Some(&ahead) = records.get(place + PREFETCHED_ROWS) {
@@ -188,6 +192,7 @@ fn encode(records: &[&Row], rows: usize) -> Option<[Encoded; COLUMNS]> {
         currencies.set(at, record.currency());
         times.set(at, record.at.0.cast_signed());
         files.set(at, previous.map(|file| file.0.get()));
+        tokens.set(at, record.token.if_any());
         if let Some((sequence, balance)) = state(record) {
             sequences.set(at, sequence.cast_signed());
             balances.set(at, balance.cast_signed());
@@ -237,6 +242,7 @@ fn encode(records: &[&Row], rows: usize) -> Option<[Encoded; COLUMNS]> {
         refunds.plain(),
         holds.plain(),
         lifetimes.deltas(),
+        tokens.with_dictionary(|token, out| write_text(token.to_string(), out)),
     ])
 }
 
@@ -263,7 +269,8 @@ enum Column {
 impl RowGroup {
     pub fn open(mut bytes: &[u8], &Layout { rows, column_bytes }: &Layout) -> Result<RowGroup> {
         let open = |at: usize| {
-            let pages = bytes.split_off(..column_bytes[at] as usize).ok_or_else(|| malformed("a column is missing"))?;
+            let length = column_bytes.get(at).map_or(bytes.len(), |&length| length as usize);
+            let pages = bytes.split_off(..length).ok_or_else(|| malformed("a column is missing"))?;
             let pages = Arc::new(Bytes::copy_from_slice(pages));
             if !IDS.contains(&at) {
                 return Ok(Column::Pages(pages));
@@ -369,6 +376,10 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
     let (references, fee_lists) = (reader.column::<ByteArrayType>()?, reader.column::<ByteArrayType>()?);
     let refunds = reader.column::<FixedLenByteArrayType>()?;
     let (holds, lifetimes) = (reader.column::<FixedLenByteArrayType>()?, reader.numbers()?);
+    let tokens = match &reader.group.columns[TOKEN] {
+        Column::Pages(pages) if pages.is_empty() => vec![None; wanted],
+        _ => reader.column::<ByteArrayType>()?,
+    };
 
     let annex = |at: usize, kind: &str| match kinds.get(at) {
         Some(Some(found)) if found.data() == kind.as_bytes() => &references[at],
@@ -447,7 +458,11 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
         };
         let transfer = Transfer { id: transfers[at].into(), from, to, amount };
         let previous = files[at].and_then(NonZeroU64::new).map(FileId);
-        Some(Row { record: Record { at: Timestamp(times[at]?), transfer, fact, terms: terms.boxed() }, previous })
+        let token = parsed(&tokens[at], |text| text.parse().ok())?.unwrap_or(TokenId::NONE);
+        Some(Row {
+            record: Record { at: Timestamp(times[at]?), transfer, fact, terms: terms.boxed(), token },
+            previous,
+        })
     };
     (0..wanted)
         .filter(|&at| annex(at, RULES_KIND).is_none() && annex(at, BREAKDOWN_KIND).is_none())

@@ -147,7 +147,13 @@ mod tests {
             };
             let sometimes = if sequence.is_multiple_of(5) { extras.clone() } else { Extras::default() };
             let terms = terms.with_extras(sometimes.clone());
-            let record = Record { at: Timestamp(1), transfer, fact: Fact::Debited(entry, None), terms: terms.boxed() };
+            let record = Record {
+                at: Timestamp(1),
+                transfer,
+                fact: Fact::Debited(entry, None),
+                terms: terms.boxed(),
+                token: TokenId(unpaid as u32 * 0x7000_0001),
+            };
             let own = Fee { to: 1.into(), amount: Amount::MIN };
             let breakdown = Some(
                 Breakdown {

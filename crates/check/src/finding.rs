@@ -161,7 +161,7 @@ impl Judge<'_> {
         let keys = BTreeSet::from_iter(found.iter().map(|it| (it.transfer.from, it.transfer.id)));
         let is_in_order = keys.len() == found.len() && found.is_sorted_by(|one, next| one.at >= next.at);
         require(is_in_order, Promise::Found, || "a payment is repeated, or out of order".into())?;
-        for FoundPayment { at, transfer, terms, decision } in found {
+        for FoundPayment { at, transfer, terms, decision, .. } in found {
             let is_it = |it: &Record| {
                 (it.at, it.transfer, it.terms()) == (*at, *transfer, terms)
                     && matches!(

@@ -260,8 +260,14 @@ impl Client {
     }
 
     /// Format 5 cannot store a token that pays without seeing balances. Until the upgrade it gets that scope, and is listed so.
+    /// Nor can it store one that expires, which is refused.
     pub(crate) async fn storable(&self, mut grant: wire::Grant) -> Result<wire::Grant, Error> {
-        if grant.conceals_balances() && self.status(None).await?.format < wire::Format::V6 {
+        if grant.needs_format_6() && self.status(None).await?.format < wire::Format::V6 {
+            if grant.expires.is_some() {
+                return Err(Error::Invalid(
+                    "a token can expire only in format 6; run `pennyrail upgrade` first".into(),
+                ));
+            }
             grant.scopes.insert(wire::Scope::Balance);
         }
         Ok(grant)

@@ -139,7 +139,7 @@ function entries({ id, currency }, { entries, next }) {
 
 function transferFacts({ id, status, code, from, to, amount, balance, time, ...terms }, currency) {
   const { fees = [], reference, refund_of, hold, expires_in_s, asked, cap, if_sequence, refundable, closes } = terms;
-  const { caps = cap ? [cap] : [], drawn = {}, excess = {}, credited = {}, owed, still_held, replaces } = terms;
+  const { caps = cap ? [cap] : [], drawn = {}, excess = {}, credited = {}, owed, still_held, replaces, token } = terms;
   const shares = (words, parts) => Object.entries(parts).map(([name, part]) => fact(`${words} ${name}`, money(part, currency)));
   return h(
     "dl",
@@ -157,6 +157,7 @@ function transferFacts({ id, status, code, from, to, amount, balance, time, ...t
     owed != null && fact("Still owed", money(owed, currency)),
     still_held != null && fact("Still held", money(still_held, currency)),
     replaces != null && fact("Replaces the hold", link(replaces, { account: from, key: replaces })),
+    token != null && fact("Asked by the token", h("code", `…${token}`)),
     shares("Drawn from", drawn),
     shares("Beyond the hold, from", excess),
     shares("Credited to", credited),

@@ -118,7 +118,7 @@ fn weight(need: &Need, path: &str) -> u32 {
 pub(crate) struct Description;
 
 const REFUSALS: [(&str, &str); 3] = [
-    ("401", "The token is missing, unknown or revoked"),
+    ("401", "The token is missing, unknown, expired or revoked"),
     ("403", "The token does not allow this"),
     ("429", "The token is over its rate, or has too many connections"),
 ];
@@ -284,9 +284,9 @@ impl ConnectionAuth {
         self.permit().is_some()
     }
 
-    /// Whether its token has been revoked, unless that is by its own request, which has yet to be answered.
+    /// Whether its token has expired or been revoked, unless that is by its own request, which has yet to be answered.
     pub fn must_close(&self) -> bool {
-        self.token().is_some_and(|token| token.is_revoked()) && !self.is_revoking_itself.load(SeqCst)
+        self.token().is_some_and(|token| token.end().is_some()) && !self.is_revoking_itself.load(SeqCst)
     }
 
     /// It lasts until the request is answered.
@@ -357,7 +357,7 @@ impl ConnectionAuth {
         let shown = self.show(secret);
         let is_unjudged = shown.as_ref().is_ok_and(|token| self.keyring.cannot_judge(token));
         Some(match shown {
-            Ok(token) if token.is_revoked() => Err(Denial::Revoked.into()),
+            Ok(token) if let Some(end) = token.end() => Err(end.into()),
             Ok(token) if !is_unjudged => Ok(token),
             Err(Refusal::Denied(denial)) => Err(denial.into()),
             _ if waited < TOKENS_TIMEOUT => return None,
@@ -368,7 +368,9 @@ impl ConnectionAuth {
 
     fn show(&self, secret: &Secret) -> Result<Arc<TokenState>, Refusal> {
         let (mut last, fingerprint) = (self.permit(), access::fingerprint(secret));
-        let token = match last.as_ref().filter(|(shown, permit)| *shown == fingerprint && !permit.token().is_revoked())
+        let token = match last
+            .as_ref()
+            .filter(|(shown, permit)| *shown == fingerprint && permit.token().end().is_none())
         {
             Some((_, permit)) => permit.token().clone(),
             None => last.insert((fingerprint, self.keyring.admit(secret, self.free_connections)?)).1.token().clone(),

@@ -332,7 +332,7 @@ impl From<FeedError> for Problem {
 impl From<Denial> for Problem {
     fn from(denial: Denial) -> Problem {
         let code = match denial {
-            Denial::NoToken | Denial::UnknownToken | Denial::Revoked => Code::Unauthorized,
+            Denial::NoToken | Denial::UnknownToken | Denial::Revoked | Denial::Expired => Code::Unauthorized,
             Denial::Forbidden | Denial::NotAMember | Denial::OtherCluster => Code::Forbidden,
             Denial::TooManyConnections | Denial::TooFast => Code::OverLimit,
         };

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use axum::{Extension, Json, extract::State, http::StatusCode};
@@ -61,11 +62,14 @@ pub struct NewToken {
     /// Requests a second, at each node.
     #[schema(minimum = 1, maximum = 4294967295u32, default = 10000)]
     pub rate: Option<u32>,
+    /// In RFC 3339. From then on, by the cluster's clocks, it is refused and its connections are closed. Not for an admin.
+    #[schema(example = "2099-01-01T00:00:00Z")]
+    pub expires_at: Option<String>,
 }
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Token {
-    /// Names it, and is no secret.
+    /// Names it, and is no secret. The outcomes that it asks for show the last 8 digits, as `token`.
     pub id: String,
     pub name: String,
     pub scopes: Vec<String>,
@@ -74,6 +78,10 @@ pub struct Token {
     pub max_amount: Option<u64>,
     pub connections: u32,
     pub rate: Option<u32>,
+    /// In RFC 3339. Left out if it lasts until it is revoked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub expires_at: Option<String>,
     pub revoked: bool,
 }
 
@@ -106,6 +114,7 @@ impl From<&wire::Token> for Token {
             max_amount: grant.max_amount.map(Amount::get),
             connections: grant.connections,
             rate: grant.rate,
+            expires_at: grant.expires.map(crate::view::rfc3339),
             revoked,
         }
     }
@@ -126,7 +135,11 @@ pub async fn make(client: &Client, new: NewToken) -> Result<TokenChange, Problem
     let payees = new.payees.map(|ids| accounts("payees", &ids)).transpose()?;
     let max_amount = new.max_amount.map(|units| parse::amount("max_amount", Some(units))).transpose()?;
     let (connections, rate) = (new.connections.unwrap_or(DEFAULT_CONNECTIONS), new.rate.or(Some(DEFAULT_RATE)));
-    let grant = Grant { name: new.name, scopes, payers, payees, max_amount, connections, rate };
+    let expires = new.expires_at.map(|text| parse::time("expires_at", &text)).transpose()?;
+    if expires.is_some_and(|it| UNIX_EPOCH + Duration::from_millis(it.0) <= SystemTime::now()) {
+        return Err(Problem::invalid("expires_at: that time has passed; check its date and its offset"));
+    }
+    let grant = Grant { name: new.name, scopes, payers, payees, max_amount, connections, rate, expires };
     let (secret, spread) = client.make_token(grant).await?;
     Ok(TokenChange { token: Some(secret.reveal().into()), ..spread.into() })
 }

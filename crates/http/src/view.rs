@@ -7,7 +7,7 @@ use std::{
 
 use client::{Closed, Commit, Held, Routes, Wait};
 use serde::Serialize;
-use types::{AccountId, Effects, Fact, HoldOptions, Instruction, Page, Record, Shares, Timestamp, TransferId};
+use types::{AccountId, Effects, Fact, HoldOptions, Instruction, Page, Record, Shares, Timestamp, TokenId, TransferId};
 use utoipa::ToSchema;
 use wire::{Member, NodeRecord};
 
@@ -198,6 +198,11 @@ pub struct Terms {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub expires_in_s: Option<u64>,
+    /// The last 8 digits of the id of the token that asked. It is in the payer's entries, events, look-ups and searches, and not in
+    /// the answer to a transfer. Left out if the nodes' secret asked, a salvage has rebuilt the debit, or it is from before format 6.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub token: Option<String>,
     #[serde(flatten)]
     #[schema(value_type = Rules)]
     pub rules: Option<Box<Rules>>,
@@ -328,16 +333,21 @@ pub struct Fee {
 impl From<&Record> for Terms {
     fn from(record: &Record) -> Terms {
         let ruling = record.ruling();
-        Terms::new(
+        let terms = Terms::new(
             record.terms(),
             record.effects(),
             record.transfer.amount.get() + ruling.unpaid,
             record.entry().map(|_| ruling.refundable),
-        )
+        );
+        terms.asked_by(record.token)
     }
 }
 
 impl Terms {
+    pub(crate) fn asked_by(self, token: TokenId) -> Terms {
+        Terms { token: token.if_any().map(|it| it.to_string()), ..self }
+    }
+
     pub(crate) fn new(terms: &types::Terms, effects: &Effects, asked: u64, refundable: Option<u64>) -> Terms {
         let types::Terms { reference, fees, refund_of, rules, .. } = terms;
         Terms {
@@ -346,6 +356,7 @@ impl Terms {
             refund_of: refund_of.map(|id| id.to_string()),
             hold: terms.captures_hold().map(|id| id.to_string()),
             expires_in_s: terms.opens_hold().map(u64::from),
+            token: None,
             rules: (rules.is_some() || !effects.is_empty()).then(|| Rules::new(terms, effects, asked, refundable)),
         }
     }

@@ -99,8 +99,10 @@ impl Command {
     /// A transfer that has no terms.
     #[inline]
     pub fn pay(transfer: Transfer, payee: Payee, absence: Absence) -> Command {
-        let details = (absence != Absence::NONE).then(|| Details { absence, ..Details::default() }.into());
-        Command::Pay(Payment { transfer, payee, details })
+        Command::Pay(match absence == Absence::NONE {
+            true => Payment { transfer, rest: crate::payment::Rest::Plain(payee, crate::TokenId::NONE) },
+            false => Payment::new(transfer, payee, Details { absence, ..Details::default() }),
+        })
     }
 
     /// A transfer with its terms. It is the same as [`Command::pay`] if nothing sets it apart from that.
@@ -113,7 +115,16 @@ impl Command {
     ) -> Command {
         let (transfer, details) =
             (instruction.transfer, Details { absence, terms: instruction.terms, findings, manner });
-        Command::Pay(Payment { transfer, payee, details: (details != Details::default()).then(|| details.into()) })
+        Command::Pay(Payment::new(transfer, payee, details))
+    }
+
+    /// The same command, but a payment's outcome will keep this token. Since format 6.
+    #[inline]
+    pub fn asked_by(mut self, token: crate::TokenId) -> Command {
+        if let Command::Pay(payment) = &mut self {
+            payment.set_token(token);
+        }
+        self
     }
 
     /// A busy stream's numbers take four or five bytes each in the log, and the gaps between them take one.
@@ -144,7 +155,9 @@ impl Command {
     #[inline(always)]
     pub fn confirmed_payees(&self) -> impl Iterator<Item = (AccountId, Currency)> {
         let (payee, fees, fee_payees) = match self {
-            Command::Pay(it) => (Some((it.transfer.to, it.payee)), &it.terms().fees[..], &it.findings().fee_payees[..]),
+            Command::Pay(it) => {
+                (Some((it.transfer.to, it.payee())), &it.terms().fees[..], &it.findings().fee_payees[..])
+            }
             _ => (None, &[][..], &[][..]),
         };
         let payees = payee.into_iter().chain(fees.iter().zip(fee_payees).map(|(fee, payee)| (fee.to, *payee)));

@@ -2,8 +2,8 @@
 //!
 //! **Invariant:** a row of the table never changes, and a new one goes at the end. The samples of each format pin the rows.
 //!
-//! Seven rows pay, and only this file knows them apart. A payment takes the shortest that can hold it, so it needs format 6 only if its
-//! [`Manner`], its terms or its findings do.
+//! Nine rows pay, and only this file knows them apart. A payment takes the shortest that can hold it, so it needs format 6 only if its
+//! [`Manner`], its token, its terms or its findings do.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{
     Absence, AccountId, Amount, ArchiveMark, ClearCap, Collected, Command, Currency, Delivery, Details, FileId,
     Findings, Instruction, Key, Manner, Opener, Payee, Payment, PocketFindings, Portion, Record, SetFrozen, Span, Step,
-    Stream, Terms, Timing, Transfer, TransferId, Watermark,
+    Stream, Terms, Timing, TokenId, Transfer, TransferId, Watermark, payment::Rest,
 };
 
 /// Names a variant, as a pattern or as a value.
@@ -61,25 +61,42 @@ types::table! {
             instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Manner, pockets: Box<PocketFindings>
         },
         35 SetLabels(change: Box<crate::SetLabels>) in Command,
+        36 PayBy { transfer: Transfer, payee: Payee, token: [u8; 4] },
+        37 PayInFull {
+            instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Manner,
+            pockets: Option<Box<PocketFindings>>, token: [u8; 4]
+        },
     }
     write {
-        Command::Pay(it @ Payment { payee, .. }) if it.findings().pockets.is_some() =>
+        Command::Pay(Payment { transfer, rest: Rest::Plain(payee, token @ TokenId(1..)) }) =>
+            Flat::PayBy { transfer, payee, token: &token.0.to_le_bytes() },
+        Command::Pay(it) if it.token() != TokenId::NONE =>
+            Flat::PayInFull {
+                instruction: &instruction(it), payee: &it.payee(), absence: &it.absence(), findings: it.findings(), manner: &it.manner(),
+                pockets: &it.findings().pockets, token: &it.token().0.to_le_bytes()
+            },
+        Command::Pay(it) if it.findings().pockets.is_some() =>
             Flat::PayWithPockets {
-                instruction: &instruction(it), payee, absence: &it.absence(), findings: it.findings(), manner: &it.manner(),
+                instruction: &instruction(it), payee: &it.payee(), absence: &it.absence(), findings: it.findings(), manner: &it.manner(),
                 pockets: &it.findings().pockets().clone().into()
             },
-        Command::Pay(it @ Payment { transfer, payee, .. }) if has_no_terms(it) =>
-            Flat::Pay { transfer, payee, absence: &it.absence() },
-        Command::Pay(it @ Payment { transfer, payee, .. }) if it.manner() == funding() =>
-            Flat::Fund { transfer, payee, absence: &it.absence() },
-        Command::Pay(it @ Payment { payee, .. }) if it.manner() == Manner::default() =>
-            Flat::PayWith { instruction: &instruction(it), payee, absence: &it.absence(), findings: it.findings() },
-        Command::Pay(it @ Payment { payee, .. }) if it.manner().fits_format_5() =>
-            Flat::PayAs { instruction: &instruction(it), payee, absence: &it.absence(), findings: it.findings(), manner: &it.manner().into() },
-        Command::Pay(it @ Payment { payee, .. }) =>
-            Flat::PayInManner { instruction: &instruction(it), payee, absence: &it.absence(), findings: it.findings(), manner: &it.manner() },
+        Command::Pay(it @ Payment { transfer, .. }) if has_no_terms(it) =>
+            Flat::Pay { transfer, payee: &it.payee(), absence: &it.absence() },
+        Command::Pay(it @ Payment { transfer, .. }) if it.manner() == funding() =>
+            Flat::Fund { transfer, payee: &it.payee(), absence: &it.absence() },
+        Command::Pay(it) if it.manner() == Manner::default() =>
+            Flat::PayWith { instruction: &instruction(it), payee: &it.payee(), absence: &it.absence(), findings: it.findings() },
+        Command::Pay(it) if it.manner().fits_format_5() =>
+            Flat::PayAs { instruction: &instruction(it), payee: &it.payee(), absence: &it.absence(), findings: it.findings(), manner: &it.manner().into() },
+        Command::Pay(it) =>
+            Flat::PayInManner { instruction: &instruction(it), payee: &it.payee(), absence: &it.absence(), findings: it.findings(), manner: &it.manner() },
     }
     read {
+        Flat::PayBy { transfer, payee, token } => Command::pay(transfer, payee, Absence::NONE).asked_by(TokenId(u32::from_le_bytes(token))),
+        Flat::PayInFull { instruction, payee, absence, findings, manner, pockets, token } => {
+            let command = Command::pay_with(*instruction, payee, absence, Findings { pockets, ..findings }, manner);
+            command.asked_by(TokenId(u32::from_le_bytes(token)))
+        },
         Flat::Pay { transfer, payee, absence } => Command::pay(transfer, payee, absence),
         Flat::Fund { transfer, payee, absence } => {
             Command::pay_with(transfer.into(), payee, absence, Findings::default(), funding())
@@ -107,7 +124,7 @@ types::table! {
 fn has_no_terms(payment: &Payment) -> bool {
     let is_bare =
         |it: &Details| it.terms == *Terms::NONE && it.findings == *Findings::NONE && it.manner == Manner::default();
-    payment.details.as_deref().is_none_or(is_bare)
+    payment.details().is_none_or(is_bare)
 }
 
 fn instruction(payment: &Payment) -> Box<Instruction> {
@@ -167,7 +184,11 @@ mod tests {
                 let instruction = Instruction { transfer, terms: terms.clone() };
                 let command = Command::pay_with(instruction, Payee::Missing, absence, Findings::default(), manner);
                 let bytes = postcard::to_stdvec(&command).unwrap();
-                assert_eq!((bytes[0], postcard::from_bytes(&bytes)), (row, Ok(command)));
+                assert_eq!((bytes[0], postcard::from_bytes(&bytes)), (row, Ok(command.clone())));
+                let asked = command.asked_by(TokenId(u32::MAX));
+                let longer = postcard::to_stdvec(&asked).unwrap();
+                assert_eq!(postcard::from_bytes(&longer), Ok(asked));
+                assert!(row != 2 || absence != Absence::NONE || longer.len() == bytes.len() + 3);
             }
         }
     }

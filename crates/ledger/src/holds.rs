@@ -72,7 +72,7 @@ impl Books<'_> {
         restrictions.pockets.reserve(hold.id, terms.effects().drawn.clone());
         let mut editor = self.store.edit(payer.key);
         editor.restrict(payer, restrictions);
-        editor.append_with(&StoredRecord::new(self.at, transfer, Fact::Held, 0), terms);
+        editor.append_with(&StoredRecord::new(self.at, transfer, Fact::Held, 0).asked_by(self.token), terms);
         Ok(Outcome::Held { expires })
     }
 

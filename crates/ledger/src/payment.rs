@@ -1,13 +1,18 @@
 //! The one command that pays, whatever its terms and manner.
 
-use crate::{Absence, Applied, Findings, Payee, Refusal, Terms, Transfer, books::Books};
+use crate::{Absence, Applied, Findings, Payee, Refusal, Terms, TokenId, Transfer, books::Books};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Payment {
     pub transfer: Transfer,
-    pub payee: Payee,
-    /// A plain transfer has none. They are boxed, so that they do not make it larger.
-    pub details: Option<Box<Details>>,
+    pub(crate) rest: Rest,
+}
+
+/// What was found of its payee, the token that asks, and any details. Those are boxed, so that they make no plain transfer larger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Rest {
+    Plain(Payee, TokenId),
+    Detailed(Box<(Payee, TokenId, Details)>),
 }
 
 /// All that sets a payment apart from a plain transfer.
@@ -50,31 +55,70 @@ types::extensible! {
 }
 
 impl Payment {
+    pub fn new(transfer: Transfer, payee: Payee, details: Details) -> Payment {
+        let rest = match details == Details::default() {
+            true => Rest::Plain(payee, TokenId::NONE),
+            false => Rest::Detailed((payee, TokenId::NONE, details).into()),
+        };
+        Payment { transfer, rest }
+    }
+
+    #[inline]
+    pub fn payee(&self) -> Payee {
+        match &self.rest {
+            Rest::Plain(payee, _) => *payee,
+            Rest::Detailed(all) => all.0,
+        }
+    }
+
+    /// The token that asks for it. Since format 6.
+    #[inline]
+    pub fn token(&self) -> TokenId {
+        match &self.rest {
+            Rest::Plain(_, token) => *token,
+            Rest::Detailed(all) => all.1,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn set_token(&mut self, token: TokenId) {
+        match &mut self.rest {
+            Rest::Plain(_, own) => *own = token,
+            Rest::Detailed(all) => all.1 = token,
+        }
+    }
+
+    /// A plain transfer has none.
+    #[inline]
+    pub fn details(&self) -> Option<&Details> {
+        if let Rest::Detailed(all) = &self.rest { Some(&all.2) } else { None }
+    }
+
     #[inline]
     pub fn absence(&self) -> Absence {
-        self.details.as_ref().map_or(Absence::NONE, |it| it.absence)
+        self.details().map_or(Absence::NONE, |it| it.absence)
     }
 
     #[inline]
     pub fn terms(&self) -> &Terms {
-        self.details.as_ref().map_or(Terms::NONE, |it| &it.terms)
+        self.details().map_or(Terms::NONE, |it| &it.terms)
     }
 
     #[inline]
     pub fn findings(&self) -> &Findings {
-        self.details.as_ref().map_or(Findings::NONE, |it| &it.findings)
+        self.details().map_or(Findings::NONE, |it| &it.findings)
     }
 
     #[inline]
     pub fn manner(&self) -> Manner {
-        self.details.as_ref().map(|it| it.manner).unwrap_or_default()
+        self.details().map(|it| it.manner).unwrap_or_default()
     }
 }
 
 impl Books<'_> {
     pub(crate) fn take_payment(mut self, payment: &Payment) -> Result<Applied, Refusal> {
-        let (transfer, payee, absence) = (payment.transfer, payment.payee, payment.absence());
-        self.manner = payment.manner();
+        let (transfer, payee, absence) = (payment.transfer, payment.payee(), payment.absence());
+        (self.manner, self.token) = (payment.manner(), payment.token());
         if self.manner.is_timed_hold {
             self.open_timed_hold(transfer, payment.terms(), absence)
         } else if self.manner.is_first_funding {

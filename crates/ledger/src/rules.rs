@@ -122,7 +122,7 @@ impl Books<'_> {
     /// No balance changes, so there is no entry. The key is remembered all the same, or its retry would sweep a later credit.
     fn sweep_nothing(&mut self, payer: &Found, transfer: Transfer, terms: &Terms) -> Outcome {
         let sequence = payer.account.sequence;
-        let record = StoredRecord::new(self.at, transfer, Fact::NothingSwept { sequence }, 0);
+        let record = StoredRecord::new(self.at, transfer, Fact::NothingSwept { sequence }, 0).asked_by(self.token);
         self.store.edit(payer.key).append_with(&record, terms);
         self.close_account(payer);
         Outcome::NothingSwept { sequence }

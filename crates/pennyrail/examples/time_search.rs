@@ -21,7 +21,7 @@ fn payment(number: u64) -> Record {
     let terms = Terms { reference: format!("order {number}").parse().ok(), ..Terms::default() };
     let entry = Entry { currency: "PNY".parse().unwrap(), sequence: number, balance: 1000 };
     let transfer = Transfer { id, from, to: 0.into(), amount: Amount::MIN };
-    Record { at, transfer, fact: Fact::Debited(entry, None), terms: terms.boxed() }
+    Record { terms: terms.boxed(), ..Record::new(at, transfer, Fact::Debited(entry, None)) }
 }
 
 fn main() {

@@ -33,6 +33,7 @@ impl World {
         let records = Records::of(self.archived_records().into_iter()).map_err(Failure::Misrecorded)?;
         self.check_dates(&records)?;
         self.check_captures(&records)?;
+        self.check_tokens(&records)?;
         let wrong = self.calls().iter().find(|call| !records.agree_with(call, self.calls()));
         wrong.map_or(Ok(()), |call| Err(Failure::Misrecorded(format!("the archive disagrees with {call:?}"))))
     }
@@ -42,11 +43,7 @@ impl World {
     fn check_dates(&self, records: &Records) -> Result<(), Failure> {
         let mut seen = HashSet::new();
         for call in self.calls() {
-            let key = match call.ask {
-                Ask::Hold(hold) | Ask::HoldWith(hold, _) => (hold.account, hold.id),
-                ref ask if let Some((transfer, ..)) = ask.payment() => (transfer.from, transfer.id),
-                _ => continue,
-            };
+            let Some(key) = key_of(call) else { continue };
             if seen.insert(key)
                 && let Some((record, earliest)) = records.outcomes.get(&key).zip(self.earliest_date(call.start))
                 && record.at < earliest
@@ -64,6 +61,19 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// An outcome must name a token that has asked for it. Those of format 5 name none.
+    fn check_tokens(&self, records: &Records) -> Result<(), Failure> {
+        let mut askers = BTreeMap::<_, Vec<_>>::new();
+        for (key, call) in self.calls().iter().filter_map(|call| Some((key_of(call)?, call))) {
+            askers.entry(key).or_default().push(call.token.if_any().unwrap_or_else(|| self.own_token(call.client)));
+        }
+        let outcomes = askers.iter().filter_map(|(key, tokens)| Some((records.outcomes.get(key)?, tokens)));
+        match { outcomes }.find(|(record, tokens)| record.token.if_any().is_some_and(|it| !tokens.contains(&it))) {
+            Some((record, tokens)) => Err(Failure::Misrecorded(format!("{record:?} was asked for only by {tokens:?}"))),
+            None => Ok(()),
+        }
     }
 
     /// No capture may be paid in an entry from its hold's date on, or if it was first asked for after that date.
@@ -98,6 +108,14 @@ impl World {
             self.run_for(Duration::from_millis(100))?;
         }
         Ok(())
+    }
+}
+
+/// The payer and the key, if the call asks for a payment or a hold.
+fn key_of(call: &Call) -> Option<(AccountId, TransferId)> {
+    match &call.ask {
+        Ask::Hold(hold) | Ask::HoldWith(hold, _) => Some((hold.account, hold.id)),
+        ask => ask.payment().map(|(transfer, ..)| (transfer.from, transfer.id)),
     }
 }
 

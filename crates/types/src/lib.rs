@@ -25,6 +25,7 @@ mod stopwatch;
 pub mod table;
 mod terms;
 mod terms_codec;
+mod token;
 mod told;
 mod totals;
 mod transfer;
@@ -49,6 +50,7 @@ pub use rules::{Cap, CapName, CapTotal, ClearCap, Closing, Ruled, Rules, Ruling}
 pub use stopwatch::{Millis, Reading};
 pub use terms::{Breakdown, Fee, Instruction, Reference, Terms, Traces};
 pub use terms_codec::LastTerm;
+pub use token::TokenId;
 pub use told::{Admission, Told, ToldEffects};
 pub use totals::{Sums, Tally, Total, Unacknowledged};
 pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId, UsedKey};

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Currency, Effects, Instruction, Outcome, ReceiptId, Rejection, Ruling, Terms, Timestamp, Transfer,
+    AccountId, Currency, Effects, Instruction, Outcome, ReceiptId, Rejection, Ruling, Terms, Timestamp, TokenId,
+    Transfer,
 };
 
 /// What happened to one account. A record never changes, and is the same on every replica.
@@ -16,6 +17,10 @@ pub struct Record {
     pub fact: Fact,
     /// None for a plain transfer. A payee's record has only the terms that are [for it](Terms::credits).
     pub terms: Option<Box<Terms>>,
+    /// The token whose request got this outcome. It is no part of a key's contents, so any other may retry. Other records have none,
+    /// nor does an outcome of the nodes' secret, or one that a salvage has rebuilt. Since format 6, so it is written beside the rest.
+    #[serde(skip)]
+    pub token: TokenId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,7 +78,7 @@ pub struct Entry {
 impl Record {
     /// The record of a plain transfer.
     pub fn new(at: Timestamp, transfer: Transfer, fact: Fact) -> Record {
-        Record { at, transfer, fact, terms: None }
+        Record { at, transfer, fact, terms: None, token: TokenId::NONE }
     }
 
     #[inline]

@@ -13,6 +13,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[serde(remote = "Self")]
 #[strum(serialize_all = "snake_case")]
 pub enum Answer {
     /// Try there. It says nothing about earlier attempts.
@@ -170,6 +171,9 @@ pub enum Answer {
     Logs(Vec<(types::GroupId, crate::ReplicaId, crate::LogReport)>),
     /// Since format 6.
     Shipped(Box<crate::Shipped>),
+    /// An answer that has records, and the token of each. It is only a shape of their bytes, and is never received. Since format 6.
+    #[doc(hidden)]
+    WithTokens(Box<(crate::RecordsAnswer, Vec<crate::TokenId>)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -193,6 +193,11 @@ table! {
 const TAG: u64 = 0xf0f0 << 48;
 const TAG_MASK: u64 = 0xffff << 48;
 
+#[inline]
+pub(crate) fn is_tagged(id: u64) -> bool {
+    id & TAG_MASK == TAG
+}
+
 impl Op {
     /// Whether a node of the previous release would hang up on it.
     pub fn is_new(&self) -> bool {
@@ -209,6 +214,15 @@ impl Op {
             | Op::Admin(AdminOp::ProbeAssign(..) | AdminOp::StatusAndFacts | AdminOp::AuditInFull)
             | Op::Peer(PeerOp::KeepForLeader(_)) => TAG | number & !TAG_MASK,
             _ => number,
+        }
+    }
+
+    /// Likewise, for a client. Its tag asks for the tokens of any records in the answer, which a node is always given.
+    #[inline]
+    pub fn clients_request_id(&self, number: u64) -> u64 {
+        match self {
+            Op::Data(DataOp::Search(_) | DataOp::Feed(_) | DataOp::RehearsalFeed(_)) => TAG | number & !TAG_MASK,
+            _ => self.request_id(number),
         }
     }
 
@@ -229,7 +243,7 @@ impl Op {
 impl Request {
     /// The caller's own number for the call, unless [`Op::request_id`] has overwritten a part of it.
     pub fn number(&self) -> Option<u64> {
-        (self.id & TAG_MASK != TAG).then_some(self.id)
+        (!is_tagged(self.id)).then_some(self.id)
     }
 }
 
@@ -254,7 +268,7 @@ impl<'de> Deserialize<'de> for Request {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let FlatRequest::<Op> { id, relay, token, op } = FlatRequest::deserialize(deserializer)?;
-        Ok(Request { id, relay, token, op: if id & TAG_MASK == TAG { op.with_tag() } else { op } })
+        Ok(Request { id, relay, token, op: if is_tagged(id) { op.with_tag() } else { op } })
     }
 }
 

@@ -14,6 +14,7 @@
 
 mod admin;
 mod answer;
+mod answer_codec;
 mod codec;
 mod data;
 mod frame;
@@ -31,6 +32,8 @@ pub use admin::salvage::{LogEnd, SalvageAnswer, SalvageStep, Survivor};
 pub use admin::status::{DiskSpace, Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use admin::trust::{DiskFate, Trust};
 pub use answer::{Answer, FullCut, Unavailable};
+#[doc(hidden)]
+pub use answer_codec::RecordsAnswer;
 pub use data::op::DataOp;
 pub use data::share::{Claim, Share, TokenId};
 pub use frame::{
@@ -58,5 +61,5 @@ pub use stored::settings::{
     Basis, Choices, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyDigest, PolicyEdit, Settings,
 };
 pub use stored::standing_order::{StandingOrder, Subject};
-pub use stored::token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};
+pub use stored::token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, StoredScope, Token, TokensVersion};
 pub use stored::waybill::{Base, Leg, LegPart, SegmentId, TokenList, Trail, Waybill, WholeCut};

@@ -17,7 +17,7 @@ fn payment(file: u64, number: u64) -> Record {
     let terms = Terms { reference: Some(reference.parse().unwrap()), ..Terms::default() };
     let entry = Entry { currency: "PNY".parse().unwrap(), sequence: at.0, balance: 5 };
     let transfer = Transfer { id, from, to: 99.into(), amount: Amount::MIN };
-    Record { at, transfer, fact: Fact::Debited(entry, None), terms: terms.boxed() }
+    Record { terms: terms.boxed(), ..Record::new(at, transfer, Fact::Debited(entry, None)) }
 }
 
 fn name(file: u64) -> FileId {

@@ -115,6 +115,7 @@ fn oddities() -> Contents {
                 transfer,
                 fact,
                 terms: Terms { reference, fees, refund_of, hold, ..Terms::default() }.boxed(),
+                token: ledger::TokenId(n as u32 % 3),
             },
             previous,
         }

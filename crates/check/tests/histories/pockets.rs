@@ -69,7 +69,7 @@ fn a_replay_of_the_events_finds_each_wrong_share() {
     let entry = Entry { currency: "PNY".parse().unwrap(), sequence: 1, balance: 0 };
     let event = |id: u128, amount: u64, fact, terms: Terms| {
         let transfer = Transfer { id: id.into(), from: 1.into(), to: 1.into(), amount: amount.try_into().unwrap() };
-        Record { at: Timestamp(1), transfer, fact, terms: terms.boxed() }
+        Record { terms: terms.boxed(), ..Record::new(Timestamp(1), transfer, fact) }
     };
     let is_right = |amount, terms| {
         let hold = Terms { hold: Some(HoldTerm::Open(Lifetime::MAX)), ..pocketed("promo", "promo=5", "") };

@@ -51,6 +51,7 @@ struct Event<'a> {
     refundable: Option<u64>,
     closes: bool,
     owed: u64,
+    token: Option<&'a str>,
     version: u64,
     expires_at: &'a str,
     reason: &'a str,
@@ -122,7 +123,8 @@ fn record(event: Event) -> Result<Record> {
         ("hold_closed", "expired") => Fact::HoldClosed(HoldEnd::Expired),
         other => bail!("an event is of the unknown kind {other:?}"),
     };
-    let record = Record { at, transfer, fact, terms: terms.boxed() };
+    let token = event.token.map(str::parse).transpose()?.unwrap_or_default();
+    let record = Record { at, transfer, fact, terms: terms.boxed(), token };
     ensure!(record.event_id().is_some_and(|id| id.to_string() == event.id), "the id {} is not its event's", event.id);
     Ok(record)
 }

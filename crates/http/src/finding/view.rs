@@ -167,7 +167,7 @@ impl From<PaymentPage> for FoundTransfers {
 }
 
 impl From<FoundPayment> for FoundTransfer {
-    fn from(FoundPayment { at, transfer, terms, decision }: FoundPayment) -> FoundTransfer {
+    fn from(FoundPayment { at, transfer, terms, decision, token }: FoundPayment) -> FoundTransfer {
         let (status, code, currency) = match decision {
             Decision::Paid(currency) => ("committed", None, Some(currency.to_string())),
             Decision::NothingSwept => ("committed", None, None),
@@ -188,7 +188,8 @@ impl From<FoundPayment> for FoundTransfer {
                 terms.effects(),
                 transfer.amount.get() + ruling.unpaid,
                 is_paid.then_some(ruling.refundable),
-            ),
+            )
+            .asked_by(token),
             time: rfc3339(at),
         }
     }

@@ -197,6 +197,7 @@ pub(super) fn replay<E: Evidence>(
 impl Books<'_> {
     fn post_again(&mut self, account: Found, balance: u64, record: &Record) -> Result<(), Invalid> {
         let (id, terms) = (record.account(), record.terms());
+        self.token = record.token;
         self.follow_capture(id, terms);
         self.post(account, balance, record.transfer, terms, |_| record.fact);
         match record.fact {
@@ -213,12 +214,14 @@ impl Books<'_> {
     /// For a rejection, the opening of a hold, or the closing of an empty account.
     fn decide_again(&mut self, record: &Record) {
         let (id, terms) = (record.account(), record.terms());
+        self.token = record.token;
         if let (Fact::Held, Some(account), Some(lifetime)) = (record.fact, self.store.find(id), terms.opens_hold()) {
             self.open_hold(&account, record.transfer, terms, lifetime).expect("a hold with no start was refused");
             // History has only dates, and the clocks may have jumped since. So the whole lifetime is counted again.
             self.give_timer(id, record.transfer.id, lifetime);
         } else {
-            self.store.edit(id.key()).append_with(&StoredRecord::new(self.at, record.transfer, record.fact, 0), terms);
+            let stored = StoredRecord::new(self.at, record.transfer, record.fact, 0).asked_by(self.token);
+            self.store.edit(id.key()).append_with(&stored, terms);
         }
     }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::tape::{self, LONGEST_ROW, Row};
 use crate::{
-    AccountId, Currency, Entry, Fact, FeedTime, HoldEnd, Key, ReceiptId, Record, Rejection, Stream, Timestamp,
+    AccountId, Currency, Entry, Fact, FeedTime, HoldEnd, Key, ReceiptId, Record, Rejection, Stream, Timestamp, TokenId,
     Transfer, TransferId, Words,
 };
 
@@ -117,6 +117,13 @@ impl StoredRecord {
         ])
     }
 
+    /// The same record, as the outcome of this token's request. That shares a number with `previous`.
+    #[inline(always)]
+    pub fn asked_by(mut self, token: TokenId) -> StoredRecord {
+        self.0[13] |= u64::from(token.0) << u32::BITS;
+        self
+    }
+
     /// None if the row, which has come from another node, makes no record.
     #[inline]
     pub(super) fn checked(row: Row) -> Option<StoredRecord> {
@@ -166,7 +173,7 @@ impl StoredRecord {
             _ => (own, other),
         };
         let transfer = Transfer { id: self.id(), from, to, amount: amount.try_into().ok()? };
-        Some(Record::new(self.at(), transfer, fact))
+        Some(Record { token: TokenId((self.0[13] >> u32::BITS) as u32), ..Record::new(self.at(), transfer, fact) })
     }
 
     /// The [digest](crate::digest) of its position and its numbers. Packing them first, as a copy does, would be slower.

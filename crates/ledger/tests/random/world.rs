@@ -282,7 +282,7 @@ impl<'a> World<'a> {
                 self.model.paid(transfer, outcome, replayed)
             }
             (Command::Pay(payment), Err(Refusal::Forgotten)) => {
-                let (transfer, payee, known) = (payment.transfer, payment.payee, payment.absence());
+                let (transfer, payee, known) = (payment.transfer, payment.payee(), payment.absence());
                 let first = self.archive.look_up(self.shard(group), transfer, known);
                 self.model.looked_up(transfer, first.clone().ok());
                 let is_outdated = known != Absence::default();

@@ -22,4 +22,5 @@ mod snapshots;
 mod support;
 mod terms;
 mod timelines;
+mod tokens;
 mod transcripts;

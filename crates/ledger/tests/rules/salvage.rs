@@ -874,7 +874,7 @@ fn retry(cluster: &mut Cluster, shard: &mut Shard, request: &Instruction) -> Res
                 other => panic!("{other:?}"),
             };
             let Command::Pay(payment) = payment(request) else { unreachable!() };
-            let (payee, findings) = (payment.payee, payment.findings().clone());
+            let (payee, findings) = (payment.payee(), payment.findings().clone());
             shard
                 .run(Command::pay_with(request.clone(), payee, absence, findings, Manner::default()))
                 .map(|it| it.outcome())
@@ -1047,11 +1047,11 @@ fn a_rebuilt_refund_leaves_the_rest_of_a_payment_that_is_lost() {
     let (sale, fees) = (transfer(100, customer, card, 8), vec![Fee { to: shop, amount: Amount::MIN }]);
     let terms = Terms { refund_of: Some(sale.id), fees, ..Terms::default() }.with(partial);
     let refund = |id, amount| {
-        let Command::Pay(mut refund) = after_sale(sale, id, amount, terms.clone()) else { unreachable!() };
+        let Command::Pay(refund) = after_sale(sale, id, amount, terms.clone()) else { unreachable!() };
         let manner = Manner { keeps_breakdown: true, refunded_amount: Some(sale.amount), ..Manner::default() };
-        refund.details.as_mut().unwrap().manner = manner;
-        refund.details.as_mut().unwrap().findings.fee_payees = vec![Payee::Holds(pny())];
-        Command::Pay(refund)
+        let mut details = Details { manner, ..refund.details().unwrap().clone() };
+        details.findings.fee_payees = vec![Payee::Holds(pny())];
+        Command::Pay(Payment::new(refund.transfer, refund.payee(), details))
     };
     cluster.pay(0, sale.into());
     cluster.commit(0, refund(101, 1)).unwrap();

@@ -82,9 +82,12 @@ impl Output {
     }
 
     #[inline]
-    pub fn answer(&mut self, caller: Caller, answer: Answer) {
+    pub fn answer(&mut self, caller: Caller, mut answer: Answer) {
         match caller {
-            Caller::Client(client, token, id) => self.frame(client, token).push(Response::new(id, answer)),
+            Caller::Client(client, token, id) => {
+                answer.leave_out_tokens(id);
+                self.frame(client, token).push(Response::new(id, answer))
+            }
             Caller::Node(addr, id) => self.send(&addr, PeerMessage::Response(Response::new(id, answer))),
             Caller::Overlay(addr, id) => self.overlay_responses.push((addr, Response::new(id, answer))),
             Caller::Mail(sender) => {

@@ -1,6 +1,6 @@
 //! Sends a request through the [check of its token](crate::tokens::checks), if it needs one, and on to admission.
 
-use ledger::Amount;
+use ledger::{Amount, Timestamp};
 use wire::{AdminOp, Answer, DataOp, Denial, Op, Origin, TokenId, Unavailable};
 
 use super::Node;
@@ -13,6 +13,16 @@ impl Node {
     /// Whether this node may go by the tokens that it knows.
     pub fn is_enrolled(&self) -> bool {
         self.enrolment.is_enrolled()
+    }
+
+    /// The time by which tokens expire: the date that this node would give an entry. While it has none, no token may outlast its own clock.
+    pub fn time_for_tokens(&self) -> Timestamp {
+        let clock = &self.cx.clock;
+        clock.date(self.cx.env.now).unwrap_or_else(|| clock.passed().max(clock.wall()))
+    }
+
+    pub(super) fn has_expired(&self, token: TokenId) -> bool {
+        self.tokens.expiry(token).is_some_and(|expiry| expiry <= self.time_for_tokens())
     }
 
     /// Whether this caller may see and change tokens now.

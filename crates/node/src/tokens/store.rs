@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::Amount;
+use ledger::{Amount, Timestamp};
 use rand::Rng;
 use wire::{Addr, Answer, Fingerprint, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
 
@@ -56,6 +56,8 @@ pub struct Tokens {
     revoked_admins: BTreeSet<TokenId>,
     /// For each short id, the largest amount that any such token allows.
     max_amounts: BTreeMap<TokenId, Amount>,
+    /// For each short id, when the last such token expires, if all of them do.
+    expiries: BTreeMap<TokenId, Option<Timestamp>>,
     /// The short ids of the tokens that may pay, but are told no balances.
     concealing: BTreeSet<TokenId>,
     versions: Versions,
@@ -117,6 +119,10 @@ impl Tokens {
         self.max_amounts.get(&id).copied()
     }
 
+    pub(crate) fn expiry(&self, id: TokenId) -> Option<Timestamp> {
+        *self.expiries.get(&id)?
+    }
+
     /// None for a token that is told balances anyway, or has no largest amount.
     pub(crate) fn hold_limit(&self, id: TokenId) -> Option<ledger::HoldLimit> {
         let most = self.max_amount(id).filter(|&most| most < Amount::MAX && self.concealing.contains(&id))?;
@@ -152,6 +158,8 @@ impl Tokens {
         }
         let most = self.max_amounts.entry(token.fingerprint.into()).or_insert(Amount::MIN);
         *most = token.grant.max_amount.unwrap_or(Amount::MAX).max(*most);
+        let expiry = self.expiries.entry(token.fingerprint.into()).or_insert(token.grant.expires);
+        *expiry = expiry.zip(token.grant.expires).map(|(one, other)| one.max(other));
         self.concealing.extend(token.grant.conceals_balances().then(|| TokenId::from(token.fingerprint)));
         self.known.insert(token.fingerprint, token.clone());
         true

@@ -205,7 +205,7 @@ fn fee(text: &str) -> Result<Fee, Invalid> {
 }
 
 /// Each term after a comma. A reference is quoted and escaped, since whoever paid chose its characters.
-pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s, rules }: &view::Terms) -> String {
+pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s, token, rules }: &view::Terms) -> String {
     let fees = fees.iter().map(|view::Fee { to, amount }| format!(", fee of {amount} to {to}"));
     let refund = refund_of.iter().map(|key| format!(", refunding {key}"));
     let capture = hold.iter().map(|key| format!(", capturing hold {key}"));
@@ -215,5 +215,6 @@ pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s, ru
         .chain(opening)
         .chain(rules.as_deref().map(rules::describe))
         .chain(reference.iter().map(|text| format!(", reference {text:?}")))
+        .chain(token.iter().map(|token| format!(", by token {token}")))
         .collect()
 }

@@ -1,5 +1,7 @@
 //! `pennyrail token`
 
+use std::time::{Duration, SystemTime};
+
 use clap::{Args, Subcommand};
 use client::Client;
 use http::{
@@ -53,14 +55,31 @@ pub struct Create {
     /// Requests a second, at each node
     #[arg(long, value_name = "N", default_value_t = DEFAULT_RATE)]
     rate: u32,
+    /// How long it lasts, such as 8h or 90days [default: until it is revoked]
+    #[arg(long, value_name = "TIME", value_parser = crate::typed::duration)]
+    expires_in: Option<Duration>,
+    /// When it expires, such as 2027-04-01T00:00:00Z
+    #[arg(long, value_name = "DATE", conflicts_with = "expires_in", value_parser = crate::typed::word)]
+    expires_at: Option<String>,
 }
 
 impl Action for Create {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let Create { name, scopes, payers, payees, max_amount, connections, rate } = self;
+        let Create { name, scopes, payers, payees, max_amount, connections, rate, expires_in, expires_at } = self;
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let after = |span| ledger::Timestamp(now.saturating_add(span).as_millis().try_into().unwrap_or(u64::MAX));
+        let expires_at = expires_at.or(expires_in.map(after).map(http::view::rfc3339));
         let [payers, payees] = [payers, payees].map(|ids| Some(ids?.iter().map(AccountId::to_string).collect()));
-        let new =
-            NewToken { name, scopes, payers, payees, max_amount, connections: Some(connections), rate: Some(rate) };
+        let new = NewToken {
+            name,
+            scopes,
+            payers,
+            payees,
+            max_amount,
+            connections: Some(connections),
+            rate: Some(rate),
+            expires_at,
+        };
         let made = tokens::make(client, new).await?;
         // The secret is alone on standard output, for a script to take.
         eprintln!("{}", describe_change(&made));
@@ -92,11 +111,16 @@ impl Action for Revoke {
     }
 }
 
-fn describe(Token { id, name, scopes, payers, payees, max_amount, revoked, .. }: &Token) -> String {
+fn describe(Token { id, name, scopes, payers, payees, max_amount, expires_at, revoked, .. }: &Token) -> String {
     let payers = payers.as_ref().map_or(String::new(), |payers| format!(" from {}", payers.join(",")));
     let payees = payees.as_ref().map_or(String::new(), |payees| format!(" to {}", payees.join(",")));
     let most = max_amount.map_or(String::new(), |most| format!(" up to {most}"));
-    format!("{id}  {name}  {}{payers}{payees}{most}{}", scopes.join(","), if *revoked { "  revoked" } else { "" })
+    let until = expires_at.as_ref().map_or(String::new(), |time| format!(" until {time}"));
+    format!(
+        "{id}  {name}  {}{payers}{payees}{most}{until}{}",
+        scopes.join(","),
+        if *revoked { "  revoked" } else { "" }
+    )
 }
 
 fn describe_change(TokenChange { about, unconfirmed, .. }: &TokenChange) -> String {

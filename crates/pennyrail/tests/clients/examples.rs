@@ -190,7 +190,8 @@ fn the_transit_wallets_support_desk_finds_what_it_is_asked() {
     let held = format!("and hold {} now", wallets.map(|it| it["balance"].as_u64().unwrap()).sum::<u64>());
     let lines = [
         "card 2001 has 0 trips open",
-        "sandwich, account_frozen",
+        "sandwich, account_frozen, at token ",
+        "the rider's app sees ['2001']",
         "7741: 2000 to 2001, committed",
         "7742: never came",
         &held,

@@ -15,7 +15,7 @@ use server::{drill::Faults, local::ask};
 use wire::{Answer, Grant, Op, Token};
 
 use crate::{
-    harness::{Bench, assert_fails, currency, wallet},
+    harness::{Bench, assert_fails, currency, eventually, wallet},
     tokens::grant,
 };
 
@@ -471,4 +471,61 @@ fn a_token_that_is_limited_to_some_accounts_reads_only_those_at_either_port() {
         assert_fails(&bench.run(format!("token create idle --scopes {idle}").split(' ')), "limit only payments");
     }
     assert_fails(&bench.run("token create idle --scopes feed --payers 7".split(' ')), "shows them all");
+}
+
+#[test]
+fn an_outcome_names_the_token_that_first_asked_wherever_it_is_shown() {
+    let (bench, payment) = (start_with(3), fare(OPERATOR, 5));
+    let [(gate, id), (other, _)] = [(); 2].map(|()| bench.token(grant(&["pay", "read", "feed"], None)));
+    let (key, short) = (payment.transfer.id, &format!("{id:016x}")[8..]);
+    let pay =
+        |token| bench.runtime.block_on(bench.client_with(token).transfer(payment.clone(), Wait::Settled)).unwrap();
+    assert_eq!([&gate, &other].map(|token| pay(token).replayed), [false, true]);
+    let (status, over_http) = bench.http(1, &gate, "POST /v1/transfers", &as_json(&fare(OPERATOR, 6)).to_string());
+    assert_eq!(status, 201);
+    for node in 0..3 {
+        let get = |path: &str| bench.http(node, &other, &format!("GET /v1/{path}"), "").1;
+        assert_eq!(get(&format!("accounts/1001/transfers/{key}"))["token"], short);
+        assert_eq!(get(&format!("accounts/1001/transfers/{}", over_http["id"].as_str().unwrap()))["token"], short);
+        assert_eq!(get(&format!("transfers/search?key={key}"))["transfers"][0]["token"], short);
+        assert_eq!(get("accounts/1001/entries")["entries"][0]["token"], short);
+        assert_eq!(get(&format!("accounts/{OPERATOR}/entries"))["entries"][0].get("token"), None);
+    }
+    eventually(|| {
+        let events = bench.http(2, &other, "GET /v1/changes", "").1["events"].take();
+        (events.as_array()?.iter().filter(|event| event["token"] == short).count() == 2).then_some(())
+    });
+    let statement = String::from_utf8(bench.run(["statement", "1001"]).stdout).unwrap();
+    assert!(statement.contains(&format!("by token {short}")), "{statement}");
+}
+
+#[test]
+fn a_token_that_expires_loses_its_connections_and_its_feed_at_either_port() {
+    let (bench, lifetime) = (start(), Duration::from_secs(8));
+    let (began, expires) = (Instant::now(), new_transfer_id().date().plus(lifetime));
+    let (gate, _) = bench.token(Grant { expires: Some(expires), ..grant(&["pay", "read", "feed"], None) });
+    let client = bench.client_with(&gate);
+    assert!(bench.runtime.block_on(client.account(wallet())).is_ok());
+    let cursor = bench.http(0, &gate, "GET /v1/changes?cursor=now", "").1["cursor"].take();
+
+    // Nothing happens in the ledger, so only the expiry can end this wait early.
+    let mut feed = bench.web(0, &gate);
+    let waited = feed.send(&format!("GET /v1/changes?cursor={}&wait_ms=15000", cursor.as_str().unwrap()), "");
+    assert!(waited.is_none_or(|(status, _)| status == 401), "the feed has outlasted its token");
+    assert!(began.elapsed() > lifetime - Duration::from_secs(1));
+    assert_eq!(bench.runtime.block_on(client.account(wallet())), Err(Error::Denied(Denial::Expired)));
+    let (status, problem) = bench.http(0, &gate, "POST /v1/transfers", &as_json(&fare(OPERATOR, 1)).to_string());
+    assert!(status == 401 && problem["detail"].as_str().unwrap().contains("expired"), "{problem}");
+    assert_eq!(bench.balance(), BALANCE);
+
+    assert!(bench.run("token create till --scopes pay --expires-in 8h".split(' ')).status.success());
+    assert_eq!(String::from_utf8(bench.run(["token", "list"]).stdout).unwrap().matches(" until 20").count(), 2);
+    for (options, reason) in [
+        ("admin --expires-in 8h", "an admin token cannot expire"),
+        ("pay --expires-at 2020-01-01T00:00:00Z", "that time has passed"),
+        ("pay --expires-at tomorrow", "expires_at: "),
+        ("pay --expires-in 0s", "that time has passed"),
+    ] {
+        assert_fails(&bench.run(format!("token create gate --scopes {options}").split(' ')), reason);
+    }
 }

@@ -410,7 +410,8 @@ impl<T> Calls<T> {
             let hasher: rustc_hash::FxBuildHasher = Default::default();
             number = (number << 33 | hasher.hash_one(contents) >> 31) >> 1;
         }
-        Box::new(Call::new(work.op.request_id(number), work, target, deadline, tag))
+        let id = if self.binds_ids { work.op.request_id(number) } else { work.op.clients_request_id(number) };
+        Box::new(Call::new(id, work, target, deadline, tag))
     }
 
     fn begin(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {

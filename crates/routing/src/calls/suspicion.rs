@@ -280,7 +280,7 @@ impl<T> Calls<T> {
             let suspicion = &self.suspicions[&which];
             if from == suspicion.leader() {
                 self.change_path(now, routes, which, Path::Direct);
-            } else if suspicion.path == Path::Broken && denial == Denial::Revoked {
+            } else if suspicion.path == Path::Broken && matches!(denial, Denial::Revoked | Denial::Expired) {
                 self.change_path(now, routes, which, Path::Via(from.clone()));
             }
         }

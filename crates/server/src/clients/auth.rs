@@ -31,6 +31,7 @@ impl Auth {
         if let Some(cluster) = node.cluster() {
             self.cluster.get_or_init(|| cluster);
         }
+        self.keyring.set_time(node.time_for_tokens().0);
         let (tokens, are_current) = (node.tokens(), node.is_enrolled());
         let latest = Some((tokens.version(), are_current));
         if self.told != latest {

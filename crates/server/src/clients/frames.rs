@@ -130,7 +130,7 @@ impl Frames {
         self.partial.len()
     }
 
-    /// Once a second. Fails if it is too slow to send a frame, or its token has been revoked.
+    /// Once a second. Fails if it is too slow to send a frame, or its token has been revoked or has expired.
     pub fn review(&mut self) -> io::Result<()> {
         self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty() && !self.has_backlog));
         self.request_counts = [0, self.request_counts[0]];

@@ -500,8 +500,7 @@ impl World {
                 let has_secret = matches!(request.op, wire::Op::Admin(wire::AdminOp::Salvage(_)));
                 let token = match request.token {
                     TokenId::NONE if has_secret => TokenId::NONE,
-                    TokenId::NONE if self.revocations.is_some() => World::token(0, false).fingerprint.into(),
-                    TokenId::NONE => TokenId(client as u32 % TOKENS + 1),
+                    TokenId::NONE => self.own_token(client),
                     named if self.lets_in(node, named) => named,
                     _ => return Ok(()),
                 };

@@ -33,6 +33,14 @@ impl World {
         self.revocations.is_none() || tokens.map(|known| known.fingerprint.into()).any(|known: TokenId| known == token)
     }
 
+    /// That with which a client asks, unless its call names another.
+    pub(crate) fn own_token(&self, client: usize) -> TokenId {
+        match self.revocations {
+            Some(_) => World::token(0, false).fingerprint.into(),
+            None => TokenId(client as u32 % super::TOKENS + 1),
+        }
+    }
+
     /// An admin's token. That with the number 0 is the cluster's first.
     pub fn token(number: u8, revoked: bool) -> Token {
         let fingerprint = Fingerprint(std::array::from_fn(|place| if place == 0 { 0xaa } else { number }));

@@ -62,6 +62,7 @@ mod sleepers;
 mod slow_disks;
 mod small_disks;
 mod succession;
+mod tokens;
 mod upkeep;
 mod waiting_keys;
 mod wide_area;

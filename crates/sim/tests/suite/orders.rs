@@ -20,7 +20,7 @@ const STOLEN: u8 = 1;
 const NEW: u8 = 2;
 
 /// One shard on three of four nodes, which take the stolen token. Gives its leader, its two followers, and the spare node.
-fn cluster(seed: u64) -> (World, [usize; 4]) {
+pub fn cluster(seed: u64) -> (World, [usize; 4]) {
     let mut shape = Shape::plain(4);
     shape.limits.replace_after = 60 * SECOND;
     let mut world = World::new(shape, seed, crate::fixtures::trace_level()).unwrap();
@@ -42,7 +42,7 @@ fn under_each_seed(story: impl Fn(u64) + Sync + Send) {
     (0..8).into_par_iter().for_each(story);
 }
 
-fn reply(world: &mut World, token: u8, ask: Ask) -> Reply {
+pub fn reply(world: &mut World, token: u8, ask: Ask) -> Reply {
     let call = world.ask_with_token(token, 0, ask, 4 * SECOND).unwrap();
     while world.calls()[call].reply.is_none() && world.step(Duration::MAX).unwrap() {}
     world.calls()[call].reply.clone().unwrap().1

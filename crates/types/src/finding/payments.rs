@@ -48,6 +48,8 @@ pub struct FoundPayment {
     pub transfer: Transfer,
     pub terms: Terms,
     pub decision: Decision,
+    /// As in its [record](Record::token). A payee is shown none.
+    pub token: crate::TokenId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,13 +134,15 @@ impl PaymentSearch {
             }
             _ => return None,
         };
-        let (transfer, terms) = if self.accounts.is_empty() || self.accounts.contains(&transfer.from) {
+        let is_payers = self.accounts.is_empty() || self.accounts.contains(&transfer.from);
+        let token = if is_payers { record.token } else { crate::TokenId::NONE };
+        let (transfer, terms) = if is_payers {
             (transfer, terms.clone())
         } else {
             // A payee is never told of a payment that was not made.
             record.entry().and_then(|_| terms.credits(transfer).find(|(leg, _)| self.accounts.contains(&leg.to)))?
         };
-        Some(FoundPayment { at, transfer, terms, decision })
+        Some(FoundPayment { at, transfer, terms, decision, token })
     }
 }
 

@@ -10,23 +10,9 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use serde::{Deserialize, Serialize};
+pub use types::TokenId;
 
 use crate::Fingerprint;
-
-/// Names the token whose share a request takes. It allows nothing, so two tokens with the same id only have less room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TokenId(pub u32);
-
-impl TokenId {
-    /// For a node's own requests, and for a client's until the node that reads them fills in the connection's token.
-    pub const NONE: TokenId = TokenId(0);
-
-    /// That of the token with this [`Fingerprint::id`].
-    pub fn of(id: u64) -> TokenId {
-        TokenId((id as u32).max(1))
-    }
-}
 
 impl From<Fingerprint> for TokenId {
     fn from(fingerprint: Fingerprint) -> TokenId {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use types::{AccountId, Amount, Marker};
+use types::{AccountId, Amount, Marker, Timestamp};
 
 use crate::{Addr, Roster};
 
@@ -59,10 +59,10 @@ impl Token {
 
 /// What a token's holder may do, and how much of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredGrant", into = "StoredGrant")]
 pub struct Grant {
     /// For people.
     pub name: String,
-    #[serde(with = "stored_scopes")]
     pub scopes: BTreeSet<Scope>,
     /// The only accounts that it may pay from, open, freeze or read. With none, any.
     pub payers: Option<BTreeSet<AccountId>>,
@@ -74,11 +74,11 @@ pub struct Grant {
     pub connections: u32,
     /// Requests a second, at each node. With none, any number.
     pub rate: Option<u32>,
+    /// From this time on, by the cluster's clocks, it is refused. With none, it lasts until it is revoked. Since format 6.
+    pub expires: Option<Timestamp>,
 }
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display, strum::EnumString,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::EnumString)]
 #[strum(serialize_all = "lowercase")]
 pub enum Scope {
     /// Any balance or statement, the audit, and how the cluster stands.
@@ -97,33 +97,75 @@ pub enum Scope {
     /// The change feed, of all accounts. Since format 4.
     Feed,
     /// Seeing the payer's balance in the outcome of a payment that it may make. `Read` and `Freeze` include it.
-    #[serde(rename = "WithoutBalance")]
     Balance,
 }
 
-/// Until format 6 every token that paid saw the payer's balance, and those tokens still do. So what is stored is the lack of
-/// [`Scope::Balance`], and a token that has it is written as it always was.
-mod stored_scopes {
-    use serde::{Deserializer, Serializer};
+/// A struct cannot gain a field, so what format 6 has added is written among the scopes.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Grant")]
+struct StoredGrant {
+    name: String,
+    scopes: BTreeSet<StoredScope>,
+    payers: Option<BTreeSet<AccountId>>,
+    payees: Option<BTreeSet<AccountId>>,
+    max_amount: Option<Amount>,
+    connections: u32,
+    rate: Option<u32>,
+}
 
-    use super::*;
+/// It is public only so that a test can list its variants.
+#[doc(hidden)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename = "Scope")]
+pub enum StoredScope {
+    Read,
+    Pay,
+    Reserve,
+    Admin,
+    Freeze,
+    Open,
+    Feed,
+    /// Until format 6 every token that paid saw the payer's balance, and those tokens still do. So what is stored is the lack of
+    /// [`Scope::Balance`], and a token that has it is written as it always was.
+    WithoutBalance,
+    Until(Timestamp),
+}
 
-    /// It is its own inverse.
-    fn inverted(mut scopes: BTreeSet<Scope>) -> BTreeSet<Scope> {
-        let has_any = |any: &[Scope]| any.iter().any(|scope| scopes.contains(scope));
-        let matters = has_any(&[Scope::Pay, Scope::Reserve]) && !has_any(&[Scope::Read, Scope::Freeze, Scope::Admin]);
-        if !scopes.remove(&Scope::Balance) && matters {
-            scopes.insert(Scope::Balance);
-        }
-        scopes
+const STORED_SCOPES: [(Scope, StoredScope); 8] = [
+    (Scope::Read, StoredScope::Read),
+    (Scope::Pay, StoredScope::Pay),
+    (Scope::Reserve, StoredScope::Reserve),
+    (Scope::Admin, StoredScope::Admin),
+    (Scope::Freeze, StoredScope::Freeze),
+    (Scope::Open, StoredScope::Open),
+    (Scope::Feed, StoredScope::Feed),
+    (Scope::Balance, StoredScope::WithoutBalance),
+];
+
+/// Swaps the scope `Balance` and its lack. It is its own inverse.
+fn inverted(mut scopes: BTreeSet<Scope>) -> BTreeSet<Scope> {
+    let has_any = |any: &[Scope]| any.iter().any(|scope| scopes.contains(scope));
+    let matters = has_any(&[Scope::Pay, Scope::Reserve]) && !has_any(&[Scope::Read, Scope::Freeze, Scope::Admin]);
+    if !scopes.remove(&Scope::Balance) && matters {
+        scopes.insert(Scope::Balance);
     }
+    scopes
+}
 
-    pub fn serialize<S: Serializer>(scopes: &BTreeSet<Scope>, serializer: S) -> Result<S::Ok, S::Error> {
-        inverted(scopes.clone()).serialize(serializer)
+impl From<Grant> for StoredGrant {
+    fn from(Grant { name, scopes, payers, payees, max_amount, connections, rate, expires }: Grant) -> StoredGrant {
+        let scopes = inverted(scopes);
+        let stored = STORED_SCOPES.into_iter().filter_map(|(scope, stored)| scopes.contains(&scope).then_some(stored));
+        let scopes = stored.chain(expires.map(StoredScope::Until)).collect();
+        StoredGrant { name, scopes, payers, payees, max_amount, connections, rate }
     }
+}
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeSet<Scope>, D::Error> {
-        BTreeSet::deserialize(deserializer).map(inverted)
+impl From<StoredGrant> for Grant {
+    fn from(StoredGrant { name, scopes, payers, payees, max_amount, connections, rate }: StoredGrant) -> Grant {
+        let expires = scopes.iter().find_map(|it| if let StoredScope::Until(time) = it { Some(*time) } else { None });
+        let listed = STORED_SCOPES.into_iter().filter_map(|(scope, stored)| scopes.contains(&stored).then_some(scope));
+        Grant { name, scopes: inverted(listed.collect()), payers, payees, max_amount, connections, rate, expires }
     }
 }
 
@@ -146,6 +188,9 @@ pub enum Denial {
     NotAMember,
     #[error("the node belongs to another cluster than the one that this client has used, as after a restore")]
     OtherCluster,
+    /// Since format 6.
+    #[error("the token has expired")]
+    Expired,
 }
 
 impl Grant {
@@ -163,6 +208,7 @@ impl Grant {
             max_amount: None,
             connections: u32::MAX,
             rate: None,
+            expires: None,
         }
     }
 
@@ -175,6 +221,8 @@ impl Grant {
             Err("a token needs at least one scope: read, open, pay, reserve, balance, freeze, feed or admin")
         } else if (lists().next().is_some() || self.max_amount.is_some()) && self.scopes.contains(&Scope::Admin) {
             Err("an admin token cannot be limited to accounts or to an amount, since it could make itself another")
+        } else if self.expires.is_some() && self.scopes.contains(&Scope::Admin) {
+            Err("an admin token cannot expire, since it could make itself another; revoke it instead")
         } else if lists().next().is_some() && self.scopes.contains(&Scope::Feed) {
             Err("a token with the scope feed cannot be limited to accounts, since the feed shows them all")
         } else if lists().any(|count| count == 0) || lists().sum::<usize>() > Grant::MAX_ACCOUNTS {
@@ -210,6 +258,11 @@ impl Grant {
     /// Whether it may pay, but must not be told the payer's balance. Such a token can be stored only from format 6 on.
     pub fn conceals_balances(&self) -> bool {
         self.pays() && ![Scope::Balance, Scope::Read, Scope::Freeze].into_iter().any(|scope| self.has(scope))
+    }
+
+    /// Whether an earlier format could not store it.
+    pub fn needs_format_6(&self) -> bool {
+        self.conceals_balances() || self.expires.is_some()
     }
 
     pub fn has(&self, scope: Scope) -> bool {

@@ -18,7 +18,7 @@ use crate::{
         overdue::{awaits_expiry, has_holds},
     },
     leader::Leader,
-    payments::timeouts::FUTURE_TOLERANCE,
+    payments::{proposals::recorded, timeouts::FUTURE_TOLERANCE},
     time::Members,
 };
 
@@ -135,7 +135,7 @@ impl Leader {
                 Opening::Counted(_) | Opening::Dated => {}
                 Opening::Timed => manner.is_timed_hold = true,
             }
-            command_for(transfer, terms, manner, &request, shard)
+            Ok(command_for(transfer, terms, manner, &request, shard)?.asked_by(recorded(request.token, &cx.env)))
         });
         self.propose_or_answer(command, request, &mut cx.env);
     }

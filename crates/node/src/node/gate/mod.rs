@@ -96,7 +96,7 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
         Paid { .. } | Ruled(_) | Account(_) | ClosedAccount(_) | Found(_) | Find(_) | Feed(_) | Audited(_) => true,
         AuditedInFull(_) => true,
         Opened { .. } | NotOpen { .. } | OpenerForgotten | UnknownCurrency | Released { .. } | HoldIsOpen => true,
-        PaidConcealed(_) | FoundConcealed(_) | Detailed(_) | Wallet(_) | Caps(_) => true,
+        PaidConcealed(_) | FoundConcealed(_) | WithTokens(_) | Detailed(_) | Wallet(_) | Caps(_) => true,
         Done | Conflict(_) | OtherVersion(_) | Begun(_) | TokenPut(_) => true,
         Redirect(_) | Retry(_) | Invalid(_) | Denied(_) | Unaudited(_) => false,
         Routes(_) | Cluster(_) | StillLeads { .. } | NodeRecords(_) | Tokens(_) => false,

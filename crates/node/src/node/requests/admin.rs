@@ -33,6 +33,7 @@ impl Node {
         let answer = match op {
             _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
             _ if self.tokens.is_revoked(token) && !self.only_confirms(token, &op) => Answer::Denied(Denial::Revoked),
+            _ if self.has_expired(token) => Answer::Denied(Denial::Expired),
             AdminOp::Status => return self.show_in_turn(sender, View::Status),
             AdminOp::StatusAndFacts => return self.show_in_turn(sender, View::StatusAndFacts),
             AdminOp::Paused => self.paused_shards(),
@@ -81,7 +82,7 @@ impl Node {
             AdminOp::TokensAfter(after) => return self.show_in_turn(sender, View::TokensAfter(after)),
             AdminOp::TokenAt(_, id) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
             // An earlier version could not read it. This node may only be late to hear of the upgrade.
-            AdminOp::PutTokenAt(_, token, _) if token.grant.conceals_balances() && self.cx.env.format < Format::V6 => {
+            AdminOp::PutTokenAt(_, token, _) if token.grant.needs_format_6() && self.cx.env.format < Format::V6 => {
                 RETRY
             }
             AdminOp::PutTokenAt(_, token, _) if let Some(refusal) = self.tokens.refusal(&token) => refusal,

@@ -14,6 +14,7 @@ impl Node {
         let answer = match op {
             _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
+            _ if self.has_expired(sender.token) => Answer::Denied(Denial::Expired),
             _ if let Some(why) = op.needs_format_6().filter(|_| self.cx.env.format < Format::V6) => {
                 Answer::Invalid(why.into())
             }
