@@ -1,11 +1,14 @@
 """A revoked admin's token is tried at nodes that the revocation's answer did not name: released, rolled back, and joining; and at some that are cut off."""
 
+import time
 from asyncio import create_task, gather, sleep
 from contextlib import closing
+from datetime import UTC, datetime
 
 from faults import network
 from faults.node import Node
 from ids import new_account, new_key
+from recorder.api import insist
 from scenes.stage import CURRENCY, Stage, until, within
 
 
@@ -171,7 +174,37 @@ async def revocation_and_cut_off_nodes(stage: Stage) -> None:
             await trying
 
 
+async def expiry_and_a_restart(stage):
+    """A till pays through its token's expiry, while a node restarts. The admin's token then retries each of its keys."""
+    nodes = await stage.found(3)
+    payer, payee = await stage.accounts("", 2)
+    expiry, sent = int(time.time()) + 12, {}
+    token = await stage.make_token("pay", "balance", expires_at=datetime.fromtimestamp(expiry, UTC).isoformat())
+
+    async def pay():
+        key, start = new_key(stage.rng), time.time()
+        sent[key] = status = (await till.transfer(key, payer, payee, 1, node=stage.door()))[0]
+        if status and time.time() < expiry - 1:
+            stage.claim("G18", "a token is good until it expires", status != 401, [key, start, expiry])
+        elif status and start > expiry + 1:
+            stage.claim("G18", "an expired token is refused", status >= 400, [key, status, start, expiry])
+
+    with closing(till := stage.api_for(nodes, token["token"])):
+        async with stage.repeating(pay, 10):
+            await sleep(6)
+            await stage.kill(nodes[0])
+            await sleep(7)
+            await stage.start(nodes[0])
+            await sleep(5)
+    for key, status in sent.items():
+        await insist(lambda key=key: stage.api.transfer(key, payer, payee, 1, node=stage.door()), (201,))
+        asker = (await stage.order("GET", f"/v1/accounts/{payer}/transfers/{key}")).get("token")
+        is_right = asker == token["id"][-8:] if status == 201 else asker is not None
+        stage.claim("G18", "an outcome names the token that first asked", is_right, [key, status, asker])
+
+
 SCENES = [
+    expiry_and_a_restart,
     revocation_and_cut_off_nodes,
     revocation_and_a_released_node,
     revocation_and_an_old_folder,

@@ -530,11 +530,18 @@ export interface components {
             reference?: string;
             /** @description The key of the payment that this refunds. */
             refund_of?: string;
+            /**
+             * @description The last 8 digits of the id of the token that asked. It is in the payer's entries, events, look-ups and searches, and not in
+             *     the answer to a transfer. Left out if the nodes' secret asked, a salvage has rebuilt the debit, or it is from before format 6.
+             */
+            token?: string;
         };
         Time: string;
         Token: {
             connections: number;
-            /** @description Names it, and is no secret. */
+            /** @description In RFC 3339. Left out if it lasts until it is revoked. */
+            expires_at?: string;
+            /** @description Names it, and is no secret. The outcomes that it asks for show the last 8 digits, as `token`. */
             id: string;
             max_amount?: number | null;
             name: string;
@@ -556,6 +563,11 @@ export interface components {
              * @default 1000
              */
             connections?: number | null;
+            /**
+             * @description In RFC 3339. From then on, by the cluster's clocks, it is refused and its connections are closed. Not for an admin.
+             * @example 2099-01-01T00:00:00Z
+             */
+            expires_at?: string | null;
             max_amount?: null | components["schemas"]["Amount"];
             /** @example gate-17 */
             name: string;

@@ -333,7 +333,11 @@ fn page_json(mut page: client::Changes) -> io::Result<Vec<u8>> {
             let (balance, currency, counterparty) = (entry.balance, &code.1, record.counterparty());
             write!(json, r#"{{"id":"{id}","type":"entry","account":"{account}","key":"{key}","time":"{time}",{era}"#)?;
             write!(json, r#""sequence":{sequence},"transfer":"{transfer}","amount":{amount},"#)?;
-            write!(json, r#""balance":{balance},"currency":"{currency}","counterparty":"{counterparty}"}}"#)?;
+            write!(json, r#""balance":{balance},"currency":"{currency}","counterparty":"{counterparty}""#)?;
+            if let Some(token) = record.token.if_any() {
+                write!(json, r#","token":"{token}""#)?;
+            }
+            json.push(b'}');
         } else {
             serde_json::to_writer(&mut json, &ChangeEvent::of(record, page.era))?;
         }
@@ -378,7 +382,9 @@ mod tests {
         let entry = |code: &str| Entry { currency: code.parse().unwrap(), sequence: 2, balance: 3 };
         let facts = [Fact::Debited(entry("PNY"), None), Fact::Frozen, Fact::Credited(entry("EUR")), Fact::Refunded];
         for count in 0..=facts.len() {
-            let events = facts[..count].iter().map(|&fact| Record::new(Timestamp(8), transfer, fact)).collect();
+            let token = types::TokenId(count as u32 % 2);
+            let record = |&fact| Record { token, ..Record::new(Timestamp(8), transfer, fact) };
+            let events = facts[..count].iter().map(record).collect();
             let page = client::Changes { events, era: Some(1), cursor: FeedCursor::now(Prefix::ROOT), caught_up: true };
             let expected = serde_json::to_string(&Changes::from(&page)).unwrap();
             assert_eq!(String::from_utf8(page_json(page).unwrap()).unwrap(), expected);

@@ -521,6 +521,11 @@ class Terms(Rules):
     """
     The key of the payment that this refunds.
     """
+    token: NotRequired[str]
+    """
+    The last 8 digits of the id of the token that asked. It is in the payer's entries, events, look-ups and searches, and not in
+    the answer to a transfer. Left out if the nodes' secret asked, a salvage has rebuilt the debit, or it is from before format 6.
+    """
 
 
 Time: TypeAlias = str
@@ -528,9 +533,13 @@ Time: TypeAlias = str
 
 class Token(TypedDict):
     connections: int
+    expires_at: NotRequired[str]
+    """
+    In RFC 3339. Left out if it lasts until it is revoked.
+    """
     id: str
     """
-    Names it, and is no secret.
+    Names it, and is no secret. The outcomes that it asks for show the last 8 digits, as `token`.
     """
     max_amount: NotRequired[int | None]
     name: str
@@ -556,6 +565,10 @@ class NewToken(TypedDict):
     connections: NotRequired[int | None]
     """
     Open at once, at each node.
+    """
+    expires_at: NotRequired[str | None]
+    """
+    In RFC 3339. From then on, by the cluster's clocks, it is refused and its connections are closed. Not for an admin.
     """
     max_amount: NotRequired[Amount | None]
     name: str
@@ -820,6 +833,7 @@ FoundTransfer = TypedDict(
         "hold": NotRequired[str],
         "reference": NotRequired[str],
         "refund_of": NotRequired[str],
+        "token": NotRequired[str],
         "amount": int,
         "code": NotRequired[RejectionCode | None],
         "currency": NotRequired[str | None],
@@ -881,6 +895,7 @@ PastTransfer = TypedDict(
         "hold": NotRequired[str],
         "reference": NotRequired[str],
         "refund_of": NotRequired[str],
+        "token": NotRequired[str],
         "amount": int,
         "balance": NotRequired[int | None],
         "code": NotRequired[RejectionCode | None],
@@ -962,6 +977,7 @@ Transfer = TypedDict(
         "hold": NotRequired[str],
         "reference": NotRequired[str],
         "refund_of": NotRequired[str],
+        "token": NotRequired[str],
         "amount": int,
         "balance": NotRequired[int],
         "from": str,

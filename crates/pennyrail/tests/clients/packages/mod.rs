@@ -242,9 +242,14 @@ fn every_call_reaches_the_ledger(language: Language) {
     assert_eq!(Vec::from_iter(entries.as_array().unwrap().iter().map(|entry| &entry["amount"])), [-20, -10, 100]);
 
     // The key has paid, so a refusal of its retry must not look like a rejection.
-    let token = package.call(json!(["create_token", { "name": "till", "scopes": ["pay"] }]));
+    let rights = json!({ "name": "till", "scopes": ["pay"], "expires_at": "2099-01-01T01:00:00+01:00" });
+    let token = package.call(json!(["create_token", rights]));
+    assert_eq!(token["expires_at"], "2099-01-01T00:00:00.000Z");
     let mut till = Driver::start(language, &all_nodes(&up), token["token"].as_str().unwrap(), LONG);
     assert_eq!(till.call(pay(&key, 1, 2, 10))["replayed"], true);
+    let own = new_key();
+    committed(till.call(pay(&own, 1, 2, 1)));
+    assert_eq!(package.call(json!(["look_up", "1", own]))["token"], token["id"].as_str().unwrap()[8..]);
     assert_eq!(package.call(json!(["revoke_token", token["id"]]))["revoked"], true);
     assert_eq!(till.call(pay(&key, 1, 2, 10)), unknown("unauthorized"));
 }
