@@ -26,3 +26,7 @@ The ports keep that time as an offset from their monotonic clock, so connections
 An admin's token cannot expire, as it cannot be limited: it could make itself another.
 
 Reads were already limited by `payers`. Such a token gets no feed at all, since a filtered feed would cost as much as a whole one.
+
+## Found while testing
+
+The feed's fast path over HTTP wrote plain entries by hand, and left the token out. The simulator's first check asked that some call of the run had the token, which is wrong for a key that a restored ledger inherits. It now asks for the token of the very call that was answered as new.

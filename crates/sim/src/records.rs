@@ -63,17 +63,18 @@ impl World {
         Ok(())
     }
 
-    /// An outcome must name a token that has asked for it. Those of format 5 name none.
+    /// An outcome must name the token of the call that was told of it as new. Those of format 5 name none.
     fn check_tokens(&self, records: &Records) -> Result<(), Failure> {
-        let mut askers = BTreeMap::<_, Vec<_>>::new();
-        for (key, call) in self.calls().iter().filter_map(|call| Some((key_of(call)?, call))) {
-            askers.entry(key).or_default().push(call.token.if_any().unwrap_or_else(|| self.own_token(call.client)));
+        for call in self.calls() {
+            if let Some((record, paid)) = key_of(call).and_then(|key| records.outcomes.get(&key)).zip(call.paid())
+                && (!paid.replayed && record.outcome() == Some(paid.outcome))
+                && let Some(token) = record.token.if_any()
+                && token != call.token.if_any().unwrap_or_else(|| self.own_token(call.client))
+            {
+                return Err(Failure::Misrecorded(format!("{record:?} names another token than that of {call:?}")));
+            }
         }
-        let outcomes = askers.iter().filter_map(|(key, tokens)| Some((records.outcomes.get(key)?, tokens)));
-        match { outcomes }.find(|(record, tokens)| record.token.if_any().is_some_and(|it| !tokens.contains(&it))) {
-            Some((record, tokens)) => Err(Failure::Misrecorded(format!("{record:?} was asked for only by {tokens:?}"))),
-            None => Ok(()),
-        }
+        Ok(())
     }
 
     /// No capture may be paid in an entry from its hold's date on, or if it was first asked for after that date.
