@@ -105,6 +105,7 @@ Older entries also use these words:
 - [handshake-ration.md](decisions/handshake-ration.md): spreading the handshakes that follow a stall, and relay links on the event loop.
 - [engine.md](decisions/engine.md): a cheaper engine.
 - [gathering-packages.md](decisions/gathering-packages.md): packages that gather.
+- [routed-callers.md](decisions/routed-callers.md): HTTP callers that find leaders, leave silent nodes, size their pools and gather every call.
 - [handshakes.md](decisions/handshakes.md): no handshake in a payment's way.
 - [leaving.md](decisions/leaving.md): machines that leave.
 - [letters.md](decisions/letters.md): a receipt that nobody awaits takes its time.
@@ -151,6 +152,7 @@ Older entries also use these words:
 - [orders-in-the-log.md](decisions/orders-in-the-log.md): orders and tokens on the same quorum as a payment.
 - [always-wait.md](decisions/always-wait.md): why no declaration shortens a replacement's wait.
 - [finding.md](decisions/finding.md): an index for searches that no payment waits for, and past balances by undoing.
+- [who-asked.md](decisions/who-asked.md): outcomes name their token, and tokens expire.
 - [first-run.md](decisions/first-run.md): a demo that shares its compiled code with the tests.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 

@@ -14,6 +14,7 @@
 
 mod admin;
 mod answer;
+mod answer_codec;
 mod codec;
 mod data;
 mod frame;
@@ -32,6 +33,8 @@ pub use admin::scribing::Scribing;
 pub use admin::status::{DiskSpace, Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use admin::trust::{DiskFate, Trust};
 pub use answer::{Answer, FullCut, Unavailable};
+#[doc(hidden)]
+pub use answer_codec::RecordsAnswer;
 pub use data::op::DataOp;
 pub use data::share::{Claim, Share, TokenId};
 pub use frame::{
@@ -61,5 +64,5 @@ pub use stored::settings::{
     Basis, Choices, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyDigest, PolicyEdit, Settings,
 };
 pub use stored::standing_order::{StandingOrder, Subject};
-pub use stored::token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};
+pub use stored::token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, StoredScope, Token, TokensVersion};
 pub use stored::waybill::{Base, Leg, LegPart, SegmentId, TokenList, Trail, Waybill, WholeCut};
