@@ -33,6 +33,7 @@ impl World {
         let records = Records::of(self.archived_records().into_iter()).map_err(Failure::Misrecorded)?;
         self.check_dates(&records)?;
         self.check_captures(&records)?;
+        self.check_tokens(&records)?;
         let wrong = self.calls().iter().find(|call| !records.agree_with(call, self.calls()));
         wrong.map_or(Ok(()), |call| Err(Failure::Misrecorded(format!("the archive disagrees with {call:?}"))))
     }
@@ -42,11 +43,7 @@ impl World {
     fn check_dates(&self, records: &Records) -> Result<(), Failure> {
         let mut seen = HashSet::new();
         for call in self.calls() {
-            let key = match call.ask {
-                Ask::Hold(hold) | Ask::HoldWith(hold, _) => (hold.account, hold.id),
-                ref ask if let Some((transfer, ..)) = ask.payment() => (transfer.from, transfer.id),
-                _ => continue,
-            };
+            let Some(key) = key_of(call) else { continue };
             if seen.insert(key)
                 && let Some((record, earliest)) = records.outcomes.get(&key).zip(self.earliest_date(call.start))
                 && record.at < earliest
@@ -61,6 +58,20 @@ impl World {
                 return Err(Failure::Misrecorded(format!(
                     "{record:?} or its key is dated after {call:?} was answered"
                 )));
+            }
+        }
+        Ok(())
+    }
+
+    /// An outcome must name the token of the call that was told of it as new. Those of format 5 name none.
+    fn check_tokens(&self, records: &Records) -> Result<(), Failure> {
+        for call in self.calls() {
+            if let Some((record, paid)) = key_of(call).and_then(|key| records.outcomes.get(&key)).zip(call.paid())
+                && (!paid.replayed && record.outcome() == Some(paid.outcome))
+                && let Some(token) = record.token.if_any()
+                && token != call.token.if_any().unwrap_or_else(|| self.own_token(call.client))
+            {
+                return Err(Failure::Misrecorded(format!("{record:?} names another token than that of {call:?}")));
             }
         }
         Ok(())
@@ -98,6 +109,14 @@ impl World {
             self.run_for(Duration::from_millis(100))?;
         }
         Ok(())
+    }
+}
+
+/// The payer and the key, if the call asks for a payment or a hold.
+fn key_of(call: &Call) -> Option<(AccountId, TransferId)> {
+    match &call.ask {
+        Ask::Hold(hold) | Ask::HoldWith(hold, _) => Some((hold.account, hold.id)),
+        ask => ask.payment().map(|(transfer, ..)| (transfer.from, transfer.id)),
     }
 }
 

@@ -25,9 +25,10 @@ pub fn schema() -> BTreeSet<String> {
         ledger::{HoldTerm, LastTerm, HoldEnd, Rejection, Outcome, Fact, Receiver, Place, Query, QueryResult, Want, FeedAnswer},
         ledger::{SearchTerm, Decision, FindQuery, FindAnswer},
         ledger::{Payee, Original, Mark, Step, Timing, TimeStep, Command},
-        wire::{Intent, Condition, Origin, Role, Stage, Scope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
-        wire::{SalvageStep, SalvageAnswer},
+        wire::{Intent, Condition, Origin, Role, Stage, StoredScope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
+        wire::{RecordsAnswer, SalvageStep, SalvageAnswer},
         wire::{Incomplete, RebuildProgress},
+        wire::{ToScribe, FromScribe},
         wire::{StandingOrder, Subject},
         wire::{Base, LegPart, TokenList},
         wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest, Waybill}
@@ -53,6 +54,7 @@ pub fn schema() -> BTreeSet<String> {
     trace_fields!(ledger::Reading, ledger::Timekeeper, ledger::Anchor, ledger::Timeline, ledger::HoldLimit);
     trace_fields!(wire::Rebuilt);
     trace_fields!(wire::LogMark, wire::Crew);
+    trace_fields!(wire::Scribe, wire::Post, wire::Page, wire::Scribing);
     trace_fields!(
         wire::Leg,
         wire::Trail,

@@ -33,10 +33,12 @@ impl Node {
         let answer = match op {
             _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
             _ if self.tokens.is_revoked(token) && !self.only_confirms(token, &op) => Answer::Denied(Denial::Revoked),
+            _ if self.has_expired(token) => Answer::Denied(Denial::Expired),
             AdminOp::Status => return self.show_in_turn(sender, View::Status),
             AdminOp::StatusAndFacts => return self.show_in_turn(sender, View::StatusAndFacts),
             AdminOp::Paused => self.paused_shards(),
             AdminOp::Shipped => Answer::Shipped(self.shipped().into()),
+            AdminOp::Scribing => Answer::Scribing(self.scribing().into()),
             AdminOp::NodeRecords => return self.show_in_turn(sender, View::NodeRecords),
             AdminOp::ReceiverRoster(split) => Answer::ReceiverRoster(self.receiver_roster(*split).map(Box::new)),
             // Trust is given when the folders may be old, and may then lack any revocation.
@@ -68,6 +70,12 @@ impl Node {
             AdminOp::ProbeAssign(node, _) => Answer::OtherVersion(self.record_version(&node).unwrap_or(0)),
             // A node that is not enrolled lets a release in only so that a retry can learn of its success.
             AdminOp::AssignIf(_, Intent::Released, _) if !self.is_enrolled() && !self.cx.hints.is_released => RETRY,
+            AdminOp::AssignIf(node, Intent::Released, _)
+                if node == *own && self.replicas.is_empty() && !self.replicas.posts.is_empty() =>
+            {
+                self.replicas.posts.resign(&self.cx.hints, &mut self.cx.env);
+                RETRY
+            }
             AdminOp::AssignIf(node, Intent::Released, named) if node == *own => {
                 return self.offer.release(sender.caller, named, self.replicas.len(), network!(mut self.cx));
             }
@@ -81,7 +89,7 @@ impl Node {
             AdminOp::TokensAfter(after) => return self.show_in_turn(sender, View::TokensAfter(after)),
             AdminOp::TokenAt(_, id) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
             // An earlier version could not read it. This node may only be late to hear of the upgrade.
-            AdminOp::PutTokenAt(_, token, _) if token.grant.conceals_balances() && self.cx.env.format < Format::V6 => {
+            AdminOp::PutTokenAt(_, token, _) if token.grant.needs_format_6() && self.cx.env.format < Format::V6 => {
                 RETRY
             }
             AdminOp::PutTokenAt(_, token, _) if let Some(refusal) = self.tokens.refusal(&token) => refusal,
