@@ -48,11 +48,19 @@ export interface HttpResponse {
   text: string;
 }
 
+/** With this option a node gives a sign of life for a slow request. */
+const PULSE = "pennyrail-pulse";
+const MAX_QUICK_LENGTH = 10_000;
+
 /** One client's dealings with one node. */
 export class Contact {
   /** When the node last said anything, and when it last began a success. */
   heard = -Infinity;
   served = -Infinity;
+  /** Whether it gives pulses, which it does not through a proxy. */
+  pulses = false;
+  /** When each request that has a connection left. It is null for one so long that its way may take a while. */
+  readonly sent = new Map<unknown, number | null>();
   /** What ends each request that is under way. */
   readonly requests = new Set<(error: unknown) => void>();
 
@@ -148,18 +156,21 @@ export function exchange(address: string, { lane, method, headers, body, onLine 
     const stop = (): void => {
       stopTimer();
       contact.requests.delete(fail);
+      contact.sent.delete(fail);
     };
     contact.requests.add(fail);
     // A request can close with neither an answer nor an error.
     const onEarlyClose = (): void => lose(new Error("the connection closed without an answer"));
     const use = (connection: Connection): void => {
       try {
-        request = (url.protocol === "https:" ? https : http).request(url, { method, headers, agent: connection });
+        request = (url.protocol === "https:" ? https : http).request(url, { method, headers: { ...headers, Connection: `keep-alive, ${PULSE}` }, agent: connection });
       } catch (error) {
         connection.socket.destroy();
         pool.giveBack(connection);
         return fail(error);
       }
+      contact.sent.set(fail, (body?.length ?? 0) <= MAX_QUICK_LENGTH ? performance.now() : null);
+      request.on("information", () => (contact.heard = performance.now()));
       request.on("error", lose).on("close", onEarlyClose);
       request.on("close", () => {
         stop();
@@ -182,6 +193,7 @@ async function read(response: http.IncomingMessage, contact: Contact, onLine?: (
   const { statusCode: status = 0, headers } = response;
   let text = "";
   contact.heard = performance.now();
+  contact.pulses = headers.connection === PULSE;
   if (status === 200 || status === 201) contact.served = contact.heard;
   for await (const chunk of response.setEncoding("utf8")) {
     text += chunk;

@@ -21,6 +21,9 @@ export const REST_MS = 10_000;
 const WITNESSES = 2;
 const MAX_GREETINGS = 4;
 
+/** The longest for which a slow greeting puts doubts off. */
+const MAX_CALM_MS = 1_000;
+
 /** A better node is looked for if two calls have missed it within this time. A caller that is less busy would find the connection closed again. */
 const MAX_GAP_MS = 5_000;
 
@@ -38,6 +41,7 @@ export class Nodes implements Roll {
    * times out, since the request may be what is slow.
    */
   order: readonly string[];
+  calmUntil = -Infinity;
   readonly #nodes = new Map<string, Node>();
   readonly #byId = new Map<string, string>();
   readonly #leaders = new Leaders();
@@ -113,8 +117,12 @@ export class Nodes implements Roll {
   async greet(node: string): Promise<boolean> {
     if (this.#greeted.has(node)) return false;
     this.#greeted.add(node);
+    const [began, { patienceMs }] = [performance.now(), this];
     const response = await this.request(node, BATCH, this.#greeting, GREETING_LIMITS, false).catch(() => undefined);
     this.#greeted.delete(node);
+    const tookMs = performance.now() - began;
+    // A slow success shows a stall that is not one node's. The backlog may last as long again.
+    if (response?.status === 200 && tookMs > patienceMs) this.calmUntil = Math.max(this.calmUntil, began + tookMs + Math.min(tookMs, MAX_CALM_MS));
     const serves = response?.status === 200 && "pennyrail-node" in response.headers;
     if (!serves) this.#of(node).restsUntil = performance.now() + REST_MS;
     else if (this.#isNear(node) && !this.#isNear(this.order[0])) this.promote(node);
@@ -123,11 +131,14 @@ export class Nodes implements Roll {
 
   greetWitnesses(node: string): void {
     const { zone } = this.#of(node);
-    const cost = (other: string): number =>
-      4 * Number(this.isResting(other)) + 2 * Number(!!zone && this.#of(other).zone === zone) + Number(!poolOf(other, "greetings").isReady()) + Math.random();
+    const cost = (other: string): number => 2 * Number(this.isResting(other)) + Number(!!zone && this.#of(other).zone === zone);
     const others = this.#others(node).filter((other) => !this.#greeted.has(other));
-    const ranked = others.map((other) => ({ other, cost: cost(other) })).sort((one, another) => one.cost - another.cost);
-    for (const { other } of ranked.slice(0, Math.max(0, Math.min(WITNESSES, MAX_GREETINGS - this.#greeted.size)))) void this.greet(other);
+    const ranks = new Map(others.map((other) => [other, cost(other) + Math.random()]));
+    others.sort((one, another) => ranks.get(one)! - ranks.get(another)!);
+    // It dials only if the best of them have no idle connection.
+    const warm = others.filter((other) => cost(other) === cost(others[0]) && poolOf(other, "greetings").isReady());
+    const count = Math.max(0, Math.min(WITNESSES, MAX_GREETINGS - this.#greeted.size));
+    for (const other of (warm.length > 0 ? warm : others).slice(0, count)) void this.greet(other);
   }
 
   witness(node: string, since: number): string | undefined {

@@ -1,8 +1,10 @@
 /**
  * Tells a node that is silent from a call that is slow, and from a stall of all nodes or of this process.
  *
- * Invariant: a node is given up only if another has just served, and it has itself said nothing since, not even to a
- * greeting that needs no shard. So waiting for a dead shard, or through a stall, repeats no call.
+ * Invariant: a node is given up only if another has just served, and it has itself said nothing since, though it owes a sign
+ * of life that needs no shard. So waiting for a dead shard, or through a stall, repeats no call.
+ *
+ * That sign is the *pulse* that a node gives once for each slow request. A node that is not known to give them is greeted.
  */
 
 import { setTimeout } from "node:timers/promises";
@@ -12,6 +14,9 @@ import type { Contact } from "./connections.js";
 /** For how long a node may be quiet before it is doubted, and then again before it is given up. For a distant cluster it is twice the quickest answer. */
 export const MIN_PATIENCE_MS = 60;
 
+/** A node gives a request its pulse after this long. */
+const PULSE_DELAY_MS = 40;
+
 /** A wait takes so many turns at least, so a process that is short of time has read what has come before it judges. */
 const STEPS = 8;
 
@@ -19,6 +24,8 @@ const sleep = (ms: number): Promise<void> => setTimeout(ms, undefined, { ref: fa
 
 export interface Roll {
   readonly patienceMs: number;
+  /** No node is doubted until then. */
+  readonly calmUntil: number;
   greet(node: string): void;
   greetWitnesses(node: string): void;
   /** Another node that has served since then. */
@@ -51,10 +58,18 @@ export class Watch {
     }
   }
 
+  /** When the requests that are under way left. Nothing if their pulses cannot be counted on. */
+  #timesForPulses(): number[] | undefined {
+    const sent = [...this.contact.sent.values()];
+    return this.contact.pulses && sent.every((time) => time !== null) ? sent : undefined;
+  }
+
+  /** When the node will have been quiet for too long. */
   #due(): number {
-    const [{ heard }, { patienceMs }] = [this.contact, this.roll];
+    const [{ heard }, { patienceMs, calmUntil }, sent] = [this.contact, this.roll, this.#timesForPulses()];
+    if (sent?.length) return Math.max(calmUntil, Math.max(heard, sent.find((time) => heard < time + PULSE_DELAY_MS) ?? Infinity) + patienceMs);
     // While only old requests wait, it is asked ever more seldom.
-    return this.#owedSince > heard ? this.#owedSince + patienceMs : heard + Math.max(patienceMs, heard - this.#asked);
+    return Math.max(calmUntil, this.#owedSince > heard ? this.#owedSince + patienceMs : heard + Math.max(patienceMs, heard - this.#asked));
   }
 
   async #run(): Promise<void> {
@@ -68,18 +83,16 @@ export class Watch {
 
   async #callTheRoll(): Promise<void> {
     const [began, roll, node] = [performance.now(), this.roll, this.node];
-    const isCleared = (): boolean => this.contact.heard > began || this.#requests === 0;
+    const isCleared = (): boolean => this.#due() > began || this.#requests === 0;
     roll.greetWitnesses(node);
     await wait(roll.patienceMs, () => isCleared() || roll.witness(node, began) !== undefined);
-    // After a stall of all nodes, this one's answers follow the witness's.
-    await sleep(Math.min(performance.now() - began, roll.patienceMs) / 2);
     const witness = roll.witness(node, began);
     if (isCleared() || !witness) return;
-    roll.greet(node);
+    if (!this.#timesForPulses()) roll.greet(node);
     await wait(roll.patienceMs, isCleared);
     if (isCleared()) return;
-    this.#owedSince = performance.now();
     roll.giveUp(node, witness);
+    await sleep(roll.patienceMs / STEPS);
   }
 }
 

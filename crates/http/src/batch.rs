@@ -24,8 +24,7 @@ use crate::{
 
 /// Whether the caller has asked for [`LINES`].
 pub(crate) fn wants_lines(head: &Head) -> bool {
-    let mut types = head.values("accept").flat_map(|list| list.split(|&byte| byte == b','));
-    types.any(|media_type| media_type.trim_ascii().eq_ignore_ascii_case(LINES.as_bytes()))
+    head.lists("accept", LINES)
 }
 
 #[derive(Serialize, ToSchema)]

@@ -84,6 +84,12 @@ impl<'a> Head<'a> {
         })
     }
 
+    /// Whether a header with this name has this item in its list, in any case.
+    pub fn lists(&self, name: &'static str, item: &str) -> bool {
+        let mut items = self.values(name).flat_map(|list| list.split(|&byte| byte == b','));
+        items.any(|given| given.trim_ascii().eq_ignore_ascii_case(item.as_bytes()))
+    }
+
     /// The values of all the headers with this name.
     pub fn values(&self, name: &'static str) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         self.headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name)).map(|header| header.value)

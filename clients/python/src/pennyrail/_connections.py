@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Literal, TypeAlias, get_args
 from urllib.parse import urlsplit
@@ -28,6 +28,10 @@ Lane: TypeAlias = Literal["transfers", "history", "others", "greetings"]
 
 # The type of an answer that comes a line at a time.
 LINES = "application/x-ndjson"
+
+# With this option a node gives a sign of life for a slow request.
+_PULSE = "pennyrail-pulse"
+_MAX_QUICK_BYTES = 10_000
 
 
 class ConnectError(OSError):
@@ -55,10 +59,13 @@ class Response:
 
 @dataclass
 class Contact:
-    """When a node last said anything, and when it last began a success."""
-
+    # When a node last said anything, and when it last began a success.
     heard: float = -math.inf
     served: float = -math.inf
+    # Whether it gives pulses, which it does not through a proxy.
+    pulses: bool = False
+    # When each request that is under way left. It is None for one so long that its way may take a while.
+    sent: dict[object, float | None] = field(default_factory=dict)
 
 
 class _Connection:
@@ -70,7 +77,7 @@ class _Connection:
         self._http = h11.Connection(h11.CLIENT)
 
     async def exchange(self, host: str, target: str, request: Request, deadline: float) -> Response:
-        headers = [("Host", host), *request.headers.items()]
+        headers = [("Host", host), ("Connection", f"keep-alive, {_PULSE}"), *request.headers.items()]
         if request.content is not None:
             headers.append(("Content-Length", str(len(request.content))))
         head = h11.Request(method=request.method, target=target, headers=headers)
@@ -94,6 +101,7 @@ class _Connection:
             elif isinstance(event, h11.Response):
                 fields = {name.decode("latin-1"): value.decode("latin-1") for name, value in event.headers}
                 response = Response(event.status_code, fields)
+                self._contact.pulses = fields.get("connection") == _PULSE
                 if response.status in (200, 201):
                     self._contact.served = self._contact.heard
             elif not isinstance(event, h11.InformationalResponse):
@@ -124,6 +132,7 @@ class Connections:
         deadline, connection = began + timeout, None
         try:
             connection = await pool.take(deadline)
+            self.contacts[node].sent[connection] = time.monotonic() if len(request.content or b"") <= _MAX_QUICK_BYTES else None
             return await connection.exchange(url.netloc.rpartition("@")[2], url.path + request.path, request, deadline)
         except ERRORS as error:
             if connection is None:
@@ -131,6 +140,7 @@ class Connections:
             pool.close_idle_since(began)
             raise connection.abortion or error from None
         finally:
+            self.contacts[node].sent.pop(connection, None)
             pool.give_back(connection, _Connection.prepare_for_next)
 
     def is_ready(self, node: str, lane: Lane) -> bool:

@@ -27,6 +27,9 @@ REST = 10.0
 _WITNESSES = 2
 _MAX_GREETINGS = 4
 
+# The most seconds for which a slow greeting puts doubts off.
+_MAX_CALM = 1.0
+
 # A better node is looked for if two calls have missed it within so many seconds. A caller that is less busy would find
 # the connection closed again.
 _MAX_GAP = 5.0
@@ -50,6 +53,7 @@ class Nodes:
         self._rests_until = dict[str, float]()
         self._last_miss = -math.inf
         self._quickest = math.inf
+        self.calm_until = -math.inf
 
     @property
     def patience(self) -> float:
@@ -107,12 +111,14 @@ class Nodes:
             self._runtime.spawn(self._greet(node, then), lambda: self._greeted.discard(node), is_optional=True)
 
     def greet_witnesses(self, node: str) -> None:
-        def cost(other: str) -> tuple[bool, bool, bool, float]:
+        def cost(other: str) -> tuple[bool, bool, float]:
             shares_zone = bool(self._zones.get(node)) and self._zones.get(other) == self._zones[node]
-            return self.is_resting(other), shares_zone, not self.connections.is_ready(other, "greetings"), random.random()
+            return self.is_resting(other), shares_zone, random.random()
 
         others = sorted((other for other in self._others(node) if other not in self._greeted), key=cost)
-        for other in others[: max(0, min(_WITNESSES, _MAX_GREETINGS - len(self._greeted)))]:
+        # It dials only if the best of them have no idle connection.
+        warm = [other for other in others if cost(other)[:2] == cost(others[0])[:2] and self.connections.is_ready(other, "greetings")]
+        for other in (warm or others)[: max(0, min(_WITNESSES, _MAX_GREETINGS - len(self._greeted)))]:
             self.greet(other)
 
     def witness(self, node: str, since: float) -> str | None:
@@ -125,7 +131,11 @@ class Nodes:
 
     async def _greet(self, node: str, then: Callable[[], None] | None) -> None:
         with suppress(*ERRORS):
+            began, patience = time.monotonic(), self.patience
             response = await self.request(node, self._greeting, _GREETING_TIMEOUT, is_prompt=False)
+            # A slow success shows a stall that is not one node's. The backlog may last as long again.
+            if response.status == 200 and (took := time.monotonic() - began) > patience:
+                self.calm_until = max(self.calm_until, time.monotonic() + min(took, _MAX_CALM))
             if response.status == 200 and "pennyrail-node" in response.headers:
                 if self._is_near(node) and not self._is_near(self.order[0]):
                     self.promote(node)

@@ -1,9 +1,12 @@
 """Tells a node that is silent from a call that is slow, and from a stall of all nodes or of this process.
 
-Invariant: a node is given up only if another has just served, and it has itself said nothing since, not even to a
-greeting that needs no shard. So waiting for a dead shard, or through a stall, repeats no call.
+Invariant: a node is given up only if another has just served, and it has itself said nothing since, though it owes a sign
+of life that needs no shard. So waiting for a dead shard, or through a stall, repeats no call.
+
+That sign is the *pulse* that a node gives once for each slow request. A node that is not known to give them is greeted.
 """
 
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -16,11 +19,17 @@ from ._runtime import Runtime
 # cluster it is twice the quickest answer.
 MIN_PATIENCE = 0.06
 
+# A node gives a request its pulse after this many seconds.
+_PULSE_DELAY = 0.04
+
 # A wait takes so many turns at least, so a process that is short of time has read what has come before it judges.
 _STEPS = 8
 
 
 class Roll(Protocol):
+    # No node is doubted until then.
+    calm_until: float
+
     @property
     def patience(self) -> float: ...
 
@@ -72,10 +81,20 @@ class Watch:
                 self._task = None
             return self._task is not None
 
+    def _times_for_pulses(self) -> list[float] | None:
+        """When the requests that are under way left. None if their pulses cannot be counted on."""
+        sent = list(self._contact.sent.values())
+        return [time for time in sent if time is not None] if self._contact.pulses and None not in sent else None
+
     def _due(self) -> float:
+        """When the node will have been quiet for too long."""
         heard, patience = self._contact.heard, self._roll.patience
-        # While only old requests wait, it is asked ever more seldom.
-        return self._owed_since + patience if self._owed_since > heard else heard + max(patience, heard - self._asked)
+        if sent := self._times_for_pulses():
+            due = max(heard, min((time for time in sent if heard < time + _PULSE_DELAY), default=math.inf)) + patience
+        else:
+            # While only old requests wait, it is asked ever more seldom.
+            due = self._owed_since + patience if self._owed_since > heard else heard + max(patience, heard - self._asked)
+        return max(due, self._roll.calm_until)
 
     async def _run(self) -> None:
         while self._goes_on():
@@ -88,18 +107,17 @@ class Watch:
         began, roll, node = time.monotonic(), self._roll, self._node
 
         def is_cleared() -> bool:
-            return self._contact.heard > began or not self._requests
+            return self._due() > began or not self._requests
 
         roll.greet_witnesses(node)
         await self._wait(roll.patience, lambda: is_cleared() or roll.witness(node, began) is not None)
-        # After a stall of all nodes, this one's answers follow the witness's.
-        await self._runtime.sleep(min(time.monotonic() - began, roll.patience) / 2)
         if not is_cleared() and (witness := roll.witness(node, began)):
-            roll.greet(node)
+            if self._times_for_pulses() is None:
+                roll.greet(node)
             await self._wait(roll.patience, is_cleared)
             if not is_cleared():
-                self._owed_since = time.monotonic()
                 roll.give_up(node, witness)
+                await self._runtime.sleep(roll.patience / _STEPS)
 
     async def _wait(self, seconds: float, is_over: Callable[[], bool]) -> None:
         for _ in range(_STEPS):

@@ -1,4 +1,9 @@
-//! Batches of any requests, and the directions that an answer gives.
+//! Batches of any requests, and the directions and pulses that a caller may ask for.
+
+use std::{
+    io::{self, Write},
+    net::TcpStream,
+};
 
 use serde_json::{Value, json};
 
@@ -98,4 +103,22 @@ fn only_a_caller_that_asks_is_told_which_node_leads() {
         let [leader, _] = answers.iter().find(|[_, leader]| leader.is_none())?;
         (answers.iter().filter(|[_, named]| named == leader).count() == NODES - 1).then_some(())
     });
+}
+
+#[test]
+fn a_slow_request_gets_one_pulse_if_it_has_asked() {
+    let up = Up::with_accounts(1, 1);
+    let ask = |path: &str, connection: &str| {
+        let mut socket = TcpStream::connect(up.url(0).trim_start_matches("http://")).unwrap();
+        let head = format!("HTTP/1.1\r\nAuthorization: Bearer {}\r\nConnection:", up.token);
+        write!(socket, "GET {path} {head} {connection}\r\n\r\nGET /healthz {head} close\r\n\r\n").unwrap();
+        let text = io::read_to_string(socket).unwrap();
+        assert_eq!(text.matches("HTTP/1.1 200 OK").count(), 2, "{text}");
+        ["HTTP/1.1 102 Processing\r\n\r\nHTTP/1.1 200", "102 Processing", "connection: pennyrail-pulse"]
+            .map(|part| text.matches(part).count())
+    };
+    let (quick, slow) = ("/v1/accounts/1", "/v1/changes?cursor=now&wait_ms=500");
+    eventually("a page waits for an event", || (ask(slow, "keep-alive, Pennyrail-Pulse") == [1; 3]).then_some(()));
+    assert_eq!(ask(slow, "keep-alive"), [0; 3]);
+    eventually("a read is quick", || (ask(quick, "pennyrail-pulse") == [0, 0, 1]).then_some(()));
 }

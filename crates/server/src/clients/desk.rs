@@ -12,7 +12,10 @@ use http::{Admitted, Job, Load, Problem};
 use slab::Slab;
 use wire::{Request, TokenId};
 
-use crate::clients::edge::{Call, Edge, Meter, Requests, Serial, Tag, WorkerId, client_id};
+use crate::clients::{
+    edge::{Call, Edge, Meter, Requests, Serial, Tag, WorkerId, client_id},
+    pulses::Pulses,
+};
 
 /// What one connection may bring to one pass, so that a flood on it cannot starve the others.
 pub const SHARE_BYTES: usize = 64 << 10;
@@ -39,6 +42,7 @@ pub struct Desk {
     /// A job outlives a connection that closes.
     pub jobs: Slab<OpenJob>,
     pub timers: BinaryHeap<Reverse<(Instant, Timer)>>,
+    pub pulses: Pulses,
     pub load: Load,
     pub meter: Meter,
     date: (Instant, String),
@@ -59,10 +63,25 @@ pub enum Timer {
 
 impl Desk {
     pub fn new(edge: Arc<Edge>, worker: WorkerId) -> Desk {
-        let (now, (output, json, requests, request_count, calls, jobs, timers, meter)) =
+        let (now, (output, json, requests, request_count, calls, jobs, timers, pulses, meter)) =
             (Instant::now(), Default::default());
         let (load, date) = (Load::new(now), (now, String::new()));
-        Desk { edge, worker, now, output, json, requests, request_count, calls, jobs, timers, load, meter, date }
+        Desk {
+            edge,
+            worker,
+            now,
+            output,
+            json,
+            requests,
+            request_count,
+            calls,
+            jobs,
+            timers,
+            pulses,
+            load,
+            meter,
+            date,
+        }
     }
 
     pub fn deliver(&mut self, from: Serial, requests: Vec<Request>) {

@@ -6,7 +6,7 @@
 use std::sync::RwLock;
 
 use client::Routes;
-use http::framing::{Head, ResponseWriter};
+use http::framing::ResponseWriter;
 use ledger::Key;
 use wire::Addr;
 
@@ -16,12 +16,6 @@ pub struct Directions {
     introduction: String,
     /// A copy of the relay's.
     routes: RwLock<Routes>,
-}
-
-/// Whether the request has `Prefer: routing`.
-pub fn are_wanted(head: &Head) -> bool {
-    let mut preferences = head.values("prefer").flat_map(|list| list.split(|&byte| byte == b','));
-    preferences.any(|preference| preference.trim_ascii().eq_ignore_ascii_case(b"routing"))
 }
 
 /// A node's id, and then a word about it, which may be empty.

@@ -10,6 +10,10 @@ use super::{
     responses::{self, Answer, Directions, Response},
 };
 
+/// A pulse, before a response and within one.
+const PULSE: &[u8] = b"HTTP/1.1 102 Processing\r\n\r\n";
+const EMPTY_LINE: &[u8] = br#"{"outcomes":[]}"#;
+
 /// The calls that have had no answer to it so far.
 pub enum Exchange {
     /// An empty batch, which only tries its node.
@@ -26,6 +30,8 @@ pub enum Exchange {
 pub struct Heard {
     pub answers: Vec<(usize, Answer)>,
     pub directions: Directions,
+    /// The node has said that the request is slow, and that it lives.
+    pub has_pulse: bool,
     pub is_over: bool,
     /// The node closes the connection after this response.
     pub is_last: bool,
@@ -44,6 +50,10 @@ impl Exchange {
     pub fn hear(&mut self, unread: &mut Vec<u8>, calls: &Slab<Call>) -> Result<Heard> {
         let mut heard = Heard::default();
         if !matches!(self, Exchange::Batch { line: Some(_), .. }) {
+            if unread.starts_with(PULSE) {
+                unread.drain(..PULSE.len());
+                heard.has_pulse = true;
+            }
             let Some(response) = Response::parse(unread)? else { return Ok(heard) };
             (heard.is_over, heard.is_last) = (!response.is_chunked, response.is_last);
             heard.directions = response.directions;
@@ -65,6 +75,7 @@ impl Exchange {
         if let Exchange::Batch { open, line: Some(line) } = self {
             heard.is_over = take_chunks(unread, line)?;
             let whole = line.iter().rposition(|&byte| byte == b'\n' || heard.is_over).map_or(0, |last| last + 1);
+            heard.has_pulse |= line.windows(EMPTY_LINE.len()).any(|it| it == EMPTY_LINE);
             heard.answers = responses::outcomes(line.drain(..whole).as_slice(), |key| open.remove(&key), calls)?;
             ensure!(open.is_empty() || !heard.is_over, "it lacks some outcomes");
         }

@@ -1,7 +1,7 @@
 //! What a *routed* client knows of the nodes. As in the packages in `clients/`, it learns only from the headers of answers, sends a
 //! call to its leader if it has an idle connection there, and tries any other node with an empty batch, the *greeting*.
 //!
-//! It gives up a quiet node only if another has just served, and that one has said nothing since, not even to a greeting.
+//! It gives up a quiet node only if another has just served, and that one has said nothing since, not even a pulse.
 
 use std::time::Duration;
 
@@ -22,6 +22,9 @@ pub const MAX_GREETINGS: usize = 4;
 /// For how long a node that has failed is not tried again.
 const REST: Duration = Duration::from_secs(10);
 
+/// The longest for which a slow greeting puts doubts off.
+const MAX_CALM: Duration = Duration::from_secs(1);
+
 /// A leader is greeted if two calls have missed theirs within this time.
 const MAX_GAP: Duration = Duration::from_secs(5);
 
@@ -30,6 +33,8 @@ pub struct Guide {
     leaders: Vec<(Prefix, u32)>,
     pub contacts: Vec<Contact>,
     last_miss: Option<Duration>,
+    /// It doubts no node until then.
+    calm_until: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -41,25 +46,42 @@ pub struct Contact {
     pub is_greeted: bool,
 }
 
-/// How far a request has got in doubting its node, and since when.
+/// How far a request has got in doubting its node.
 #[derive(Clone, Copy)]
-pub enum Doubt {
-    None { sent: Duration },
-    AwaitsWitness { since: Duration },
-    AwaitsNode { since: Duration },
+pub struct Doubt {
+    /// When it was sent, or else when it began to look for a witness.
+    pub since: Duration,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Trusting,
+    AwaitsWitness,
+    AwaitsNode,
+}
+
+impl Doubt {
+    pub fn new(since: Duration) -> Doubt {
+        Doubt { since, stage: Stage::Trusting }
+    }
 }
 
 #[derive(Debug, PartialEq)]
 pub enum Step {
     Wait,
     GreetWitnesses,
-    GreetNode,
     GiveUp,
 }
 
 impl Guide {
     pub fn new(nodes: usize) -> Guide {
-        Guide { leaders: Vec::new(), contacts: vec![Contact::default(); nodes], last_miss: None }
+        Guide {
+            leaders: Vec::new(),
+            contacts: vec![Contact::default(); nodes],
+            last_miss: None,
+            calm_until: Duration::ZERO,
+        }
     }
 
     pub fn leader(&self, ask: &Ask) -> Option<usize> {
@@ -99,33 +121,30 @@ impl Guide {
         candidate.filter(|&node| !self.is_resting(now, node))
     }
 
-    /// What a request that still waits for `node` does now, and when it looks again.
-    pub fn review(&self, now: Duration, node: usize, doubt: &mut Doubt) -> (Step, Duration) {
-        let heard = self.contacts[node].heard;
-        let has_witness = |since| self.contacts.iter().any(|contact| contact.served > since);
-        match *doubt {
-            // The longer a request has waited at a node that speaks, the more seldom that is asked.
-            Doubt::None { sent }
-                if let due = heard + PATIENCE.max(heard.saturating_sub(sent))
-                    && now < due =>
-            {
-                (Step::Wait, due)
-            }
-            Doubt::AwaitsWitness { since } | Doubt::AwaitsNode { since } if heard > since => {
-                *doubt = Doubt::None { sent: since.saturating_sub(PATIENCE) };
-                (Step::Wait, now + PATIENCE)
-            }
-            Doubt::AwaitsWitness { since } if has_witness(since) => {
-                *doubt = Doubt::AwaitsNode { since };
-                (Step::GreetNode, now + PATIENCE)
-            }
-            Doubt::AwaitsWitness { since } if now < since + PATIENCE => (Step::Wait, now + WITNESS_POLL),
-            Doubt::None { .. } | Doubt::AwaitsWitness { .. } => {
-                *doubt = Doubt::AwaitsWitness { since: now };
-                (Step::GreetWitnesses, now + WITNESS_POLL)
-            }
-            Doubt::AwaitsNode { .. } => (Step::GiveUp, now + PATIENCE),
+    /// A slow greeting shows a stall that is not one node's. The backlog may last as long again.
+    pub fn note_greeting(&mut self, now: Duration, took: Duration) {
+        if took > PATIENCE {
+            self.calm_until = self.calm_until.max(now + took.min(MAX_CALM));
         }
+    }
+
+    /// What a request that has had no pulse from `node` does now, and when it looks again.
+    pub fn review(&self, now: Duration, node: usize, doubt: &mut Doubt) -> (Step, Duration) {
+        let due = self.contacts[node].heard.max(self.calm_until.saturating_sub(PATIENCE)) + PATIENCE;
+        let has_witness = self.contacts.iter().any(|contact| contact.served > doubt.since);
+        let (stage, step, next) = match doubt.stage {
+            Stage::Trusting if now < due => (Stage::Trusting, Step::Wait, due),
+            Stage::AwaitsWitness | Stage::AwaitsNode if doubt.since < due => (Stage::Trusting, Step::Wait, due),
+            Stage::AwaitsWitness if has_witness => (Stage::AwaitsNode, Step::Wait, now + PATIENCE),
+            Stage::AwaitsWitness if now < doubt.since + PATIENCE => (doubt.stage, Step::Wait, now + WITNESS_POLL),
+            Stage::Trusting | Stage::AwaitsWitness => {
+                doubt.since = now;
+                (Stage::AwaitsWitness, Step::GreetWitnesses, now + WITNESS_POLL)
+            }
+            Stage::AwaitsNode => (doubt.stage, Step::GiveUp, now + PATIENCE),
+        };
+        doubt.stage = stage;
+        (step, next)
     }
 }
 
@@ -154,26 +173,26 @@ mod tests {
         guide.hear(now, node, said, &mut SmallRng::seed_from_u64(1))
     }
 
-    /// When a request to node 0 gives it up, within 2 s, if only these nodes answer greetings.
-    fn gives_up_after(answering: &[usize]) -> Option<Duration> {
-        let (mut guide, mut doubt, mut now) = (Guide::new(2), Doubt::None { sent: MS }, MS + PATIENCE);
-        while now < 2000 * MS {
-            let (step, next) = guide.review(now, 0, &mut doubt);
-            let greeted = match step {
-                Step::Wait => None,
-                Step::GreetWitnesses => Some(1),
-                Step::GreetNode => Some(0),
-                Step::GiveUp => return Some(now - MS),
-            };
-            greeted.filter(|node| answering.contains(node)).map(|node| says(&mut guide, now + MS, node, None));
-            now = next;
-        }
-        None
+    /// When a request to node 0 gives it up, within a second, if node 1 answers each greeting after so many milliseconds.
+    fn gives_up_after(delay: u32) -> Option<Duration> {
+        let (mut guide, mut doubt, mut due, mut greeted) = (Guide::new(2), Doubt::new(MS), MS + PATIENCE, None);
+        (0..1000).map(|step| step * MS).find(|&now| {
+            if greeted.take_if(|since| now == *since + delay * MS).is_some() {
+                guide.note_greeting(now, delay * MS);
+                says(&mut guide, now, 1, None);
+            }
+            let mut step = Step::Wait;
+            if now >= due {
+                (step, due) = guide.review(now, 0, &mut doubt);
+            }
+            greeted = greeted.or((step == Step::GreetWitnesses).then_some(now));
+            step == Step::GiveUp
+        })
     }
 
     #[test]
-    fn a_node_is_given_up_only_if_it_alone_is_silent() {
-        assert_eq!([&[1][..], &[0, 1], &[]].map(gives_up_after), [Some(130 * MS), None, None]);
+    fn a_node_is_given_up_only_if_another_is_prompt() {
+        assert_eq!([1, 100, 5000].map(gives_up_after), [Some(131 * MS), None, None]);
     }
 
     #[test]

@@ -343,7 +343,7 @@ impl HttpClients {
         });
         let settling = SETTLE_TIMEOUT * matches!(ask.payment(), Some((.., Wait::Settled))).into();
         let times_out = self.deadline.min(now + settling + TIMEOUT * (1 << MAX_DOUBLINGS.min(*failures)));
-        self.sockets[key].purpose.request = Some(UnderWay { kind, exchange, doubt: Doubt::None { sent: now } });
+        self.sockets[key].purpose.request = Some(UnderWay { kind, exchange, doubt: Doubt::new(now) });
         if self.pools[client].guide.is_some() {
             self.doubts.set(key, Some(now + PATIENCE));
         }
@@ -394,7 +394,7 @@ impl HttpClients {
         let Connection { purpose: Purpose { client, node, request, .. }, unread, .. } = &mut self.sockets[key];
         let Some(UnderWay { exchange, .. }) = request else { return Ok(()) };
         let (client, node) = (*client, *node);
-        let Heard { answers, directions, is_over, is_last } =
+        let Heard { answers, directions, has_pulse, is_over, is_last } =
             exchange.hear(unread, &self.calls).with_context(|| {
                 let asks = Vec::from_iter(exchange.calls().into_iter().map(|id| &self.calls[id].ask));
                 format!("{asks:?} was answered with {}", String::from_utf8_lossy(unread))
@@ -403,9 +403,15 @@ impl HttpClients {
             self.timeouts.set(key, None);
             *must_close |= is_last;
             self.pools[client].idle.push_back((key, now));
+            if let (Exchange::Greeting, Some(guide)) = (&ended.exchange, &mut self.pools[client].guide) {
+                guide.note_greeting(now, now - ended.doubt.since);
+            }
             self.end_request(key, client, node, &ended);
         }
-        if is_over || !answers.is_empty() {
+        if has_pulse {
+            self.doubts.set(key, None);
+        }
+        if has_pulse || is_over || !answers.is_empty() {
             self.follow(now, client, node, directions);
         }
         answers.into_iter().try_for_each(|(id, answer)| self.answered(now, id, answer))

@@ -14,7 +14,7 @@ const USUAL_HEADERS: &str = "User-Agent: pennyrail-drill\r\nAccept: application/
 
 pub struct Writer {
     token: Secret,
-    /// The header that asks for directions, or nothing.
+    /// The headers that ask for directions and pulses, or nothing.
     preference: &'static str,
     /// A body is written here first, since its length goes before it.
     body: Vec<u8>,
@@ -22,7 +22,11 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(token: Secret, is_routed: bool) -> Writer {
-        Writer { token, preference: if is_routed { "Prefer: routing\r\n" } else { "" }, body: Vec::new() }
+        Writer {
+            token,
+            preference: if is_routed { "Prefer: routing\r\nConnection: keep-alive, pennyrail-pulse\r\n" } else { "" },
+            body: Vec::new(),
+        }
     }
 
     pub fn greeting(&mut self, node: &Addr, bytes: &mut Vec<u8>) {

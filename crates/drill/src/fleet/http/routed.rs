@@ -42,7 +42,7 @@ impl HttpClients {
             return guide.rest(now, node);
         };
         guide.contacts[node].is_greeted = true;
-        let doubt = Doubt::None { sent: now };
+        let doubt = Doubt::new(now);
         self.sockets[key].purpose.request = Some(UnderWay { kind: None, exchange: Exchange::Greeting, doubt });
         match self.sockets.send(key, |bytes| self.writer.greeting(&self.nodes[node], bytes)) {
             Ok(()) => self.timeouts.set(key, Some(now + 2 * TIMEOUT)),
@@ -60,7 +60,6 @@ impl HttpClients {
         match step {
             Step::Wait => {}
             Step::GreetWitnesses => self.greet_witnesses(now, client, node),
-            Step::GreetNode => self.greet(now, client, node),
             Step::GiveUp => {
                 guide.rest(now, node);
                 let there = self.pools[client].open.iter().copied().filter(|&it| self.sockets[it].purpose.node == node);
@@ -76,7 +75,12 @@ impl HttpClients {
         };
         let all = (first..self.nodes.len()).chain(0..first);
         let mut others = Vec::from_iter(all.filter(|&node| node != quiet && !guide.contacts[node].is_greeted));
-        others.sort_by_key(|&node| (guide.is_resting(now, node), self.idle_at(client, node).is_none()));
+        others.sort_by_key(|&node| guide.is_resting(now, node));
+        // It dials only if it has no idle connection elsewhere, and no greeting is on its way.
+        let is_warm = |node: &usize| self.idle_at(client, *node).is_some();
+        if guide.greetings() > 0 || others.iter().any(is_warm) {
+            others.retain(is_warm);
+        }
         others.truncate(WITNESSES.min(MAX_GREETINGS.saturating_sub(guide.greetings())));
         others.into_iter().for_each(|node| self.greet(now, client, node));
     }

@@ -1,6 +1,6 @@
 //! Which node a package asks, and when it leaves one.
 
-use std::{net::TcpListener, time::Duration};
+use std::{net::TcpListener, thread, time::Duration};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -14,6 +14,7 @@ use crate::{
 in_each_language![
     a_silent_node_is_left_with_no_timeout,
     a_slow_call_at_a_node_that_answers_others_is_not_repeated,
+    a_pulse_spares_a_slow_call_any_other_request,
     lone_calls_come_to_go_to_their_leaders,
     balancers_do_no_harm,
     calls_keep_to_their_own_zone,
@@ -53,6 +54,25 @@ fn a_slow_call_at_a_node_that_answers_others_is_not_repeated(language: Language)
 
 fn taps(up: &Up, zones: [&'static str; NODES]) -> [Tap; NODES] {
     std::array::from_fn(|node| Tap::new(&[up.url(node)], zones[node]))
+}
+
+/// The shard loses its majority. On a busy machine a pulse may be late, so this need only hold once.
+fn a_pulse_spares_a_slow_call_any_other_request(language: Language) {
+    let up = Up::with_accounts(1, 1);
+    let (first, second) = (Tap::new(&[up.url(0)], ""), Tap::new(&[up.url(0)], ""));
+    let top_up = || json!(["transfer", new_key(), { "from": "reserve:PNY", "to": "1", "amount": 1 }]);
+    eventually("the slow call is the only request", || {
+        let mut package = patient(language, &[&first.url, &second.url], &up, LONG);
+        committed(package.call(top_up()));
+        (1..NODES).for_each(|node| up.signal(node, Signal::STOP));
+        _ = [&first, &second].map(|tap| tap.take(""));
+        package.begin(&[top_up()]);
+        thread::sleep(Duration::from_millis(500));
+        let requests = [&first, &second].map(|tap| tap.take("POST /v1/"));
+        (1..NODES).for_each(|node| up.signal(node, Signal::CONT));
+        committed(package.finish().remove(0));
+        (requests == [1, 0]).then_some(())
+    });
 }
 
 fn read_each(package: &mut Driver, accounts: impl Iterator<Item = String>) -> Vec<Value> {
