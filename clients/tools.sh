@@ -8,4 +8,4 @@ export PIP_DISABLE_PIP_VERSION_CHECK=1
 [ -x "$out/tools/bin/pip" ] || python3 -m venv "$out/tools"
 "$out/tools/bin/pip" install --quiet datamodel-code-generator==0.118.0 mypy==2.5.0
 npm ci --prefix typescript --loglevel error --no-audit --no-fund --ignore-scripts >/dev/null
-PATH=$out/tools/bin:$PWD/typescript/node_modules/.bin:$PATH
+PATH=$out/tools/bin:$PWD/typescript/node_modules/.bin:$PATH:$out/../tools/bin

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
-/// The folder in which both packages have been installed, once for all the tests.
+/// The folder in which the packages have been installed, once for all the tests.
 static INSTALLED: LazyLock<String> = LazyLock::new(|| {
     assert!(Command::new(format!("{ROOT}/clients/build")).status().unwrap().success(), "the packages do not build");
     format!("{ROOT}/target/clients")
@@ -27,6 +27,7 @@ pub enum Language {
     Python,
     Asyncio,
     TypeScript,
+    Go,
 }
 
 /// Python, with the wheel installed, about to run this file of the repository.
@@ -61,6 +62,11 @@ impl Driver {
                 let mut python = python("clients/python/tests/driver.py");
                 python.arg("--asyncio");
                 python
+            }
+            Language::Go => {
+                let mut go = Command::new(format!("{}/go-driver", *INSTALLED));
+                go.env("GORACE", "halt_on_error=1");
+                go
             }
             Language::TypeScript => {
                 let mut node = Command::new("node");

@@ -1,4 +1,4 @@
-//! The Python and TypeScript packages, built and installed as a user would. Both must pass the same tests.
+//! The Python, TypeScript and Go packages, built and installed as a user would. All must pass the same tests.
 
 pub mod driver;
 
@@ -62,6 +62,12 @@ macro_rules! in_each_language {
             #[ignore = "needs Python and Node.js"]
             fn typescript() {
                 super::$test(super::Language::TypeScript);
+            }
+
+            #[test]
+            #[ignore = "needs Python, Node.js and Go"]
+            fn go() {
+                super::$test(super::Language::Go);
             }
         }
     )*};

@@ -1,0 +1,3 @@
+module pennyrail
+
+go 1.24

@@ -1,0 +1,96 @@
+package pennyrail
+
+// Every attempt has the same key and the same contents. A refusal says whether an earlier one may have reached a node.
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+)
+
+// The bounds of the exponential backoff between rounds over the nodes.
+const (
+	minBackoff = 50 * time.Millisecond
+	maxBackoff = 2 * time.Second
+)
+
+type attempts struct {
+	// Gives a success, a [*Refused] or a [*failure].
+	ask func(n *node, timeout time.Duration) (answer, error)
+	// A node that is asked first, and whose answer does not draw other calls to it.
+	chosen   *node
+	nodeWait time.Duration
+	// Whether an attempt may have taken effect, or may yet.
+	isRetry bool
+}
+
+func (c *Client) sendAlone(ctx context.Context, asked *call, isRetry bool) (answer, error) {
+	ask := func(n *node, timeout time.Duration) (answer, error) {
+		var got reply
+		err := c.nodes.exchange(ctx, n, asked, timeout, func(response *http.Response) (err error) {
+			got, err = readReply(response)
+			return err
+		})
+		if err != nil {
+			return answer{}, err
+		}
+		return got.judge(asked)
+	}
+	return c.retry(ctx, &attempts{ask: ask, chosen: c.nodes.leader(asked.account), nodeWait: asked.nodeWait, isRetry: isRetry})
+}
+
+// retry asks one node after another, until one answers or the context ends.
+func (c *Client) retry(ctx context.Context, all *attempts) (answer, error) {
+	ns, timeout, backoff := c.nodes, c.attemptTimeout+all.nodeWait, minBackoff
+	deadline, _ := ctx.Deadline()
+	isBrief := time.Until(deadline) < 2*timeout
+	ns.Lock()
+	passesFirst := ns.suspectsFirst && rand.IntN(2) == 0
+	ns.Unlock()
+	// What a node itself gave as a reason for waiting says more than a later silence.
+	reason, excuse := "no node was asked", ""
+	for ctx.Err() == nil {
+		var asked []*node
+		var unauthorized *Refused
+		var retryAfter time.Duration
+		isUnsure := false
+		for n := ns.next(all.chosen, passesFirst, nil); n != nil && ctx.Err() == nil; n = ns.next(all.chosen, passesFirst, asked) {
+			asked = append(asked, n)
+			got, err := all.ask(n, timeout)
+			refused := refusal(err)
+			if refused != nil {
+				refused.isRetry = all.isRetry
+			}
+			if failed, hasFailed := err.(*failure); hasFailed {
+				reason, retryAfter = n.url+": "+failed.reason, max(retryAfter, failed.retryAfter)
+				isUnsure = isUnsure || !failed.wasNotSent
+				all.isRetry = all.isRetry || isUnsure
+				if failed.isFromNode {
+					excuse = "; a node had said: " + failed.reason
+				} else if ctx.Err() != context.Canceled {
+					ns.with(ns.demote, n)
+				}
+			} else if refused != nil && refused.Code == CodeUnauthorized {
+				// A node that is cut off may not have heard of a new token.
+				unauthorized, reason = refused, n.url+": "+refused.Error()
+			} else {
+				if n != all.chosen {
+					ns.with(ns.promote, n)
+				}
+				return got, err
+			}
+		}
+		if unauthorized != nil && !isUnsure && ctx.Err() == nil {
+			return answer{}, unauthorized
+		}
+		sleep(ctx, retryAfter+rand.N(backoff))
+		// If every node was too slow, the request itself may need longer.
+		backoff, timeout = min(2*backoff, maxBackoff), min(2*timeout, c.timeout)
+	}
+	ns.Lock()
+	ns.suspectsFirst = ns.suspectsFirst || isBrief
+	ns.Unlock()
+	return answer{}, fmt.Errorf("%w (%w); %s%s", ErrNoAnswer, ctx.Err(), reason, excuse)
+}

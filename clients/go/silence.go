@@ -1,0 +1,131 @@
+package pennyrail
+
+// A node is given up only if another has just served, and it has itself said nothing since, not even to a greeting.
+// That is an empty batch, which needs no shard. So waiting for a dead shard, or through a stall of all nodes, repeats no call.
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// A node may be quiet for this long before it is doubted, and then again before it is given up.
+	minPatience     = 60 * time.Millisecond
+	greetingTimeout = 2 * time.Second
+	// So many other nodes are asked whether they serve.
+	witnesses = 2
+	// A wait looks at the nodes so many times.
+	steps = 8
+)
+
+var greeting = &call{method: http.MethodPost, path: batchPath, body: []byte(`{"requests":[]}`), lane: greetings, isPatient: true}
+
+// For a distant cluster it is twice the quickest answer.
+func (ns *nodes) patience() time.Duration {
+	ns.Lock()
+	defer ns.Unlock()
+	if ns.quickest == never {
+		return minPatience
+	}
+	return max(minPatience, 2*ns.quickest)
+}
+
+// greet is called under the mutex, and does not wait.
+func (ns *nodes) greet(n *node) {
+	if n.isGreeted {
+		return
+	}
+	n.isGreeted = true
+	go func() {
+		began := time.Now()
+		ns.exchange(context.Background(), n, greeting, greetingTimeout, func(response *http.Response) error {
+			_, err := io.Copy(io.Discard, response.Body)
+			return err
+		})
+		ns.Lock()
+		defer ns.Unlock()
+		n.isGreeted = false
+		if n.served.Before(began) {
+			n.restsUntil = time.Now().Add(restTime)
+		} else if ns.isNear(n) && !ns.isNear(ns.order[0]) {
+			ns.promote(n)
+		}
+	}()
+}
+
+// watch lasts as long as one request. The longer the node goes on answering others, the more seldom it is doubted.
+func (ns *nodes) watch(request context.Context, n *node, since time.Time) {
+	for pause := ns.patience(); request.Err() == nil; pause *= 2 {
+		ns.callTheRoll(n, since)
+		since = time.Now()
+		sleep(request, pause)
+	}
+}
+
+func (ns *nodes) callTheRoll(n *node, since time.Time) {
+	ns.Lock()
+	if n.isDoubted || n.heard.After(since) {
+		ns.Unlock()
+		return
+	}
+	n.isDoubted = true
+	began, others := time.Now(), ns.others(n)
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	slices.SortStableFunc(others, func(one, other *node) int { return cmp.Compare(one.cost(n), other.cost(n)) })
+	for _, other := range others[:min(witnesses, len(others))] {
+		ns.greet(other)
+	}
+	ns.Unlock()
+
+	var witness *node
+	isCleared := func() bool { return n.heard.After(began) }
+	ns.await(func() bool {
+		witness = anyOf(ns.those(func(other *node) bool { return other != n && other.served.After(began) }))
+		return witness != nil || isCleared()
+	})
+	ns.Lock()
+	if witness != nil && !isCleared() {
+		ns.greet(n)
+	}
+	ns.Unlock()
+	ns.await(isCleared)
+
+	ns.Lock()
+	defer ns.Unlock()
+	n.isDoubted = false
+	if witness != nil && !isCleared() {
+		ns.promote(witness)
+		ns.demote(n)
+		n.giveUp()
+		n.trust, n.giveUp = context.WithCancel(context.Background())
+	}
+}
+
+// cost ranks the witnesses against a doubted node, whose whole zone may be gone.
+func (n *node) cost(doubted *node) int {
+	cost := 0
+	for _, isAgainst := range []bool{n.isGreeted, n.isResting(), n.zone != "" && n.zone == doubted.zone, !n.isWarm()} {
+		if cost *= 2; isAgainst {
+			cost++
+		}
+	}
+	return cost
+}
+
+// await asks under the mutex, for as long as its patience lasts.
+func (ns *nodes) await(isOver func() bool) {
+	for range steps {
+		time.Sleep(ns.patience() / steps)
+		ns.Lock()
+		over := isOver()
+		ns.Unlock()
+		if over {
+			return
+		}
+	}
+}
