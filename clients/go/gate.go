@@ -13,11 +13,13 @@ const (
 	maxRequests = 1024
 	// The usual demand is a mean over about this long.
 	demandSpan = time.Second
-	gateTick   = 10 * time.Millisecond
+	// A request that has waited this long gets a connection anyway.
+	maxWait  = 200 * time.Millisecond
+	gateTick = 10 * time.Millisecond
 )
 
 // gate limits one kind of request to one node, and so its connections, to twice the usual demand.
-// A short stall then brings few handshakes, and calls that are stuck soon make room for the others.
+// A short stall then brings few handshakes, and calls that are stuck hold the others up only briefly.
 type gate struct {
 	mutex     sync.Mutex
 	open      int
@@ -27,11 +29,16 @@ type gate struct {
 	isTicking bool
 }
 
+type waiter struct {
+	admitted chan struct{}
+	since    time.Time
+}
+
 // enter waits for a place. If it gives no error, leave must follow.
 func (g *gate) enter(ctx context.Context) error {
 	admitted := make(chan struct{})
 	var place *list.Element
-	g.change(func() { place = g.waiting.PushBack(admitted) })
+	g.change(func() { place = g.waiting.PushBack(waiter{admitted, time.Now()}) })
 	select {
 	case <-admitted:
 		return nil
@@ -53,13 +60,18 @@ func (g *gate) leave() { g.change(func() { g.open-- }) }
 func (g *gate) change(apply func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	now, demand := time.Now(), float64(g.open+g.waiting.Len())
+	now, demand := time.Now(), float64(g.open+min(g.open, g.waiting.Len()))
 	g.usual = demand + (g.usual-demand)*math.Exp(-now.Sub(g.updated).Seconds()/demandSpan.Seconds())
 	g.updated = now
 	apply()
-	for g.waiting.Len() > 0 && g.open < min(max(minRequests, int(2*g.usual)), maxRequests) {
+	for g.waiting.Len() > 0 && g.open < maxRequests {
+		oldest := g.waiting.Front().Value.(waiter)
+		if g.open >= max(minRequests, int(2*g.usual)) && now.Sub(oldest.since) < maxWait {
+			break
+		}
 		g.open++
-		close(g.waiting.Remove(g.waiting.Front()).(chan struct{}))
+		g.waiting.Remove(g.waiting.Front())
+		close(oldest.admitted)
 	}
 	if g.waiting.Len() > 0 && !g.isTicking {
 		g.isTicking = true

@@ -4,6 +4,7 @@ package pennyrail
 // lane to leave. Each gets the outcome of its own place as soon as that arrives, judged as its answer alone would be.
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -154,12 +155,15 @@ func (b *batch) attempt(ctx context.Context, ns *nodes, n *node, timeout time.Du
 			_, excuse = got.judge(asked)
 			return err
 		}
-		for lines := json.NewDecoder(response.Body); ; {
-			var line struct{ Outcomes []placed }
-			if err := lines.Decode(&line); errors.Is(err, io.EOF) {
-				return nil
-			} else if err != nil {
+		for lines, isOver := bufio.NewReader(response.Body), false; !isOver; {
+			// A line that has broken off is not used.
+			text, err := lines.ReadBytes('\n')
+			if isOver = err == io.EOF; err != nil && !isOver {
 				return err
+			}
+			var line struct{ Outcomes []placed }
+			if len(text) > 0 && json.Unmarshal(text, &line) != nil {
+				return errors.New("a success that is not the ledger's")
 			}
 			for _, outcome := range line.Outcomes {
 				if failed := b.take(outcome, isRetry); failed != nil {
@@ -167,6 +171,7 @@ func (b *batch) attempt(ctx context.Context, ns *nodes, n *node, timeout time.Du
 				}
 			}
 		}
+		return nil
 	})
 	// An answer may break off after its last outcome.
 	if b.open = slices.DeleteFunc(b.open, func(own *item) bool { return own == nil }); len(b.open) == 0 {
