@@ -15,7 +15,7 @@ use wire::{Addr, Condition, Intent, Member, NodeCapacity};
 use crate::{
     Need, ShardLoad, ShardView, View,
     node_load::{combined_heat, leader_load},
-    params::{CONSOLIDATED_HEAT, CONSOLIDATED_MEMORY, CONSOLIDATED_SHARE, COOL, LIGHT_CONSOLIDATED_HEAT, LIGHT_OPS, OUTGROWN, SURVEY_SIZE},
+    params::{CONSOLIDATED_HEAT, CONSOLIDATED_MEMORY, COOL, LIGHT_CONSOLIDATED_HEAT, LIGHT_OPS, OUTGROWN, SURVEY_SIZE},
 };
 
 /// A consolidating move, for a shard whose load has been low for long enough and is not rising.
@@ -27,8 +27,6 @@ pub(crate) struct Consolidation {
     peak_factor: f32,
     max_accounts: u64,
     light_ops: u32,
-    /// The share of a node's capacity that the shard takes, if that is known.
-    share: Option<f32>,
 }
 
 impl Consolidation {
@@ -74,8 +72,7 @@ impl Consolidation {
         let (from, candidates) = ranked.into_iter().map(|it| (it, candidates_for(it))).find(|it| !it.1.is_empty())?;
         let candidates = candidates.into_iter().choose_multiple(rng, SURVEY_SIZE);
         let (max_accounts, light_ops) = (max_accounts(view), view.ops_here(LIGHT_OPS));
-        let share = view.limits.capacity.filter(|_| crate::params::knob("SHARE", 1.0) > 0.0).map(|capacity| peak_ops as f32 / capacity as f32);
-        let consolidation = Consolidation { peak_ops, peak_factor, max_accounts, light_ops, share };
+        let consolidation = Consolidation { peak_ops, peak_factor, max_accounts, light_ops };
         Some((consolidation, from, candidates))
     }
 
@@ -84,9 +81,6 @@ impl Consolidation {
     pub fn target(&self, source: &NodeCapacity, need: &Need, others: &[NodeCapacity]) -> Option<NodeCapacity> {
         let incoming = source.steady_heat?;
         let stays_cool = |node: &NodeCapacity, heat: f32| {
-            if let Some(share) = self.share {
-                return heat + share * crate::params::knob("PART", 0.5) < crate::params::knob("FILL", CONSOLIDATED_SHARE);
-            }
             let is_light = self.peak_ops.saturating_mul(node.replicas + 1) < self.light_ops;
             let limit = if is_light { LIGHT_CONSOLIDATED_HEAT } else { CONSOLIDATED_HEAT };
             combined_heat(heat, incoming) * self.peak_factor < limit

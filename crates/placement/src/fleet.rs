@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wire::{Addr, Intent, NodeRecord, NodeStatus, Spread, Zones};
 
-use crate::params::{FLEET_HORIZON, FLEET_SLACK};
+use crate::params::FLEET_HORIZON;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FleetPlan<'a> {
@@ -46,7 +46,7 @@ impl<'a> FleetPlan<'a> {
         let least = least_for_repairs(&records, &in_use, cluster.replicas).max(policy.min_nodes as usize);
         let strained = statuses.values().filter(|node| policy.autoscale && node.condition.is_strained()).count();
         let wanted_at = |growth| {
-            let leaders = statuses.values().map(|node| wanted(node, growth)).sum::<f32>().ceil();
+            let leaders: u32 = statuses.values().map(|node| wanted(node, growth)).sum();
             let more = (leaders as usize).saturating_sub(in_use.len()).max(strained).next_multiple_of(copyset);
             least.max(in_use.len() + more)
         };
@@ -108,12 +108,8 @@ fn by_turns_of_zones<'a>(busy: &[&'a NodeRecord], spares: impl Iterator<Item = &
 }
 
 /// The nodes that it takes to lead what this one does, once that has grown by a factor.
-pub fn wanted(node: &NodeStatus, growth: f32) -> f32 {
-    match node.policy.split_above {
-        _ if !node.policy.autoscale => 0.0,
-        None if crate::params::knob("SHARE", 1.0) > 0.0 => node.pressure * growth * crate::params::knob("SLACK", FLEET_SLACK),
-        _ => halves(node.pressure * growth) as f32,
-    }
+pub fn wanted(node: &NodeStatus, growth: f32) -> u32 {
+    if node.policy.autoscale { halves(node.pressure * growth) } else { 0 }
 }
 
 /// The pieces into which a load must be halved for each to be at most 1.

@@ -8,7 +8,7 @@
 //!
 //! | module | question | answer |
 //! | --- | --- | --- |
-//! | [`node_load`], with `capacity` | How near is this node to its limit? | [`NodeLoad`] |
+//! | [`node_load`] | How near is this node to its limit? | [`NodeLoad`] |
 //! | [`health`] | Is this node much slower than its peers? | [`wire::Condition`] |
 //! | [`shard_load`], with `load_curve` | How busy is this shard, and where is that heading? | [`ShardLoad`] |
 //! | [`scaler`], with `split` and `merge` | Should the shard split or merge? | [`ReshardPlan`] |
@@ -20,7 +20,6 @@
 //!
 //! Every threshold is in [`params`]. `docs/internals/placement.md` describes the whole.
 
-mod capacity;
 mod consolidate;
 mod copysets;
 mod disk_moves;
@@ -44,8 +43,7 @@ pub mod zones;
 pub use crate::{
     health::HealthSample,
     leaders::{GroupView, Handover, VoterView},
-    capacity::MachineLoad,
-    node_load::{NodeLoad, ReplicaLoad},
+    node_load::{MachineLoad, NodeLoad, ReplicaLoad},
     rebalance::{MoveProposal, Rebalancer},
     scaler::{Constraints, Reshard, ReshardPlan, ScaleAction, Scaler, SiblingLoad},
     shard_load::ShardLoad,

@@ -8,7 +8,7 @@ use types::Prefix;
 use crate::{
     ShardLoad, ShardView, SiblingLoad, View,
     node_load::combined_heat,
-    params::{COLD, COLD_OPS, COLD_SHARE, MIN_HOT_OPS, STEEP_GROWTH},
+    params::{COLD, COLD_OPS, MIN_HOT_OPS, STEEP_GROWTH},
     split::max_accounts,
 };
 
@@ -44,9 +44,5 @@ pub(crate) fn has_load_returned(planned_ops: u32, load: &ShardLoad, view: &View)
 fn is_cold(ops: u32, heat: f32, view: &View) -> bool {
     let would_stay_merged = view.policy.split_above.is_none_or(|limit| ops <= limit / 4 * 3);
     would_stay_merged
-        && match (view.policy.merge_below, view.limits.capacity.filter(|_| crate::params::knob("SHARE", 1.0) > 0.0)) {
-            (Some(limit), _) => ops < limit,
-            (None, Some(capacity)) => (ops as f32) < capacity as f32 * crate::params::knob("COLD", COLD_SHARE),
-            (None, None) => heat < COLD || ops < view.ops_here(COLD_OPS),
-        }
+        && view.policy.merge_below.map_or(heat < COLD || ops < view.ops_here(COLD_OPS), |limit| ops < limit)
 }

@@ -3,8 +3,8 @@
 //! A node's **heat** is the share of time that it works, counted up to twice over if its payments are slow. Latency
 //! stands in for what its threads cannot see: on a small machine, the kernel's network stack takes most of the CPU.
 //!
-//! Some machines are busy at any load, because waking up costs more than the work. If a node's **capacity** is known,
-//! because its operator has stated it or its machine is small and has measured it, its heat is the share of that which it uses, and can be over 1.
+//! Some machines are busy at any load, because waking up costs more than the work. If the operator has stated a
+//! node's **capacity**, its heat is instead the share of that which it uses, and can be over 1.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -18,7 +18,7 @@ use crate::params::{
     MIN_BYTES_PER_ACCOUNT, MIN_SHARDS_ON_FULL_MACHINES, MIN_STEADY_REPORTS, PENDING_LEADER_LOAD, SAMPLE_PERIOD,
     SATURATED_BUSY, SLOW_LATENCY, SLOW_SHARE, STRAINED_HEAT,
 };
-use crate::{HealthSample, Limits, MachineLoad, Peers, capacity::MeasuredCapacity, health::HealthMonitor};
+use crate::{HealthSample, Limits, Peers, health::HealthMonitor};
 
 /// The accounts that a node with this much memory should hold at most.
 pub fn accounts_that_fit(memory_bytes: u64) -> u64 {
@@ -53,6 +53,15 @@ pub struct ReplicaLoad {
     pub accounts: u64,
 }
 
+/// The cores that a node may run on, and the share of their time in which they have lately worked, for any process.
+#[derive(Clone, Copy, Debug)]
+pub struct MachineLoad {
+    pub cores: usize,
+    pub busy: f32,
+    /// Whether the node has had to wait for a core. Work that gives way to it fills a machine only in appearance.
+    pub is_contended: bool,
+}
+
 /// The load on one node.
 #[derive(Default)]
 pub struct NodeLoad {
@@ -82,7 +91,6 @@ pub struct NodeLoad {
     /// When one of its shards last began to serve after most of its machines had rebooted.
     pub power_returned: Option<Duration>,
     replicas: usize,
-    measured_capacity: MeasuredCapacity,
     /// Its heat in each report since its last copy, newest first. A copy takes all spare time, which hides the load.
     undisturbed_heat: VecDeque<f32>,
     is_disturbed: bool,
@@ -107,22 +115,8 @@ impl NodeLoad {
     }
 
     /// Takes the share of time that the node has worked since the last report. Reports come about twice a second.
-    /// `stated` is the ops that its operator says it can lead.
-    pub fn report(&mut self, busy: f32, stated: Option<u32>) {
-        self.take_report(busy, stated, false);
-    }
-
-    /// The same for a node that keeps its callers waiting. It has no time to spare, whatever its capacity.
-    pub fn report_backlog(&mut self) {
-        self.take_report(1.0, None, true);
-    }
-
-    /// The ops that the node can lead, if that is known.
-    pub fn capacity(&self, stated: Option<u32>) -> Option<u32> {
-        stated.or_else(|| self.measured_capacity.on(self.machine?))
-    }
-
-    fn take_report(&mut self, busy: f32, stated: Option<u32>, has_backlog: bool) {
+    /// `capacity` is the ops that its operator says it can lead.
+    pub fn report(&mut self, busy: f32, capacity: Option<u32>) {
         let payments = std::mem::take(&mut self.payments);
         let slow_share = std::mem::take(&mut self.slow_payments) as f32 / payments.max(1) as f32;
         let applied_ops = std::mem::take(&mut self.applied) as f32 / SAMPLE_PERIOD.as_secs_f32();
@@ -131,19 +125,15 @@ impl NodeLoad {
         let is_saturated = busy > SATURATED_BUSY && (slow_share > 0.5 || answers_nobody);
         self.saturated_reports = if is_saturated { self.saturated_reports + 1 } else { 0 };
 
-        let (ops, slowness) = ((applied_ops / APPLIED_PER_LED as f32).max(self.ops as f32), (slow_share / SLOW_SHARE).min(1.0));
-        if let Some(machine) = self.machine.filter(|_| !self.is_disturbed && !has_backlog && self.ops > 0) {
-            self.measured_capacity.record(ops, busy, slowness, machine);
-        }
-
         self.busy = busy;
-        (self.utilization, self.heat) = match self.capacity(stated).filter(|_| !has_backlog) {
+        (self.utilization, self.heat) = match capacity {
             // A capacity that was stated too high must not keep a saturated node from splitting.
             Some(capacity) => {
-                let share = (ops / capacity as f32).max(if is_saturated { busy } else { 0.0 });
+                let share = (applied_ops / APPLIED_PER_LED as f32).max(self.ops as f32) / capacity as f32;
+                let share = share.max(if is_saturated { busy } else { 0.0 });
                 (share, share)
             }
-            None => (busy, (busy * (1.0 + slowness)).min(1.0)),
+            None => (busy, (busy * (1.0 + (slow_share / SLOW_SHARE).min(1.0))).min(1.0)),
         };
 
         if std::mem::take(&mut self.is_disturbed) {

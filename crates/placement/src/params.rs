@@ -24,12 +24,6 @@ pub const FULL_MACHINE: f32 = 0.85;
 pub const FULL_MACHINE_HEAT: f32 = 2.0;
 /// On a machine with no more cores than this, the kernel's work runs out of CPU before the node's own threads look busy.
 pub const SMALL_MACHINE_CORES: usize = 2;
-/// Such a machine is taken to lead at least this many ops for each core. The slowest that have been tried led 1,700.
-pub const MIN_CAPACITY_PER_CORE: u32 = 1_200;
-/// Each report moves its measured capacity by this share of the difference, so that one burst does not set it.
-pub const CAPACITY_GAIN: f32 = 0.125;
-/// While its payments are quick, this share of its working time does not count: more load would only make its batches larger.
-pub const QUICK_DISCOUNT: f32 = 0.2;
 /// A payment is slow if its latency within the node is over this: half of the 25 ms target for callers.
 pub const SLOW_LATENCY: Duration = Duration::from_millis(12);
 /// When this share of payments is slow, the node's working time counts double in its heat.
@@ -130,12 +124,6 @@ pub const HEADROOM: f32 = 1.6;
 pub const MIN_SHARDS_ON_FULL_MACHINES: usize = 4;
 /// Up to this heat a node has time to spare, and may be given a new shard to lead.
 pub const COOL: f32 = 0.45;
-/// Up to this heat it may still be given one that is small enough.
-pub const WARM: f32 = 0.55;
-/// A shard with this share of its node's ops is coarse. It splits even if the half only fills another node, which can then shed less.
-pub const COARSE_SHARE: f32 = 0.4;
-/// A shard with less than this share of its node's ops never splits onto a node that leads already.
-pub const FINE_SHARE: f32 = 0.2;
 /// A shard with fewer ops than this is not what keeps its node busy.
 pub const MIN_HOT_OPS: u32 = 4_000;
 /// A shard with fewer open requests is not blamed for saturating its node.
@@ -175,8 +163,6 @@ pub const MIN_SHARDS_PER_NODE: u64 = 4;
 
 /// Two siblings are cold if one node that led both would be below this heat.
 pub const COLD: f32 = 0.39;
-/// Where the capacity is known, they are cold only below this share of it, so that two or more such shards fill a node.
-pub const COLD_SHARE: f32 = 0.3;
 /// Two siblings are also cold below these ops. A node's time then goes on log entries however little they hold, and a
 /// merge saves that.
 pub const COLD_OPS: u32 = 3_000;
@@ -205,8 +191,6 @@ pub const OWN_DISK_MOVE_PAUSE: Duration = Duration::from_secs(10);
 pub const MAX_LOOKING_SHARDS: u32 = 32;
 /// Consolidation fills a node up to this heat. The rest is for the load to grow while shards split again.
 pub const CONSOLIDATED_HEAT: f32 = 0.39;
-/// Where the capacity is known, it fills a node up to this share of that.
-pub const CONSOLIDATED_SHARE: f32 = 0.6;
 /// With fewer ops than this on all of a node's replicas, its heat is overhead that hardly grows with the load.
 pub const LIGHT_OPS: u32 = 8_000;
 /// Consolidation fills a node with only [`LIGHT_OPS`] up to this heat.
@@ -269,11 +253,5 @@ pub const MAX_SUCCESSOR_LAG: u64 = 4;
 
 /// The slope of a load is taken over at most this many samples.
 pub const SLOPE_SAMPLES: usize = 60;
-/// Shards do not fill nodes exactly, so this many times as many are wanted as the whole load would fill.
-pub const FLEET_SLACK: f32 = 1.2;
 /// How far ahead machines are asked for: time to see a rise, to start one, and to split onto it.
 pub const FLEET_HORIZON: Duration = Duration::from_secs(60);
-
-pub fn knob(name: &str, default: f32) -> f32 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}

@@ -36,15 +36,13 @@ pub struct Constraints {
     pub max_heat: f32,
     /// The most that the same node may lead already.
     pub max_leader_load: u32,
-    /// A node with less heat than this, which is in no copy, will do whatever it leads.
-    pub max_heat_to_share: f32,
     /// The most other copies on any node of either group.
     pub max_copies: u32,
 }
 
 impl Constraints {
     pub const NONE: Constraints =
-        Constraints { max_heat: f32::INFINITY, max_leader_load: u32::MAX, max_heat_to_share: 0.0, max_copies: u32::MAX };
+        Constraints { max_heat: f32::INFINITY, max_leader_load: u32::MAX, max_copies: u32::MAX };
 
     /// Says why a shard of so many `accounts` may not reshard now. For a split, the first of `receivers` is to lead.
     pub fn check<'a>(
@@ -57,8 +55,7 @@ impl Constraints {
         let is_busy = |node: &NodeCapacity| node.copies > self.max_copies;
         // A node that is behind may not yet lead the groups that it has been given, so each of its copies counts as one.
         let leader_load = |node: &NodeCapacity| node.leader_load.max(node.copies.saturating_mul(IDLE_LEADER_LOAD));
-        let can_share = |node: &NodeCapacity| node.steady_heat.is_some_and(|heat| heat.max(node.heat) < self.max_heat_to_share);
-        let is_loaded = |node: &NodeCapacity| (node.heat > self.max_heat || leader_load(node) > self.max_leader_load) && !can_share(node);
+        let is_loaded = |node: &NodeCapacity| node.heat > self.max_heat || leader_load(node) > self.max_leader_load;
         let is_full = |node: &NodeCapacity| node.accounts + accounts > node.accounts_that_fit;
         let is_short = |node: &NodeCapacity| node.condition == Condition::ShortOfDisk;
         // The nodes of a merge's giver may hold the sibling too.

@@ -15,7 +15,7 @@ use crate::{
     params::{
         ASSUMED_GROWING_SHARE, COOLDOWN_LOAD_CHANGE, COOLDOWN_MERGE_AFTERS, FORECAST_HORIZON, MIN_HOT_OPS, MIN_RISE,
         MIN_SAMPLE_HISTORY, MIN_STALLED_REQUESTS, RECENT_SAMPLES, REMEMBERED_READS, SAMPLE_PERIOD, SAMPLED_KEYS,
-        SLOPE_SAMPLES,  STALLED_WAIT, TREND_NOISE, TREND_STEP_SAMPLES,
+        SLOPE_SAMPLES, SMALL_MACHINE_CORES, STALLED_WAIT, TREND_NOISE, TREND_STEP_SAMPLES,
     },
 };
 
@@ -231,11 +231,12 @@ impl ShardLoad {
 
     /// The factor by which the node's work would grow, under `headroom` times the load that is forecast.
     pub(crate) fn work_factor(&self, headroom: f32, view: &View) -> f32 {
+        let is_small = view.load.machine.is_some_and(|machine| machine.cores <= SMALL_MACHINE_CORES);
         // The factor is applied to recent samples, which a rising load has already left behind.
         let growth =
             self.growth() * (self.ops as f32 / median_ops(self.recent()).max(1) as f32).clamp(1.0, self.growth());
         match self.curve.growing_share(view.load.ops) {
-            _ if view.limits.capacity.is_some() => growth * headroom,
+            _ if is_small || view.limits.capacity.is_some() => growth * headroom,
             Some(share) => 1.0 + share * (growth * headroom - 1.0),
             None => (1.0 + ASSUMED_GROWING_SHARE * (growth - 1.0)) * headroom,
         }

@@ -18,7 +18,7 @@ use crate::{
     Constraints, ShardLoad, ShardView, View,
     node_load::leader_load,
     params::{
-        COARSE_SHARE, FINE_SHARE, WARM, COOL, COPY_WAIT, FORECAST_ACCOUNTS, FULL_MACHINE_HEAT, HEADROOM, HOT, HOT_COPY_WAIT, LIGHT_SPLIT_DELAY,
+        COOL, COPY_WAIT, FORECAST_ACCOUNTS, FULL_MACHINE_HEAT, HEADROOM, HOT, HOT_COPY_WAIT, LIGHT_SPLIT_DELAY,
         LONG_WAIT, MAX_FORECAST_GROWTH, MAX_SHARD_ACCOUNTS, MIN_DIVISIBLE_SHARE, MIN_HOT_OPS,
         MIN_OPEN_REQUESTS_TO_SPLIT, MIN_SAMPLE_HISTORY, MIN_SHARDS_PER_NODE, SATURATED_BUSY, SPLIT_DELAY, STEEP_GROWTH,
         UNEVEN_LOAD,
@@ -65,13 +65,6 @@ fn is_heavy(load: &ShardLoad, view: &View) -> bool {
 /// spread evenly without a split. In an overload, keys are the better measure: a node's load shows only what it gets done.
 fn exceeds_node_share(load: &ShardLoad, view: &View) -> bool {
     load.key_share() * view.nodes.len() as f32 > 1.0 || is_heavy(load, view)
-}
-
-/// Below this heat, a node that leads already can take half of the shard.
-fn max_heat_to_share(load: &ShardLoad, view: &View) -> f32 {
-    let share = (load.ops() as f32 / view.load.ops.max(1) as f32).min(1.0);
-    let room = view.load.heat * (1.0 - share / 2.0 * if share > COARSE_SHARE { 0.8 } else { 1.5 });
-    if share > FINE_SHARE { room.min(WARM) * crate::params::knob("SHARE", 1.0) } else { 0.0 }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -165,8 +158,7 @@ impl SplitReason {
             own if is_heavy(load, view) => own.clamp(COOL, SATURATED_BUSY),
             _ => COOL,
         };
-        let max_heat_to_share = max_heat_to_share(load, view);
-        let on_a_cool_node = |max_copies| Constraints { max_heat, max_leader_load, max_heat_to_share, max_copies };
+        let on_a_cool_node = |max_copies| Constraints { max_heat, max_leader_load, max_copies };
         let is_finely_cut = view.rosters().count() as f32 >= view.nodes.len() as f32 * UNEVEN_LOAD;
         match self {
             SplitReason::Size | SplitReason::Threshold(_) | SplitReason::Forecast(_) => {
@@ -175,9 +167,7 @@ impl SplitReason {
                 Some(Constraints { max_copies, ..Constraints::NONE })
             }
             // Urgent splits do not wait for each other, so one node that leads nothing would draw a half from each of them.
-            SplitReason::Urgent if is_finely_cut && !exceeds_node_share(load, view) => {
-                Some(Constraints { max_heat: -1.0, ..on_a_cool_node(u32::MAX) })
-            }
+            SplitReason::Urgent if is_finely_cut && !exceeds_node_share(load, view) => None,
             // In a full cluster every node is warm, which is better than one that cannot keep up. A saturated node gets
             // less done than it is asked, so this goes by the most that the shard has done.
             SplitReason::Urgent if saturates_node(load, view) => {
@@ -190,7 +180,7 @@ impl SplitReason {
                     true if load.key_share() * view.nodes.len() as f32 >= UNEVEN_LOAD => 1f32.next_down(),
                     _ => COOL,
                 };
-                Some(Constraints { max_heat, max_leader_load: if_large(half), max_heat_to_share, max_copies: u32::MAX })
+                Some(Constraints { max_heat, max_leader_load: if_large(half), max_copies: u32::MAX })
             }
             SplitReason::Urgent => Some(on_a_cool_node(u32::MAX)),
             SplitReason::Heat | SplitReason::Outlier => {

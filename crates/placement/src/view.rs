@@ -42,7 +42,7 @@ pub struct Limits {
     pub max_accounts: u64,
     /// The accounts beyond which replicas are not consolidated on a node.
     pub consolidated_accounts: u64,
-    /// The ops that the machine can lead, if its operator has said or it has measured that.
+    /// The ops that the machine can lead, if its operator has said.
     pub capacity: Option<u32>,
     /// The unarchived records at which a shard refuses transfers.
     pub unarchived_records: u64,

@@ -30,7 +30,7 @@ impl Placing<'_> {
             addr: &config.addr,
             condition,
             load: self.load,
-            limits: limits(config, self.load),
+            limits: limits(config),
             cluster,
             spread: hints.zones.spread(cluster.replicas),
             policy: hints.policy(),
@@ -47,15 +47,15 @@ pub(super) fn condition(load: &NodeLoad, hints: &Hints, archive: &Archive, confi
     if archive.is_foreign() || hints.is_offered {
         return Condition::Leaving;
     }
-    load.condition(hints.intent(&config.addr), &limits(config, load))
+    load.condition(hints.intent(&config.addr), &limits(config))
 }
 
-fn limits(config: &Config, load: &NodeLoad) -> Limits {
+fn limits(config: &Config) -> Limits {
     Limits {
         accounts_that_fit: accounts_that_fit(config.memory_bytes),
         max_accounts: config.limits.max_accounts,
         consolidated_accounts: config.limits.consolidated_accounts,
-        capacity: load.capacity(config.limits.capacity),
+        capacity: config.limits.capacity,
         unarchived_records: config.limits.unarchived_records,
         replace_after: config.limits.replace_after,
     }

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Capacity {
-    /// What a node is told of its machine. The simulated one is as busy as the node's thread.
-    pub cores: Option<usize>,
     /// The time that a node's thread spends on each packet that it sends: one for each node or client in a turn.
     pub packet_cost: Duration,
     /// The time that it spends on each frame from a client. With this set, frames wait in their sockets to be read.
