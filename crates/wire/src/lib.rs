@@ -42,7 +42,7 @@ pub use peer::mail::{DeliveryId, Letter, NodeTag, ShortEnvelope};
 pub use peer::op::{NodeCapacity, Order, PeerOp};
 pub use peer::packet::{
     Birth, Create, Envelope, Gossip, Jumps, LatestBoot, MemoryQuota, Packet, Payload, PeerMessage, RaftEntry,
-    RaftMessage, SnapshotEnd, SnapshotSlice,
+    RaftMessage, ScoutsReport, SnapshotEnd, SnapshotSlice,
 };
 pub use peer::shipping::{Duty, LeadReport, LogReport, Poll, Shipped, Stand};
 pub use request::{Op, Relay, Request, Response};

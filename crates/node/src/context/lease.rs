@@ -8,15 +8,16 @@
 //!
 //! A lease ends by the first clock that says so: either of the node's own, or [a peer's](super::peer_clocks).
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use ledger::Timestamp;
 use rand::{Rng, seq::IteratorRandom};
-use wire::{Addr, LeaseStatus, Packet, PeerMessage};
+use wire::{Addr, LeaseStatus, Packet, PeerMessage, ScoutsReport};
 
 use super::{
     peer_clocks::{Origins, PeerClocks},
-    timeouts::{LEASE_RETRY_INTERVAL, SLOW_LOOK, URGENT_LEASE_INTERVAL},
+    scouts::{Asking, Scouting},
+    timeouts::{LEASE_RETRY_INTERVAL, OWN_LOOK_INTERVAL, SCOUTS_PAUSE, SLOW_LOOK, URGENT_LEASE_INTERVAL},
 };
 use crate::{
     ArchiveTask, Lease, Now,
@@ -57,6 +58,10 @@ pub(crate) struct Leaseholder {
     next_round: Duration,
     /// Other nodes' questions, which are answered at the end of the turn.
     askers: Vec<(Addr, u64)>,
+    asking: Asking,
+    scouting: Scouting,
+    /// When the node last began a look of its own.
+    last_own_look: Duration,
 }
 
 impl Leaseholder {
@@ -145,7 +150,45 @@ impl Leaseholder {
 
     fn look(&mut self, env: &mut Env) {
         (self.look_began, self.origins_at_look) = (Some(env.now), self.peer_clocks.origins());
+        self.last_own_look = env.now;
+        self.scouting.begin_look();
         env.use_archive(ArchiveTask::LookAtFence { since: self.now });
+    }
+
+    /// Has a [scout](super::scouts) look for this node, or looks for others. A node with any doubt about the time sees for itself.
+    pub fn share_looks(&mut self, is_sure_of_time: bool, hints: &Hints, env: &mut Env) {
+        if self.scouting.is_awaited() {
+            self.look_after(SCOUTS_PAUSE);
+        } else if is_sure_of_time && self.is_sound() {
+            self.asking.tick(self.now, &self.peer_clocks, hints, env);
+        }
+    }
+
+    fn is_sound(&self) -> bool {
+        self.has_read_fence && self.trouble.is_none() && self.is_held()
+    }
+
+    pub fn hear_scouts_question(&mut self, from: &Addr, question: u64) {
+        self.scouting.hear_question(from, question);
+    }
+
+    /// Notes what the store's clock has shown to this node's own look.
+    pub fn hear_store(&mut self, shown: Option<RangeInclusive<Timestamp>>) {
+        self.scouting.hear_store(shown);
+    }
+
+    /// If the report stands for a look, this gives the moment at which that began.
+    pub fn hear_report(&mut self, from: &Addr, report: &ScoutsReport, now: Duration, hints: &mut Hints) -> Option<Now> {
+        let question = self.asking.answered(report, now)?;
+        let asked = question.asked.elapsed;
+        // A late report would tell the time only roughly.
+        if self.look_began.is_some() || asked <= self.last_own_look || now > asked + SLOW_LOOK || !self.is_sound() {
+            return None;
+        }
+        self.borrow(from, (question.asked, question.origins), report.left, report.length, hints);
+        let pause = wire::renewal_interval(self.lease.length).saturating_sub(self.age_of_held());
+        (self.look_ended, self.next_look) = (now, (now + pause).min(self.last_own_look + OWN_LOOK_INTERVAL));
+        Some(question.asked)
     }
 
     /// Looks without waiting for a tick.
@@ -180,6 +223,7 @@ impl Leaseholder {
         let origins = std::mem::take(&mut self.origins_at_look);
         self.trouble = result.map(|lease| self.take(lease, origins, hints)).err();
         self.has_read_fence |= self.trouble.is_none();
+        self.scouting.end_look(self.trouble.is_none());
     }
 
     /// A node that can see the fence does not go by this lease, since its cluster may have been replaced while it was stopped.
@@ -198,17 +242,22 @@ impl Leaseholder {
     pub fn hear_answer(&mut self, from: &Addr, question: u64, left: Duration, length: Duration, hints: &mut Hints) {
         if let Some((_, asked, origins)) = self.question.as_ref().filter(|(open, ..)| *open == question).cloned() {
             self.is_answered = true;
-            let origins = self.peer_clocks.limit_to_lender(from, origins);
-            self.take(Lease { length, ..Lease::new(asked, left.min(*wire::LEASES.end())) }, origins, hints);
+            self.borrow(from, (asked, origins), left, length, hints);
         }
+    }
+
+    fn borrow(&mut self, lender: &Addr, question: (Now, Origins), left: Duration, length: Duration, hints: &mut Hints) {
+        let origins = self.peer_clocks.limit_to_lender(lender, question.1);
+        self.take(Lease { length, ..Lease::new(question.0, left.min(*wire::LEASES.end())) }, origins, hints);
     }
 
     /// Only a turn's clocks are read after all of its input has come. An event's may have been read before a long pause, so
     /// whatever relies on the lease is decided here.
     pub fn end_turn(&mut self, output: &mut Output) {
         if !self.is_held() {
-            self.askers.clear();
+            return self.askers.clear();
         }
+        self.scouting.report(self.left(), self.lease.length, output);
         for (node, question) in std::mem::take(&mut self.askers) {
             let (left, length) = (self.left(), self.lease.length);
             output.send(&node, PeerMessage::ThisLease { question, left, length });

@@ -8,6 +8,7 @@ mod peer_clocks;
 mod pending;
 mod placing;
 pub(crate) mod rebuilds;
+mod scouts;
 mod stopwatches;
 mod timeouts;
 

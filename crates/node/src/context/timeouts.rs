@@ -24,6 +24,18 @@ pub(super) const URGENT_LEASE_INTERVAL: Duration = Duration::from_millis(100);
 /// A look at the fence that takes longer counts as trouble, though the node still awaits its result.
 pub(super) const SLOW_LOOK: Duration = Duration::from_millis(500);
 
+/// The pause between a scout's looks. Its reports then come before any asker's own look is due, if a look takes under 0.2 s.
+pub(super) const SCOUTS_PAUSE: Duration = Duration::from_millis(700);
+
+/// The pause between a report and the next question, which then comes just before the scout's next look.
+pub(super) const QUESTION_PAUSE: Duration = Duration::from_millis(550);
+
+/// A scout that has not reported for this long is passed over.
+pub(super) const SCOUT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// A node that has a scout still looks this often, to find out whether it could, and to keep a lease for its next run.
+pub(super) const OWN_LOOK_INTERVAL: Duration = Duration::from_secs(30);
+
 /// How long a node holds a request that is waiting for an owner or for a credit, before it answers "try again".
 /// The gap after a seal, and a leadership transfer, normally end well within this.
 pub(crate) const PENDING_TIMEOUT: Duration = Duration::from_millis(100);

@@ -19,7 +19,7 @@ pub(crate) fn with_policy(mut messages: Vec<PeerMessage>, hints: &Hints, format:
 
 /// It sends only those that the peer has not shown. In format 5 no log has them, so a leader needs those of its followers too.
 pub(crate) fn with_revocations(mut messages: Vec<PeerMessage>, to: &Addr, tokens: &Tokens) -> Vec<PeerMessage> {
-    let lends = |message: &PeerMessage| matches!(message, PeerMessage::ThisLease { .. });
+    let lends = |message: &PeerMessage| matches!(message, PeerMessage::ThisLease { .. } | PeerMessage::Looked(_));
     if messages.iter().any(|it| it.is_bulky() || it.raft().is_some_and(is_acknowledgement) || lends(it)) {
         let tokens = tokens.revocations_for(to);
         if !tokens.is_empty() {

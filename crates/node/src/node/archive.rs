@@ -33,7 +33,10 @@ impl Node {
                 }
                 self.cx.lease.looked(result, &mut self.cx.hints)
             }
-            ArchiveResult::StoreTime { since, shown } => self.cx.clock.hear_store(since, shown),
+            ArchiveResult::StoreTime { since, shown } => {
+                self.cx.lease.hear_store(shown.clone());
+                self.cx.clock.hear_store(since, shown)
+            }
             ArchiveResult::FirstStart(clocks) => self.cx.lease.recall_first_start(clocks),
             ArchiveResult::FenceTakesWrites(takes) => self.cx.lease.is_fence_unwritable = !takes,
             // The last run stopped before it had logged the revocations that came with that lease.

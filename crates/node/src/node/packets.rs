@@ -145,6 +145,12 @@ impl Node {
             PeerMessage::ThisLease { question, left, length } => {
                 cx.lease.hear_answer(from, question, left, length, &mut cx.hints)
             }
+            PeerMessage::LookForMe(question) => cx.lease.hear_scouts_question(from, question),
+            PeerMessage::Looked(report) => {
+                if let Some(since) = cx.lease.hear_report(from, &report, cx.env.now, &mut cx.hints) {
+                    cx.clock.hear_store(since, Some(report.earliest..=report.latest));
+                }
+            }
             PeerMessage::MemoryQuota(quota) => cx.quotas.hear(from, quota, &mut cx.env),
             PeerMessage::LinkProbe(counts) => cx.load.health.hear_probe(from, counts, cx.env.now),
             PeerMessage::WhichTokens(theirs) => self.tokens.note_request(from, theirs, &mut cx.hints, &mut cx.env),

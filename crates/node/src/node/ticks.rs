@@ -1,7 +1,7 @@
 //! The node's periodic work. `ticker` decides when it runs.
 
 use super::{inquiries::Inquiries, load};
-use crate::{Node, context::network, group::Groups};
+use crate::{Node, context::network, group::Groups, time::Standing};
 
 impl Node {
     /// Whether a peer stalls, and needs to know whether this node does. The driver should then sample that closely.
@@ -83,6 +83,7 @@ impl Node {
         load::probe_links(cx);
         self.other_zones.tick(self.http.connections > 0, &self.replicas, cx);
         cx.lease.look_after(cx.clock.wanted_look());
+        cx.lease.share_looks(cx.clock.standing() == Standing::Confirmed, &cx.hints, &mut cx.env);
         cx.lease.tick(&mut cx.hints, &cx.peers, &mut cx.env);
         self.replays.tick(&mut cx.env);
         self.finder.tick(&mut cx.env);

@@ -51,7 +51,7 @@ pub fn schema() -> BTreeSet<String> {
     trace_fields!(wire::Choices, ledger::Manner, ledger::Told, ledger::Traces);
     trace_fields!(ledger::Extras, ledger::Effects, ledger::PocketFindings);
     trace_fields!(ledger::Reading, ledger::Timekeeper, ledger::Anchor, ledger::Timeline, ledger::HoldLimit);
-    trace_fields!(wire::Rebuilt);
+    trace_fields!(wire::Rebuilt, wire::ScoutsReport);
     trace_fields!(wire::LogMark, wire::Crew);
     trace_fields!(
         wire::Leg,

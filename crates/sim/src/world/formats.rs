@@ -17,6 +17,8 @@ fn since(message: &PeerMessage) -> Format {
         | PeerMessage::Request(Request { op: Op::Data(wire::DataOp::Search(ledger::Query::Placed { .. })), .. })
         | PeerMessage::Marked { .. }
         | PeerMessage::Stopping { .. }
+        | PeerMessage::LookForMe(_)
+        | PeerMessage::Looked(_)
         | PeerMessage::Request(Request {
             op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_) | PeerOp::Poll(_)),
             ..

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use node::Effect;
+use node::{ArchiveTask, Effect};
 use wire::{Envelope, Op, Packet, Payload, PeerMessage, PeerOp, Request};
 
 use super::World;
@@ -21,7 +21,7 @@ pub struct Sent {
 }
 
 /// By kind. Each message counts under `all`, under its own name, such as `request`, and for some under a closer one, such
-/// as `request.import`. The node's turns are the messages of the kind `turn`, and its writes to the log those of `log`.
+/// as `request.import`. The node's turns are the messages of the kind `turn`, its writes to the log those of `log`, and its looks at the fence those of `look`.
 /// Each letter counts as a message of the kind `forward`. Frames to clients are the packets of `answer`, and not of `all`.
 pub type Traffic = BTreeMap<String, Sent>;
 
@@ -44,6 +44,9 @@ impl World {
                 let answers = nodes[node].entry("answer".into()).or_default();
                 answers.packets += 1;
                 answers.messages += responses.len() as u64;
+            }
+            if let Effect::Archive(_, ArchiveTask::LookAtFence { .. }) = effect {
+                nodes[node].entry("look".into()).or_default().messages += 1;
             }
             let Effect::Log(write) = effect else { continue };
             let log = nodes[node].entry("log".into()).or_default();

@@ -55,6 +55,7 @@ mod restores;
 mod reverted_machines;
 mod rollback;
 mod salvage;
+mod scouts;
 mod scripts;
 mod seeds;
 mod shipping;

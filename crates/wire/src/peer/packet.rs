@@ -142,6 +142,24 @@ pub enum PeerMessage {
         from: ReplicaId,
         to: ReplicaId,
     },
+    /// "Tell me what your next look at the fence finds." The number is new for each question. Since [`Format::V6`].
+    LookForMe(u64),
+    /// Since [`Format::V6`].
+    Looked(Box<ScoutsReport>),
+}
+
+types::extensible! {
+    /// What a look at the fence has found, which began after the question had come. One that gave no lease is not reported.
+    #[derive(Clone, Debug, PartialEq)]
+    pub struct ScoutsReport {
+        pub question: u64,
+        /// The bounds of what the store's clock showed.
+        pub earliest: Timestamp,
+        pub latest: Timestamp,
+        /// The sender's lease, as in [`PeerMessage::ThisLease`].
+        pub left: Duration,
+        pub length: Duration,
+    }
 }
 
 /// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.
