@@ -178,14 +178,14 @@ impl Leaseholder {
     }
 
     /// If the report stands for a look, this gives the moment at which that began.
-    pub fn hear_report(&mut self, from: &Addr, report: &ScoutsReport, now: Duration, hints: &mut Hints) -> Option<Now> {
+    pub fn hear_report(&mut self, report: &ScoutsReport, now: Duration, hints: &mut Hints) -> Option<Now> {
         let question = self.asking.answered(report, now)?;
         let asked = question.asked.elapsed;
         // A late report would tell the time only roughly.
         if self.look_began.is_some() || asked <= self.last_own_look || now > asked + SLOW_LOOK || !self.is_sound() {
             return None;
         }
-        self.borrow(from, (question.asked, question.origins), report.left, report.length, hints);
+        self.take(Lease::new(question.asked, report.lease.min(*wire::LEASES.end())), question.origins, hints);
         let pause = wire::renewal_interval(self.lease.length).saturating_sub(self.age_of_held());
         (self.look_ended, self.next_look) = (now, (now + pause).min(self.last_own_look + OWN_LOOK_INTERVAL));
         Some(question.asked)
@@ -216,6 +216,7 @@ impl Leaseholder {
     }
 
     pub fn looked(&mut self, result: Result<Lease, String>, hints: &mut Hints) {
+        self.scouting.end_look(result.as_ref().ok().map(|lease| lease.length));
         let pause = result.as_ref().map_or(LEASE_RETRY_INTERVAL, |&lease| {
             wire::renewal_interval(lease.length).saturating_sub(self.age(lease))
         });
@@ -223,7 +224,6 @@ impl Leaseholder {
         let origins = std::mem::take(&mut self.origins_at_look);
         self.trouble = result.map(|lease| self.take(lease, origins, hints)).err();
         self.has_read_fence |= self.trouble.is_none();
-        self.scouting.end_look(self.trouble.is_none());
     }
 
     /// A node that can see the fence does not go by this lease, since its cluster may have been replaced while it was stopped.
@@ -242,22 +242,18 @@ impl Leaseholder {
     pub fn hear_answer(&mut self, from: &Addr, question: u64, left: Duration, length: Duration, hints: &mut Hints) {
         if let Some((_, asked, origins)) = self.question.as_ref().filter(|(open, ..)| *open == question).cloned() {
             self.is_answered = true;
-            self.borrow(from, (asked, origins), left, length, hints);
+            let origins = self.peer_clocks.limit_to_lender(from, origins);
+            self.take(Lease { length, ..Lease::new(asked, left.min(*wire::LEASES.end())) }, origins, hints);
         }
-    }
-
-    fn borrow(&mut self, lender: &Addr, question: (Now, Origins), left: Duration, length: Duration, hints: &mut Hints) {
-        let origins = self.peer_clocks.limit_to_lender(lender, question.1);
-        self.take(Lease { length, ..Lease::new(question.0, left.min(*wire::LEASES.end())) }, origins, hints);
     }
 
     /// Only a turn's clocks are read after all of its input has come. An event's may have been read before a long pause, so
     /// whatever relies on the lease is decided here.
     pub fn end_turn(&mut self, output: &mut Output) {
         if !self.is_held() {
-            return self.askers.clear();
+            self.askers.clear();
         }
-        self.scouting.report(self.left(), self.lease.length, output);
+        self.scouting.report(output);
         for (node, question) in std::mem::take(&mut self.askers) {
             let (left, length) = (self.left(), self.lease.length);
             output.send(&node, PeerMessage::ThisLease { question, left, length });

@@ -79,7 +79,8 @@ pub(super) struct Scouting {
     /// Those that had asked when the last look began, and what the store's clock has shown to that.
     served: Vec<(Addr, u64)>,
     shown: Option<RangeInclusive<Timestamp>>,
-    is_ready: bool,
+    /// The length of the lease that it has given.
+    lease: Option<Duration>,
 }
 
 impl Scouting {
@@ -100,15 +101,16 @@ impl Scouting {
         self.shown = shown;
     }
 
-    pub fn end_look(&mut self, gave_lease: bool) {
-        self.is_ready = gave_lease;
+    pub fn end_look(&mut self, lease: Option<Duration>) {
+        self.lease = lease;
     }
 
-    /// `left` and `length` are those of the node's lease.
-    pub fn report(&mut self, left: Duration, length: Duration, output: &mut Output) {
-        let Some(shown) = self.shown.take_if(|_| self.is_ready) else { return };
+    pub fn report(&mut self, output: &mut Output) {
+        let Some((lease, shown)) = self.lease.take().and_then(|lease| Some((lease, self.shown.take()?))) else {
+            return;
+        };
         for (node, question) in self.served.drain(..) {
-            let report = ScoutsReport { question, earliest: *shown.start(), latest: *shown.end(), left, length };
+            let report = ScoutsReport { question, earliest: *shown.start(), latest: *shown.end(), lease };
             output.send(&node, PeerMessage::Looked(report.into()));
         }
     }

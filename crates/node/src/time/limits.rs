@@ -36,7 +36,7 @@ pub(super) const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The least time between the looks at the fence that follow new holds. Each costs about 2 ms of a core.
 pub(super) const FOLLOW_UP_INTERVAL: Duration = Duration::from_millis(250);
 /// The time between any other looks. Nothing else shows that every machine in reach was frozen with its clocks, so those go by
-/// the old time for this long. A look is three reads, so 1,000 nodes make 3,000 a second, where S3 allows 5,500.
+/// the old time for this long. In a large cluster, a scout's report stands for most of them.
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between the checks of a node whose leaders are opening or closing holds, or that finds no majority or no store.
 pub(super) const BUSY_INTERVAL: Duration = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// A busy shard fills its budget for an outage of the archive in about this time anyway.
 pub const DEFAULT_LEASE: Duration = Duration::from_secs(15 * 60);
 pub const LEASES: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(7 * 86_400);
-/// At two requests a look, 1,000 nodes then make 67 a second.
+/// At three requests a look, 1,000 nodes then make 100 a second.
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The time between a node's looks at the fence.

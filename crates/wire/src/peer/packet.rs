@@ -156,9 +156,8 @@ types::extensible! {
         /// The bounds of what the store's clock showed.
         pub earliest: Timestamp,
         pub latest: Timestamp,
-        /// The sender's lease, as in [`PeerMessage::ThisLease`].
-        pub left: Duration,
-        pub length: Duration,
+        /// The length of the lease that it gave.
+        pub lease: Duration,
     }
 }
 
