@@ -14,11 +14,11 @@ use std::{
 use async_trait::async_trait;
 use object_store::{
     ClientOptions,
-    client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector},
+    client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::{compute, lock};
+use crate::{authorities::Connector, compute, lock};
 
 /// A sound store takes longer than this for about one request in a thousand.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
@@ -42,7 +42,7 @@ pub(crate) struct Hedged {
 
 impl Hedged {
     pub fn connect(options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let pool = Mutex::new(Arc::new(ReqwestConnector::default().connect(options)?));
+        let pool = Mutex::new(Arc::new(Connector.connect(options)?));
         let (renewal, latency) = Default::default();
         Ok(HttpClient::new(Hedged { options: options.clone(), pool, renewal, latency }))
     }
@@ -52,8 +52,8 @@ impl Hedged {
         let _turn = self.renewal.lock().await;
         if Arc::ptr_eq(suspect, &lock(&self.pool)) {
             let options = self.options.clone();
-            // A new client reads the system's certificates. If that fails, the old pool is still worth a try.
-            if let Ok(client) = compute(move || ReqwestConnector::default().connect(&options)).await {
+            // A new client may read the system's certificates. If that fails, the old pool is still worth a try.
+            if let Ok(client) = compute(move || Connector.connect(&options)).await {
                 *lock(&self.pool) = Arc::new(client);
             }
         }

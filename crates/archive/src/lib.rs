@@ -5,6 +5,7 @@
 //! exactly the rows that were written or fails. It never gives fewer, for "no such row" is an answer about money.
 
 mod activity;
+mod authorities;
 mod backups;
 mod bucket;
 mod clock;

@@ -63,6 +63,7 @@ fn s3_settings(
     variables: impl IntoIterator<Item = (String, String)>,
 ) -> Result<AmazonS3Builder, Error> {
     let mut s3 = AmazonS3Builder::new().with_client_options(ClientOptions::new().with_dns_resolver(Arc::new(Resolver)));
+    s3 = s3.with_http_connector(crate::authorities::Connector);
     // In sorted order `AWS_ENDPOINT_URL` overrides `AWS_ENDPOINT`, whichever was exported first.
     for (name, value) in BTreeMap::from_iter(variables) {
         if name.starts_with("AWS_")
