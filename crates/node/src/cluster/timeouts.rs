@@ -30,6 +30,19 @@ pub(super) const BYPASS_INTERVAL: Duration = Duration::from_millis(250);
 /// A bypass that has not been used for this long counts as new again.
 pub(super) const BYPASS_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A shortcut lapses if its node is not heard for this long. The server closes a connection that has been idle for 30 s.
+pub(super) const SHORTCUT_LIFE: Duration = Duration::from_secs(25);
+
+/// Questions go round by the overlay once a shortcut has owed an answer for this long. No node holds a request for longer.
+pub(super) const SHORTCUT_TIMEOUT: Duration = Duration::from_millis(110);
+
+/// A node sends one packet by a shortcut this often, on average. That is about a fifth of what it sends anyway when it is busy.
+pub(super) const SHORTCUT_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A node opens one shortcut this often at most, and tries one that has failed again after this long.
+pub(super) const KNOCK_INTERVAL: Duration = Duration::from_millis(125);
+pub(super) const KNOCK_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// A round of the overlay takes this long for each neighbour.
 pub(super) const ROUND_PER_NEIGHBOUR: Duration = Duration::from_micros(750);
 

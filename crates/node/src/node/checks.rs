@@ -2,17 +2,26 @@
 
 use std::collections::BTreeMap;
 
-use ledger::Payee;
+use ledger::{AccountId, Payee};
+use wire::Answer;
 
 use super::Node;
-use crate::context::{Check, network};
+use crate::{
+    context::{Check, network},
+    payments::payees::cold::{Thawed, payees_of},
+};
 
 /// A payment that is rejected writes no receipt, so nothing else removes its payee from those that were just checked.
 const MAX_CHECKED: usize = 256;
+/// A question about more payees than this is for a payout, whose receipts had better gather.
+const MAX_AWAITED: usize = 16;
 
 impl Node {
     pub(super) fn check_payees(&mut self) {
         self.payees.fill_cache(&mut self.cx.seen_payees, &mut self.cx.env);
+        for request in self.payees.ask_for_bundles(&mut self.cx.waits, network!(self.cx)) {
+            self.dispatch(request);
+        }
         // A transfer with fees comes back for each of its payees.
         while !self.payees.unchecked.is_empty() {
             let mut by_owner: BTreeMap<_, Vec<Check>> = BTreeMap::new();
@@ -28,13 +37,28 @@ impl Node {
         }
     }
 
-    pub(super) fn conclude_check(&mut self, check: Check, finding: Option<Payee>) {
-        if self.cx.overlay.is_large() && matches!(finding, Some(Payee::Holds(_))) {
+    pub(super) fn conclude_bundles(&mut self, question: u64, answer: Answer) {
+        let Thawed { found, rest, finding } = self.payees.heard_of_bundles(question, answer);
+        if payees_of(&found).nth(MAX_AWAITED).is_none() {
+            payees_of(&found).for_each(|payee| self.note_checked(payee));
+        }
+        self.dispatch_checked(found);
+        rest.into_iter().for_each(|check| self.conclude_check(check, finding));
+    }
+
+    fn note_checked(&mut self, payee: AccountId) {
+        if self.cx.overlay.is_large() {
             let checked = &mut self.cx.seen_payees.checked;
             if checked.len() == MAX_CHECKED {
                 checked.clear();
             }
-            checked.insert(check.0);
+            checked.insert(payee);
+        }
+    }
+
+    pub(super) fn conclude_check(&mut self, check: Check, finding: Option<Payee>) {
+        if let Some(Payee::Holds(_)) = finding {
+            self.note_checked(check.0);
         }
         if let Some(request) = self.payees.conclude(check, finding, &mut self.cx.waits, network!(self.cx)) {
             self.dispatch(request);

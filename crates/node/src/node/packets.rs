@@ -49,6 +49,7 @@ impl Node {
 
     pub(super) fn receive(&mut self, from: &Addr, message: PeerMessage) {
         let cx = &mut self.cx;
+        cx.overlay.hear_directly(from, &message, cx.env.now);
         match message {
             _ if self.lost_disks.includes_own || self.salvage.halt.is_some() => {}
             PeerMessage::Raft(_)

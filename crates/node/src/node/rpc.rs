@@ -79,6 +79,10 @@ impl Node {
                 let findings = self.payees.heard_of_payees(&checks, answer);
                 checks.into_iter().zip(findings).for_each(|(check, finding)| self.conclude_check(check, finding))
             }
+            RpcTag::Bundles(question, _, wait) => {
+                drop(wait);
+                self.conclude_bundles(question, answer)
+            }
             RpcTag::Original(asked, wait) => {
                 drop(wait);
                 if let Some(request) = self.refunds.heard_of_original(*asked, answer, &mut self.cx.env) {

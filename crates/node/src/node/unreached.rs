@@ -35,6 +35,7 @@ fn key(call: &RpcTag) -> Option<Key> {
     match call {
         RpcTag::Check(check, _) | RpcTag::Pockets(check, _) => Some(check.0.key()),
         RpcTag::Checks(checks, _) => checks.first().map(|(account, _)| account.key()),
+        RpcTag::Bundles(_, key, _) => Some(*key),
         RpcTag::Original(refund, _) => Some(refund.0.to.key()),
         RpcTag::Leader { rpc: LeaderRpc::Deliver(delivery), .. } => Some(delivery.prefix.first()),
         _ => None,

@@ -6,7 +6,7 @@
 //! **Invariant:** a call in a bundle gets no answer but the result of its entry. For anything else it is *singled out*: it becomes a
 //! [`PendingRequest`], which keeps its arrival and its place in its token's share. So no rule for a refusal is repeated here.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{Absence, AccountId, Command, Currency, Key, Payee, Prefix, Transfer};
 use wire::{Claim, DataOp, Op, Relay, TokenId};
@@ -118,6 +118,24 @@ impl<A: Ask> Bundle<A> {
     /// Keeps the first `count` calls, and returns the rest.
     pub fn split_off(&mut self, count: usize) -> Bundle<A> {
         let calls = self.calls.split_off(count);
+        self.part(calls)
+    }
+
+    /// Takes out the calls that are to `leave`. It visits each call once, in order.
+    pub fn extract(&mut self, mut leave: impl FnMut(&mut A) -> bool) -> Option<Bundle<A>> {
+        let calls = Vec::from_iter(self.calls.extract_if(.., |call| leave(&mut call.ask)));
+        (!calls.is_empty()).then(|| self.part(calls))
+    }
+
+    /// One bundle for each class of its calls.
+    pub fn divide<K: Ord>(mut self, class: impl Fn(&A) -> K) -> impl Iterator<Item = (K, Bundle<A>)> {
+        let mut classes = BTreeMap::<K, Vec<_>>::new();
+        self.calls.drain(..).for_each(|call| classes.entry(class(&call.ask)).or_default().push(call));
+        classes.into_iter().map(move |(class, calls)| (class, self.part(calls)))
+    }
+
+    /// A bundle of calls that have been taken out of this one.
+    fn part(&mut self, calls: Vec<Call<A>>) -> Bundle<A> {
         Bundle {
             span: self.span,
             origin: Origin { claim: self.origin.claim.split_off(calls.len()), ..self.origin },

@@ -108,7 +108,7 @@ impl Refunds {
         let (work, now) = (Work { op: Op::Data(op), token: request.token }, net.env.now);
         let tag = tag(request, wait);
         let call = net.calls.start(now, net.hints.routes(), work, Target::Owner, now + RPC_TIMEOUT, tag);
-        net.overlay.carry(call);
+        net.overlay.hurry(call);
     }
 
     /// Like [`Refunds::heard_of_original`].

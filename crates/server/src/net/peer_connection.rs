@@ -13,7 +13,7 @@ use std::{
 use access::Tls;
 use mio::{Interest, Registry, net::TcpStream, unix::SourceFd};
 use node::Event;
-use wire::{Addr, Answer, FrameError, MAX_FRAME_BYTES, Packet, PacketCounts, PeerMessage, Response};
+use wire::{Addr, Answer, FrameError, MAX_FRAME_BYTES, Op, Packet, PacketCounts, PeerMessage, PeerOp, Response};
 
 use crate::{
     net::bulk_limit::BulkLimit,
@@ -68,7 +68,7 @@ pub struct PeerConnection {
     /// Where the first packet starts that was queued while it was being opened.
     first_queued: Option<usize>,
     injected_loss_percent: u8,
-    /// When it last carried anything but envelopes and gossip, in either direction.
+    /// When it last carried anything but envelopes, payee checks and gossip, in either direction.
     last_direct: Instant,
     /// Whether its socket is registered with the overlay's poller.
     is_in_overlay: bool,
@@ -272,10 +272,12 @@ impl PeerConnection {
 }
 
 fn is_direct(packet: &Packet) -> bool {
-    !packet
-        .messages
-        .iter()
-        .all(|message| matches!(message, PeerMessage::Forward(_) | PeerMessage::Mail(_) | PeerMessage::Gossip(_)))
+    !packet.messages.iter().all(|message| match message {
+        // A payment that it serves waits for a beat in any case.
+        PeerMessage::Request(request) => matches!(request.op, Op::Peer(PeerOp::CurrenciesOf(_))),
+        PeerMessage::Response(response) => matches!(response.answer, Answer::Currencies { .. }),
+        message => matches!(message, PeerMessage::Forward(_) | PeerMessage::Mail(_) | PeerMessage::Gossip(_)),
+    })
 }
 
 /// A node that was dialled first says its name, or else why it refuses the link.

@@ -13,6 +13,7 @@
 mod bypass;
 mod graph;
 mod link;
+mod shortcuts;
 mod tags;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -25,6 +26,7 @@ use self::{
     bypass::Bypasses,
     graph::{Graph, Paths},
     link::{LETTERS_PER_PACKET, OverlayLink},
+    shortcuts::Shortcuts,
     tags::Tags,
 };
 use super::gossip::Hints;
@@ -64,6 +66,7 @@ pub(crate) struct Overlay {
     next_post: Duration,
     tags: Tags,
     bypasses: Bypasses,
+    shortcuts: Shortcuts,
     /// How many routes, and how many changes of nodes, had been learned when `graph` and `tags` were built.
     built_from: (u64, u64),
     built_at: Duration,
@@ -74,6 +77,8 @@ pub(crate) struct Overlay {
     latest_call: u64,
     /// The ids of the calls that this node has begun in this turn as a client's gateway or for a refund, in order.
     relayed: Vec<u64>,
+    /// Those of them for which a payment of this node's waits.
+    awaited: Vec<u64>,
     /// For each node, when it was sent its first request this way since the last answer that came this way.
     #[expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
     unanswered_since: rustc_hash::FxHashMap<Addr, Duration>,
@@ -102,6 +107,7 @@ impl Overlay {
         let is_in_use = std::mem::take(&mut self.carried) > 0;
         self.links.retain(|node, link| !link.is_idle(env.now) && hints.nodes().contains(node));
         self.bypasses.review(env.now);
+        self.shortcuts.review(shards, elapsed, env.now);
         self.unanswered_since.retain(|node, _| hints.nodes().contains(node));
         // A new shard's first payments all check their payees, so its connections are opened while it is being copied.
         let is_unheard = |node: &Addr| holds_replicas && peers.report(node).is_none();
@@ -152,9 +158,28 @@ impl Overlay {
         self.round
     }
 
-    /// Marks a call that this node makes as a client's gateway or for a refund, so that its first attempt goes through the overlay.
+    /// Marks a call that this node makes as a client's gateway, so that its first attempt goes through the overlay.
     pub fn carry(&mut self, call: u64) {
         self.relayed.push(call);
+    }
+
+    /// The same, for a look-up that a payment waits for. It takes a [shortcut](shortcuts) if it can.
+    pub fn hurry(&mut self, call: u64) {
+        self.carry(call);
+        self.awaited.push(call);
+    }
+
+    /// Notes a request or an answer that has come in no envelope.
+    pub fn hear_directly(&mut self, from: &Addr, message: &PeerMessage, now: Duration) {
+        match message {
+            PeerMessage::Response(_) => self.shortcuts.hear_answer(from, now),
+            PeerMessage::Request(request) if is_payee_check(&request.op) => self.shortcuts.hear_question(from, now),
+            _ => {}
+        }
+    }
+
+    pub fn disconnected(&mut self, node: &Addr, now: Duration) {
+        self.shortcuts.close(node, now);
     }
 
     /// Sends one of this node's own requests, through the overlay if it can be gathered.
@@ -173,6 +198,11 @@ impl Overlay {
             _ if is_first_attempt => self.relayed.binary_search(&request.id).is_ok(),
             op => op.is_routine(),
         };
+        let is_awaited = is_payee_check(&request.op) || self.awaited.binary_search(&request.id).is_ok();
+        let may_cut = is_large && is_first_attempt && is_awaited && to != env.config.addr;
+        // A neighbour's link has packets to share.
+        let is_far = || self.graph.first_hop(&self.paths, &to) != Some(&to);
+        let can_be_gathered = can_be_gathered && !(may_cut && is_far() && self.shortcuts.take(&to, env));
         let mut answers = || {
             self.unanswered_since.get(&to).is_none_or(|&sent| env.now < sent + ANSWER_TIMEOUT)
                 || !self.bypasses.admit(&to, env.now)
@@ -203,7 +233,10 @@ impl Overlay {
             return None;
         }
         match envelope.payload {
-            Payload::Probe => self.links.get_mut(neighbour).into_iter().for_each(OverlayLink::probe_returned),
+            Payload::Probe => {
+                self.shortcuts.hear_answer(neighbour, env.now);
+                self.links.get_mut(neighbour).into_iter().for_each(OverlayLink::probe_returned)
+            }
             Payload::Response(_) => _ = self.unanswered_since.remove(&envelope.from),
             Payload::Request(_) | Payload::Letter(_) => {}
         }
@@ -213,6 +246,7 @@ impl Overlay {
     /// Ends a turn: sends the envelopes that are due.
     pub fn flush(&mut self, env: &mut Env) {
         self.relayed.clear();
+        self.awaited.clear();
         for (to, response) in env.output.take_overlay_responses() {
             if matches!(&response.answer, Answer::Cut { sums: Some(sums), .. } if sums.receipts.len() > MAX_GATHERED_AUDIT_RECEIPTS)
                 || matches!(&response.answer, Answer::FullCut(cut) if cut.sums.receipts.len() > MAX_GATHERED_AUDIT_RECEIPTS)
@@ -285,6 +319,10 @@ impl Overlay {
         link.probe(interval, env);
         link.forwards(env.now) && !self.avoided.contains(neighbour)
     }
+}
+
+fn is_payee_check(op: &Op) -> bool {
+    matches!(op, Op::Peer(PeerOp::CurrenciesOf(_) | PeerOp::CurrencyOf(_)))
 }
 
 /// Writes a path into the envelope, and returns its first hop. `path_back` has the nodes between, the last first.

@@ -5,10 +5,11 @@
 //! never change currency. `Missing` comes only from a confirmed read that began after the request arrived.
 //!
 //! Most payees are merchants, which every leader soon has in its cache: an owner that is asked about one account tells the
-//! asker of its other popular ones too. For the rest, each owner gets one question a turn, through the overlay.
+//! asker of its other popular ones too. For the rest, each owner gets one question a turn.
 //! Followers cache the payees that the log confirms, so that a new leader can pay whomever the old one did.
 
 mod cache;
+pub(crate) mod cold;
 mod popular;
 mod warming;
 
@@ -23,7 +24,7 @@ use rand::seq::IteratorRandom;
 use routing::Target;
 use wire::{Addr, Answer, PeerOp, Unavailable};
 
-use self::{cache::Cache, popular::Popular};
+use self::{cache::Cache, cold::Cold, popular::Popular};
 use crate::{
     cluster::gossip::Hints,
     context::{Check, Network, PendingRequest, RpcTag, SeenPayees},
@@ -39,6 +40,8 @@ const MAX_HEARD: usize = 1 << 17;
 const HEARD_PER_EXTRA: usize = 128;
 /// Payments may be waiting for the payees of inherited receipts, so turns follow at once until all of those are cached.
 const INHERITED_PER_TURN: usize = 256;
+/// Only so many accounts of one question count towards being popular. A longer one is for a payout, whose payees are not.
+const MAX_COUNTED: usize = 64;
 
 pub(crate) struct Payees {
     /// The checks that this turn's requests need.
@@ -52,14 +55,15 @@ pub(crate) struct Payees {
     /// The node whose cache is being copied, and the place in it that was last asked for.
     awaited_page: Option<(Addr, u32)>,
     cache: Cache,
+    cold: Cold,
     popular: Popular,
 }
 
 impl Payees {
     pub fn new(capacity: usize, secret: HashSecret) -> Payees {
-        let (unchecked, asked, is_asking_around, heard) = Default::default();
+        let (unchecked, asked, is_asking_around, heard, cold) = Default::default();
         let (cache, popular) = (Cache::new(capacity, secret), Popular::new(capacity, secret));
-        Payees { unchecked, asked, is_asking_around, heard, awaited_page: None, cache, popular }
+        Payees { unchecked, asked, is_asking_around, heard, awaited_page: None, cache, cold, popular }
     }
 
     pub fn open_requests(&self) -> usize {
@@ -170,7 +174,8 @@ impl Payees {
         let held = accounts.iter().zip(currencies_held_here(accounts, groups));
         let held = Vec::from_iter(held.map(|(&account, held)| held.or_else(|| self.deduce_reserve(account, groups))));
         let (popular, owners) = (&mut self.popular, hints.nodes().len().min(hints.routes().spans().len()));
-        for (&account, currency) in accounts.iter().zip(&held).filter_map(|(id, held)| Some((id, (*held)?))) {
+        let found = accounts.iter().zip(&held).filter_map(|(id, held)| Some((id, (*held)?)));
+        for (&account, currency) in found.take(MAX_COUNTED) {
             popular.asked(account, currency, owners);
         }
         let popular = match asker {
@@ -183,16 +188,21 @@ impl Payees {
     /// Takes another node's answer about several accounts. Each finding must be passed to [`conclude`](Payees::conclude).
     /// An account that the node did not have has none, since it may still exist.
     pub fn heard_of_payees(&mut self, checks: &[Check], answer: Answer) -> impl Iterator<Item = Option<Payee>> + use<> {
-        self.asked -= checks.len();
-        let (held, rest) = match answer {
-            Answer::Currencies { held, popular } => {
-                self.cache.prefetch(checks.iter().map(|&(account, _)| account));
-                self.learn(popular);
-                (held, None)
-            }
-            _ => (Vec::new(), Some(Payee::Unchecked)),
-        };
+        let (held, rest) = self.take_answer(checks.iter().map(|&(account, _)| account), answer);
         held.into_iter().map(|currency| currency.map(Payee::Holds)).chain(std::iter::repeat(rest))
+    }
+
+    /// The currency of each account that the node had, and the finding about any other.
+    fn take_answer(
+        &mut self,
+        accounts: impl Iterator<Item = AccountId> + Clone,
+        answer: Answer,
+    ) -> (Vec<Option<Currency>>, Option<Payee>) {
+        self.asked -= accounts.clone().count();
+        let Answer::Currencies { held, popular } = answer else { return (Vec::new(), Some(Payee::Unchecked)) };
+        self.cache.prefetch(accounts);
+        self.learn(popular);
+        (held, None)
     }
 
     /// Takes the answer to a confirmed read. Its finding must be passed to [`conclude`](Payees::conclude).
