@@ -340,3 +340,79 @@ fn a_payee_check_waits_for_no_whole_round_in_a_busy_cluster_that_does_not_forwar
     println!("with a check, the median commit takes {median:?}, and the p99 is {p99:?}");
     assert!(p99 < 14 * MS);
 }
+
+/// Busy enough, and for long enough, that each leader has a shortcut to every other.
+fn with_shortcuts(nodes: usize, friends: usize) -> Cluster {
+    let (rate, seconds) = (100 * nodes, 2 + nodes / 12);
+    let mut cluster = Cluster::new(small_machines(nodes, nodes), friends + rate * seconds / FRIEND_EVERY);
+    cluster.load(rate * seconds, rate);
+    cluster.run([]);
+    cluster
+}
+
+#[test]
+#[ignore = "long"]
+fn a_payment_to_a_stranger_commits_nearly_as_soon_as_one_to_a_merchant() {
+    let nodes = setting("NODES", 64);
+    let (rate, transfers) = (nodes * setting("RATE", 2_500), nodes * 500);
+    let mut cluster = with_shortcuts(nodes, 2 * transfers / FRIEND_EVERY);
+    cluster.load(transfers, rate);
+    let first = cluster.world.calls().len();
+    cluster.world.count_traffic();
+    cluster.load(transfers, rate);
+    let [packets, envelopes] = [cluster.mean("all", |it| it.packets), cluster.mean("forward", |it| it.messages)];
+    cluster.run([]);
+    let calls = &cluster.world.calls()[first..];
+    let [merchants, strangers, all] = [Some(Wait::Committed), Some(Wait::Settled), None].map(|wait| {
+        let calls =
+            calls.iter().filter(|call| matches!(call.ask, Ask::Pay(_, it) if wait.is_none_or(|wait| it == wait)));
+        let mut times = Vec::from_iter(calls.map(|call| call.reply.as_ref().unwrap().0 - call.start));
+        times.sort();
+        [times[times.len() / 2], times[times.len() * 99 / 100]]
+    });
+    let settle = cluster.latency(first, Wait::Settled);
+    println!(
+        "p50 and p99 of commits to merchants {merchants:.1?}, to strangers {strangers:.1?}, and of all {all:.1?}; {settle:.1?} to \
+         settle; {packets} packets and {envelopes} envelopes for 500 payments"
+    );
+    assert!(strangers[0] < merchants[0] + 4 * MS);
+}
+
+#[test]
+fn checks_go_round_a_shortcut_that_is_cut_one_way_and_no_stranger_is_taken_on_trust() {
+    for is_answer_lost in [false, true] {
+        let mut cluster = with_shortcuts(24, 2_000);
+        let leader_of = |cluster: &Cluster, account: AccountId| {
+            let serves = |group: &&sim::Group| group.serving.is_some_and(|it| it.prefix.contains(account.key()));
+            cluster.world.groups().values().find(serves).unwrap().leader.unwrap().1
+        };
+        let payer = cluster.payers[0];
+        let asker = leader_of(&cluster, payer);
+        cluster.world.count_traffic();
+        cluster.friends.split_off(1_900).into_iter().for_each(|friend| cluster.pay(payer, friend, 1, Wait::Committed));
+        cluster.run([]);
+        let owner = *cluster.world.traffic(asker).unwrap()["request.currencies_of"].peers.first().unwrap();
+        let [from, to] = if is_answer_lost { [owner, asker] } else { [asker, owner] }.map(sim::Parties::node);
+        cluster.world.inject(sim::Fault::Cut { from, to, both_ways: false }).unwrap();
+
+        let is_there = |account: &AccountId| leader_of(&cluster, *account) == owner;
+        let friends = Vec::from_iter(cluster.friends.iter().copied().filter(is_there).take(20));
+        let unknown = Vec::from_iter((1 << 40..).map(AccountId::from).filter(is_there).take(20));
+        let first = cluster.world.calls().len();
+        for payees in friends.into_iter().zip(unknown) {
+            [payees.0, payees.1].into_iter().for_each(|payee| cluster.pay(payer, payee, 1, Wait::Committed));
+            cluster.world.run_for(100 * MS).unwrap();
+        }
+        cluster.run([]);
+        assert_eq!(cluster.world.calls().len(), first + 40);
+        for (number, call) in cluster.world.calls()[first..].iter().enumerate() {
+            let is_rejected =
+                call.paid().unwrap().outcome == ledger::Outcome::Rejected(ledger::Rejection::UnknownPayee);
+            let took = call.reply.as_ref().unwrap().0 - call.start;
+            assert!(
+                is_rejected == (number % 2 == 1) && took < MS * if number < 20 { 1_000 } else { 60 },
+                "{number}: {took:?}"
+            );
+        }
+    }
+}
