@@ -54,10 +54,6 @@ mod testing;
 mod time;
 mod tokens;
 
-/// An experiment: `overlay` takes no shortcuts, `single` also singles cold payees out, and `trust` checks no payee at all.
-pub(crate) static RIVAL: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("RIVAL").unwrap_or_default());
-
 pub use config::{Config, Identity, Limits, max_unarchived};
 pub use consensus::crew::is_recall;
 pub use env::profile::Profile;
