@@ -63,7 +63,8 @@ struct Shared {
 impl SlowStore {
     /// It keeps each object as a file in `folder`, so that commands can read that as an archive afterwards.
     pub fn start(folder: PathBuf, conditions: StoreConditions) -> Result<SlowStore> {
-        let threads = Builder::new_multi_thread().thread_name("store").worker_threads(2).enable_all().build()?;
+        // The scheduler shares cores out by threads. Among hundreds of busy nodes, two would be far slower than the conditions say.
+        let threads = Builder::new_multi_thread().thread_name("store").enable_all().build()?;
         let listener = threads.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).context("cannot start a store")?;
         let bucket = Bucket::new(folder, Duration::from_millis(conditions.listing_lag_ms.into()));
         let (refusal, (requests, connections, silent_below)) = (Mutex::<Refusal>::new(|_| None), Default::default());

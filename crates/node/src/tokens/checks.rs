@@ -23,7 +23,9 @@ use wire::{
 
 use super::{
     enrolment::{Support, draw_rosters, support, vouched_replicas},
-    timeouts::{CHECK_INTERVAL, CHECK_TIMEOUT, LAST_VOTER_TIMEOUT, LISTING_TIMEOUT},
+    timeouts::{
+        CHECK_INTERVAL, CHECK_TIMEOUT, LAST_VOTER_TIMEOUT, LISTING_TIMEOUT, OUTAGE_AFTER, OUTAGE_CHECK_INTERVAL,
+    },
 };
 use crate::{
     Tokens,
@@ -35,6 +37,8 @@ use crate::{
 
 /// The most requests of one token that wait. The longest takes 4 KiB.
 const MAX_WAITING: usize = 1024;
+/// In a larger cluster, a node whose checks keep failing asks more seldom.
+const MAX_EAGER_NODES: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct TokenChecks {
@@ -46,6 +50,8 @@ pub(crate) struct TokenChecks {
     /// The latest check that has begun, and the latest that has passed, which stands for all before it.
     begun: Ticket,
     passed: Ticket,
+    /// When the first of the checks came that have been given up since then.
+    failing_since: Option<Duration>,
     next_prompt: Duration,
     /// A key of the shard that is asked beside one of the node's own. It changes only while a request waits long.
     other_shard: Option<Key>,
@@ -144,7 +150,7 @@ impl TokenChecks {
             let support = *verdicts.entry(round).or_insert_with(|| self.support_since(round, tokens));
             let is_bare = support == Support::Majority && net.env.is_due(arrival + LAST_VOTER_TIMEOUT);
             if support == Support::Backed || is_bare && tokens.at_fence.has_listed(listing, net.env) {
-                self.passed = self.passed.max(waiting.ticket);
+                (self.passed, self.failing_since) = (self.passed.max(waiting.ticket), None);
                 if let Some((caller, request, _)) = waiting.request {
                     return Some((caller, request));
                 }
@@ -153,7 +159,9 @@ impl TokenChecks {
                     self.prompt_a_commit(net);
                 }
                 self.waiting.push(waiting);
-            } else if let Some((caller, request, _)) = waiting.request {
+            } else {
+                self.failing_since.get_or_insert(arrival);
+                let Some((caller, request, _)) = waiting.request else { continue };
                 let is_audit = matches!(request.op, Op::Admin(AdminOp::Audit | AdminOp::AuditInFull));
                 let answer =
                     if is_audit { Answer::Unaudited(vec![Prefix::ROOT]) } else { Answer::Retry(Unavailable::NoOwner) };
@@ -180,7 +188,12 @@ impl TokenChecks {
     /// Starts a round of questions, if one is needed and due.
     pub fn ask_voters(&mut self, groups: &impl Groups, net: &mut Network) {
         let Some(oldest) = self.waiting.first().map(|it| it.arrival) else { return self.shown.clear() };
-        let pause = |last: Duration| last.saturating_sub(oldest).clamp(CHECK_INTERVAL[0], CHECK_INTERVAL[1]);
+        let is_hopeless = net.hints.nodes().len() > MAX_EAGER_NODES
+            && self.failing_since.is_some_and(|since| net.env.now >= since + OUTAGE_AFTER);
+        let pause = |last: Duration| match is_hopeless {
+            true => OUTAGE_CHECK_INTERVAL,
+            false => last.saturating_sub(oldest).clamp(CHECK_INTERVAL[0], CHECK_INTERVAL[1]),
+        };
         if self.last_round.is_none_or(|last| net.env.is_due(last + pause(last))) {
             (self.round, self.last_round) = (self.round + 1, Some(net.env.now));
             net.env.wake_by(net.env.now + pause(net.env.now));

@@ -12,6 +12,10 @@ pub(super) const DRAW_INTERVAL: Duration = Duration::from_secs(1);
 /// The least and the most time between two rounds of token checks. One round serves every request that came before it. The pause is
 /// as long as the oldest request has waited, so a redirect costs little more than a round trip, and an outage few rounds.
 pub(super) const CHECK_INTERVAL: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(20)];
+/// Once no check has passed for this long, rounds are this far apart. After a power cut, the rounds of hundreds of nodes would otherwise
+/// take the time that the shards need to recover.
+pub(super) const OUTAGE_AFTER: Duration = Duration::from_secs(1);
+pub(super) const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a request waits for its check. It is above the longest round trip at which a shard works.
 /// The caller is then told to try again.
 pub(crate) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);

@@ -343,9 +343,14 @@ fn a_payee_check_waits_for_no_whole_round_in_a_busy_cluster_that_does_not_forwar
 
 /// Busy enough, and for long enough, that each leader has a shortcut to every other.
 fn with_shortcuts(nodes: usize, friends: usize) -> Cluster {
-    let (rate, seconds) = (100 * nodes, 2 + nodes / 12);
-    let mut cluster = Cluster::new(small_machines(nodes, nodes), friends + rate * seconds / FRIEND_EVERY);
-    cluster.load(rate * seconds, rate);
+    let (rate, seconds) = (40 * nodes, 3 + nodes / 12);
+    let mut cluster = Cluster::new(small_machines(nodes, nodes), friends + rate * seconds);
+    for _ in 0..rate * seconds {
+        let (payer, friend) =
+            (cluster.payers[cluster.rng.random_range(0..PAYERS * nodes)], cluster.friends.pop().unwrap());
+        cluster.pay(payer, friend, 1, Wait::Committed);
+        cluster.world.run_for(Duration::from_secs(1) / rate as u32).unwrap();
+    }
     cluster.run([]);
     cluster
 }
@@ -375,7 +380,7 @@ fn a_payment_to_a_stranger_commits_nearly_as_soon_as_one_to_a_merchant() {
         "p50 and p99 of commits to merchants {merchants:.1?}, to strangers {strangers:.1?}, and of all {all:.1?}; {settle:.1?} to \
          settle; {packets} packets and {envelopes} envelopes for 500 payments"
     );
-    assert!(strangers[0] < merchants[0] + 4 * MS);
+    assert!(strangers[0] < merchants[0] + 4 * MS && all[1] < merchants[1] + 4 * MS);
 }
 
 #[test]

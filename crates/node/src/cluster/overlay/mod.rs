@@ -200,9 +200,7 @@ impl Overlay {
         };
         let is_awaited = is_payee_check(&request.op) || self.awaited.binary_search(&request.id).is_ok();
         let may_cut = is_large && is_first_attempt && is_awaited && to != env.config.addr;
-        // A neighbour's link has packets to share.
-        let is_far = || self.graph.first_hop(&self.paths, &to) != Some(&to);
-        let can_be_gathered = can_be_gathered && !(may_cut && is_far() && self.shortcuts.take(&to, env));
+        let can_be_gathered = can_be_gathered && !(may_cut && self.shortcuts.take(&to, env));
         let mut answers = || {
             self.unanswered_since.get(&to).is_none_or(|&sent| env.now < sent + ANSWER_TIMEOUT)
                 || !self.bypasses.admit(&to, env.now)
