@@ -421,3 +421,34 @@ fn checks_go_round_a_shortcut_that_is_cut_one_way_and_no_stranger_is_taken_on_tr
         }
     }
 }
+
+/// At a low rate, some idle shard among so many wakes between any two polls.
+#[test]
+#[ignore = "long"]
+fn the_shipped_log_of_many_shards_keeps_a_recent_cut_while_they_wake_split_and_merge() {
+    let (nodes, seconds) = (setting("NODES", 64), 14);
+    let (shards, rate) = (setting("SHARDS", 256), setting("RATE", 400));
+    let mut cluster = Cluster::new(small_machines(nodes, shards), rate * seconds / FRIEND_EVERY + seconds * 10);
+    cluster.world.await_whole_cut().unwrap();
+    cluster.world.use_slow_store();
+    cluster.world.count_traffic();
+    let (start, first, mut ages) = (cluster.world.date(), cluster.world.waybills().len(), Vec::new());
+    let pair = |number: usize| Prefix::of(Key((number as u64).reverse_bits()), shards.ilog2() as u8 - 1);
+    for half_second in 0..2 * seconds {
+        if let Some(number) = half_second.checked_sub(seconds) {
+            let asks =
+                [Some(Ask::Merge(pair(number).halves().unwrap()[1])), number.checked_sub(4).map(pair).map(Ask::Split)];
+            asks.into_iter().flatten().for_each(|ask| _ = cluster.world.ask(0, ask).unwrap());
+        }
+        cluster.load(rate / 2, rate);
+        let cut = cluster.world.waybills().last().unwrap().newest_cut.unwrap();
+        ages.push(cluster.world.date().0.saturating_sub(cut.began.max(start).0));
+    }
+    let packets =
+        ["forward.poll", "forward.logs", "all"].map(|kind| cluster.mean(kind, |it| it.packets) / seconds as u64);
+    let waybills = cluster.world.waybills().len() - first;
+    println!(
+        "{waybills} waybills; a node's packets a second with polls, with answers, and in all: {packets:?}; ages in ms: {ages:?}"
+    );
+    assert!(ages.iter().all(|&age| age < 5_000));
+}
