@@ -109,6 +109,8 @@ Older entries also use these words:
 - [leaving.md](decisions/leaving.md): machines that leave.
 - [letters.md](decisions/letters.md): a receipt that nobody awaits takes its time.
 - [quiet-nodes.md](decisions/quiet-nodes.md): letting a quiet node sleep.
+- [scouts.md](decisions/scouts.md): one node in 32 looks at the fence.
+- [shortcuts.md](decisions/shortcuts.md): payee checks go straight, and why there are no signed handles.
 - [replica-count.md](decisions/replica-count.md): changing the number of replicas.
 - [joint-resizing.md](decisions/joint-resizing.md): from three replicas to five with no roster that one zone can stop.
 - [aftermath.md](decisions/aftermath.md): the simulator's invariants for repairs, splits and circuit breakers.
