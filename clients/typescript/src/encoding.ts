@@ -13,7 +13,7 @@ type Fields<T> = Record<keyof T, 0>;
 
 // Every field of the other requests is required, so a node misses any that is not sent.
 export const HOLD_FIELDS: Fields<NewHold> = { account: 0, amount: 0, draw: 0, expires_in_s: 0, reference: 0, replaces: 0 };
-export const TOKEN_FIELDS: Fields<NewToken> = { connections: 0, max_amount: 0, name: 0, payees: 0, payers: 0, rate: 0, scopes: 0 };
+export const TOKEN_FIELDS: Fields<NewToken> = { connections: 0, expires_at: 0, max_amount: 0, name: 0, payees: 0, payers: 0, rate: 0, scopes: 0 };
 export const TRANSFER_FIELDS: Fields<NewTransfer> = {
   amount: 0, from: 0, to: 0, wait: 0,
   fees: 0, hold: 0, reference: 0, refund_of: 0,
