@@ -116,11 +116,22 @@ impl Bucket {
     }
 
     pub async fn list(&self, prefix: &Path) -> Result<Vec<Object>, Error> {
-        let objects = self.objects.list(Some(prefix)).map_ok(|object| {
-            let written = Timestamp(object.last_modified.timestamp_millis().max(0) as u64);
-            Object { path: object.location, size: object.size, written }
-        });
-        Ok(objects.try_collect().await?)
+        Ok(self.objects.list(Some(prefix)).map_ok(describe).try_collect().await?)
+    }
+
+    /// It stops early only at a store that lists in order.
+    pub async fn between(&self, folder: &Path, paths: Range<Path>) -> Result<Vec<Object>, Error> {
+        let (mut listing, mut objects) = (self.objects.list_with_offset(Some(folder), &paths.start), Vec::new());
+        let (mut last, mut is_in_order, mut beyond) = (Path::default(), true, 0);
+        while let Some(object) = listing.try_next().await? {
+            is_in_order &= std::mem::replace(&mut last, object.location.clone()) < last;
+            beyond += usize::from(last >= paths.end);
+            objects.extend((paths.start < last && last < paths.end).then(|| describe(object)));
+            if is_in_order && beyond >= FIRST_PAGE_NAMES {
+                break;
+            }
+        }
+        Ok(objects)
     }
 
     /// It takes one request, at a store that lists in order.
@@ -159,4 +170,9 @@ impl Bucket {
         before.pop();
         self.objects.list_with_offset(path.parent().as_ref(), &before.into())
     }
+}
+
+fn describe(object: ObjectMeta) -> Object {
+    let written = Timestamp(object.last_modified.timestamp_millis().max(0) as u64);
+    Object { path: object.location, size: object.size, written }
 }

@@ -1,13 +1,16 @@
 //! Checks that the history which a backup leads to is all there. A copy of an archive is made in no fixed order, so it can
 //! have a whole backup, and lack an earlier file.
 //!
-//! **Invariant:** the check visits every file that a search could. A search reaches a file only by a bucket's catalogue, or
+//! **Invariant:** a whole check visits every file that a search could. A search reaches a file only by a bucket's catalogue, or
 //! by an account's chain, whose files are in that catalogue too. Only a file that a salvage has given up may be lost.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashSet},
+};
 
 use futures_util::future::try_join_all;
-use ledger::{Excerpt, FileId, Key, Link, Wanted};
+use ledger::{Excerpt, FileId, Key, Link, Timestamp, Wanted};
 use wire::BackupName;
 
 use crate::{Archive, Error};
@@ -16,8 +19,8 @@ use crate::{Archive, Error};
 const MAX_FILES: usize = 16;
 
 /// How much of each file a check reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Scrutiny {
+#[derive(Clone, Copy)]
+enum Scrutiny {
     /// Its index, which shows that it is the right file, and has not been cut short.
     Index,
     /// Every byte that a search could read.
@@ -35,11 +38,40 @@ impl Archive {
         &self,
         backup: BackupName,
         links: impl IntoIterator<Item = (Key, Link)>,
-        scrutiny: Scrutiny,
         progress: impl Fn(u64),
     ) -> Result<u64, Error> {
-        let visit = |file, is_new: bool, buckets| self.check_file(file, is_new.then_some(scrutiny), buckets);
+        let visit = |file, is_new: bool, buckets| self.check_file(file, is_new.then_some(Scrutiny::Contents), buckets);
         Ok(walk(links, visit, progress).await.map_err(|error| blame(backup, error))?.len() as u64)
+    }
+
+    /// Looks for about so many of the newest files, which an old copy of an archive lacks first. Returns whether those were all.
+    pub async fn check_recent_history(
+        &self,
+        backup: BackupName,
+        links: impl IntoIterator<Item = (Key, Link)>,
+        count: usize,
+    ) -> Result<bool, Error> {
+        let mut pending = BTreeMap::<(u8, FileId), (Option<Timestamp>, Vec<Key>)>::new();
+        let (mut links, mut files) = (Vec::from_iter(links), HashSet::new());
+        loop {
+            for (bucket, link) in links {
+                let (latest, buckets) = pending.entry((link.level, link.file)).or_default();
+                *latest = link.times.or(link.dates).map(|(_, latest)| latest).max(*latest);
+                buckets.extend((link.level > 0).then_some(bucket));
+            }
+            if pending.is_empty() || files.len() >= count {
+                return Ok(pending.is_empty());
+            }
+            let mut newest = Vec::from_iter(pending.iter().map(|(&target, &(latest, _))| (Reverse(latest), target)));
+            if newest.len() > MAX_FILES {
+                newest.select_nth_unstable(MAX_FILES);
+            }
+            let next = newest.iter().take(MAX_FILES).filter_map(|(_, target)| pending.remove_entry(target));
+            let visits = next.map(|((_, file), (_, buckets))| {
+                self.check_file(file, files.insert(file).then_some(Scrutiny::Index), buckets)
+            });
+            links = try_join_all(visits).await.map_err(|error| blame(backup, error))?.concat();
+        }
     }
 
     /// Reads all the history that a backup needs, and that the `earlier` links of another do not lead to.

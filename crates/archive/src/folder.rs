@@ -374,8 +374,13 @@ impl OpenFolder {
     }
 
     pub fn objects(&self, path: &str) -> io::Result<Vec<Object>> {
+        self.objects_named(path, |_| true)
+    }
+
+    /// The same, under only the names in this folder that are wanted.
+    pub fn objects_named(&self, path: &str, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<Object>> {
         let mut objects = Vec::new();
-        for path in self.names(path)?.iter().map(|name| format!("{path}/{name}")) {
+        for path in self.names(path)?.iter().filter(|name| is_wanted(name)).map(|name| format!("{path}/{name}")) {
             let Some(stat) = found(statat(&self.0, &path, AtFlags::empty()))? else { continue };
             if FileType::from_raw_mode(stat.st_mode).is_dir() {
                 objects.extend(self.objects(&path)?);

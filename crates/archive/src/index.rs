@@ -164,6 +164,12 @@ impl Index {
             .chain(&self.fingerprints)
     }
 
+    /// Compares every part of the file with its checksum.
+    pub fn check_parts(&self, file: &[u8]) -> Result<()> {
+        let part = |span: &Range<u64>| file.get(span.start as usize..span.end as usize).unwrap_or_default();
+        self.extents().try_for_each(|extent| extent.check(part(&extent.span)))
+    }
+
     pub fn memory(&self) -> usize {
         let late_ids: usize = self.groups.iter().map(|group| group.ids.memory()).sum();
         size_of_val(&self.groups[..]) + size_of_val(&self.blocks[..]) + size_of_val(&self.activity[..]) + late_ids

@@ -33,6 +33,7 @@ mod moves;
 mod notes;
 mod object;
 mod origin;
+mod packs;
 mod pages;
 mod reader;
 mod rebuilds;
@@ -48,6 +49,7 @@ mod simulation;
 mod store;
 mod succession;
 mod timeouts;
+mod upkeep;
 mod vacancy;
 mod variables;
 
@@ -57,12 +59,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use chrono::DateTime;
-use ledger::{Contents, Excerpt, FileId, Wanted};
+use chrono::{DateTime, NaiveDate, NaiveTime};
+use ledger::{Contents, Day, Excerpt, FileId, Timestamp, Wanted};
 use object_store::path::Path;
 use tokio::sync::OnceCell;
 
-pub use crate::{completeness::Scrutiny, error::Error, folder::make_folder, location::Location, store::WRITE_TIMEOUT};
+pub use crate::{error::Error, folder::make_folder, location::Location, store::WRITE_TIMEOUT};
 use crate::{
     lineage::{Ancestors, REPLACED_BY},
     marks::Marks,
@@ -92,6 +94,7 @@ pub struct Archive {
     reader: Reader,
     marks: Marks,
     turns: search::Turns,
+    upkeep: upkeep::Turns,
     inherited_days: OnceCell<String>,
     /// The archives whose fences [led here](Archive::current).
     predecessors: Vec<Location>,
@@ -142,6 +145,7 @@ impl Archive {
             reader,
             marks: Marks::default(),
             turns: search::Turns::default(),
+            upkeep: upkeep::Turns::default(),
             store,
             location,
             variables,
@@ -271,10 +275,26 @@ fn owner_in(object: &[u8]) -> Option<u64> {
     u64::from_str_radix(str::from_utf8(object).ok()?.lines().next()?, 16).ok()
 }
 
-/// In a folder for each day, named as Hive names a partition, so that a query for one day opens no other.
+/// Where a file is until it is [packed](packs).
 fn path(id: FileId) -> Path {
-    let midnight = DateTime::from_timestamp_millis(id.day().start().0 as i64).expect("a file's day has no date");
-    format!("{HISTORY}date={}/{id}.parquet", midnight.date_naive()).into()
+    format!("{}/{id}.parquet", folder_of(id.day())).into()
+}
+
+/// It is named as Hive names a partition, so that a query for one day opens no other.
+fn folder_of(day: Day) -> String {
+    let midnight = DateTime::from_timestamp_millis(day.start().0 as i64).expect("a file's day has no date");
+    format!("{HISTORY}date={}", midnight.date_naive())
+}
+
+/// The day whose folder has this name.
+fn day_named(name: &str) -> Option<Day> {
+    let date: NaiveDate = name.strip_prefix("date=")?.parse().ok()?;
+    Some(Day::of(Timestamp(date.and_time(NaiveTime::MIN).and_utc().timestamp_millis().try_into().ok()?)))
+}
+
+/// The file that has this name in its day's folder.
+fn loose_named(name: &str) -> Option<FileId> {
+    file_named(name.strip_suffix(".parquet")?)
 }
 
 /// The file whose id is displayed so.

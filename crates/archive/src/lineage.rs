@@ -85,8 +85,8 @@ impl Archive {
     pub(crate) async fn inherits(&self, file: FileId) -> Result<bool, Error> {
         let (path, days) = (path(file), self.inherited_days.get_or_try_init(|| self.find_inherited_days()).await?);
         if path.parts().any(|folder| days.lines().any(|day| day == folder.as_ref())) {
-            for store in self.ancestor_stores().await? {
-                if store.size(&path).await?.is_some() {
+            for generation @ (_, store) in (1..).zip(&self.ancestor_stores().await?) {
+                if store.size(&path).await?.is_some() || self.reader.packed(generation, file).await?.is_some() {
                     return Ok(true);
                 }
             }

@@ -7,7 +7,13 @@
 //! Each part is fetched once, however many reads are waiting for it, and a read that the cache can answer never waits
 //! for the store. The cache is empty until something is read.
 
-use std::{any::Any, ops::Range, sync::Arc};
+mod places;
+
+use std::{
+    any::Any,
+    ops::Range,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -27,7 +33,7 @@ use crate::{
     fingerprints::Fingerprints,
     index::{Extent, Group, Index},
     lineage::Ancestors,
-    path,
+    packs::Place,
     store::Store,
 };
 
@@ -46,9 +52,11 @@ pub struct Reader {
     store: Store,
     pub ancestors: Ancestors,
     /// By file and offset. No part starts at 0, so that stands for the index. Nor does any at the last offset, which stands for
-    /// what the [search](crate::search) has under that name.
+    /// what the [search](crate::search) has under that name, nor in the upper half, which is for [`places`].
     cache: Cache<(FileId, u64), Cached, ByMemory>,
     requests: Semaphore,
+    /// Whether it has found a file in a pack.
+    has_met_packs: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -73,7 +81,7 @@ impl Reader {
             OptionsBuilder::new().shards(1).estimated_items_capacity(4096).weight_capacity(CACHE_BYTES).build();
         let options = options.expect("the cache's options are not valid");
         let cache = Cache::with_options(options, ByMemory, DefaultHashBuilder::default(), Default::default());
-        Reader { store, ancestors, cache, requests: Semaphore::new(MAX_REQUESTS) }
+        Reader { store, ancestors, cache, requests: Semaphore::new(MAX_REQUESTS), has_met_packs: false.into() }
     }
 
     pub async fn read_all(&self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Error> {
@@ -103,8 +111,7 @@ impl Reader {
         let index = self.index(file).await?;
         let Some(end) = index.extents().map(|extent| extent.span.end).max() else { return Ok(()) };
         let bytes = self.read_range(file, 0..end).await?;
-        let part = |span: &Range<u64>| bytes.get(span.start as usize..span.end as usize).unwrap_or_default();
-        index.extents().try_for_each(|extent| extent.check(part(&extent.span))).map_err(damaged(file))
+        index.check_parts(&bytes).map_err(damaged(file))
     }
 
     /// The file's newest matches, and how many row groups it has read for them.
@@ -238,7 +245,7 @@ impl Reader {
     }
 
     pub async fn size(&self, file: FileId) -> Result<u64, Error> {
-        self.request(file, |store| async move { store.size(&path(file)).await }).await
+        self.request(file, Place::size).await
     }
 
     async fn fetch_index(&self, file: FileId) -> Result<Index, Error> {
@@ -267,32 +274,12 @@ impl Reader {
             let part = Box::pin(fetch()).await?;
             Ok::<_, Error>(Cached { memory: memory(&part), part: Arc::new(part) })
         };
-        let cached = self.cache.get_or_insert_async(&key, load).await?;
+        let cached = self.cache.get_or_insert_async(&key, load).await.inspect_err(|_| self.forget_place(key.0))?;
         Ok(cached.part.downcast().expect("two parts of a file start at the same offset"))
     }
 
     pub async fn read_range(&self, file: FileId, range: Range<u64>) -> Result<Bytes, Error> {
-        let (start, end) = (range.start, range.end);
-        self.request(file, |store| async move { store.get_range(&path(file), start..end).await }).await
-    }
-
-    /// A file that this archive lacks may be from before a restore, and so is asked of each ancestor in turn.
-    async fn request<T, F: Future<Output = Result<Option<T>, Error>>>(
-        &self,
-        file: FileId,
-        send: impl Fn(Store) -> F,
-    ) -> Result<T, Error> {
-        // Its time starts with its turn, or under a long queue every request would be given up half done.
-        let _turn = self.requests.acquire().await;
-        if let Some(found) = send(self.store.clone()).await? {
-            return Ok(found);
-        }
-        for location in Ancestors::list(&self.store).await? {
-            if let Some(found) = send(self.ancestors.store(&location)?.like(&self.store, &location)).await? {
-                return Ok(found);
-            }
-        }
-        Err(Error::Missing(file))
+        self.request(file, |place, store| place.range(store, range.clone())).await
     }
 }
 

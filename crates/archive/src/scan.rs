@@ -1,17 +1,22 @@
 //! Reads whole files of history, for tools. Nodes only ever read small parts of them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{FileId, Key, Link, Record, WholeFile};
 
 use crate::{
     Archive, Error,
     columns::{self, RowGroup},
-    compute, file_named,
+    compute, day_named,
     index::{Group, Index},
-    path,
+    loose_named,
+    packs::{Pack, Place},
 };
+
+/// The listings of days, or the tables of packs, that are fetched at once.
+const MAX_REQUESTS: usize = 16;
 
 impl Archive {
     /// The files that this cluster has written and a backup's links do not lead to, whether or not any shard has named them. They have
@@ -26,10 +31,31 @@ impl Archive {
 
     /// The files that this cluster has written, in the order of the store's dates.
     pub async fn own_files(&self) -> Result<Vec<FileId>, Error> {
-        let mut objects = self.store.objects(&"history".into()).await?;
-        objects.sort_by_key(|object| object.written);
-        let files = objects.iter().filter_map(|object| file_named(object.path.filename()?.strip_suffix(".parquet")?));
-        Ok(files.collect())
+        let objects = self.store.objects(&"history".into()).await?;
+        let loose = objects.iter().filter_map(|it| Some((loose_named(it.path.filename()?)?, it.written)));
+        let mut files = BTreeMap::from_iter(loose);
+        // The packs are listed afterwards, since a file may have moved into one meanwhile.
+        let days = self.store.names(&"history".into()).await?.iter().filter_map(|it| day_named(it)).collect::<Vec<_>>();
+        let listings = stream::iter(days).map(|day| Pack::list(&self.store, day)).buffer_unordered(MAX_REQUESTS);
+        let packs = listings.try_concat().await?;
+        let read =
+            |(pack, written): (Pack, _)| async move { Ok::<_, Error>((pack.table(&self.store).await?, pack, written)) };
+        let mut tables = stream::iter(packs).map(read).buffer_unordered(MAX_REQUESTS);
+        while let Some((table, pack, written)) = tables.try_next().await? {
+            match table {
+                Some(table) => files.extend(table.0.iter().map(|member| (member.file, member.written))),
+                // These two are then found damaged, so the day is not taken for whole.
+                None => files.extend([(*pack.files.start(), written), (*pack.files.end(), written)]),
+            }
+        }
+        let mut files = Vec::from_iter(files);
+        files.sort_by_key(|&(_, written)| written);
+        Ok(files.into_iter().map(|(file, _)| file).collect())
+    }
+
+    /// Whether this cluster has written the file, and has it still.
+    pub(crate) async fn is_own(&self, file: FileId) -> Result<bool, Error> {
+        Ok(self.reader.request_of((0, &self.store), file, Place::size).await?.is_some())
     }
 
     /// The files that the `linked` links lead to and the `known` ones do not, and that neither this archive nor an ancestor can give.
@@ -68,13 +94,14 @@ impl Archive {
 
     /// The same, with what orders it among other files.
     pub async fn whole_file(&self, file: FileId) -> Result<WholeFile, Error> {
-        decode(file, self.store.get(&path(file)).await?.ok_or(Error::Missing(file))?).await
+        let bytes = self.reader.request_of((0, &self.store), file, Place::whole).await?;
+        decode(file, bytes.ok_or(Error::Missing(file))?).await
     }
 
     /// The same, for an ancestor's file.
     pub async fn whole_inherited_file(&self, file: FileId) -> Result<WholeFile, Error> {
-        for store in self.ancestor_stores().await? {
-            if let Some(bytes) = store.get(&path(file)).await? {
+        for generation in (1..).zip(&self.ancestor_stores().await?) {
+            if let Some(bytes) = self.reader.request_of(generation, file, Place::whole).await? {
                 return decode(file, bytes).await;
             }
         }

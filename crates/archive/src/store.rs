@@ -268,6 +268,16 @@ impl Store {
             .await
     }
 
+    /// The objects of one folder whose names lie strictly between these two. A bucket lists few others to find them.
+    pub async fn between(&self, folder: &Path, names: Range<String>) -> Result<Vec<Object>, Error> {
+        let paths = Path::from(format!("{folder}/{}", names.start))..Path::from(format!("{folder}/{}", names.end));
+        let of_bucket = |bucket: Bucket, folder| async move { bucket.between(&folder, paths).await };
+        let of_folder = move |root: &OpenFolder, path: &str| {
+            root.objects_named(path, |name| *names.start < *name && *name < *names.end)
+        };
+        self.send(Limit::Learnt("between"), folder, of_folder, of_bucket).await
+    }
+
     /// The first object under a prefix, in the order of their paths, of which `parse` understands the rest of the path.
     pub async fn first<T: Send + 'static>(
         &self,

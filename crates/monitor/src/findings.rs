@@ -537,7 +537,7 @@ fn lost_files(survey: &Survey) -> Option<Finding> {
     let summary = format!("Missing, damaged or unreadable in the archive: {}.", list(files.into_iter().collect())?);
     let advice = "The nodes' logs say which. If the store refuses to give one, bring it back from its cold storage class, \
                   or let the nodes read it. If the archive has been moved, keep the old place, and copy all of `history/` \
-                  from it again. Otherwise restore each under its own name, from a backup of the archive. Until then, the \
+                  from it again. Otherwise restore each, or the pack that held it, from a backup of the archive. Until then, the \
                   statements, old keys and old changes that need one are answered with 503. Balances do not depend on it.";
     finding(Severity::Critical, "archive_file_lost", summary, advice)
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use archive::{Archive, Error, Location, Scrutiny};
+use archive::{Archive, Error, Location};
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar};
 use ledger::Timestamp;
@@ -16,6 +16,11 @@ use uuid::Uuid;
 use wire::BackupName;
 
 use crate::{lost, restore};
+
+/// The newest files that a restore looks for before it founds the cluster. At a store that is 25 ms away they take about two seconds,
+/// and a tenth more for each shard.
+const RECENT_FILES: usize = 256;
+const RECENT_FILES_PER_SHARD: usize = 16;
 
 /// An incomplete backup that is younger may still be under way, and is not pruned.
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -72,18 +77,23 @@ impl Args {
 
 async fn check(archive: &Archive, name: BackupName) -> Result<()> {
     let backup = restore::audit(archive, name).await?;
-    let files = check_history(archive, &backup, Scrutiny::Contents).await?;
+    let files = check_history(archive, &backup).await?;
     Ok(writeln!(stdout(), "{}\nFiles of history checked: {}.", restore::summary(&backup), HumanCount(files))?)
 }
 
-/// Fails if a restore would leave statements or old keys without an answer.
+/// Fails if a restore would leave recent statements or keys without an answer. The new cluster checks the rest while it serves.
 pub async fn check_before_restore(archive: &Archive, backup: &AuditedBackup) -> Result<()> {
-    match check_history(archive, backup, Scrutiny::Index).await {
+    let count = RECENT_FILES + RECENT_FILES_PER_SHARD * backup.outlines.len();
+    match archive.check_recent_history(backup.manifest.name, backup.links.iter().copied(), count).await {
         Ok(_) if !archive.files_that_salvage_lacked(backup.manifest.name).await?.is_empty() => anyhow::bail!(
             "the salvage that made this backup lacked files of history, so it may have lost payments that they hold. If they are back, run \
              the salvage again, and restore its new backup. To restore this one all the same, give --skip-history-check"
         ),
-        Ok(_) => Ok(()),
+        Ok(true) => Ok(()),
+        Ok(false) => Ok(writeln!(
+            stdout(),
+            "The newest {count} files of history are there. The cluster checks the rest while it serves, and status names any that are lost."
+        )?),
         Err(error) => anyhow::bail!(
             "{error}. To restore backup {} all the same, give --skip-history-check; statements and old keys that need a \
              missing file then fail until it is back",
@@ -92,10 +102,10 @@ pub async fn check_before_restore(archive: &Archive, backup: &AuditedBackup) -> 
     }
 }
 
-async fn check_history(archive: &Archive, backup: &AuditedBackup, scrutiny: Scrutiny) -> Result<u64, Error> {
+async fn check_history(archive: &Archive, backup: &AuditedBackup) -> Result<u64, Error> {
     let spinner = ProgressBar::new_spinner();
     let show = |files| spinner.set_message(format!("{} files of history checked", HumanCount(files)));
-    let files = archive.check_history(backup.manifest.name, backup.links.iter().copied(), scrutiny, show).await;
+    let files = archive.check_history(backup.manifest.name, backup.links.iter().copied(), show).await;
     spinner.finish_and_clear();
     files
 }

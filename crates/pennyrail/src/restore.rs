@@ -14,7 +14,7 @@ pub struct Source {
     /// The archive that holds the backup. It must be kept: the history from before the backup stays there
     #[arg(long, value_name = "ARCHIVE", requires = "restore", value_parser = crate::typed::archive)]
     from: Option<Location>,
-    /// Restore without checking that every file of history is there, which takes two requests for each
+    /// Restore though recent files of history are missing. The cluster looks for the older ones while it serves
     #[arg(long, requires = "restore")]
     pub skip_history_check: bool,
 }

@@ -2,7 +2,7 @@
 //!
 //! | under `marks/` | holds |
 //! | --- | --- |
-//! | [`tree`] | every mark, filed by its prefix, with the newest first |
+//! | [`tree`] | the latest marks, filed by their prefixes, with the newest first |
 //! | [`sheets`] | the later marks of idle shards, in one write for all that a node leads |
 //! | [`flat`] | the marks of formats 1 to 3, which must all be listed to find any |
 //! | [`logs`] | marks of another kind, by which the archive stands in for a voter |
@@ -70,6 +70,12 @@ impl Archive {
         Ok(marks.into_iter().collect())
     }
 
+    /// Deletes the marks that later ones of these keys have superseded.
+    pub async fn trim_marks(&self, keys: Prefix) -> Result<(), Error> {
+        self.verify().await?;
+        tree::trim(&self.store, keys).await
+    }
+
     /// Stores the mark that comes before a file.
     pub async fn put_mark(&self, mark: ArchiveMark) -> Result<(), Error> {
         self.file_mark(Filed { mark, sequel: Sequel::Tree }, None).await
@@ -90,6 +96,9 @@ impl Archive {
             let mut current = lock(&self.marks.sheet);
             if current.id == sheet.id {
                 *current = Arc::default();
+                let store = self.store.patient();
+                // Nothing waits for this, and what it leaves behind does no harm.
+                tokio::spawn(async move { sheets::trim(&store, sheet.id).await });
             }
         }
     }

@@ -15,6 +15,8 @@ use crate::{Archive, Error, lock, sealed, store::Store};
 const LINGER: Duration = Duration::from_millis(200);
 /// A new sheet keeps the folder small, and leaves out the shards that the process has stopped leading.
 const MAX_WRITES: u8 = u8::MAX;
+/// The writes that a full sheet keeps. A reader may have listed the one before the newest.
+const KEPT: usize = 2;
 
 type Numbers = BTreeMap<Prefix, u64>;
 
@@ -57,12 +59,22 @@ impl Sheet {
 
 /// A sheet is named before its first write, so it may not exist.
 pub async fn read(store: &Store, id: u64) -> Result<Vec<ArchiveMark>, Error> {
-    let newest = store.first(&folder(id).into(), |name| u8::from_str_radix(name, 16).ok()).await?;
+    let newest = store.first(&folder(id).into(), parse).await?;
     let Some(path) = newest.map(|writes_left| path(id, writes_left)) else { return Ok(Vec::new()) };
     let contents =
         store.get(&path).await?.ok_or_else(|| Error::Unreachable(format!("{path} is listed but missing")))?;
     let numbers: Numbers = sealed::unseal(&path, &contents).map_err(Error::Unreachable)?;
     Ok(numbers.into_iter().map(|(prefix, number)| ArchiveMark { prefix, number }).collect())
+}
+
+/// Deletes the writes of a full sheet that later ones have superseded.
+pub async fn trim(store: &Store, id: u64) -> Result<(), Error> {
+    let writes = store.leading(&folder(id).into(), MAX_WRITES.into(), parse).await?;
+    store.delete_all(writes.into_iter().skip(KEPT).map(|writes_left| path(id, writes_left)).collect()).await
+}
+
+fn parse(name: &str) -> Option<u8> {
+    u8::from_str_radix(name, 16).ok()
 }
 
 fn folder(id: u64) -> String {

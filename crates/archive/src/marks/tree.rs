@@ -1,5 +1,5 @@
-//! Marks filed by prefix, as empty objects whose names say everything. None is ever replaced or deleted, so a late write harms
-//! nothing, and a versioned bucket has no old versions to pass over.
+//! Marks filed by prefix, as empty objects whose names say everything. None is ever replaced, and only those that a listing has
+//! shown behind others are deleted, so a late write harms nothing.
 //!
 //! Each prefix has two *series*: `of` has its own marks, and `below` has the first mark of each shard that has served a part of it,
 //! and a few later ones. A series lists its newest mark first, so one short listing reads it however long it is.
@@ -20,6 +20,10 @@ const OWN: &str = "of";
 const BELOW: &str = "below";
 /// The narrower prefixes that are read at once.
 const MAX_PARTS: usize = 16;
+/// The marks that a series keeps. They fill a listing's first page, which so passes over no deleted versions.
+const KEPT: usize = 32;
+/// The superseded marks that are listed at once. With the kept ones they fill one page.
+const MAX_TRIMMED: usize = 1000 - KEPT;
 
 /// A mark in a series.
 #[derive(Clone, Copy)]
@@ -105,6 +109,22 @@ pub async fn announce(store: &Store, filed: Filed) -> Result<(), Error> {
 
 pub async fn put(store: &Store, filed: Filed) -> Result<(), Error> {
     store.create(&path(OWN, filed.mark.prefix, filed), Bytes::new()).await.map(drop)
+}
+
+/// Deletes the marks that no reader will ask for, from the series that a shard with this prefix writes.
+pub async fn trim(store: &Store, keys: Prefix) -> Result<(), Error> {
+    let wider = successors(keys.parent(), |prefix| prefix.parent()).map(|prefix| (BELOW, prefix));
+    // Of all the shards below a prefix, the first trims its series.
+    for (series, prefix) in wider.filter(|(_, prefix)| prefix.first() == keys.first()).chain([(OWN, keys)]) {
+        loop {
+            let listed = store.leading(&folder(series, prefix).into(), KEPT + MAX_TRIMMED, parse).await?;
+            store.delete_all(listed.iter().skip(KEPT).map(|&filed| path(series, prefix, filed)).collect()).await?;
+            if listed.len() < KEPT + MAX_TRIMMED {
+                break;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn folder(series: &str, prefix: Prefix) -> String {

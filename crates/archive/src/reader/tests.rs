@@ -13,7 +13,7 @@ use object_store::{
 use tokio::time::Instant;
 
 use super::*;
-use crate::{bucket::Bucket, timeouts::REQUEST_TIMEOUT};
+use crate::{bucket::Bucket, path, timeouts::REQUEST_TIMEOUT};
 
 const NOW: u64 = 1_800_000_000_000;
 const HOUR: u64 = 3_600_000;

@@ -84,6 +84,12 @@ impl Archive {
     /// Indexes the files that are older than the index, and tries the lost ones again. Call it only once every node that writes files
     /// stores their terms too, as all do from format 6 on.
     pub async fn complete_index(&self) -> Result<(), Error> {
+        self.check_and_complete_index(drop).await
+    }
+
+    /// The same. It reads every file that a restored cluster has inherited, the newest first, so it is also the check of those.
+    /// It reports each that is lost, unless a salvage has given it up.
+    pub async fn check_and_complete_index(&self, report: impl Fn(FileId)) -> Result<(), Error> {
         let Ok(_turn) = self.turns.catching_up.try_lock() else { return Ok(()) };
         let (_, mut state) = self.index_state().await?;
         if state.unread.is_none() && state.lost.is_empty() {
@@ -113,6 +119,11 @@ impl Archive {
                 // No listing shows a file that has been deleted, but the files after it still name it.
                 let is_due = |it: &FileId| state.unread.is_some_and(|unread| *it <= unread);
                 lost.extend(earlier.into_iter().filter(|it| is_due(it) && seen.insert(*it)));
+            }
+            for &file in lost.iter().filter(|&file| *file != ANCESTORS && batch.contains(file)) {
+                if !self.has_given_up(file).await? {
+                    report(file);
+                }
             }
             let run = self.write_run(all).await?;
             let unread = state.unread.min(files.last().copied());

@@ -7,7 +7,7 @@ use std::{collections::HashSet, num::NonZeroU64};
 
 use ledger::{FileId, FoundPayment, Key, Link, Matches, PaymentSearch, Prefix, Transfer};
 
-use crate::{Archive, Error, path};
+use crate::{Archive, Error};
 
 /// What the links that this cluster began with are cached as. No file or part of a run has this name.
 const ORIGIN: FileId = FileId(NonZeroU64::new(0xfe << 56).unwrap());
@@ -21,7 +21,7 @@ impl Archive {
         depth: u8,
     ) -> Result<(Vec<FoundPayment>, usize), Error> {
         let (mut found, mut groups) = self.reader.find_payments(file, search).await?;
-        if found.is_empty() || self.store.size(&path(file)).await?.is_some() {
+        if found.is_empty() || self.is_own(file).await? {
             return Ok((found, groups));
         }
         let memory = |links: &Vec<(Key, Link)>| size_of_val(&links[..]);

@@ -124,4 +124,4 @@ fn end_of(day: Day) -> Timestamp {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

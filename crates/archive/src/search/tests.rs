@@ -8,7 +8,7 @@ const NOON: u64 = 1_750_000_000_000;
 const PAYMENTS: u64 = 40;
 const DEPTH: u8 = 14;
 
-fn payment(file: u64, number: u64) -> Record {
+pub fn payment(file: u64, number: u64) -> Record {
     let at = Timestamp(NOON + file * 10_000 + number * 200);
     // Every tenth key is used hours after its date.
     let date = Timestamp(at.0 - if number.is_multiple_of(10) { mix(at.0) % 36_000_000 } else { 3 });
@@ -20,17 +20,17 @@ fn payment(file: u64, number: u64) -> Record {
     Record { at, transfer, fact: Fact::Debited(entry, None), terms: terms.boxed() }
 }
 
-fn name(file: u64) -> FileId {
+pub fn name(file: u64) -> FileId {
     FileId::new(Day::of(Timestamp(NOON)), mix(file))
 }
 
-fn contents(file: u64) -> Contents {
+pub fn contents(file: u64) -> Contents {
     let previous = file.checked_sub(1).map(name);
     let rows = (0..PAYMENTS).map(|number| Row { record: payment(file, number), previous });
     Contents { pieces: vec![rows.collect()], ..Contents::default() }
 }
 
-async fn archive(folder: &Path) -> Archive {
+pub async fn archive(folder: &Path) -> Archive {
     let archive = Archive::new(Location::Folder(folder.into()), 1).unwrap();
     archive.claim().await.unwrap();
     archive
@@ -50,7 +50,7 @@ fn by_reference(text: &str) -> PaymentSearch {
     PaymentSearch::new(SearchTerm::Reference(text.parse().unwrap()))
 }
 
-async fn assert_finds(archive: &Archive, file: u64) {
+pub async fn assert_finds(archive: &Archive, file: u64) {
     for record in [1, 10, 30].map(|number| payment(file, number)) {
         let reference = record.terms().reference.clone().unwrap();
         for term in [SearchTerm::Key(record.transfer.id), SearchTerm::Reference(reference)] {

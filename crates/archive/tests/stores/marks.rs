@@ -399,3 +399,27 @@ async fn a_log_mark_reads_no_object_that_shards_share_and_yet_counts_in_no_other
     memory.state().objects.clear();
     assert!(matches!(put(2).await, Err(archive::Error::NotShared(_))));
 }
+
+#[tokio::test]
+async fn superseded_marks_are_deleted_and_every_reader_is_told_the_same() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = crate::in_folder(folder.path(), crate::CLUSTER);
+    archive.claim().await.unwrap();
+    let halves = Prefix::ROOT.halves().unwrap();
+    for number in 1..=50 {
+        for prefix in halves {
+            // Each is a process's first, so it is filed below the wider prefix too.
+            crate::in_folder(folder.path(), crate::CLUSTER).put_mark(ArchiveMark { prefix, number }).await.unwrap();
+        }
+    }
+    let read = async || archive.marks(MarkQuery::ALL).await.unwrap();
+    let before = read().await;
+    for prefix in halves {
+        archive.keep_up(prefix, ledger::Timestamp(0)).await.unwrap();
+    }
+    let found = std::process::Command::new("find").arg(folder.path().join("marks/tree")).args(["-type", "f"]).output();
+    assert_eq!(String::from_utf8(found.unwrap().stdout).unwrap().lines().count(), 3 * 32);
+    assert!(
+        read().await == before && halves.iter().all(|&prefix| before.contains(&ArchiveMark { prefix, number: 50 }))
+    );
+}

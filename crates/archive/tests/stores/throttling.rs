@@ -1,6 +1,5 @@
 //! A store may throttle requests, fail them or drop their connections, for a while.
 
-use archive::Scrutiny;
 use ledger::{Key, Link, Timestamp};
 use wire::BackupName;
 
@@ -24,5 +23,5 @@ async fn history_is_checked_though_each_request_fails_three_times() {
     memory.state().failures = FAILURES.into();
     let links = [(Key(0), Link { file: file(1), level: 0, start: 0, dates: None, times: None })];
     let archive = memory.archive().patient();
-    assert_eq!(archive.check_history(BackupName(Timestamp(1)), links, Scrutiny::Contents, drop).await.unwrap(), 1);
+    assert_eq!(archive.check_history(BackupName(Timestamp(1)), links, drop).await.unwrap(), 1);
 }

@@ -60,6 +60,13 @@ fn an_analyst_sees_each_entry_once_and_gets_every_balance() {
     fs::copy(&file, file.with_file_name("again.parquet")).unwrap();
 
     let seen = query(&archive);
+    let pack = async {
+        let opened = Archive::open(Location::Folder(archive.clone())).await?;
+        opened.pack_history(ledger::Prefix::ROOT, Timestamp(u64::MAX / 2)).await?;
+        opened.pack_history(ledger::Prefix::ROOT, Timestamp(u64::MAX / 2)).await
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(pack).unwrap();
+    assert!(!file.exists() && query(&archive) == seen, "the packs give other rows");
     let ids: Vec<_> = seen.iter().map(|account| account.id).collect();
     let (accounts, totals) = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::new(vec![cluster.nodes[0].addr.clone()], cluster.admin.clone()).with_timeout(TEST_TIMEOUT);
@@ -122,17 +129,21 @@ async fn an_analyst_reads_the_folder_of_history_as_one_dataset_though_it_has_bee
     let (mut shard, mut collecting) = (Shard::root(GroupId(1), 4, HashSecret::new(1)), Collecting::default());
     shard.apply(Timestamp(1), Command::Issue { currency: "PNY".parse().unwrap(), supply: Amount::MAX }).unwrap();
     while collecting.step(&shard, 100) {}
-    archive.write(FileId::new(collecting.day.unwrap(), rand::random()), collecting.contents).await.unwrap();
+    // The row is in two files, which are both in a pack too.
+    for _ in 0..2 {
+        archive.write(FileId::new(collecting.day.unwrap(), rand::random()), collecting.contents.clone()).await.unwrap();
+    }
+    archive.pack_history(ledger::Prefix::ROOT, Timestamp(u64::MAX / 2)).await.unwrap();
     archive.probe(1).await.unwrap();
     fs::write(folder.path().join("history/probes/0000000000000002"), "a probe of format 3").unwrap();
     archive.tidy_history().await.unwrap();
 
     let (example, _) = DOCUMENT.split_once("```python").unwrap().1.split_once("```").unwrap();
-    let polars = format!("import polars{example}assert len(entries) == len(polars.read_parquet('history')) == 1");
+    let polars = format!("import polars{example}assert len(entries) == 1 and len(polars.read_parquet('history')) == 4");
     for (package, version, script) in [
-        ("pyarrow", "27.0.0", "import pyarrow.parquet; assert len(pyarrow.parquet.read_table('history')) == 1"),
+        ("pyarrow", "27.0.0", "import pyarrow.parquet; assert len(pyarrow.parquet.read_table('history')) == 4"),
         ("polars", "2.2.0", &polars),
-        ("duckdb", DUCKDB, "import duckdb; assert len(duckdb.read_parquet('history')) == 1"),
+        ("duckdb", DUCKDB, "import duckdb; assert len(duckdb.read_parquet('history')) == 4"),
     ] {
         let output = python_with(package, version).args(["-c", script]).current_dir(folder.path()).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -6,8 +6,9 @@ use server::local::{Cluster, Plan};
 
 use crate::{
     backups::{archive, back_up, backups, contents, forgetful, rehearse, said},
-    harness::{PROGRAM, TEST_TIMEOUT, assert_fails, run},
+    harness::{PROGRAM, TEST_TIMEOUT, assert_fails, eventually, run},
     rollback::wait_until_archived,
+    salvage::pay_in_files,
 };
 
 fn check(name: &str, archive: &Path) -> Output {
@@ -93,4 +94,27 @@ fn a_backup_that_lacks_history_displaces_only_those_that_lack_it_too() {
     said(check(&sound, &archive));
     assert!(pruned.contains(&format!("deleted {older}")) && pruned.contains("is damaged"), "{pruned}");
     assert_fails(&check(&newer, &archive), "lacks history");
+}
+
+/// Bug 929. The restore looks only for the newest files, so it does not come to the first.
+#[test]
+#[ignore = "long"]
+fn a_restored_ledger_serves_at_once_and_then_names_an_old_file_that_is_missing() {
+    let old = forgetful(1);
+    let payments = pay_in_files(&old, 330);
+    let (name, (paid, files)) = (back_up(&old), &payments[0]);
+    let bytes = fs::read(&files[0]).unwrap();
+    fs::remove_file(&files[0]).unwrap();
+    assert_fails(&check(&name, &archive(&old)), "lacks history");
+
+    let new = rehearse(&old, &name, 1);
+    let lost = || Vec::from_iter(new.cluster.statuses()[0].lost_files.iter().map(|file| format!("{file}.parquet")));
+    eventually(|| (lost() == [files[0].file_name().unwrap().to_str().unwrap()]).then_some(()));
+    let hasty = new.client.with_timeout(std::time::Duration::from_secs(2));
+    let again = new.runtime.block_on(hasty.transfer(*paid, client::Wait::Settled));
+    assert!(matches!(again, Err(client::PayError::Unknown(_))), "{again:?}");
+
+    fs::write(&files[0], bytes).unwrap();
+    assert!(new.runtime.block_on(new.client.transfer(*paid, client::Wait::Settled)).unwrap().replayed);
+    eventually(|| lost().is_empty().then_some(()));
 }

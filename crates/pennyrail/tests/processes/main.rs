@@ -37,6 +37,7 @@ mod migration;
 mod narrow_tokens;
 mod nodes;
 mod overload;
+mod packs;
 mod policy;
 mod reboots;
 mod rebuild;

@@ -27,7 +27,7 @@ use crate::{
 pub const RIDERS: u64 = 200;
 const FUNDS: u64 = 1_000_000;
 
-fn words(bench: &Bench, lost: &str) -> Vec<String> {
+pub fn words(bench: &Bench, lost: &str) -> Vec<String> {
     let nodes = Vec::from_iter(bench.cluster.nodes.iter().map(|node| node.addr.as_str())).join(",");
     ["salvage", "--timeout=2s", "--node", &nodes, "--lost", lost].map(String::from).into()
 }
@@ -37,7 +37,7 @@ fn salvage(bench: &Bench, lost: &str) -> Output {
 }
 
 /// The report of the backup whose name is the output's last line.
-fn report(bench: &Bench, output: Output) -> Value {
+pub fn report(bench: &Bench, output: Output) -> Value {
     let path = archive(bench).join("backups").join(said(output).lines().last().unwrap()).join("salvage.json");
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
@@ -819,7 +819,7 @@ fn origin_links_are_made_from_a_clusters_own_backup_if_the_restored_one_is_gone(
 }
 
 /// Makes each payment once the last is in the archive. Gives them, each with the files that came with it.
-fn pay_in_files(bench: &Bench, count: usize) -> Vec<(Transfer, Vec<std::path::PathBuf>)> {
+pub fn pay_in_files(bench: &Bench, count: usize) -> Vec<(Transfer, Vec<std::path::PathBuf>)> {
     let files = || {
         wait_until_archived(bench);
         let list = |folder| fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());

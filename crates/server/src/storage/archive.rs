@@ -12,13 +12,15 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, Mutex, MutexGuard, Once, OnceLock,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, Instant},
 };
 
 use archive::{Archive, LOG_BLOCK, Location, WRITE_TIMEOUT};
-use ledger::{Bookmark, Errand, Excerpt, FeedAnswer, FileId, FindAnswer, Key, Place, Query, Replay, Timestamp, Wanted};
+use ledger::{
+    Bookmark, Errand, Excerpt, FeedAnswer, FileId, FindAnswer, Key, Place, Prefix, Query, Replay, Timestamp, Wanted,
+};
 use monitor::LogMarkOutcome;
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
@@ -109,6 +111,8 @@ pub struct Archiver {
     replaying: WorkerPool,
     watching: Once,
     noting: Once,
+    /// Whether the cluster was restored, and this node has not yet begun to check the history from before that.
+    is_unchecked: AtomicBool,
 }
 
 /// Threads with their own connections to the archive.
@@ -172,13 +176,23 @@ impl Archiver {
         let [writing, searching, replaying] = [writing, searching, searching]
             .map(|runtime| WorkerPool::new(runtime, place.clone(), lost.clone(), to_loop.clone()));
         let marking = WorkerPool { runtime: spawn(marking)?, store: writing.store.clone() };
-        Ok(Archiver { writing, marking, searching, replaying, watching: Once::new(), noting: Once::new() })
+        Ok(Archiver {
+            writing,
+            marking,
+            searching,
+            replaying,
+            watching: Once::new(),
+            noting: Once::new(),
+            is_unchecked: false.into(),
+        })
     }
 
     /// Sees to it, once, that a restored cluster's archive has `origin-links`.
     pub fn note_origin(&self, ClusterConfig { cluster, origin, .. }: ClusterConfig) {
-        self.noting
-            .call_once(|| _ = self.writing.runtime.spawn(self.writing.store.clone().note_origin(cluster, origin)));
+        self.noting.call_once(|| {
+            self.is_unchecked.store(origin != Origin::Empty, Ordering::Relaxed);
+            self.writing.runtime.spawn(self.writing.store.clone().note_origin(cluster, origin));
+        });
     }
 
     pub fn start(&self, cluster: ClusterId, format: Format, task: ArchiveTask) {
@@ -201,13 +215,48 @@ impl Archiver {
             ArchiveTask::ReadLogMark(_) | ArchiveTask::WriteLogMark(..) => &self.marking,
             _ => &self.writing,
         };
-        if let ArchiveTask::Write { mark, .. } | ArchiveTask::WriteMark { mark, .. } = &task
-            && mark.prefix.contains(Key(0))
-        {
-            let _context = self.replaying.runtime.enter();
-            self.replaying.store.indexer(cluster).into_iter().for_each(|it| errands::tend_index(it, format));
+        match &task {
+            ArchiveTask::Write { mark, .. } | ArchiveTask::WriteMark { mark, .. } => {
+                self.tend(cluster, format, mark.prefix)
+            }
+            ArchiveTask::ReadMarks(_, query, _) if query.keys.contains(Key(0)) && format >= Format::V6 => {
+                self.check_inheritance(cluster)
+            }
+            _ => {}
         }
         pool.start(cluster, format, task);
+    }
+
+    /// Starts the archive's background work that falls to the leader of these keys.
+    fn tend(&self, cluster: ClusterId, format: Format, keys: Prefix) {
+        let (_context, writing) = (self.replaying.runtime.enter(), self.writing.store.clone());
+        let Ok(archive) = self.replaying.store.indexer(cluster) else { return };
+        if keys.contains(Key(0)) {
+            errands::tend_index(archive.clone(), writing.lost.clone(), format);
+        }
+        if format >= Format::V6 {
+            tokio::spawn(async move {
+                let now = Timestamp(crate::clock::since_1970().as_millis() as u64);
+                if writing.check_whereabouts(cluster).await.is_ok()
+                    && let Err(reason) = archive.keep_up(keys, now).await
+                {
+                    tracing::warn!(
+                        event = "upkeep_failed",
+                        "old files or marks are left as they are for now: {reason}"
+                    );
+                }
+            });
+        }
+    }
+
+    fn check_inheritance(&self, cluster: ClusterId) {
+        let store = &self.replaying.store;
+        if self.is_unchecked.load(Ordering::Relaxed)
+            && let Ok(archive) = store.indexer(cluster)
+        {
+            self.is_unchecked.store(false, Ordering::Relaxed);
+            self.replaying.runtime.spawn(errands::check_inherited_history(archive, store.lost.clone()));
+        }
     }
 
     /// The longest that the store has taken for a log mark, of those that have ended since the last call.
@@ -411,8 +460,10 @@ impl Store {
     async fn run_errand(&self, cluster: ClusterId, errand: Errand) -> Result<FindAnswer, archive::Error> {
         match errand {
             Errand::Search(search, depth) => {
-                let page = errands::find_payments(self.archive(cluster)?, self.indexer(cluster)?, &search, depth);
-                page.await.map(FindAnswer::Archived)
+                let (archive, indexer) = (self.archive(cluster)?, self.indexer(cluster)?);
+                errands::find_payments(archive, indexer, self.lost.clone(), &search, depth)
+                    .await
+                    .map(FindAnswer::Archived)
             }
             Errand::Recall(mut recall) => loop {
                 let excerpts = self.read(cluster, recall.wants(), None).await?;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use archive::{Archive, Error};
-use ledger::{FileId, Wanted};
+use ledger::{FileId, Period, Prefix, Wanted};
 
 /// More would not tell an operator more, and each is read again at every review.
 const MAX_LOST_FILES: usize = 16;
@@ -46,6 +46,11 @@ impl LostFiles {
     pub fn note_written(&self, file: FileId) {
         let before = self.files().last_written.replace(file);
         self.expect(before);
+    }
+
+    /// A read of the whole file has found it missing or damaged.
+    pub fn note_unreadable(&self, file: FileId) {
+        add(&mut self.files().lost, file, Some(Wanted::Keys(Prefix::ROOT.into(), Period::ALL)));
     }
 
     /// Notes why a caller's read of these parts has failed. `of_cursor` is a file that only the caller has named, and so may never

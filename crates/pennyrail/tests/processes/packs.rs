@@ -1,0 +1,80 @@
+//! Old files of history move into packs, and nothing that reads them notices.
+
+use std::{fs, path::Path};
+
+use archive::{Archive, Location};
+use ledger::{Contents, Day, FileId, PaymentSearch, Prefix, SearchTerm, Timestamp};
+
+use crate::{
+    backups::{archive, back_up, backups, contents, forget_at_once, forgetful, rehearse, rehearse_with, said},
+    harness::{Bench, eventually},
+    salvage::{pay_in_files, report, words},
+};
+
+/// How many loose files and packs the folder has.
+fn counts(folder: &Path) -> (usize, usize) {
+    let names =
+        Vec::from_iter(contents(folder).into_iter().map(|(path, _)| path.file_name().unwrap().display().to_string()));
+    let packs = names.iter().filter(|name| name.starts_with("pack-")).count();
+    (names.iter().filter(|name| name.ends_with(".parquet")).count() - packs, packs)
+}
+
+fn open(bench: &Bench) -> Archive {
+    bench.runtime.block_on(Archive::open(Location::Folder(archive(bench)))).unwrap()
+}
+
+#[test]
+fn a_node_packs_an_old_day_by_itself_and_later_deletes_its_files() {
+    let mut bench = forgetful(1);
+    for number in 1..=3 {
+        bench.runtime.block_on(open(&bench).write(FileId::new(Day(1), number << 60), Contents::default())).unwrap();
+    }
+    let day = archive(&bench).join("history/date=1970-01-02");
+    for expected in [4, 1] {
+        // A process takes its first turn with its first file.
+        bench.cluster.nodes[0].kill();
+        bench.cluster.nodes[0].start().unwrap();
+        bench.pay(1);
+        eventually(|| (fs::read_dir(&day).unwrap().count() == expected).then_some(()));
+        contents(&day)
+            .iter()
+            .for_each(|(path, _)| fs::File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap());
+    }
+    assert_eq!(counts(&day), (0, 1));
+}
+
+#[test]
+#[ignore = "long"]
+fn keys_searches_backups_restores_and_a_salvage_go_on_through_packs() {
+    let pack = |bench: &Bench| {
+        let turn = || bench.runtime.block_on(open(bench).pack_history(Prefix::ROOT, Timestamp(u64::MAX / 2))).unwrap();
+        (0..2).for_each(|_| turn());
+        assert!(matches!(counts(&archive(bench).join("history")), (0, 1..)));
+    };
+    let assert_has = |bench: &Bench, payments: &[(ledger::Transfer, _)]| {
+        for &(paid, _) in payments {
+            assert!(bench.runtime.block_on(bench.client.transfer(paid, client::Wait::Settled)).unwrap().replayed);
+            let search =
+                || bench.runtime.block_on(bench.client.find_payments(&PaymentSearch::new(SearchTerm::Key(paid.id))));
+            assert_eq!(eventually(|| search().ok().filter(|page| page.unsearched.is_none())).payments.len(), 1);
+        }
+        assert!(bench.cluster.statuses().iter().all(|node| node.lost_files.is_empty()));
+    };
+    let first = forgetful(1);
+    let mut payments = pay_in_files(&first, 12);
+    let name = back_up(&first);
+    pack(&first);
+    assert_has(&first, &payments);
+    said(backups(&archive(&first), &["check", &name]));
+
+    let mut old = rehearse(&first, &name, 3);
+    forget_at_once(&mut old);
+    payments.extend(pay_in_files(&old, 12));
+    pack(&old);
+    assert_has(&old, &payments);
+    said(backups(&archive(&first), &["lost", &name]));
+
+    old.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    let report = report(&old, old.run_as_nodes(words(&old, "n2,n3")));
+    assert_has(&rehearse_with(&old, report["name"].as_str().unwrap(), 1, false), &payments);
+}
