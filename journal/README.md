@@ -140,6 +140,7 @@ Older entries also use these words:
 - [reinstating.md](decisions/reinstating.md): a salvage applies what callers were told.
 - [given-up-files.md](decisions/given-up-files.md): what follows when a file of history is lost.
 - [exact-rewinds.md](decisions/exact-rewinds.md): why a rewind goes by era, and how its cursor stays small.
+- [packs.md](decisions/packs.md): old files in a few objects, and what a year costs.
 - [remade-forks.md](decisions/remade-forks.md): a lost file hides no other.
 - [restoring-paused.md](decisions/restoring-paused.md): no lost key is judged before it is listed.
 - [log-mark-tree.md](decisions/log-mark-tree.md): how log marks are filed.

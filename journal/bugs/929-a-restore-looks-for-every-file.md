@@ -6,4 +6,12 @@
 
 **Cause.** `crates/archive/src/completeness.rs` checks every file, 16 at a time, before the cluster is founded.
 
-**Open,** with no test. The new cluster could serve first, and check in the background.
+**Fix.** A restore looks for the newest 256 files, and 16 more for each shard, by their links' times. An old copy of an archive lacks those first.
+The new cluster already read every inherited file, the newest first, to build its index of searches, and kept its place and the lost files in the index's state. That now begins as soon as the first shard has a leader, and status names what it finds.
+So there is no second walk, and no new state. Promise 22 changed with it.
+
+**Cost.** An old file that is missing no longer stops a restore, and is named only when its turn comes. The index reads whole files, two at a time, and first walks every fork, so for a busy year that is weeks. A key that needs the file names it at once.
+
+**What lost,** by argument. To check the last day's files would take 9 minutes for 12 shards. A walk of its own in the background would be ten times quicker, but needs its own record of progress.
+
+**The test** is `a_restored_ledger_serves_at_once_*`. [The measurements](../decisions/packs.md#a-years-archive) compare a day with a year.
