@@ -26,16 +26,17 @@ fn open(bench: &Bench) -> Archive {
 #[test]
 fn a_node_packs_an_old_day_by_itself_and_later_deletes_its_files() {
     let mut bench = forgetful(1);
+    bench.cluster.nodes[0].kill();
     for number in 1..=3 {
         bench.runtime.block_on(open(&bench).write(FileId::new(Day(1), number << 60), Contents::default())).unwrap();
     }
     let day = archive(&bench).join("history/date=1970-01-02");
     for expected in [4, 1] {
         // A process takes its first turn with its first file.
-        bench.cluster.nodes[0].kill();
         bench.cluster.nodes[0].start().unwrap();
         bench.pay(1);
         eventually(|| (fs::read_dir(&day).unwrap().count() == expected).then_some(()));
+        bench.cluster.nodes[0].kill();
         contents(&day)
             .iter()
             .for_each(|(path, _)| fs::File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap());
