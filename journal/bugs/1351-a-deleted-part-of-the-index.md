@@ -12,6 +12,8 @@ Nothing that is deleted or put back under `index/` now goes unnoticed, and neith
 
 **Cost.** A write, a listing and a deletion more for each file, beside the others. A search makes two more listings, and none more in a row.
 
+**A wrong step.** The witness was at first replaced, not created, at each attempt to see it listed. A store that lists late then never showed it, and no file was written. `payments_and_backups_go_on_without_a_replica_though_the_store_lists_late` caught that.
+
 **What lost,** by argument.
 
 | option | verdict |

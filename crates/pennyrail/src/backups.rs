@@ -17,8 +17,8 @@ use wire::BackupName;
 
 use crate::{lost, restore};
 
-/// The newest files that a restore looks for before it founds the cluster. At a store that is 25 ms away they take about two seconds,
-/// and a tenth more for each shard.
+/// The newest files that a restore looks for before it founds the cluster. Each takes two requests, so for 12 shards that is
+/// some seconds.
 const RECENT_FILES: usize = 256;
 const RECENT_FILES_PER_SHARD: usize = 16;
 

@@ -33,8 +33,8 @@ pub fn with_witness(path: Path) -> [Path; 2] {
 
 impl Archive {
     pub(super) async fn add_witness(&self, path: &Path) -> Result<(), Error> {
-        // The caller confirms it by a listing.
-        self.store.replace(&witness(path), Bytes::new()).await
+        // The caller confirms it by a listing. To replace it could hide it again from a store that lists late.
+        self.store.probe(&witness(path), Bytes::new()).await.map(drop)
     }
 
     pub(super) async fn list_witnessed(&self, folder: &str) -> Result<Listed, Error> {

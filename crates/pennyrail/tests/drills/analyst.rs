@@ -167,5 +167,7 @@ fn query(archive: &Path) -> Vec<Account> {
         let (id, currency) = (id.parse::<AccountId>().unwrap(), currency.parse().unwrap());
         Account::new(id, currency, balance.parse().unwrap(), entries.parse().unwrap())
     };
-    run_query(0, archive).lines().map(account).collect()
+    let mut accounts = Vec::from_iter(run_query(0, archive).lines().map(account));
+    accounts.sort_by_key(|account| account.id);
+    accounts
 }
