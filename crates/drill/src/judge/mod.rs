@@ -19,9 +19,9 @@ use crate::{
     balances::Balances,
     clock, feed,
     fleet::{Batch, Packed},
+    history::{Heading, Recording},
     load::{Book, Part, SUPPLY},
     outside::Outside,
-    play::{Heading, Recording},
     report::{Findings, Report, Tally},
     scenario::{Action, Event, Fault, Source},
     watch::{self, Picture, Progress},
@@ -52,7 +52,7 @@ pub fn judge(
     let faults = outside.entries(start, &watched.log, clock_error)?;
     let Balances { reading, batches: finals } = balances(&source, nodes.clone())?;
     ensure!(
-        source == Source { http: source.http, ..reading.source },
+        source == Source { http: source.http, routed: source.routed, ..reading.source },
         "the balances and the histories differ in scenario, --scale or --seed"
     );
     ensure!(reading.began + clock_error >= start + scenario.end(), "the balances were read before the load had ended");
