@@ -39,3 +39,29 @@ Marks are deleted only behind the 32 newest of their series, which fill a listin
 
 ## A year's archive
 
+`examples/time_age.rs` lives one bucket through a file every ten seconds, and puts in a store only the files that will be read, packed if they are old. The store has a median of 25 ms and a p99 of 150.
+It was one run of a test build on three crowded cores, with 21 queries of each kind from a reader that began with nothing cached. Each cell is the median, the worst, and the requests.
+
+| | a day, 8,640 files | a year, 3,153,600 files | ratio |
+| --- | --- | --- | --- |
+| a key of any age | 0.44 s, 0.81 s, 11 | 1.33 s, 1.80 s, 31 | **3.0** |
+| the newest 20 entries of a statement | 2.64 s, 3.30 s, 60 | 2.78 s, 3.69 s, 60 | 1.05 |
+| 20 entries of any age | 4.09 s, 6.89 s, 235 | 6.61 s, 8.89 s, 436 | 1.6 |
+| a restore's check, of 448 files | 6.7 s, 991 | 7.9 s, 1,002 | 1.2 |
+| links in the bucket, which a backup copies | 23 | 30 | 1.3 |
+
+**An old key misses the aim of twice.** Its catalogue is seven deep instead of four, and each day's first packed file takes a fourth request in a row. A wider fork would mend the first, but is stored in every file so far.
+
+**Not measured:** real nodes on such an archive, and so a start, a failover and a whole backup or restore. By the code, a start and a failover read one page of each series of marks at any age, and a backup reads no history.
+The packs here had few files, since this store's delay does not depend on a table's size.
+
+## The bill
+
+[The guide's figures](../../docs/guides/deploy.md#the-stores-bill) are arithmetic on recalled list prices. No real bill was seen.
+
+| who | requests | dollars a month |
+| --- | --- | --- |
+| each node | a trial mark every 3 s: a write, a listing and two reads. Three reads of the fence a second | 12.6 |
+| each busy shard | every 10 s, four writes, three listings and five reads: the mark, the file, its terms and their witness | 9.8 |
+| each node that leads one | a segment of the log each second: a write and two reads | 15.3 |
+| the cluster | a waybill each second, and the index | 25 |
