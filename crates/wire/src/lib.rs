@@ -14,6 +14,7 @@
 
 mod admin;
 mod answer;
+mod answer_codec;
 mod codec;
 mod data;
 mod frame;
@@ -28,9 +29,12 @@ pub use admin::note::{Failpoint, Note, Stage};
 pub use admin::op::AdminOp;
 pub use admin::rebuild::{Incomplete, RebuildProgress};
 pub use admin::salvage::{LogEnd, SalvageAnswer, SalvageStep, Survivor};
+pub use admin::scribing::Scribing;
 pub use admin::status::{DiskSpace, Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use admin::trust::{DiskFate, Trust};
 pub use answer::{Answer, FullCut, Unavailable};
+#[doc(hidden)]
+pub use answer_codec::RecordsAnswer;
 pub use data::op::DataOp;
 pub use data::share::{Claim, Share, TokenId};
 pub use frame::{
@@ -44,6 +48,7 @@ pub use peer::packet::{
     Birth, Create, Envelope, Gossip, Jumps, LatestBoot, MemoryQuota, Packet, Payload, PeerMessage, RaftEntry,
     RaftMessage, SnapshotEnd, SnapshotSlice,
 };
+pub use peer::scribing::{FromScribe, ToScribe};
 pub use peer::shipping::{Duty, LeadReport, LogReport, Poll, Shipped, Stand};
 pub use request::{Op, Relay, Request, Response};
 pub use stored::backup::{
@@ -54,9 +59,10 @@ pub use stored::format::{Format, Formats, Unsupported};
 pub use stored::log_mark::{Crew, LogMark, Rebuilt, Tip};
 pub use stored::member::{Addr, Boot, ClusterId, DiskId, Joint, Member, ReplicaId, Roster, Route, RouteVersion};
 pub use stored::node_record::{Condition, Intent, NodeRecord};
+pub use stored::scribe::{Page, Post, PostId, SCRIBES, Scribe};
 pub use stored::settings::{
     Basis, Choices, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyDigest, PolicyEdit, Settings,
 };
 pub use stored::standing_order::{StandingOrder, Subject};
-pub use stored::token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};
+pub use stored::token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, StoredScope, Token, TokensVersion};
 pub use stored::waybill::{Base, Leg, LegPart, SegmentId, TokenList, Trail, Waybill, WholeCut};
