@@ -141,11 +141,13 @@ Older entries also use these words:
 - [reinstating.md](decisions/reinstating.md): a salvage applies what callers were told.
 - [given-up-files.md](decisions/given-up-files.md): what follows when a file of history is lost.
 - [exact-rewinds.md](decisions/exact-rewinds.md): why a rewind goes by era, and how its cursor stays small.
+- [packs.md](decisions/packs.md): old files in a few objects, and what a year costs.
 - [remade-forks.md](decisions/remade-forks.md): a lost file hides no other.
 - [restoring-paused.md](decisions/restoring-paused.md): no lost key is judged before it is listed.
 - [log-mark-tree.md](decisions/log-mark-tree.md): how log marks are filed.
 - [slow-store.md](decisions/slow-store.md): testing beside a store with real delays.
 - [crews.md](decisions/crews.md): how a shard commits without the archive while a replica is out.
+- [scribes.md](decisions/scribes.md): how three other nodes stand in for a replica that is late or away.
 - [rebuild.md](decisions/rebuild.md): one shard from its survivor, while the others serve.
 - [logged-time.md](decisions/logged-time.md): holds that end by time in the log.
 - [orders-in-the-log.md](decisions/orders-in-the-log.md): orders and tokens on the same quorum as a payment.
