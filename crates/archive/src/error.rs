@@ -27,10 +27,8 @@ pub enum Error {
         "the store at {0} calls an object absent after it was written, so a closed fence could look open; bypass any cache"
     )]
     StaleReads(Location),
-    #[error(
-        "the fence has keys of its own in PENNYRAIL_FENCE_AWS_*, but nothing says where they go; set PENNYRAIL_FENCE={0}"
-    )]
-    UnnamedPlace(Location),
+    #[error("the fence has keys of its own in {1}_AWS_*, but nothing says where they go; set {1}={0}")]
+    UnnamedPlace(Location, &'static str),
     #[error("there is no archive at {0}")]
     NoArchive(Location),
     #[error("the object `{1}` in the archive at {0} cannot be read")]
@@ -117,6 +115,19 @@ pub enum Error {
         "`fence` in the archive at {0} is a folder, and a restore needs that name; if the fence is there, move it with `pennyrail fence --move-to`, and then delete the folder"
     )]
     FenceIsFolder(Location),
+    #[error(
+        "the fence's second place, {0}, cannot be used, so it may go on giving leases: {1}. Wait for it. If no node can ever reach it \
+         again, run `pennyrail fence --second-place-gone`"
+    )]
+    SecondPlaceUnreached(String, Box<Error>),
+    #[error(
+        "the archive at {0} has no shipped log. A cluster ships one from format 6 on, once it serves, so finish any upgrade first"
+    )]
+    NeedsShippedLog(Location),
+    #[error("there is no standby's copy at {0}; give the --copy of `pennyrail standby follow`")]
+    NoStandby(Location),
+    #[error("{0} is neither empty nor a standby's copy; give --copy an empty folder or prefix outside every archive")]
+    UnfitForCopy(Location),
 }
 
 impl Error {
@@ -131,11 +142,12 @@ impl Error {
             Error::NoArchive(_) | Error::BadLineage(..) | Error::AncestorUnread(..) => {
                 "an earlier cluster's archive cannot be found"
             }
+            Error::NoStandby(_) | Error::UnfitForCopy(_) => "the place is not a standby's copy",
             Error::NameTaken(_) => "a backup has the name of another",
             Error::NoBackup(..) | Error::BadBackup(..) | Error::LacksHistory(..) => {
                 "a backup is missing, incomplete or damaged"
             }
-            Error::BadLog(_) | Error::LogOfLaterFormat(_) => "the shipped log is incomplete, damaged or unreadable",
+            Error::BadLog(_) | Error::LogOfLaterFormat(_) | Error::NeedsShippedLog(_) => "the shipped log is incomplete, damaged or unreadable",
             Error::Missing(_) => "an archive file is missing",
             Error::Damaged(..) => "an archive file is damaged",
             Error::RuinedLogMark(..) => "a log mark in the archive is damaged",
@@ -153,7 +165,8 @@ impl Error {
             | Error::DamagedNote(..)
             | Error::WrongSuccessor(_)
             | Error::UnfitPlace(..)
-            | Error::UnnamedPlace(_)
+            | Error::UnnamedPlace(..)
+            | Error::SecondPlaceUnreached(..)
             | Error::FenceIsFolder(_) => "the fence cannot be used",
             Error::RevocationsUnread(_) | Error::LateRevocationsUnread(..) => {
                 "the revocations of an earlier cluster cannot be read"

@@ -21,7 +21,7 @@ use std::{
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Error, Location, OWNER, clock::Shown, compute, store::Store, variables};
+use crate::{Archive, Error, Location, OWNER, SecondPlace, clock::Shown, compute, store::Store, variables};
 
 const FOLDER: &str = "leases";
 
@@ -31,7 +31,7 @@ pub struct FenceState {
     pub number: u64,
     /// Where the next link goes.
     pub(crate) place: Place,
-    /// The length of a lease that is taken now.
+    /// The length of a lease that is taken now. It is zero while the cluster is [suspended](crate::suspension).
     pub lease: Duration,
     /// The longest lease that one of the cluster's nodes may still hold. It is longer only after `lease` has been shortened.
     pub longest: Duration,
@@ -45,6 +45,9 @@ pub struct FenceState {
     /// The latest [rebuild](wire::Rebuilt) of each group that has had one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) rebuilt: Vec<(ledger::GroupId, wire::Tip)>,
+    /// A [second place](crate::second) that gives leases for this link. Since format 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) second: Option<Place>,
     /// The cluster that has replaced this one, and the address of its archive. No link follows one that has this.
     pub successor: Option<(u64, String)>,
 }
@@ -73,6 +76,7 @@ impl FenceState {
             began_late: false,
             is_halted: false,
             rebuilt: Vec::new(),
+            second: None,
             successor: None,
         }
     }
@@ -83,6 +87,16 @@ impl FenceState {
 
     pub fn address(&self) -> &str {
         &self.place.address
+    }
+
+    pub fn second_address(&self) -> Option<&str> {
+        self.second.as_ref().map(|place| &*place.address)
+    }
+
+    /// The length of the lease that a node gets if this link is the last.
+    pub(crate) fn lease_given(&self) -> Option<Duration> {
+        let is_open = self.successor.is_none() && !self.is_halted && self.awaited.is_empty();
+        Some(self.lease).filter(|lease| is_open && !lease.is_zero())
     }
 
     /// How long after this link was written the replaced clusters' leases have surely ended. With none of those, it is how
@@ -112,6 +126,7 @@ impl FenceState {
 pub struct FenceChange {
     pub lease: Option<Duration>,
     pub place: Option<Location>,
+    pub second: Option<SecondPlace>,
 }
 
 /// The last link that was read, and a connection to the place that it names.
@@ -269,13 +284,8 @@ impl Fence {
         Ok(())
     }
 
-    /// A folder that is mounted at another path passes by its inode, unless `needs_address`. One whose check is turned off has only its address.
     async fn is_at_its_place(&self, needs_address: bool) -> Result<bool, Error> {
-        let (found, named) = (self.place.describe().await?, &self.state.place);
-        Ok(match (found.identity == named.identity, found.address == named.address) {
-            (true, has_address) => has_address || !needs_address,
-            (false, has_address) => has_address && self.place.store.is_unchecked().await?,
-        })
+        self.place.is_at(&self.state.place, needs_address).await
     }
 
     /// Fails if a restore has replaced the cluster.
@@ -290,10 +300,23 @@ impl Fence {
         if let Some(location) = &change.place {
             next.place = archive.prepare_move(location, Some(&self.place)).await?.describe().await?;
         }
+        next.second = match &change.second {
+            None => next.second.filter(|second| *second != next.place),
+            Some(SecondPlace::At(location)) => Some(archive.claim_second(location, &next.place).await?),
+            Some(SecondPlace::None | SecondPlace::Gone) => None,
+        };
         if next.longest > self.state.longest {
             archive.announce_lease(self.state.number + 1, next.longest).await?;
         }
-        self.append(next).await?;
+        if change.second == Some(SecondPlace::Gone) && self.state.second.is_some() {
+            // The operator's word is needed only if the place cannot speak for itself.
+            _ = self.place.shut_second(&self.state).await;
+            self.link_to(next.clone()).await?;
+        } else if next == self.state && self.place.is_barred(&self.state).await? {
+            // A change has stopped half way, and the second place gives no lease until there is another link.
+            self.link_to(next.clone()).await?;
+        }
+        self.append(FenceState { number: self.state.number, ..next }).await?;
         self.place.finish_move().await
     }
 
@@ -320,7 +343,14 @@ impl Fence {
         let unknown = || FenceState { number: 0, longest, ..FenceState::late(described.clone()) };
         let last = copies.into_iter().flatten().max_by_key(|link| (link.number, link.longest)).unwrap_or_else(unknown);
         let is_halted = last.is_halted || archive.has_salvage().await?;
-        let state = FenceState { number: last.number + 1, place: described, is_halted, ..last }.changed(change);
+        if last.successor.is_none()
+            && let Err(error) = archive.shut_second(&last).await
+            && change.second != Some(SecondPlace::Gone)
+        {
+            return Err(error);
+        }
+        let state = FenceState { number: last.number + 1, place: described, is_halted, second: None, ..last };
+        let state = state.changed(change);
         let fence = Fence { state, place, archive: Some(archive.patient()) };
         fence.check_open()?;
         archive.announce_lease(fence.state.number, fence.state.longest).await?;
@@ -348,18 +378,24 @@ impl Fence {
     }
 
     /// A state that is the present one needs no link, but whoever wrote that may have stopped before it was copied.
-    async fn append(&mut self, mut next: FenceState) -> Result<(), Error> {
+    async fn append(&mut self, next: FenceState) -> Result<(), Error> {
         self.check_open()?;
         if next != self.state {
-            // A fence must be able to leave a store that has turned out unfit.
-            if next.place == self.state.place {
-                self.place.check_conditional_writes().await?;
-            }
-            next.number += 1;
-            self.place.create_link(&next).await?;
-            self.adopt(next).await?;
+            self.place.bar(&self.state).await?;
+            self.link_to(next).await?;
         }
         self.spread().await
+    }
+
+    /// The second place must give no more leases for the present link.
+    async fn link_to(&mut self, mut next: FenceState) -> Result<(), Error> {
+        // A fence must be able to leave a store that has turned out unfit.
+        if next.place == self.state.place {
+            self.place.check_conditional_writes().await?;
+        }
+        next.number += 1;
+        self.place.create_link(&next).await?;
+        self.adopt(next).await
     }
 
     async fn spread(&self) -> Result<(), Error> {
@@ -464,6 +500,15 @@ impl Archive {
     pub(crate) async fn other(&self, location: Location) -> Result<Archive, Error> {
         let (cluster, variables) = (self.cluster, self.variables.clone());
         compute(move || Archive::connect(location, cluster, variables)).await
+    }
+
+    /// A folder that is mounted at another path passes by its inode, unless `needs_address`. One whose check is turned off has only its address.
+    pub(crate) async fn is_at(&self, named: &Place, needs_address: bool) -> Result<bool, Error> {
+        let found = self.describe().await?;
+        Ok(match (found.identity == named.identity, found.address == named.address) {
+            (true, has_address) => has_address || !needs_address,
+            (false, has_address) => has_address && self.store.is_unchecked().await?,
+        })
     }
 
     pub(crate) async fn describe(&self) -> Result<Place, Error> {

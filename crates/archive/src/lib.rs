@@ -28,6 +28,7 @@ mod location;
 mod lookout;
 mod lost_fence;
 mod marks;
+mod mirror;
 mod missing;
 mod moves;
 mod notes;
@@ -42,11 +43,14 @@ mod rules;
 mod scan;
 mod sealed;
 mod search;
+mod second;
 mod shipped;
 #[cfg(test)]
 mod simulation;
+mod standby;
 mod store;
 mod succession;
+mod suspension;
 mod timeouts;
 mod vacancy;
 mod variables;
@@ -72,7 +76,10 @@ use crate::{
 pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
 pub use lookout::{Bearings, Lookout, Verdict};
+pub use mirror::{Mirror, Step};
+pub use second::SecondPlace;
 pub use shipped::LOG_BLOCK;
+pub use standby::{HeldCut, StandbyOrder, StandbyReport, StandbyStage};
 pub use succession::{FencePlan, Succession};
 
 /// Holds the id of the cluster that the archive belongs to.

@@ -17,7 +17,7 @@ use tokio::{
 };
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Fence, FenceState, Location, compute};
+use crate::{Archive, Error, Fence, FenceState, Location, clock::Shown, compute, second::{Cue, Understudy}};
 
 /// A look needs one round trip, or three if it starts afresh. The timeout doubles whenever it passes, so that a slow store gives a
 /// lease too.
@@ -59,6 +59,8 @@ pub enum Verdict {
     Lease(Duration),
     /// The leases of a replaced cluster may run for so much longer.
     Wait(Duration),
+    /// An operator has [suspended](crate::suspension) the cluster. The leases that have been given run to their ends.
+    Suspended,
     /// A salvage has ended the cluster.
     Halted,
     /// A restore has replaced the cluster.
@@ -76,12 +78,16 @@ pub struct Lookout {
     copying: Option<(Instant, JoinHandle<Result<(), Error>>)>,
     /// The revocations at the fence's place that the node has yet to be told. None until they have been read.
     inherited: Option<BTreeSet<Fingerprint>>,
+    second: Understudy,
+    /// Ends the wait for longer leases, if that needs a second place. No look waits for it, since that place may be away.
+    shortening: Option<JoinHandle<Result<(), Error>>>,
 }
 
 impl Default for Lookout {
     fn default() -> Lookout {
         let (archive, timeout) = (Arc::default(), FIRST_LOOK_TIMEOUT);
-        Lookout { archive, fence: None, timeout, seen: None, copying: None, inherited: None }
+        let (second, shortening) = Default::default();
+        Lookout { archive, fence: None, timeout, seen: None, copying: None, inherited: None, second, shortening }
     }
 }
 
@@ -93,15 +99,43 @@ impl Lookout {
 
     /// The link at which a look last found the fence open.
     pub fn last_read(&self) -> Option<&FenceState> {
-        self.seen.as_ref().map(|(link, _)| link)
+        self.second.answered_by().or(self.seen.as_ref().map(|(link, _)| link))
+    }
+
+    /// Whether the last look has got its lease from the fence's second place.
+    pub fn is_at_second_place(&self) -> bool {
+        self.second.answered_by().is_some()
+    }
+
+    /// As [`Fence::read_clock`], at the place that the last look has relied on. None until one has found the fence.
+    pub fn read_clock(&self) -> Option<impl Future<Output = Option<Shown>> + use<>> {
+        Some(self.second.place().or(self.fence().map(Fence::place))?.store.clone().read_clock())
     }
 
     /// The node must take these in before it uses a lease.
     pub fn take_revoked(&mut self) -> BTreeSet<Fingerprint> {
-        self.inherited.as_mut().map(std::mem::take).unwrap_or_default()
+        let mut revoked = self.second.take_revoked();
+        revoked.extend(self.inherited.as_mut().map(std::mem::take).unwrap_or_default());
+        revoked
     }
 
     pub async fn look(&mut self, bearings: &Bearings) -> Result<Verdict, Error> {
+        let known = self.fence().map(|fence| fence.state().clone());
+        let renewal = known.as_ref().and_then(FenceState::lease_given).map(wire::renewal_interval);
+        let cue = Cue {
+            known,
+            head_start: renewal.map_or(HEAD_START, |renewal| renewal.min(HEAD_START)),
+            lacks_revocations: self.inherited.is_none(),
+            is_restored: bearings.is_restored,
+            connect_to_archive: async || bearings.connect(bearings.archive.clone()).await,
+        };
+        let mut second = std::mem::take(&mut self.second);
+        let verdict = second.cover(self.look_at_first_place(bearings), cue, Verdict::Lease).await;
+        self.second = second;
+        verdict
+    }
+
+    async fn look_at_first_place(&mut self, bearings: &Bearings) -> Result<Verdict, Error> {
         let read = self.read(bearings).await;
         if read.is_ok() {
             self.copy_link(bearings);
@@ -122,7 +156,13 @@ impl Lookout {
         let (_, first_seen) = self.seen.get_or_insert_with(|| (fence.state().clone(), Instant::now()));
         let wait = fence.state().wait().map(|wait| wait.saturating_sub(first_seen.elapsed()));
         let archive = || self.archive.get_or_try_init(|| bearings.connect(bearings.archive.clone()));
-        let end_wait = (wait == Some(Duration::ZERO)).then_some(async {
+        let (is_over, may_hang) = (wait == Some(Duration::ZERO), fence.state().second.is_some());
+        let is_in_background = may_hang && fence.state().awaited.is_empty();
+        if is_over && is_in_background && self.shortening.as_ref().is_none_or(JoinHandle::is_finished) {
+            let mut fence = fence.for_task();
+            self.shortening = Some(tokio::spawn(async move { fence.end_wait().await }));
+        }
+        let end_wait = (is_over && !is_in_background).then_some(async {
             if !fence.state().awaited.is_empty() {
                 fence.take_late_revocations(archive().await?).await?;
             }
@@ -144,7 +184,7 @@ impl Lookout {
             };
             self.inherited = Some(within(&mut self.timeout, list).await?);
         }
-        Ok(Verdict::Lease(fence.state().lease))
+        Ok(fence.state().lease_given().map_or(Verdict::Suspended, Verdict::Lease))
     }
 
     /// Finds the fence's last link: from the one that it knows, or else from the hint, or else from the archive.

@@ -30,6 +30,15 @@ impl Archive {
         self.store.replace(&LINKS.into(), sealed::seal(&LINKS.into(), &links)).await
     }
 
+    /// Gives a standby's copy what the primary's archive says of lost files.
+    pub(crate) async fn inherit_losses(&self, primary: &Archive) -> Result<(), Error> {
+        let given_up: BTreeSet<String> = primary.read_note(GIVEN_UP).await?;
+        if !given_up.is_empty() {
+            self.write_note(GIVEN_UP, &given_up).await?;
+        }
+        self.inherit_remade_forks(primary).await
+    }
+
     /// None if the note is missing or damaged.
     pub async fn origin_links(&self) -> Result<Option<Vec<(Key, Link)>>, Error> {
         Ok(self.store.get(&LINKS.into()).await?.and_then(|it| sealed::unseal(&LINKS.into(), &it).ok()))

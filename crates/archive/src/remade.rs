@@ -157,6 +157,11 @@ impl Archive {
             .collect())
     }
 
+    /// The files that have forks of any lost one.
+    pub(crate) async fn all_substitutes(&self) -> Result<Vec<FileId>, Error> {
+        Ok(self.read_note::<Note>(REMADE).await?.iter().filter_map(|(_, it)| file_named(it)).collect())
+    }
+
     /// The bucket's fork in the first of these files that can be read, and has one.
     pub(crate) async fn fork_in(&self, files: &[FileId], bucket: Key) -> Result<Option<Vec<Link>>, Error> {
         for &file in files {

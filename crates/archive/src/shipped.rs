@@ -1,7 +1,7 @@
 //! The shipped log: `log/waybills/BLOCK/NUMBER`, and `log/segments/BLOCK/NUMBER-NAME`. A *block* has a thousand numbers, so no listing
 //! is long. Each object is [sealed].
 //!
-//! **Invariant:** no object is ever replaced. Trimming deletes only whole blocks, oldest first, and none that a whole cut needs which
+//! **Invariant:** no object of a cluster's own archive is ever replaced. Trimming deletes only whole blocks, oldest first, and none that a whole cut needs which
 //! is to be kept.
 
 use bytes::Bytes;
@@ -41,11 +41,25 @@ impl Archive {
 
     /// It fails with [`Error::BadLog`] if that is missing or damaged.
     pub async fn waybill(&self, number: u64) -> Result<Waybill, Error> {
+        self.waybill_if_there(number).await?.ok_or_else(|| missing(&waybill_path(number)))
+    }
+
+    pub(crate) async fn waybill_if_there(&self, number: u64) -> Result<Option<Waybill>, Error> {
         let path = waybill_path(number);
-        let contents = self.store.get(&path).await?.ok_or_else(|| missing(&path))?;
+        let Some(contents) = self.store.get(&path).await? else { return Ok(None) };
         let format: Format = sealed::unseal(&path, &contents).map_err(damaged)?;
         Formats::OF_THIS_BUILD.check_stored(format).map_err(|why| Error::LogOfLaterFormat(why.to_string()))?;
-        sealed::unseal(&path, &contents).map_err(damaged)
+        sealed::unseal(&path, &contents).map(Some).map_err(damaged)
+    }
+
+    /// For a standby's copy, which has one writer and may be mended.
+    pub(crate) async fn write_copied_waybill(&self, waybill: &Waybill) -> Result<(), Error> {
+        let path = waybill_path(waybill.number);
+        self.store.replace(&path, seal(&path, waybill)).await
+    }
+
+    pub(crate) async fn write_copied_segment(&self, id: SegmentId, contents: Vec<Bytes>) -> Result<(), Error> {
+        self.store.replace(&segment_path(id), compute(move || seal(&segment_path(id), &contents)).await).await
     }
 
     /// The highest number that is taken, or 0, and that waybill unless it is damaged. It will outlast a power cut.

@@ -57,6 +57,8 @@ pub struct Succession<'a> {
     pub without_fence: bool,
     /// The operator's word that no lease from that fence, or from an earlier cluster's, is longer.
     pub longest_lease: Option<Duration>,
+    /// For a planned switch-over: the [drained](FenceState::is_drained) link after which the backup's cut began. No other may be closed.
+    pub drained_link: Option<u64>,
 }
 
 /// The cluster that a restore replaces.
@@ -108,11 +110,18 @@ impl Succession<'_> {
         }
         let Replaced { archive: old, fence, state, awaited } =
             self.replaceable(source, holder, backup, cluster).await?;
+        let last = fence.as_ref().map(Fence::state).filter(|link| link.is_drained());
+        ensure!(
+            self.drained_link.is_none_or(|number| last.is_some_and(|link| link.number == number)),
+            "the fence has changed since the cluster was suspended, so it may have confirmed more; try again"
+        );
         old.check_fenceable().await?;
         // Of two restores at once, only a conditional write there refuses one.
         fence.as_ref().map_or(&old, Fence::place).check_store().await?;
-        if let Some(fence) = &fence {
-            fence.place().finish_move().await?;
+        match (&fence, &state) {
+            (Some(fence), _) => fence.place().finish_move().await?,
+            (None, Some(state)) => old.shut_second(state).await?,
+            (None, None) => {}
         }
         let wait = wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default());
 
@@ -136,7 +145,7 @@ impl Succession<'_> {
     ) -> Result<Archive, Error> {
         let archive = self.fence.claim(self.archive.clone(), self.cluster).await?;
         archive.descend_from(source).await?;
-        let lease = self.fence.lease.or(old_lease).unwrap_or(wire::DEFAULT_LEASE);
+        let lease = self.fence.lease.or(old_lease.filter(|lease| !lease.is_zero())).unwrap_or(wire::DEFAULT_LEASE);
         let place = self.fence.place.as_ref();
         match self.replaces {
             Some(_) => Fence::found_replacement(&archive, place, lease, awaited).await?,

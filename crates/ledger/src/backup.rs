@@ -111,6 +111,15 @@ impl Restored {
         &self.shards
     }
 
+    /// In key order, each for a new group.
+    pub fn outlines(&mut self, mut new_group: impl FnMut() -> GroupId) -> Vec<Outline> {
+        let outline = |shard: &mut Shard| {
+            let outline = shard.marker().and_then(|it| shard.outline(it.group).ok()).expect("an audited shard serves nothing");
+            Outline { marker: Marker { group: new_group(), ..outline.marker }, ..outline }
+        };
+        self.shards.iter_mut().map(outline).collect()
+    }
+
     pub fn into_shards(self) -> Vec<Shard> {
         self.shards
     }
@@ -202,6 +211,7 @@ impl Shard {
 const NOT_ONCE: Invalid = Invalid("the shards do not serve every key exactly once");
 
 /// What is kept of a backup's shard for the audit, so that no machine needs the memory for all of them.
+#[derive(Clone)]
 pub struct Outline {
     pub marker: Marker,
     pub accounts: u64,

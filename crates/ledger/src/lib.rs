@@ -17,6 +17,7 @@ mod history;
 mod holds;
 mod labels;
 mod loading;
+mod named_files;
 mod opening;
 mod orders;
 mod outbox;
@@ -51,6 +52,7 @@ pub use history::{
 };
 pub use holds::HoldLimit;
 pub use loading::{LoadPlace, LoadPlan, Loading, Portion};
+pub use named_files::note_files_of_slice;
 pub use orders::Orders;
 pub use outbox::Outbox;
 pub use payment::{Details, Manner, Payment};

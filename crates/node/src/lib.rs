@@ -69,5 +69,5 @@ pub use replica::{
     recovery::Recovery,
     replay::{CaughtUp, Damaged, Replay},
 };
-pub use shipping::replay::{Follower, ledger_at};
+pub use shipping::replay::{Follower, check_cut, ledger_at, note_files};
 pub use tokens::store::{KeyedHash, Tokens};

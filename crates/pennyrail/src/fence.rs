@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error, Fence, FenceChange, Location};
+use archive::{Archive, Error, Fence, FenceChange, Location, SecondPlace};
 use humantime::format_duration;
 
 use crate::typed;
@@ -25,6 +25,16 @@ pub struct Args {
     /// Keep the fence here: the archive, or an empty folder or prefix that every node reaches
     #[arg(long, value_name = "PLACE", value_parser = place)]
     move_to: Option<Location>,
+    // With this, an outage of either place ends no lease, so leases can be short. It is off because it needs another store, and
+    // every change of the fence then needs both. Set it for a cluster with a standby. See journal/decisions/standby.md.
+    /// Let this place give leases too: an empty folder or prefix that every node reaches, or `none`
+    #[arg(long, value_name = "PLACE", value_parser = second_place, conflicts_with = "old_place_gone")]
+    second_place: Option<SecondPlace>,
+    // This lets the fence be changed or closed without its second place. It is off because nodes that still reach that place would
+    // serve for ever. Give it only once the place is deleted. See journal/decisions/standby.md.
+    /// Go on without the second place, and declare that no node can ever reach it again
+    #[arg(long, conflicts_with = "second_place")]
+    second_place_gone: bool,
     // This lets a cluster serve again whose fence has been lost. It is off because nothing can check the operator's word, and
     // a wrong one can leave two live ledgers. Give it only after a move of the archive, or the loss of the fence's place. See
     // journal/decisions/fence-lease.md.
@@ -41,12 +51,18 @@ impl Args {
         tokio::runtime::Runtime::new()?.block_on(async {
             let archive = Archive::open(self.archive.clone()).await?;
             let fence = self.change(&archive).await?;
-            Ok(writeln!(stdout(), "{}", describe(archive.cluster(), &fence))?)
+            writeln!(stdout(), "{}", describe(archive.cluster(), &fence))?;
+            if fence.check_open().is_ok() && archive.is_barred(fence.state()).await? {
+                let place = fence.state().second_address().unwrap_or_default();
+                writeln!(stdout(), "A change has stopped half way, so the second gives no lease. Give --second-place {place} again.")?;
+            }
+            Ok(())
         })
     }
 
     async fn change(&self, archive: &Archive) -> Result<Fence> {
-        let change = FenceChange { lease: self.lease, place: self.move_to.clone() };
+        let second = self.second_place.clone().or(self.second_place_gone.then_some(SecondPlace::Gone));
+        let change = FenceChange { lease: self.lease, place: self.move_to.clone(), second };
         let mut fence = match Fence::find_original(archive).await {
             // A place that refuses these keys is not gone.
             Err(error @ Error::Denied(_)) if !self.old_place_gone => return Err(error.into()),
@@ -79,9 +95,13 @@ fn describe(cluster: u64, fence: &Fence) -> String {
         lines.push(format!("It is closed: cluster {successor:016x} has replaced it, with its archive at {archive}."));
         return lines.join("\n");
     }
+    lines.extend(state.second_address().map(|second| format!("Its second place is {second}.")));
     lines.extend(state.is_halted.then(|| "It gives no more leases, since a salvage has ended the cluster.".into()));
     let (lease, wait) = (format_duration(state.lease), format_duration(wire::time_to_outlast(state.longest)));
-    lines.push(format!("A lease lasts {lease}. A replacement would wait {wait}."));
+    lines.push(match state.lease.is_zero() {
+        true => format!("It is suspended for a switch-over, which --lease TIME ends. A replacement would wait {wait}."),
+        false => format!("A lease lasts {lease}. A replacement would wait {wait}."),
+    });
     if state.longest > state.lease {
         let shorter = format_duration(wire::time_to_outlast(state.lease));
         lines.push(format!("That falls to {shorter} once a node has run for so long."));
@@ -100,6 +120,10 @@ fn place(text: &str) -> Result<Location> {
         "there is no such folder here; give a new one by its full path, or a bucket as s3://BUCKET/PREFIX"
     );
     Ok(place)
+}
+
+fn second_place(text: &str) -> Result<SecondPlace> {
+    if text.trim().eq_ignore_ascii_case("none") { Ok(SecondPlace::None) } else { place(text).map(SecondPlace::At) }
 }
 
 pub fn lease(text: &str) -> Result<Duration> {

@@ -108,6 +108,7 @@ impl Args {
                 stopped: &self.stopped,
                 without_fence: self.without_fence,
                 longest_lease: self.longest_lease,
+                drained_link: None,
             };
             tokio::runtime::Runtime::new()?.block_on(self.restore(successor, name, from))?;
         } else {

@@ -16,7 +16,7 @@ use crate::typed;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    node: Whereabouts,
+    pub node: Whereabouts,
     /// Where to serve the HTTP API
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7101", value_parser = typed::address)]
     http: Addr,
@@ -156,6 +156,21 @@ impl Whereabouts {
 impl Args {
     pub fn run(self) -> Result<()> {
         crate::logs::never_wait()?;
+        self.heed_stdin();
+        let (config, options) = self.settings()?;
+        // It takes no load until its event loop runs.
+        options.is_overloaded.store(true, Ordering::Relaxed);
+        server::serve(&self.node.lock()?, &config, &options)
+    }
+
+    /// For a standby, which runs its node only after the old cluster has been fenced. A mistake must show before that.
+    pub fn rehearse(&self) -> Result<()> {
+        self.heed_stdin();
+        ensure!(self.cluster.is_none(), "a standby founds a cluster with a new id, so leave out --cluster");
+        server::check_ports(&self.settings()?.1)
+    }
+
+    fn heed_stdin(&self) {
         if self.stop_with_stdin {
             thread::spawn(|| {
                 let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -163,7 +178,10 @@ impl Args {
                 process::exit(0)
             });
         }
-        let mut config = Config { seeds: self.join, takes_back: self.take_back, ..self.node.config()? };
+    }
+
+    fn settings(&self) -> Result<(Config, Options)> {
+        let mut config = Config { seeds: self.join.clone(), takes_back: self.take_back, ..self.node.config()? };
         config.memory_bytes = self
             .memory
             .or_else(server::memory_bytes)
@@ -186,9 +204,7 @@ impl Args {
             is_overloaded: &crate::heap::IS_OVERLOADED,
             logs_fast: &crate::heap::LOGS_FAST,
         };
-        // It takes no load until its event loop runs.
-        options.is_overloaded.store(true, Ordering::Relaxed);
-        server::serve(&self.node.lock()?, &config, &options)
+        Ok((config, options))
     }
 }
 

@@ -32,6 +32,7 @@ pub struct Backup {
 }
 
 /// A backup whose money adds up. Its shards have been read a few at a time, and are not kept.
+#[derive(Clone)]
 pub struct AuditedBackup {
     pub manifest: Manifest,
     /// In the manifest's order.
@@ -44,6 +45,7 @@ pub struct AuditedBackup {
 pub type Progress<'a> = &'a dyn Fn(&'static str, u64, u64);
 
 /// The cluster that a restore founds.
+#[derive(Clone, Copy)]
 pub struct Successor<'a> {
     pub folder: &'a DataFolder,
     pub config: &'a Config,
@@ -61,6 +63,7 @@ pub struct Successor<'a> {
     pub stopped: &'a [ClusterId],
     pub without_fence: bool,
     pub longest_lease: Option<Duration>,
+    pub drained_link: Option<u64>,
 }
 
 impl Backup {
@@ -113,9 +116,9 @@ impl Successor<'_> {
         let disk = self.folder.disk(&self.config.addr);
         disk.check_foundable().with_context(|| self.folder.unusable())?;
         ensure!(source.cluster() != self.cluster.0, "a restored cluster needs an id of its own");
-        let Successor { fence, cluster, replaces, stopped, without_fence, longest_lease, .. } = *self;
+        let Successor { fence, cluster, replaces, stopped, without_fence, longest_lease, drained_link, .. } = *self;
         let archive = self.archive.location(cluster).map_err(Error::from)?;
-        let succession = Succession { archive, fence, cluster, replaces, stopped, without_fence, longest_lease };
+        let succession = Succession { archive, fence, cluster, replaces, stopped, without_fence, longest_lease, drained_link };
         let (wait, revoked) =
             succession.take_over(source, (manifest.name, manifest.format, manifest.cluster_config.origin)).await?;
         let origin =

@@ -10,7 +10,7 @@ use std::{
 use archive::{Archive, Error};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use ledger::{GroupId, HashSecret, Invalid, Restored, Timestamp};
+use ledger::{GroupId, HashSecret, Invalid, Key, Link, Outline, Restored, Shard, Timestamp};
 use node::{Follower, ledger_at};
 use tokio::task::spawn_blocking;
 use wire::{BackupName, Formats, Leg, Manifest, SegmentId, Token, TokenList, Waybill, WholeCut};
@@ -39,51 +39,83 @@ pub struct Stopped {
     pub passed: Option<Timestamp>,
 }
 
-impl Rolled {
-    /// `target` must have a whole cut. All of its shards are held in memory.
-    pub async fn replay(archive: &Archive, target: Waybill, progress: Progress<'_>) -> Result<Rolled, Stopped> {
-        let mut passed = None;
-        let rolled = Rolled::replay_noting(archive, target, &mut passed, progress).await;
-        rolled.map_err(|error| Stopped { error, passed })
-    }
+/// The shards as far as a log has been replayed.
+#[derive(Default)]
+pub(crate) struct Replay {
+    followers: BTreeMap<GroupId, Follower>,
+    /// The last waybill that they have taken.
+    number: u64,
+}
 
-    async fn replay_noting(
+impl Replay {
+    /// Goes on to a later waybill, which must have a whole cut. `passed` gets the time of each on the way. After an error it is of no more use.
+    pub async fn advance(
+        &mut self,
         archive: &Archive,
-        target: Waybill,
+        target: &Waybill,
         passed: &mut Option<Timestamp>,
         progress: Progress<'_>,
-    ) -> Result<Rolled, Error> {
-        let cut = target.whole_cut().ok_or_else(|| unsound(Invalid("the cut is not whole")))?;
-        let TokenList::Here(tokens) = archive.waybill(target.tokens_in()).await?.tokens else {
-            return Err(unsound(Invalid("a waybill lacks the tokens")));
-        };
-        let first = target.trails.values().map(|trail| trail.since).min().unwrap_or(target.number);
+    ) -> Result<(), Error> {
+        let first = target.trails.values().map(|trail| trail.since).min().unwrap_or(target.number).max(self.number + 1);
         let waybills =
             stream::iter(first..=target.number).map(|number| archive.waybill(number)).buffered(WAYBILLS_AHEAD);
         let fetch = async |waybill: Result<Waybill, Error>| {
             let waybill = waybill?;
-            let ids = BTreeSet::from_iter(waybill.legs_for(&target).flat_map(|(_, leg)| leg.segments()));
+            let ids = BTreeSet::from_iter(waybill.legs_for(target).flat_map(|(_, leg)| leg.segments()));
             let segments =
                 try_join_all(ids.into_iter().map(async |id| Ok::<_, Error>((id, archive.segment(id).await?))));
             Ok::<_, Error>((Segments::new(segments.await?.into_iter().collect()), waybill))
         };
-        let mut followers = BTreeMap::new();
-        {
-            let mut fetched = std::pin::pin!(waybills.map(fetch).buffered(SEGMENTS_AHEAD));
-            let (depth, secret) = (target.cluster_config.max_depth, HashSecret::new(rand::random()));
-            while let Some((segments, waybill)) = fetched.try_next().await? {
-                let steps = Vec::from_iter(waybill.legs_for(&target).map(|(group, leg)| {
-                    let follower = Follower::begin(leg, depth, secret).or(followers.remove(&group));
-                    follow(archive, group, follower, leg.clone(), segments.clone())
-                }));
-                followers.extend(stream::iter(steps).buffer_unordered(crate::cores()).try_collect::<Vec<_>>().await?);
-                *passed = waybill.whole_cut().map(|_| waybill.time).or(*passed);
-                progress("waybills replayed", waybill.number + 1 - first, target.number + 1 - first);
-            }
+        let followers = &mut self.followers;
+        followers.retain(|group, _| target.trails.contains_key(group));
+        let mut fetched = std::pin::pin!(waybills.map(fetch).buffered(SEGMENTS_AHEAD));
+        let (depth, secret) = (target.cluster_config.max_depth, HashSecret::new(rand::random()));
+        while let Some((segments, waybill)) = fetched.try_next().await? {
+            let steps = Vec::from_iter(waybill.legs_for(target).map(|(group, leg)| {
+                let follower = Follower::begin(leg, depth, secret).or(followers.remove(&group));
+                follow(archive, group, follower, leg.clone(), segments.clone())
+            }));
+            followers.extend(stream::iter(steps).buffer_unordered(crate::cores()).try_collect::<Vec<_>>().await?);
+            *passed = waybill.whole_cut().map(|_| waybill.time).or(*passed);
+            progress("waybills replayed", waybill.number + 1 - first, target.number + 1 - first);
         }
-        *passed = None;
-        let audit = move || ledger_at(&target, followers).map(|ledger| Rolled { waybill: target, cut, ledger, tokens });
+        (self.number, *passed) = (target.number, None);
+        node::check_cut(target, followers).map_err(unsound)
+    }
+
+    /// The accounts and the shards that it has. While a range is being handed over, its accounts may count twice.
+    pub fn size(&mut self) -> (u64, usize) {
+        let serving = self.followers.values_mut().filter_map(Follower::shard).filter(|it| it.served().is_some());
+        serving.fold((0, 0), |(accounts, shards), shard| (accounts + shard.accounts(), shards + 1))
+    }
+
+    /// Audits the cut of the waybill to which it has advanced.
+    pub async fn finish(self, archive: &Archive, target: Waybill) -> Result<Rolled, Error> {
+        let cut = target.whole_cut().ok_or_else(|| unsound(Invalid("the cut is not whole")))?;
+        let TokenList::Here(tokens) = archive.waybill(target.tokens_in()).await?.tokens else {
+            return Err(unsound(Invalid("a waybill lacks the tokens")));
+        };
+        let audit =
+            move || ledger_at(&target, self.followers).map(|ledger| Rolled { waybill: target, cut, ledger, tokens });
         spawn_blocking(audit).await.expect("auditing a cut has panicked").map_err(unsound)
+    }
+}
+
+impl Rolled {
+    /// `target` must have a whole cut. All of its shards are held in memory.
+    pub async fn replay(archive: &Archive, target: Waybill, progress: Progress<'_>) -> Result<Rolled, Stopped> {
+        let (mut replay, mut passed) = (Replay::default(), None);
+        let rolled = match replay.advance(archive, &target, &mut passed, progress).await {
+            Ok(()) => replay.finish(archive, target).await,
+            Err(error) => Err(error),
+        };
+        rolled.map_err(|error| Stopped { error, passed })
+    }
+
+    /// What a restore would otherwise read the backup for.
+    pub(crate) fn outline(&mut self) -> (Vec<Outline>, Vec<(Key, Link)>) {
+        let outlines = self.ledger.outlines(|| GroupId(rand::random()));
+        (outlines, self.ledger.shards().iter().flat_map(Shard::links).collect())
     }
 
     /// Writes the backup, unless an earlier roll has. Its name is the time before which it has every confirmed request.

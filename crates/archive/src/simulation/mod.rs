@@ -155,7 +155,7 @@ impl World {
         let (FencePlan { place, lease }, halts) = (self.any_plan(), draw(0..12) == 0);
         let change = async {
             let mut fence = Fence::find_original(&Archive::open(at(&self.any_source())).await?).await?;
-            if halts { fence.halt().await } else { fence.change(&FenceChange { lease, place }).await }
+            if halts { fence.halt().await } else { fence.change(&FenceChange { lease, place, second: None }).await }
         };
         if let Some(Ok::<_, Error>(())) = mortal(3_000, change).await {
             self.0.borrow_mut().changes += 1;
@@ -175,6 +175,7 @@ impl World {
                 stopped: &[],
                 without_fence: false,
                 longest_lease: None,
+                drained_link: None,
             };
             let take_over = async {
                 let source = Archive::open(source.clone()).await?;

@@ -238,7 +238,7 @@ async fn a_change_with_a_wrong_place_changes_nothing() {
     let mut apart = Apart::awaiting(&[(9, LEASE)]).await;
     in_folder(&apart.path("taken"), CLUSTER + 1).claim().await.unwrap();
     let (before, place) = (apart.fence.state().clone(), Some(Location::Folder(apart.path("taken"))));
-    assert!(apart.fence.change(&FenceChange { lease: Some(2 * LEASE), place }).await.is_err());
+    assert!(apart.fence.change(&FenceChange { lease: Some(2 * LEASE), place, second: None }).await.is_err());
     assert_eq!(*Fence::find(&apart.archive).await.unwrap().state(), before);
 }
 

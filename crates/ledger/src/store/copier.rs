@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Bucket, Change, PREFETCHED, Part, Place, Store, accounts::Base, combine};
+use super::{Bucket, Change, PREFETCHED, Part, Place, Store, accounts::Base, combine, run};
 use crate::{Invalid, Key, Prefix, Terms};
 
 /// The backlog is cut at this size, so that a copier that was left waiting makes many batches, not a huge one.
@@ -50,6 +50,21 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
+    /// Adds the files that it puts in catalogues.
+    pub fn note_files(&self, files: &mut BTreeSet<crate::FileId>) -> Result<(), Invalid> {
+        let (mut rest, mut changes) = (&self.changes[..], Vec::new());
+        while !rest.is_empty() {
+            let run = take_changes(Prefix::ROOT, &mut rest, &mut changes);
+            files.extend(changes.drain(..).filter_map(|it| if let Change::Link(_, it) = it { Some(it.file) } else { None }));
+            rest = match run? {
+                Some(Piece::Accounts { first, count, .. }) => run::skip_accounts(first, count, rest)?,
+                Some(Piece::Records { count, .. }) => run::skip_records(count, rest)?,
+                Some(Piece::Change(_)) | None => rest,
+            };
+        }
+        Ok(())
+    }
+
     /// Encodes a value that holds this batch and little else. A vector that had to grow would copy the batch again.
     pub fn encode_in<T: Serialize>(self, wrap: impl FnOnce(Batch) -> T) -> Bytes {
         let mut bytes = Vec::with_capacity(self.changes.len() + USUAL_CHANGE_BYTES);

@@ -69,6 +69,19 @@ impl Store {
     }
 }
 
+/// The bytes after a run of accounts.
+pub(super) fn skip_accounts(first: u32, count: u32, mut bytes: &[u8]) -> Result<&[u8], Invalid> {
+    for part in chunks::parts(first as usize..first as usize + count as usize) {
+        Copied::take(&mut bytes, part.len()).ok_or(DAMAGED)?;
+    }
+    Ok(bytes)
+}
+
+/// The bytes after a run of records, each of which begins with its length.
+pub(super) fn skip_records(count: u32, bytes: &[u8]) -> Result<&[u8], Invalid> {
+    (0..count).try_fold(bytes, |bytes, _| bytes.get(usize::from(*bytes.first()?)..)).ok_or(DAMAGED)
+}
+
 /// Shows `read` the first `N` bytes, padded with zeros if there are fewer.
 #[inline(always)]
 fn with_room<const N: usize, T>(bytes: &[u8], read: impl FnOnce(&[u8; N]) -> T) -> T {

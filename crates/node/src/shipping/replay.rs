@@ -5,10 +5,10 @@
 //!
 //! To follow a log, give each leg of each waybill to its group's [`Follower`]. A leg with a base replaces that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ledger::{Command, GroupId, HashSecret, Invalid, Restore, Restored, Shard, Timestamp};
+use ledger::{Command, FileId, GroupId, HashSecret, Invalid, Restore, Restored, Shard, Timestamp};
 use wire::{Base, Leg, LegPart, SegmentId, Waybill};
 
 use crate::group::Batch;
@@ -60,7 +60,7 @@ impl Follower {
                 }
             };
             for entry in entries.ok_or(Invalid("a segment lacks entries"))? {
-                let batch: Batch = postcard::from_bytes(entry).map_err(|_| Invalid("an entry cannot be decoded"))?;
+                let batch = decode(entry)?;
                 shard.apply_all(batch.at, batch.commands, drop);
             }
         }
@@ -79,21 +79,37 @@ impl Follower {
     }
 }
 
-/// The ledger at this waybill's cut, from followers that have taken its legs. Each shard keeps its group, and has taken the cut.
-pub fn ledger_at(waybill: &Waybill, mut followers: BTreeMap<GroupId, Follower>) -> Result<Restored, Invalid> {
-    let cut = waybill.whole_cut().ok_or(Invalid("the cut is not whole"))?;
-    let mut stands = BTreeMap::new();
+fn decode(entry: &[u8]) -> Result<Batch, Invalid> {
+    postcard::from_bytes(entry).map_err(|_| Invalid("an entry cannot be decoded"))
+}
+
+/// Adds the files of history that a shipped entry names.
+pub fn note_files(entry: &[u8], files: &mut BTreeSet<FileId>) -> Result<(), Invalid> {
+    decode(entry).map(|batch| batch.commands.iter().for_each(|command| command.note_files(files)))
+}
+
+/// Fails unless each shard of this waybill's cut has been followed up to it, and has its leader's digest.
+pub fn check_cut(waybill: &Waybill, followers: &BTreeMap<GroupId, Follower>) -> Result<(), Invalid> {
     for (group, trail) in waybill.trails.iter().filter(|(_, trail)| trail.digest.is_some()) {
-        match followers.remove(group) {
-            Some(Follower { state: State::Ready(shard), index }) if index == trail.tip.index => {
+        match followers.get(group) {
+            Some(Follower { state: State::Ready(shard), index }) if *index == trail.tip.index => {
                 if trail.digest != Some(shard.digest_of_records()) {
                     return Err(Invalid("a replayed shard differs from its leader's"));
                 }
-                stands.insert(*group, *shard);
             }
             _ => return Err(Invalid("a log ends before the cut")),
         }
     }
+    Ok(())
+}
+
+/// The ledger at this waybill's cut, from followers that have taken its legs. Each shard keeps its group, and has taken the cut.
+pub fn ledger_at(waybill: &Waybill, mut followers: BTreeMap<GroupId, Follower>) -> Result<Restored, Invalid> {
+    let cut = waybill.whole_cut().ok_or(Invalid("the cut is not whole"))?;
+    check_cut(waybill, &followers)?;
+    followers.retain(|group, _| waybill.trails.get(group).is_some_and(|trail| trail.digest.is_some()));
+    let ready = |(group, it): (_, Follower)| if let State::Ready(shard) = it.state { Some((group, *shard)) } else { None };
+    let stands = BTreeMap::from_iter(followers.into_iter().filter_map(ready));
     let awaited = Vec::from_iter(stands.values().filter_map(|shard| Some(shard.taking()?.handoff())));
     let mut shards = Vec::new();
     for mut shard in stands.into_values() {

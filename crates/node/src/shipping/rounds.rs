@@ -99,6 +99,8 @@ struct Round {
 pub(crate) struct Surroundings<'a> {
     pub clock: &'a Clock,
     pub tokens: &'a Tokens,
+    /// Whether the fence gives it no lease.
+    pub is_unleased: bool,
     /// The highest that the node has heard of.
     pub cut: &'a mut u64,
 }
@@ -277,7 +279,9 @@ impl Rounds {
             reports.shipper(head.trails.get(group)).is_some_and(|(_, it)| it.has_news || it.can_continue != Some(true))
         });
         let is_served = self.tally.serves_every_key();
-        if has_news || is_served && head.newest_cut.is_none_or(|cut| cut.waybill < head.number) {
+        // A switch-over waits for a cut from after the last lease, and can tell one only by its number.
+        let is_owed = around.is_unleased || head.newest_cut.is_none_or(|cut| cut.waybill < head.number);
+        if has_news || is_served && is_owed {
             // Every answer has brought this node's number up to its sender's.
             *around.cut = (*around.cut + 1).next_multiple_of(CUT_STRIDE);
             self.stage = Stage::Due(Round { cut: Some(*around.cut), calm_polls: 0, ..round }.into());

@@ -116,9 +116,14 @@ pub fn spawn(
                     never = refusals => match never {},
                 }
             });
-            let has_read = matches!(result, ArchiveResult::Lease(Ok(_)));
+            let has_lease = matches!(result, ArchiveResult::Lease(Ok(_)));
+            let has_read = has_lease && !watch.lookout.is_at_second_place();
             watch.lookout.fence().into_iter().for_each(|fence| follower.follow(fence, has_read));
-            let found = watch.lookout.fence().filter(|_| has_read).map(|fence| fence.state().rebuilds());
+            if watch.lookout.is_at_second_place() {
+                follower.miss_first_place();
+            }
+            let link = watch.lookout.fence().filter(|_| has_read).map(Fence::state).or(watch.lookout.last_read());
+            let found = link.filter(|_| has_lease).map(FenceState::rebuilds);
             tell(ArchiveResult::Rebuilds { since: since.elapsed, found });
             tell(ArchiveResult::StoreTime { since, shown: runtime.block_on(watch.read_clock(since, has_read)) });
             let revoked = watch.lookout.take_revoked();
@@ -197,12 +202,26 @@ impl Watch {
                     // Without it a restart only loses the lease.
                     _ = KeptLease::new(look.cluster, *boot).write(file, self.lease);
                 }
-                if self.last_warning.take().is_some() {
+                if self.lookout.is_at_second_place() {
+                    if self.may_warn() {
+                        tracing::warn!(
+                            event = "lease_from_second_place",
+                            "the fence's first place is away, so this node has its lease from the second"
+                        );
+                    }
+                } else if self.last_warning.take().is_some() {
                     tracing::info!(event = "lease_renewed", "the fence has given this node a lease of {length:?}");
                 }
                 return ArchiveResult::Lease(Ok(self.lease));
             }
             Ok(Verdict::Closed) => return ArchiveResult::FenceClosed,
+            Ok(Verdict::Suspended) => {
+                let trouble = "the cluster is suspended for a switch-over; `pennyrail fence --lease TIME` ends that";
+                if self.may_warn() {
+                    tracing::warn!(event = "lease_suspended", "{trouble}");
+                }
+                trouble.into()
+            }
             Ok(Verdict::Wait(wait)) => {
                 let trouble = format!("the leases of the replaced cluster may run for {} s more", wait.as_secs() + 1);
                 if self.may_warn() {
@@ -235,7 +254,7 @@ impl Watch {
         if self.reading.as_ref().is_some_and(|it| !it.is_finished()) {
             return None;
         }
-        let reading = self.reading.insert(tokio::spawn(self.lookout.fence()?.read_clock()));
+        let reading = self.reading.insert(tokio::spawn(self.lookout.read_clock()?));
         let took = || crate::clock::now(Duration::ZERO, 0).uptime.saturating_sub(since.uptime);
         let patience = if has_read { took() } else { Duration::ZERO };
         let shown = timeout(CLOCK_TIMEOUT + patience, reading).await.ok()?.ok()??;

@@ -24,7 +24,7 @@ impl DataFolder {
     pub fn found_with<T>(&self, node: &Addr, wishes: &str, found: impl FnOnce(ClusterId) -> Result<T>) -> Result<T> {
         if self.intended(wishes).is_some()
             && !self.files()?.is_empty()
-            && !self.disk(node).has_head().with_context(|| self.unusable())?
+            && !self.has_node(node)?
         {
             return Err(anyhow!(MAY_BE_KILLED).context(self.unusable()));
         }
@@ -35,6 +35,11 @@ impl DataFolder {
         // Whatever stays only makes the folder count as used.
         let clear = || self.files().unwrap_or_default().iter().for_each(|file| _ = fs::remove_file(file));
         found(cluster).and_then(forget).inspect_err(|_| clear())
+    }
+
+    /// Whether a founding, or a node's start, has ever got to its end here.
+    pub fn has_node(&self, node: &Addr) -> Result<bool> {
+        self.disk(node).has_head().with_context(|| self.unusable())
     }
 
     fn intended(&self, wishes: &str) -> Option<u64> {

@@ -53,6 +53,12 @@ impl RevocationKeeper {
         }
     }
 
+    /// A look has had to go to the second place, which keeps no revocations.
+    pub(super) fn miss_first_place(&self) {
+        self.state().last_trial = None;
+        self.tell(ArchiveResult::FenceTakesWrites(false));
+    }
+
     /// See [`node::ArchiveTask::KeepAtFence`].
     pub fn keep(&self, revoked: Vec<Fingerprint>) {
         let (keeper, fence) = (self.clone(), self.state().fence.as_ref().map(Fence::patient));

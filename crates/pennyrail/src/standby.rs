@@ -1,0 +1,355 @@
+//! `pennyrail standby`. All but `follow` need only the standby's copy, through which they talk with it.
+
+use std::{
+    io::{IsTerminal, Write, stdin, stdout},
+    os::unix::process::CommandExt,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use archive::{Archive, Error, Fence, Location, StandbyOrder, StandbyReport, StandbyStage};
+use humantime::format_duration;
+use indicatif::HumanCount;
+use ledger::Timestamp;
+use server::{FencePlan, restore::Successor, standby::Standby};
+use tokio::time::{sleep, timeout};
+
+use crate::{lost::rfc3339, serve, typed};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A standby that runs writes a report each second.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The log normally goes a second or two beyond the standby's cut.
+const MAX_GAP: Duration = Duration::from_secs(10);
+/// Payments pause for a tenth of the lease, besides the promotion.
+const MAX_SWITCHED_LEASE: Duration = Duration::from_secs(60);
+/// For a primary that an earlier command has left suspended.
+const USUAL_LEASE: Duration = Duration::from_secs(20);
+/// A switch-over is given up if the standby does not report for so long, or waits for so long for one thing.
+const SWITCH_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Follow a cluster in another region. Once promoted, this is the new cluster's first node, so it takes the options of `node`
+    Follow(Box<Follow>),
+    /// Show how far the standby has got. It fails if a promotion would fail, wait or lose more than seconds
+    Status {
+        #[command(flatten)]
+        copy: Copy,
+        /// Print the standby's report as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Make the standby the live ledger, and stop the primary for good. It first says what would be lost
+    Promote {
+        #[command(flatten)]
+        copy: Copy,
+        /// Go on without asking
+        #[arg(long)]
+        yes: bool,
+        // This lets a promotion lose more than seconds. It is off because a script would otherwise drop hours of payments while one
+        // shard is down. Give it once you have read what would be lost. See journal/decisions/standby.md.
+        /// Go on although the primary's log has much that the standby's cut lacks
+        #[arg(long)]
+        despite_gap: bool,
+    },
+    /// The same while the primary is well. It loses nothing, and payments pause for some seconds
+    Switch {
+        #[command(flatten)]
+        copy: Copy,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Copy {
+    /// The standby's copy of the primary's archive: a folder or prefix in its own region, empty at first
+    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_COPY", value_parser = typed::archive)]
+    copy: Location,
+}
+
+#[derive(clap::Args)]
+pub struct Follow {
+    /// The primary's archive, which is only read. PENNYRAIL_PRIMARY_AWS_* take the place of AWS_* there
+    #[arg(long, value_name = "ARCHIVE", env = "PENNYRAIL_PRIMARY", value_parser = typed::archive)]
+    from: Location,
+    #[command(flatten)]
+    copy: Copy,
+    /// After a promotion, load the ledger once this many nodes have joined [default: once none has joined for 3 s]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    nodes: Option<u32>,
+    /// Copies of each shard in the promoted cluster [default: the primary's]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=9))]
+    replicas: Option<u8>,
+    /// The promoted cluster's lease [default: 15min]
+    #[arg(long, value_name = "TIME", value_parser = crate::fence::lease)]
+    lease: Option<Duration>,
+    #[command(flatten)]
+    pub node: serve::Args,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let runtime = tokio::runtime::Runtime::new;
+        match self {
+            Command::Follow(follow) => follow.run(),
+            Command::Status { copy, json } => runtime()?.block_on(status(copy, json)),
+            Command::Promote { copy, yes, despite_gap } => runtime()?.block_on(promote(copy, yes, despite_gap)),
+            Command::Switch { copy } => runtime()?.block_on(switch(copy)),
+        }
+    }
+}
+
+impl Follow {
+    fn run(self) -> Result<()> {
+        let (place, config) = (&self.node.node, self.node.node.config()?);
+        let folder = place.lock()?;
+        if folder.has_node(&config.addr)? {
+            drop(folder);
+            crate::heap::keep_warm();
+            return self.node.run();
+        }
+        self.node.rehearse()?;
+        let archive = &place.archive();
+        let fence = &FencePlan { place: place.fence.clone(), lease: self.lease.or(Some(wire::DEFAULT_LEASE)) };
+        let wishes = format!("standby {:?}", (archive, &fence.place, &self.copy.copy));
+        let runtime = tokio::runtime::Runtime::new()?;
+        let followed = folder.found_with(&config.addr, &wishes, |cluster| {
+            let successor = Successor {
+                folder: &folder,
+                config: &config,
+                archive,
+                fence,
+                cluster,
+                replicas: self.replicas,
+                nodes: self.nodes,
+                is_paused: false,
+                replaces: None,
+                stopped: &[],
+                without_fence: false,
+                longest_lease: None,
+                drained_link: None,
+            };
+            runtime.block_on(async { Standby::start(self.from.clone(), self.copy.copy.clone(), successor).await?.run().await })
+        });
+        // A read of the primary's folder may never end.
+        runtime.shutdown_background();
+        followed?;
+        // The same command now finds a node in the folder, and runs it with none of this process's memory.
+        let mut args = std::env::args_os();
+        let error = std::process::Command::new("/proc/self/exe").arg0(args.next().unwrap_or_default()).args(args).exec();
+        Err(error).context("the standby has been promoted; start it again to run its node")
+    }
+}
+
+fn say(line: impl AsRef<str>) {
+    // A promotion must not depend on a terminal.
+    _ = writeln!(stdout(), "{}", line.as_ref());
+}
+
+fn between(earlier: Timestamp, later: Timestamp) -> Duration {
+    Duration::from_secs(later.0.saturating_sub(earlier.0).div_ceil(1000))
+}
+
+/// A report that the standby has written since this call, so that no clock is needed to tell that it runs.
+async fn fresh_report(copy: &Archive) -> Result<StandbyReport> {
+    let (first, began) = (copy.report().await?, Instant::now());
+    let mut report = first.clone();
+    while report.written == first.written && !matches!(report.stage, StandbyStage::Promoted { .. }) {
+        ensure!(
+            began.elapsed() < SILENCE_TIMEOUT,
+            "the standby is not running: its last report is of {}. Start `pennyrail standby follow`",
+            rfc3339(report.written)
+        );
+        sleep(POLL_INTERVAL).await;
+        report = copy.report().await?;
+    }
+    Ok(report)
+}
+
+/// How far the primary's log is known to go beyond the standby's cut, if that is more than usual.
+fn gap(report: &StandbyReport) -> Option<Duration> {
+    Some(between(report.held?.ended, report.log_until?)).filter(|gap| *gap > MAX_GAP)
+}
+
+fn describe(report: &StandbyReport) -> Vec<String> {
+    let mut lines = vec![match report.held {
+        Some(held) => format!(
+            "The standby has all that was confirmed before {}. Accounts: {}. Shards: {}.",
+            rfc3339(held.began),
+            HumanCount(held.accounts),
+            held.shards
+        ),
+        None => "The standby holds no ledger yet. It is copying or replaying the log.".into(),
+    }];
+    if let Some((gap, until)) = gap(report).zip(report.log_until) {
+        let (gap, until) = (format_duration(gap), rfc3339(until));
+        lines.push(format!("The primary's log goes {gap} further, to {until}. A shard is down there, or the standby lags."));
+    }
+    lines.push(match report.primary_read {
+        Some(read) => format!("It read the primary's archive {} ago.", format_duration(between(read, report.written))),
+        None => "It has not read the primary's archive since it started.".into(),
+    });
+    lines.extend(report.troubles.iter().map(|trouble| format!("Warning: {trouble}")));
+    lines
+}
+
+async fn status(Copy { copy }: Copy, json: bool) -> Result<()> {
+    let report = fresh_report(&Archive::open_copy(copy).await?).await?;
+    match &report.stage {
+        _ if json => say(serde_json::to_string(&report)?),
+        StandbyStage::Promoted { cluster, archive, .. } => say(format!("It has become cluster {cluster:016x}, with its archive at {archive}.")),
+        StandbyStage::Promoting(doing) => say(format!("It is being promoted: {doing}.")),
+        _ => say(describe(&report).join("\n")),
+    }
+    ensure!(!matches!(report.stage, StandbyStage::Promoted { .. }), "this is no longer a standby");
+    let is_ready = report.held.is_some() && report.primary_read.is_some() && gap(&report).is_none();
+    ensure!(is_ready && report.troubles.is_empty(), "the standby is not ready");
+    Ok(())
+}
+
+async fn promote(Copy { copy }: Copy, yes: bool, despite_gap: bool) -> Result<()> {
+    let copy = Archive::open_copy(copy).await?;
+    let mut report = fresh_report(&copy).await?;
+    let is_promoted = |report: &StandbyReport| matches!(report.stage, StandbyStage::Promoted { .. });
+    if report.held.is_none() && !is_promoted(&report) {
+        say(describe(&report).join("\n"));
+        // A standby that has just started replays its copy first.
+        let has_cut = copy.newest_waybill().await?.1.is_some_and(|it| it.newest_cut.is_some());
+        ensure!(has_cut, "the standby has no whole cut to promote");
+        while report.held.is_none() && !is_promoted(&report) {
+            report = fresh_report(&copy).await?;
+        }
+    }
+    if let Some(held) = report.held.filter(|_| !is_promoted(&report)) {
+        say(describe(&report).join("\n"));
+        say(format!(
+            "A promotion loses whatever the primary has confirmed since {}, and what it confirms until its leases end.",
+            rfc3339(held.began)
+        ));
+        ensure!(
+            despite_gap || gap(&report).is_none(),
+            "that is more than seconds. Let the standby catch up, or mend the primary's shard. To lose it all the same, give --despite-gap"
+        );
+        ensure!(yes || is_confirmed()?, "nothing has been changed. To promote the standby, give --yes. If the primary is well, `pennyrail standby switch` loses nothing");
+    }
+    let stage = command(&copy, None, &*server::stop_signal()?).await?;
+    await_service(stage, false).await
+}
+
+fn is_confirmed() -> Result<bool> {
+    let mut answer = String::new();
+    if stdin().is_terminal() {
+        say("Stop the primary for good, and promote the standby? Type yes:");
+        stdin().read_line(&mut answer)?;
+    }
+    Ok(answer.trim().eq_ignore_ascii_case("yes"))
+}
+
+async fn switch(Copy { copy }: Copy) -> Result<()> {
+    let copy = Archive::open_copy(copy).await?;
+    let report = fresh_report(&copy).await?;
+    if matches!(report.stage, StandbyStage::Promoted { .. }) {
+        return await_service(report.stage, false).await;
+    }
+    say(describe(&report).join("\n"));
+    let is_following = report.primary_read.is_some_and(|read| between(read, report.written) <= MAX_GAP);
+    ensure!(
+        report.held.is_some() && is_following && gap(&report).is_none(),
+        "a switch-over needs a standby that keeps up, and a primary whose shards all serve. Nothing has been changed"
+    );
+    let mut fence = Fence::find_original(&copy).await?;
+    fence.check_open()?;
+    let (lease, longest) = (fence.state().lease, fence.state().longest);
+    ensure!(fence.state().awaited.is_empty(), "the primary does not serve yet; see `pennyrail fence`");
+    ensure!(
+        longest <= MAX_SWITCHED_LEASE,
+        "the primary's leases last up to {}, and payments would pause for a tenth of that. First run `pennyrail fence --lease 20s`, and \
+         let the wait that it names pass",
+        format_duration(longest)
+    );
+    copy.is_barred(fence.state()).await?;
+
+    let stop = server::stop_signal()?;
+    say(format!("Suspending the primary. It serves for up to {} more.", format_duration(longest)));
+    let switch = async {
+        tokio::select! {
+            drained = fence.drain() => drained?,
+            () = stopped(&stop) => bail!("interrupted"),
+        }
+        command(&copy, Some(fence.state().number), &stop).await
+    };
+    let failure = match switch.await {
+        Ok(stage) => return await_service(stage, true).await,
+        Err(failure) => failure,
+    };
+    Err(match fence.resume(if lease.is_zero() { USUAL_LEASE } else { lease }).await {
+        Ok(()) => failure.context("the switch-over has been called off, and the primary serves again"),
+        Err(Error::Fenced(_)) => failure.context("the primary's fence has been closed; see `pennyrail standby status`"),
+        Err(why) => anyhow!("{failure:#}. The primary may still be suspended, so run `pennyrail fence --lease 20s`: {why}"),
+    })
+}
+
+async fn stopped(stop: &AtomicBool) {
+    while !stop.load(Relaxed) {
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Keeps an order standing until the standby has carried it out. A planned one is not waited for without end, since payments pause.
+async fn command(copy: &Archive, drained_link: Option<u64>, stop: &AtomicBool) -> Result<StandbyStage> {
+    let mut order = StandbyOrder { id: rand::random(), beat: 0, drained_link };
+    let carry_out = async {
+        let (mut shown, mut since) = (None, Instant::now());
+        loop {
+            order.beat += 1;
+            let (written, report) = tokio::join!(copy.write_order(Some(order)), copy.report());
+            let doing = match written.and(report).map(|report| report.stage) {
+                Ok(stage @ StandbyStage::Promoted { .. }) => return Ok(stage),
+                Ok(StandbyStage::Refused { order: id, why }) if id == order.id => bail!("the standby has not been promoted: {why}"),
+                Ok(StandbyStage::Promoting(doing)) => doing,
+                Ok(_) => "waiting for the standby".into(),
+                Err(why) => format!("waiting for the copy: {why}"),
+            };
+            if shown.replace(doing.clone()).is_none_or(|shown| shown != doing) {
+                say(format!("Promoting: {doing}"));
+                since = if doing.starts_with("waiting") { since } else { Instant::now() };
+            }
+            ensure!(drained_link.is_none() || since.elapsed() < SWITCH_TIMEOUT, "the standby has taken too long");
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    let result = tokio::select! {
+        result = carry_out => result,
+        () = stopped(stop) => Err(anyhow!("interrupted. A standby that has closed the fence goes on; see `pennyrail standby status`")),
+    };
+    // Otherwise it lapses by itself.
+    _ = timeout(POLL_INTERVAL * 4, copy.write_order(None)).await;
+    result
+}
+
+/// The new cluster ships a whole cut only once every shard has been loaded.
+async fn await_service(stage: StandbyStage, was_planned: bool) -> Result<()> {
+    let StandbyStage::Promoted { cluster, archive, backup, lost_from } = stage else { bail!("the standby has not been promoted") };
+    say(format!("The primary is fenced. Cluster {cluster:016x} has replaced it, from backup {backup}."));
+    say("It serves once the old leases have ended, and its nodes have loaded the ledger. Ending this command changes nothing.");
+    let (location, stop): (Location, _) = (archive.parse()?, server::stop_signal()?);
+    let serves = async {
+        let archive = Archive::open(location).await?;
+        let mut fence = Fence::find(&archive).await?;
+        while !fence.state().awaited.is_empty() || archive.newest_waybill().await?.1.is_none_or(|it| it.newest_cut.is_none()) {
+            sleep(POLL_INTERVAL).await;
+            fence.refresh().await?;
+        }
+        fence.check_open()
+    };
+    tokio::select! {
+        served = serves => served.context("the standby has been promoted, but whether it serves cannot be seen from here")?,
+        () = stopped(&stop) => bail!("interrupted"),
+    }
+    say(match was_planned {
+        true => "It serves, and nothing has been lost.".into(),
+        false => format!("It serves. Requests from {} on may be lost.", rfc3339(lost_from)),
+    });
+    Ok(())
+}

@@ -1,0 +1,171 @@
+//! What a standby does beside its replay. Each chore has a loop of its own, so a place that hangs holds up only those that need it.
+
+use std::{
+    convert::Infallible,
+    time::{Duration, Instant},
+};
+
+use archive::{Archive, Error, Fence, FenceChange, Mirror};
+use humantime::format_duration;
+use tokio::time::{sleep, timeout};
+
+use super::{RETRY_INTERVAL, Standby, TICK, now, soon};
+
+/// Between looks for the primary's next waybill, and for an order. Each is one read.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const FENCE_INTERVAL: Duration = Duration::from_secs(2);
+/// The test of an empty place writes there.
+const NEW_PLACES_INTERVAL: Duration = Duration::from_secs(60);
+/// A bar that has no next link after so long is that of a command which has stopped.
+const BAR_TIMEOUT: Duration = Duration::from_secs(30);
+const TRIM_INTERVAL: Duration = Duration::from_hours(1);
+/// A longer wait for the old leases leaves too little of a minute.
+const MAX_WAIT: Duration = Duration::from_secs(35);
+
+impl Standby<'_> {
+    pub(super) async fn do_chores(&self) -> Infallible {
+        let watches = async { tokio::join!(self.watch_primary(), self.watch_fence(), self.watch_new_places()).0 };
+        tokio::join!(self.mirror(), watches, self.take_orders(), self.report(), self.trim()).0
+    }
+
+    async fn mirror(&self) -> Infallible {
+        loop {
+            let Err(error) = self.mirror_until_failure().await;
+            self.note("mirror", vec![format!("the primary's log cannot be copied: {error}")]);
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn mirror_until_failure(&self) -> Result<Infallible, Error> {
+        let mut mirror = Mirror::resume(self.open_primary().await?, self.copy.patient(), node::note_files).await?;
+        loop {
+            let began = Instant::now();
+            let step = mirror.step().await?;
+            let lost = format!("files of history that the primary lacks, and so the copy too: {}", step.lost_files);
+            self.note("mirror", Vec::from_iter((step.lost_files > 0).then_some(lost)));
+            {
+                let mut found = self.found.borrow_mut();
+                found.report.log_until = found.report.log_until.max(step.log_until);
+                found.absent = step.absent.map(|number| (began, number)).or(found.absent);
+                found.newest_cut = step.newest_cut;
+            }
+            if !step.has_copied {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn open_primary(&self) -> Result<Archive, Error> {
+        let primary = soon(Archive::open_primary(self.primary.clone())).await?;
+        (primary.cluster() == self.copy.cluster()).then_some(primary).ok_or(Error::Foreign(self.primary.clone()))
+    }
+
+    /// A step of the mirror may be long, or may hang, so this says whether the primary can be reached.
+    async fn watch_primary(&self) -> Infallible {
+        let mut primary = None;
+        loop {
+            let learn = async {
+                let known = match primary.take() {
+                    Some(known) => known,
+                    None => self.open_primary().await?,
+                };
+                let latest = known.newest_waybill().await?.1.map(|it| it.time);
+                let report = || std::cell::RefMut::map(self.found.borrow_mut(), |it| &mut it.report);
+                let log_until = report().log_until.max(latest);
+                (report().log_until, report().primary_read) = (log_until, Some(now()));
+                self.copy.learn_fence_from(&known).await.map(|()| primary = Some(known))
+            };
+            let learnt = soon(learn).await;
+            self.note_failure("primary", "the primary's archive cannot be read", &learnt);
+            sleep(FENCE_INTERVAL).await;
+        }
+    }
+
+    async fn watch_fence(&self) -> Infallible {
+        let (mut fence, mut barred) = (None, None);
+        loop {
+            match soon(self.judge_fence(&mut fence, &mut barred)).await {
+                Ok(troubles) => self.note("fence", troubles),
+                Err(error) => self.note("fence", vec![format!("a promotion would wait for the fence: {error}")]),
+            }
+            sleep(if fence.is_some() { FENCE_INTERVAL } else { RETRY_INTERVAL }).await;
+        }
+    }
+
+    /// `barred` is the last link that was found barred, and since when.
+    async fn judge_fence(&self, known: &mut Option<Fence>, barred: &mut Option<(u64, Instant)>) -> Result<Vec<String>, Error> {
+        let mut fence = match known.take() {
+            Some(mut fence) => fence.refresh().await.map(|()| fence)?,
+            None => Fence::find_original(&self.copy).await?,
+        };
+        let state = fence.state().clone();
+        self.copy.keep_link(&state).await?;
+        if let Some((successor, _)) = state.successor {
+            let is_own = successor == self.successor.cluster.0;
+            self.found.borrow_mut().has_closed_fence = is_own;
+            return Ok(Vec::from_iter((!is_own).then(|| format!("cluster {successor:016x} has replaced the primary"))));
+        }
+        let is_barred = self.copy.is_barred(&state).await?;
+        barred.take_if(|(number, _)| !is_barred || *number != state.number);
+        if is_barred && barred.get_or_insert((state.number, Instant::now())).1.elapsed() >= BAR_TIMEOUT {
+            fence.change(&FenceChange::default()).await?;
+        }
+        let wait = wire::time_to_outlast(state.leases(0).into_values().max().unwrap_or_default());
+        let troubles = [
+            (fence.depends_on(&self.primary))
+                .then(|| "the fence is in the primary's archive, so no promotion can follow the loss of that; see `pennyrail fence`".into()),
+            (wait > MAX_WAIT)
+                .then(|| format!("a promotion would wait {} for the old leases; see `pennyrail fence --lease`", format_duration(wait))),
+            state.lease.is_zero().then(|| "the primary is suspended; `pennyrail fence --lease TIME` ends that".into()),
+        ];
+        *known = Some(fence);
+        Ok(troubles.into_iter().flatten().collect())
+    }
+
+    async fn watch_new_places(&self) -> Infallible {
+        loop {
+            let checked = soon(self.check_new_places()).await;
+            self.note_failure("places", "the new cluster's archive or fence cannot be used", &checked);
+            sleep(if checked.is_ok() { NEW_PLACES_INTERVAL } else { FENCE_INTERVAL }).await;
+        }
+    }
+
+    async fn take_orders(&self) -> Infallible {
+        // The first that it reads may be years old.
+        let mut last = None;
+        loop {
+            if let Ok(order) = soon(self.copy.order()).await
+                && last.replace(order).is_some_and(|last| last != order)
+            {
+                self.found.borrow_mut().order = order.map(|order| (order, Instant::now()));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn report(&self) -> Infallible {
+        loop {
+            let stage = self.found.borrow().report.stage.clone();
+            let written = soon(self.write_report()).await;
+            self.note_failure("report", "the copy cannot be written", &written);
+            let change = async {
+                while self.found.borrow().report.stage == stage {
+                    sleep(TICK).await;
+                }
+            };
+            _ = timeout(REPORT_INTERVAL, change).await;
+        }
+    }
+
+    /// Keeps what the cut of an interval ago needs.
+    async fn trim(&self) -> Infallible {
+        loop {
+            let held = self.found.borrow().report.held;
+            sleep(if held.is_some() { TRIM_INTERVAL } else { RETRY_INTERVAL }).await;
+            if let Some(held) = held {
+                self.note_failure("trim", "the copy's old log cannot be deleted", &self.copy.trim_log(held.ended).await);
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! A standby: it copies another region's log and history, holds that ledger in memory, and founds its replacement when told to.
+//!
+//! **Invariant:** it holds only whole cuts of its own copy, so it needs nothing from the primary's region to be promoted. And a
+//! promotion is an ordinary [replacement](crate::restore), so only the fence decides whether the new cluster may serve.
+//!
+//! Its `chores` run beside the task that replays the copy, and that carries out a `promotion`.
+
+mod chores;
+mod promotion;
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use archive::{Archive, Error, HeldCut, Location, StandbyOrder, StandbyReport, StandbyStage};
+use ledger::Timestamp;
+use tokio::time::{sleep, timeout};
+use wire::{ClusterId, Waybill, WholeCut};
+
+use crate::{restore::Successor, roll::Replay};
+
+/// Between looks at what the standby's other tasks have found.
+const TICK: Duration = Duration::from_millis(20);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// For a few requests to a place that may answer nothing.
+const PLACE_TIMEOUT: Duration = Duration::from_secs(10);
+/// An order lapses once its command has been silent for so long.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Standby<'a> {
+    primary: Location,
+    copy: Archive,
+    /// The cluster that a promotion founds.
+    successor: Successor<'a>,
+    found: RefCell<Findings>,
+}
+
+/// What the standby's tasks tell each other.
+#[derive(Default)]
+struct Findings {
+    report: StandbyReport,
+    /// By the task that has them.
+    troubles: BTreeMap<&'static str, Vec<String>>,
+    /// The newest in the copy.
+    newest_cut: Option<WholeCut>,
+    /// The number of a waybill that the primary lacked at some moment after this one.
+    absent: Option<(Instant, u64)>,
+    /// With when it was last seen to change.
+    order: Option<(StandbyOrder, Instant)>,
+    /// Whether this standby has closed the fence, perhaps in an earlier run. It must then finish, with or without an order.
+    has_closed_fence: bool,
+}
+
+/// The ledger in memory.
+#[derive(Default)]
+struct Held {
+    replay: Replay,
+    /// The waybill of its cut.
+    at: Option<Waybill>,
+}
+
+fn now() -> Timestamp {
+    crate::clock::now(Duration::ZERO, 0).wall
+}
+
+async fn soon<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(PLACE_TIMEOUT, work).await.unwrap_or(Err(Error::TimedOut(PLACE_TIMEOUT)))
+}
+
+impl<'a> Standby<'a> {
+    /// Only its first start needs the primary.
+    pub async fn start(primary: Location, copy: Location, successor: Successor<'a>) -> Result<Standby<'a>> {
+        let copy = Archive::open_or_begin_copy(copy, &primary).await?;
+        let newest = copy.newest_waybill().await?.1;
+        let report = StandbyReport { log_until: newest.as_ref().map(|it| it.time), ..StandbyReport::default() };
+        let found = Findings { report, newest_cut: newest.and_then(|it| it.newest_cut), ..Findings::default() }.into();
+        let successor = Successor { replaces: Some(ClusterId(copy.cluster())), ..successor };
+        let standby = Standby { primary, copy, successor, found };
+        match soon(standby.check_new_places()).await {
+            Err(error @ (Error::Foreign(_) | Error::Fenced(_) | Error::UnfitPlace(..))) => {
+                Err(error).context("--archive and --fence are for the cluster that a promotion founds, and must be empty")
+            }
+            _ => Ok(standby),
+        }
+    }
+
+    /// Returns once the folder holds the first node of the cluster that has replaced the primary.
+    pub async fn run(&self) -> Result<()> {
+        tracing::info!("this is a standby of cluster {:016x}, which follows {}", self.copy.cluster(), self.primary);
+        tokio::select! {
+            promoted = self.follow() => promoted?,
+            never = self.do_chores() => match never {},
+        }
+        // The node must start, whether or not the operator hears of it.
+        _ = soon(self.write_report()).await;
+        Ok(())
+    }
+
+    async fn follow(&self) -> Result<()> {
+        let mut held = Held::default();
+        loop {
+            let has_caught_up = self.catch_up(&mut held).await;
+            let order = self.standing_order();
+            if (order.is_some() || self.found.borrow().has_closed_fence) && self.promote(order, &mut held).await? {
+                return Ok(());
+            }
+            sleep(if has_caught_up { TICK } else { RETRY_INTERVAL }).await;
+        }
+    }
+
+    /// Replays the copy up to its newest whole cut. Says whether that has succeeded.
+    async fn catch_up(&self, held: &mut Held) -> bool {
+        let newest = self.found.borrow().newest_cut;
+        let Some(cut) = newest.filter(|cut| held.at.as_ref().is_none_or(|at| at.number < cut.waybill)) else {
+            return true;
+        };
+        let replay = async {
+            let target = self.copy.waybill(cut.waybill).await?;
+            let Held { mut replay, .. } = std::mem::take(held);
+            replay.advance(&self.copy, &target, &mut None, &|_, _, _| ()).await?;
+            let (accounts, shards) = replay.size();
+            let shown = HeldCut { began: cut.began, ended: target.time, accounts, shards };
+            *held = Held { replay, at: Some(target) };
+            Ok::<_, Error>(shown)
+        };
+        let replayed = replay.await;
+        self.note_failure("replay", "the copy cannot be replayed", &replayed);
+        let shown = &mut self.found.borrow_mut().report.held;
+        *shown = replayed.as_ref().ok().copied().or(shown.filter(|_| held.at.is_some()));
+        replayed.is_ok()
+    }
+
+    /// The order whose command is still running, unless it has been refused.
+    fn standing_order(&self) -> Option<StandbyOrder> {
+        let found = self.found.borrow();
+        let (order, _) = found.order.filter(|(_, changed)| changed.elapsed() < ORDER_TIMEOUT)?;
+        Some(order).filter(|_| !matches!(found.report.stage, StandbyStage::Refused { order: id, .. } if id == order.id))
+    }
+
+    async fn check_new_places(&self) -> Result<(), Error> {
+        let Successor { archive, fence, cluster, .. } = self.successor;
+        fence.check(archive.location(cluster)?, cluster.0).await
+    }
+
+    /// Replaces a task's troubles, and logs those that are new.
+    fn note(&self, task: &'static str, troubles: Vec<String>) {
+        let earlier = self.found.borrow_mut().troubles.insert(task, troubles.clone()).unwrap_or_default();
+        for trouble in troubles.iter().filter(|it| !earlier.contains(it)) {
+            tracing::warn!(event = "standby_trouble", "{trouble}");
+        }
+    }
+
+    fn note_failure<T>(&self, task: &'static str, what: &str, result: &Result<T, Error>) {
+        self.note(task, Vec::from_iter(result.as_ref().err().map(|why| format!("{what}: {why}"))));
+    }
+
+    async fn write_report(&self) -> Result<(), Error> {
+        let report = {
+            let found = self.found.borrow();
+            let troubles = found.troubles.values().flatten().cloned().collect();
+            StandbyReport { written: now(), troubles, ..found.report.clone() }
+        };
+        self.copy.write_report(&report).await
+    }
+}

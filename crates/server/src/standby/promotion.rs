@@ -1,0 +1,144 @@
+//! Makes the ledger in memory a backup, and replaces the primary with that.
+//!
+//! **Invariant:** the fence is closed only once that backup is durable, and only while an order stands. In a planned switch-over, the
+//! cut's round began after the last lease had ended, and the link that says so is the one that is closed.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use archive::{Error, Fence, StandbyOrder, StandbyStage};
+use tokio::time::sleep;
+
+use super::{Held, RETRY_INTERVAL, Standby, TICK, now, soon};
+use crate::restore::{AuditedBackup, Successor};
+
+/// A suspended cluster ships its last cut within seconds, unless a shard is down. Payments wait meanwhile.
+const LAST_CUT_TIMEOUT: Duration = Duration::from_secs(15);
+/// After so many failures with the fence in reach, the fault is this machine's, and the process ends.
+const MAX_FOUNDINGS: u32 = 3;
+
+/// Why a promotion has not ended.
+enum Halt {
+    /// The standby follows on.
+    Refused(String),
+    Failed(anyhow::Error),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Halt {
+        Halt::Refused(error.to_string())
+    }
+}
+
+impl Standby<'_> {
+    /// Says whether the folder has been founded. With no order, it finishes what has closed the fence.
+    pub(super) async fn promote(&self, order: Option<StandbyOrder>, held: &mut Held) -> Result<bool> {
+        let (stage, result) = match self.take_over(order, held).await {
+            Ok(stage) => (stage, Ok(true)),
+            Err(Halt::Refused(why)) => {
+                tracing::warn!(event = "promotion_refused", "the standby follows on: {why}");
+                sleep(RETRY_INTERVAL).await;
+                (StandbyStage::Refused { order: order.map_or(0, |it| it.id), why }, Ok(false))
+            }
+            Err(Halt::Failed(error)) => return Err(error),
+        };
+        let report = &mut self.found.borrow_mut().report;
+        (report.stage, report.held) = (stage, report.held.filter(|_| held.at.is_some()));
+        result
+    }
+
+    fn show(&self, doing: String) {
+        let stage = StandbyStage::Promoting(doing.clone());
+        if std::mem::replace(&mut self.found.borrow_mut().report.stage, stage.clone()) != stage {
+            tracing::info!(event = "promotion", "promoting: {doing}");
+        }
+    }
+
+    async fn take_over(&self, order: Option<StandbyOrder>, held: &mut Held) -> Result<StandbyStage, Halt> {
+        let drained_link = order.and_then(|it| it.drained_link);
+        self.show("checking the fence".into());
+        self.await_places(order, held).await?;
+        if drained_link.is_some() && !self.found.borrow().has_closed_fence {
+            self.await_last_cut(held).await?;
+        }
+        self.catch_up(held).await;
+        let Held { replay, at: Some(waybill) } = std::mem::take(held) else {
+            return Err(Halt::Refused("the standby has no whole cut yet".into()));
+        };
+        self.show("writing the ledger as a backup".into());
+        let mut rolled = replay.finish(&self.copy, waybill).await?;
+        let (lost_from, totals, (outlines, links)) = (rolled.cut.began, rolled.ledger.totals().into(), rolled.outline());
+        let name = rolled.write(&self.copy, &|_, _, _| ()).await?;
+        let backup = AuditedBackup { manifest: self.copy.manifest(name).await?, outlines, totals, links };
+
+        let successor = Successor { drained_link, ..self.successor };
+        for attempt in 1.. {
+            self.await_places(order, &mut Held::default()).await?;
+            self.show("closing the fence".into());
+            match successor.found(&self.copy, backup.clone()).await {
+                Ok(_) => break,
+                Err(error) if attempt == MAX_FOUNDINGS => return Err(Halt::Failed(error)),
+                Err(error) => self.show(format!("trying again: {error:#}")),
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        let archive = successor.archive.address(Some(successor.cluster));
+        let archive = archive.ok_or_else(|| Halt::Failed(anyhow!("the new archive has no address")))?;
+        Ok(StandbyStage::Promoted { cluster: successor.cluster.0, archive, backup: name.to_string(), lost_from })
+    }
+
+    /// Waits until both of the fence's places answer, and the new cluster's. It replays on meanwhile, if it holds a ledger.
+    async fn await_places(&self, order: Option<StandbyOrder>, held: &mut Held) -> Result<(), Halt> {
+        loop {
+            let old = async {
+                let fence = Fence::find_original(&self.copy).await?;
+                if fence.check_open().is_ok() {
+                    self.copy.is_barred(fence.state()).await?;
+                }
+                Ok(fence)
+            };
+            let (old, new) = tokio::join!(soon(old), soon(self.check_new_places()));
+            if let Ok(link) = old.as_ref().map(Fence::state) {
+                match link.successor {
+                    Some((own, _)) if own == self.successor.cluster.0 => self.found.borrow_mut().has_closed_fence = true,
+                    Some((other, _)) => return Err(Halt::Refused(format!("cluster {other:016x} has replaced the primary"))),
+                    None if order.and_then(|it| it.drained_link).is_some_and(|number| number != link.number) => {
+                        return Err(Halt::Refused("the fence has changed since the primary was suspended".into()));
+                    }
+                    None => {}
+                }
+            }
+            if !self.found.borrow().has_closed_fence && self.standing_order().map(|it| it.id) != order.map(|it| it.id) {
+                return Err(Halt::Refused("the command that gave the order has ended".into()));
+            }
+            match (old, new) {
+                (Ok(_), Ok(())) => return Ok(()),
+                (Err(why), _) => self.show(format!("waiting for the fence: {why}")),
+                (_, Err(why)) => self.show(format!("waiting for the new cluster's archive and fence: {why}")),
+            }
+            sleep(RETRY_INTERVAL).await;
+            if held.at.is_some() {
+                self.catch_up(held).await;
+            }
+        }
+    }
+
+    /// Waits for a whole cut whose round began after this call, when the last lease had ended.
+    ///
+    /// A round begins only once the waybill before its own has been written. So any number beyond one that is still absent will do, whatever
+    /// the clocks say. The clocks must agree too, in case this standby was given a replica of the archive that lags.
+    async fn await_last_cut(&self, held: &mut Held) -> Result<(), Halt> {
+        self.show("waiting for the primary's last cut".into());
+        let (asked, asked_at, mut absent) = (Instant::now(), now(), None);
+        while asked.elapsed() < LAST_CUT_TIMEOUT {
+            absent = absent.or(self.found.borrow().absent.filter(|(since, _)| *since >= asked));
+            self.catch_up(held).await;
+            let cut = held.at.as_ref().and_then(|it| it.whole_cut());
+            if cut.zip(absent).is_some_and(|(cut, (_, absent))| cut.waybill > absent && cut.began >= asked_at) {
+                return Ok(());
+            }
+            sleep(TICK).await;
+        }
+        Err(Halt::Refused("no whole cut has come from the primary since it was suspended; see `pennyrail status` there".into()))
+    }
+}
