@@ -147,7 +147,9 @@ impl Error {
             Error::NoBackup(..) | Error::BadBackup(..) | Error::LacksHistory(..) => {
                 "a backup is missing, incomplete or damaged"
             }
-            Error::BadLog(_) | Error::LogOfLaterFormat(_) | Error::NeedsShippedLog(_) => "the shipped log is incomplete, damaged or unreadable",
+            Error::BadLog(_) | Error::LogOfLaterFormat(_) | Error::NeedsShippedLog(_) => {
+                "the shipped log is incomplete, damaged or unreadable"
+            }
             Error::Missing(_) => "an archive file is missing",
             Error::Damaged(..) => "an archive file is damaged",
             Error::RuinedLogMark(..) => "a log mark in the archive is damaged",

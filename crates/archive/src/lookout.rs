@@ -17,7 +17,12 @@ use tokio::{
 };
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Fence, FenceState, Location, clock::Shown, compute, second::{Cue, Understudy}};
+use crate::{
+    Archive, Error, Fence, FenceState, Location,
+    clock::Shown,
+    compute,
+    second::{Cue, Understudy},
+};
 
 /// A look needs one round trip, or three if it starts afresh. The timeout doubles whenever it passes, so that a slow store gives a
 /// lease too.

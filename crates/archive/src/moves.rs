@@ -45,7 +45,7 @@ impl Archive {
     /// the new place if that is a copy of it. `present` is the fence's place, unless that is gone.
     pub(crate) async fn prepare_move(&self, location: &Location, present: Option<&Archive>) -> Result<Archive, Error> {
         self.check_store().await?;
-        let place = self.claim_other(location).await?;
+        let place = self.claim_for_fence(location).await?;
         self.adopt_copy().await?;
         place.take_revocations(self).await?;
         place.adopt_copy().await?;

@@ -39,7 +39,7 @@ impl Archive {
         if is_same(location, &self.parse(&first.address)?) {
             return Err(Error::UnfitPlace(location.clone(), "is the fence's first place"));
         }
-        let place = self.claim_other(location).await?;
+        let place = self.claim_for_fence(location).await?;
         if place.store.get(&SHUT.into()).await?.is_some() {
             return Err(Error::UnfitPlace(location.clone(), "has been shut for good"));
         }

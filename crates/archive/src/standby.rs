@@ -51,8 +51,16 @@ pub enum StandbyStage {
     /// With what it is doing, or waiting for.
     Promoting(String),
     /// It has not carried out the order with this id, and follows on.
-    Refused { order: u64, why: String },
-    Promoted { cluster: u64, archive: String, backup: String, lost_from: Timestamp },
+    Refused {
+        order: u64,
+        why: String,
+    },
+    Promoted {
+        cluster: u64,
+        archive: String,
+        backup: String,
+        lost_from: Timestamp,
+    },
 }
 
 /// It stands only while its `beat` goes on changing, so one whose command has ended is never carried out later.
@@ -71,7 +79,11 @@ impl Archive {
             Err(Error::NoArchive(_)) => return Err(Error::NoStandby(location)),
             copy => copy?,
         };
-        if copy.store.size(&REPORT.into()).await?.is_some() { Ok(copy) } else { Err(Error::NoStandby(location)) }
+        if copy.is_standbys().await? { Ok(copy) } else { Err(Error::NoStandby(location)) }
+    }
+
+    pub(crate) async fn is_standbys(&self) -> Result<bool, Error> {
+        Ok(self.store.size(&REPORT.into()).await?.is_some())
     }
 
     /// The same, but it takes an empty place for a copy of the archive at `primary`.
@@ -92,8 +104,18 @@ impl Archive {
             claimed => Some(claimed?.patient()),
         };
         match claimed {
-            Some(copy) if !copy.store.names(&Default::default()).await?.iter().any(is_used) => Ok(copy),
+            Some(copy) if !copy.store.try_unclaimed().await?.iter().any(is_used) => Ok(copy),
             _ => Err(Error::UnfitForCopy(location.clone())),
+        }
+    }
+
+    /// A standby's copy has the cluster's claim, but nodes must not depend on it, or take it for their archive.
+    pub(crate) async fn claim_for_fence(&self, location: &Location) -> Result<Archive, Error> {
+        let place = self.claim_other(location).await?;
+        if place.is_standbys().await? {
+            Err(Error::UnfitPlace(location.clone(), "is a standby's copy"))
+        } else {
+            Ok(place)
         }
     }
 

@@ -67,7 +67,9 @@ pub(crate) fn check_named(location: &Location, variables: &[(String, String)]) -
 }
 
 fn own<'a>(variables: &'a [(String, String)], place: &str) -> impl Iterator<Item = (&'a str, &'a str)> {
-    variables.iter().filter_map(move |(name, value)| Some((name.strip_prefix(place)?.strip_prefix('_')?, value.as_str())))
+    variables
+        .iter()
+        .filter_map(move |(name, value)| Some((name.strip_prefix(place)?.strip_prefix('_')?, value.as_str())))
 }
 
 fn has_own(variables: &[(String, String)], place: &str, is_meant: impl Fn(&str) -> bool) -> bool {

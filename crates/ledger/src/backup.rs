@@ -114,7 +114,8 @@ impl Restored {
     /// In key order, each for a new group.
     pub fn outlines(&mut self, mut new_group: impl FnMut() -> GroupId) -> Vec<Outline> {
         let outline = |shard: &mut Shard| {
-            let outline = shard.marker().and_then(|it| shard.outline(it.group).ok()).expect("an audited shard serves nothing");
+            let outline =
+                shard.marker().and_then(|it| shard.outline(it.group).ok()).expect("an audited shard serves nothing");
             Outline { marker: Marker { group: new_group(), ..outline.marker }, ..outline }
         };
         self.shards.iter_mut().map(outline).collect()

@@ -54,7 +54,10 @@ impl Args {
             writeln!(stdout(), "{}", describe(archive.cluster(), &fence))?;
             if fence.check_open().is_ok() && archive.is_barred(fence.state()).await? {
                 let place = fence.state().second_address().unwrap_or_default();
-                writeln!(stdout(), "A change has stopped half way, so the second gives no lease. Give --second-place {place} again.")?;
+                writeln!(
+                    stdout(),
+                    "A change has stopped half way, so the second gives no lease. Give --second-place {place} again."
+                )?;
             }
             Ok(())
         })

@@ -130,14 +130,17 @@ impl Follow {
                 longest_lease: None,
                 drained_link: None,
             };
-            runtime.block_on(async { Standby::start(self.from.clone(), self.copy.copy.clone(), successor).await?.run().await })
+            runtime.block_on(async {
+                Standby::start(self.from.clone(), self.copy.copy.clone(), successor).await?.run().await
+            })
         });
         // A read of the primary's folder may never end.
         runtime.shutdown_background();
         followed?;
         // The same command now finds a node in the folder, and runs it with none of this process's memory.
         let mut args = std::env::args_os();
-        let error = std::process::Command::new("/proc/self/exe").arg0(args.next().unwrap_or_default()).args(args).exec();
+        let error =
+            std::process::Command::new("/proc/self/exe").arg0(args.next().unwrap_or_default()).args(args).exec();
         Err(error).context("the standby has been promoted; start it again to run its node")
     }
 }
@@ -184,7 +187,9 @@ fn describe(report: &StandbyReport) -> Vec<String> {
     }];
     if let Some((gap, until)) = gap(report).zip(report.log_until) {
         let (gap, until) = (format_duration(gap), rfc3339(until));
-        lines.push(format!("The primary's log goes {gap} further, to {until}. A shard is down there, or the standby lags."));
+        lines.push(format!(
+            "The primary's log goes {gap} further, to {until}. A shard is down there, or the standby lags."
+        ));
     }
     lines.push(match report.primary_read {
         Some(read) => format!("It read the primary's archive {} ago.", format_duration(between(read, report.written))),
@@ -198,7 +203,9 @@ async fn status(Copy { copy }: Copy, json: bool) -> Result<()> {
     let report = fresh_report(&Archive::open_copy(copy).await?).await?;
     match &report.stage {
         _ if json => say(serde_json::to_string(&report)?),
-        StandbyStage::Promoted { cluster, archive, .. } => say(format!("It has become cluster {cluster:016x}, with its archive at {archive}.")),
+        StandbyStage::Promoted { cluster, archive, .. } => {
+            say(format!("It has become cluster {cluster:016x}, with its archive at {archive}."))
+        }
         StandbyStage::Promoting(doing) => say(format!("It is being promoted: {doing}.")),
         _ => say(describe(&report).join("\n")),
     }
@@ -231,7 +238,10 @@ async fn promote(Copy { copy }: Copy, yes: bool, despite_gap: bool) -> Result<()
             despite_gap || gap(&report).is_none(),
             "that is more than seconds. Let the standby catch up, or mend the primary's shard. To lose it all the same, give --despite-gap"
         );
-        ensure!(yes || is_confirmed()?, "nothing has been changed. To promote the standby, give --yes. If the primary is well, `pennyrail standby switch` loses nothing");
+        ensure!(
+            yes || is_confirmed()?,
+            "nothing has been changed. To promote the standby, give --yes. If the primary is well, `pennyrail standby switch` loses nothing"
+        );
     }
     let stage = command(&copy, None, &*server::stop_signal()?).await?;
     await_service(stage, false).await
@@ -286,7 +296,9 @@ async fn switch(Copy { copy }: Copy) -> Result<()> {
     Err(match fence.resume(if lease.is_zero() { USUAL_LEASE } else { lease }).await {
         Ok(()) => failure.context("the switch-over has been called off, and the primary serves again"),
         Err(Error::Fenced(_)) => failure.context("the primary's fence has been closed; see `pennyrail standby status`"),
-        Err(why) => anyhow!("{failure:#}. The primary may still be suspended, so run `pennyrail fence --lease 20s`: {why}"),
+        Err(why) => {
+            anyhow!("{failure:#}. The primary may still be suspended, so run `pennyrail fence --lease 20s`: {why}")
+        }
     })
 }
 
@@ -306,7 +318,9 @@ async fn command(copy: &Archive, drained_link: Option<u64>, stop: &AtomicBool) -
             let (written, report) = tokio::join!(copy.write_order(Some(order)), copy.report());
             let doing = match written.and(report).map(|report| report.stage) {
                 Ok(stage @ StandbyStage::Promoted { .. }) => return Ok(stage),
-                Ok(StandbyStage::Refused { order: id, why }) if id == order.id => bail!("the standby has not been promoted: {why}"),
+                Ok(StandbyStage::Refused { order: id, why }) if id == order.id => {
+                    bail!("the standby has not been promoted: {why}")
+                }
                 Ok(StandbyStage::Promoting(doing)) => doing,
                 Ok(_) => "waiting for the standby".into(),
                 Err(why) => format!("waiting for the copy: {why}"),
@@ -330,14 +344,20 @@ async fn command(copy: &Archive, drained_link: Option<u64>, stop: &AtomicBool) -
 
 /// The new cluster ships a whole cut only once every shard has been loaded.
 async fn await_service(stage: StandbyStage, was_planned: bool) -> Result<()> {
-    let StandbyStage::Promoted { cluster, archive, backup, lost_from } = stage else { bail!("the standby has not been promoted") };
+    let StandbyStage::Promoted { cluster, archive, backup, lost_from } = stage else {
+        bail!("the standby has not been promoted")
+    };
     say(format!("The primary is fenced. Cluster {cluster:016x} has replaced it, from backup {backup}."));
-    say("It serves once the old leases have ended, and its nodes have loaded the ledger. Ending this command changes nothing.");
+    say(
+        "It serves once the old leases have ended, and its nodes have loaded the ledger. Ending this command changes nothing.",
+    );
     let (location, stop): (Location, _) = (archive.parse()?, server::stop_signal()?);
     let serves = async {
         let archive = Archive::open(location).await?;
         let mut fence = Fence::find(&archive).await?;
-        while !fence.state().awaited.is_empty() || archive.newest_waybill().await?.1.is_none_or(|it| it.newest_cut.is_none()) {
+        while !fence.state().awaited.is_empty()
+            || archive.newest_waybill().await?.1.is_none_or(|it| it.newest_cut.is_none())
+        {
             sleep(POLL_INTERVAL).await;
             fence.refresh().await?;
         }

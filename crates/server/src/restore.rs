@@ -118,7 +118,8 @@ impl Successor<'_> {
         ensure!(source.cluster() != self.cluster.0, "a restored cluster needs an id of its own");
         let Successor { fence, cluster, replaces, stopped, without_fence, longest_lease, drained_link, .. } = *self;
         let archive = self.archive.location(cluster).map_err(Error::from)?;
-        let succession = Succession { archive, fence, cluster, replaces, stopped, without_fence, longest_lease, drained_link };
+        let succession =
+            Succession { archive, fence, cluster, replaces, stopped, without_fence, longest_lease, drained_link };
         let (wait, revoked) =
             succession.take_over(source, (manifest.name, manifest.format, manifest.cluster_config.origin)).await?;
         let origin =

@@ -45,7 +45,8 @@ impl Mirror {
                 return self.save(progress).await;
             }
             let sizes = try_join_all(batch.iter().map(async |&file| self.copy.store.size(&path(file)).await)).await?;
-            let (present, absent): (Vec<_>, Vec<_>) = batch.into_iter().zip(sizes).partition(|(_, size)| size.is_some());
+            let (present, absent): (Vec<_>, Vec<_>) =
+                batch.into_iter().zip(sizes).partition(|(_, size)| size.is_some());
             self.copied.extend(present.into_iter().map(|(file, _)| file));
             let fetched = try_join_all(absent.iter().map(|&(file, _)| self.fetch_file(file))).await?;
             let mut writes = Vec::new();
@@ -61,7 +62,9 @@ impl Mirror {
                 writes.push((file, contents));
             }
             self.save(Progress::clone(&progress)).await?;
-            let write = async |(file, contents): &(FileId, Bytes)| self.copy.store.replace(&path(*file), contents.clone()).await;
+            let write = async |(file, contents): &(FileId, Bytes)| {
+                self.copy.store.replace(&path(*file), contents.clone()).await
+            };
             try_join_all(writes.iter().map(write)).await?;
             self.copied.extend(writes.into_iter().map(|(file, _)| file));
         }

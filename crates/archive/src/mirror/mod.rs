@@ -80,11 +80,23 @@ impl Mirror {
     pub async fn resume(primary: Archive, copy: Archive, note_files: NoteFiles) -> Result<Mirror, Error> {
         primary.check_owner().await?;
         copy.inherit_losses(&primary).await?;
-        let (mut progress, (number, newest)) = (copy.read_note::<Progress>(PROGRESS).await?, copy.newest_waybill().await?);
+        let (mut progress, (number, newest)) =
+            (copy.read_note::<Progress>(PROGRESS).await?, copy.newest_waybill().await?);
         progress.pending.extend(primary.all_substitutes().await?);
         let (next, newest_cut) = (number + u64::from(newest.is_some()), newest.and_then(|it| it.newest_cut));
         let copied = HashSet::new();
-        Ok(Mirror { primary, copy, note_files, progress, next, newest_cut, window: 1, listed: None, retried: None, copied })
+        Ok(Mirror {
+            primary,
+            copy,
+            note_files,
+            progress,
+            next,
+            newest_cut,
+            window: 1,
+            listed: None,
+            retried: None,
+            copied,
+        })
     }
 
     /// Copies some waybills, if there are any. After a failure it may be called again.
@@ -98,7 +110,9 @@ impl Mirror {
             (highest, step.log_until, self.listed) = (Some(number), newest.map(|it| it.time), Some(Instant::now()));
             if number + 1 < self.next {
                 self.listed = None;
-                return Err(Error::BadLog("ends before the standby's copy of it, so this is not the live archive".into()));
+                return Err(Error::BadLog(
+                    "ends before the standby's copy of it, so this is not the live archive".into(),
+                ));
             }
         }
         match self.copy_some(highest, &mut step).await {
@@ -127,7 +141,9 @@ impl Mirror {
 
     async fn copy_some(&mut self, highest: Option<u64>, step: &mut Step) -> Result<(), Error> {
         if self.progress.aim == 0 {
-            return Err(Error::BadLog("has no whole cut. A cluster ships its log from format 6 on, once it serves".into()));
+            return Err(Error::BadLog(
+                "has no whole cut. A cluster ships its log from format 6 on, once it serves".into(),
+            ));
         }
         let aim = match self.progress.aim >= self.next {
             true => Some(self.primary.waybill(self.progress.aim).await?),

@@ -4,6 +4,7 @@
 //! **Invariant:** two ledgers never hold leases at once, and none serves again after the next has. A node that gets a lease knows
 //! every revocation that an earlier ledger has confirmed. And once the faults end, one more restore always leads to a lease.
 
+mod standby;
 pub(crate) mod store;
 
 use std::{
@@ -45,6 +46,9 @@ struct History {
     /// With the cluster that confirmed each.
     revoked: BTreeMap<Fingerprint, u64>,
     changes: u64,
+    switches: u64,
+    second_leases: u64,
+    requests: u64,
     /// The first invariant that was broken. A panic would end only its own task.
     broken: Option<&'static str>,
 }
@@ -125,7 +129,8 @@ impl World {
         let mut lookout = Lookout::default();
         loop {
             let since = Instant::now();
-            let verdict = lookout.look(bearings).await;
+            let verdict = store::NODE_OF.scope(bearings.cluster, lookout.look(bearings)).await;
+            self.0.borrow_mut().second_leases += u64::from(lookout.is_at_second_place());
             known.extend(lookout.take_revoked());
             match verdict {
                 Ok(Verdict::Closed | Verdict::Halted) => return,
@@ -232,6 +237,10 @@ impl World {
         }
         cloud(|it| (it.faults, it.hung) = (0.0, BTreeSet::new()));
         futures_util::future::join_all(commands).await;
+        self.restore_in_the_calm().await;
+    }
+
+    async fn restore_in_the_calm(&self) {
         sleep(Duration::from_secs(60)).await;
         let last = self.clone().restore(8).await.unwrap_or_else(|why| panic!("no restore succeeds: {why}"));
         let (began, serves) = (Instant::now(), || self.0.borrow().ledgers.last().is_some_and(|it| it.0 == last));
@@ -249,27 +258,41 @@ fn simulate<T>(seed: u64, story: impl Future<Output = T>) -> T {
     LocalSet::new().block_on(&runtime, story)
 }
 
-/// Gives the numbers of ledgers, changes, revocations and requests.
-fn run(seed: u64) -> Result<[u64; 4], u64> {
+/// Fails with the seed.
+fn run_as(seed: u64, story: impl AsyncFnOnce(&World) + Send + 'static) -> Result<History, u64> {
     let run = move || {
         let world = World::default();
-        simulate(seed, world.storm());
-        let History { ledgers, changes, revoked, broken, .. } = world.0.take();
-        assert_eq!(broken, None);
-        [ledgers.len() as u64, changes, revoked.len() as u64, cloud(|it| it.requests)]
+        simulate(seed, story(&world));
+        let history = History { requests: cloud(|it| it.requests), ..world.0.take() };
+        assert_eq!(history.broken, None);
+        history
     };
     std::thread::Builder::new().name(format!("seed {seed}")).spawn(run).unwrap().join().map_err(|_| seed)
 }
 
-#[test]
-fn rival_restores_and_moves_leave_one_ledger_and_revive_no_token() {
+fn run(seed: u64) -> Result<History, u64> {
+    run_as(seed, async |world| world.storm().await)
+}
+
+fn run_seeds(run: impl Fn(u64) -> Result<History, u64>) -> Vec<History> {
     let seeds = std::env::var("FENCE_SEEDS").unwrap_or("0..200".into());
     let (first, end) = seeds.split_once("..").expect("FENCE_SEEDS is not a range, such as 0..1000");
     let results = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).map(run));
-    let totals = [0, 1, 2, 3].map(|figure| results.iter().flatten().map(|it| it[figure]).sum::<u64>());
-    println!("ledgers, changes, revocations and requests: {totals:?}");
-    let failed = Vec::from_iter(results.iter().filter_map(|it| it.err()));
+    let failed = Vec::from_iter(results.iter().filter_map(|it| it.as_ref().err()));
     assert!(failed.is_empty(), "these seeds have failed: {failed:?}");
+    results.into_iter().flatten().collect()
+}
+
+/// The numbers of ledgers, changes, revocations and requests.
+fn figures(history: &History) -> [u64; 4] {
+    [history.ledgers.len() as u64, history.changes, history.revoked.len() as u64, history.requests]
+}
+
+#[test]
+fn rival_restores_and_moves_leave_one_ledger_and_revive_no_token() {
+    let results = run_seeds(run);
+    let totals = [0, 1, 2, 3].map(|figure| results.iter().map(|it| figures(it)[figure]).sum::<u64>());
+    println!("ledgers, changes, revocations and requests: {totals:?}");
     assert!(
         results.len() < 100 || totals.iter().all(|&total| total > 2 * results.len() as u64),
         "the seeds do too little"
@@ -278,7 +301,7 @@ fn rival_restores_and_moves_leave_one_ledger_and_revive_no_token() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    (0..8).for_each(|seed| assert_eq!(run(seed), run(seed)));
+    (0..8).for_each(|seed| assert_eq!(run(seed).as_ref().map(figures), run(seed).as_ref().map(figures)));
 }
 
 #[test]

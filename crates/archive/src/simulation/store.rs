@@ -25,7 +25,14 @@ pub struct Cloud {
     pub faults: f64,
     /// The buckets that answer nothing.
     pub hung: BTreeSet<String>,
+    /// The buckets that answer nothing to the nodes of a cluster, or with 0, to everybody else.
+    pub cut_off: BTreeSet<(u64, String)>,
     pub requests: u64,
+}
+
+tokio::task_local! {
+    /// The cluster of the node that is looking at its fence.
+    pub static NODE_OF: u64;
 }
 
 thread_local! {
@@ -35,7 +42,8 @@ thread_local! {
 /// From now on, every bucket that this thread connects to is simulated.
 pub fn begin(seed: u64) {
     let rng = SmallRng::seed_from_u64(seed);
-    CLOUD.set(Some(Cloud { objects: Arc::default(), rng, faults: 0.0, hung: BTreeSet::new(), requests: 0 }));
+    let (objects, hung, cut_off) = Default::default();
+    CLOUD.set(Some(Cloud { objects, rng, faults: 0.0, hung, cut_off, requests: 0 }));
 }
 
 pub fn is_simulated() -> bool {
@@ -86,9 +94,10 @@ impl Server {
         });
         let (bucket, request) = (self.0.clone(), request(contents(&self.0)));
         let failure = || Error::Generic { store: "simulated", source: "the connection was reset".into() };
+        let way = (NODE_OF.try_with(|cluster| *cluster).unwrap_or_default(), bucket);
         let exchange = tokio::spawn(async move {
             sleep(there).await;
-            while cloud(|it| it.hung.contains(&bucket)) {
+            while cloud(|it| it.hung.contains(&way.1) || it.cut_off.contains(&way)) {
                 sleep(Duration::from_secs(1)).await;
             }
             let answer = if is_refused { Err(failure()) } else { request.await };

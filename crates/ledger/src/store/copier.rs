@@ -55,7 +55,9 @@ impl Batch {
         let (mut rest, mut changes) = (&self.changes[..], Vec::new());
         while !rest.is_empty() {
             let run = take_changes(Prefix::ROOT, &mut rest, &mut changes);
-            files.extend(changes.drain(..).filter_map(|it| if let Change::Link(_, it) = it { Some(it.file) } else { None }));
+            files.extend(
+                changes.drain(..).filter_map(|it| if let Change::Link(_, it) = it { Some(it.file) } else { None }),
+            );
             rest = match run? {
                 Some(Piece::Accounts { first, count, .. }) => run::skip_accounts(first, count, rest)?,
                 Some(Piece::Records { count, .. }) => run::skip_records(count, rest)?,

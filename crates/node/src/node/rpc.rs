@@ -62,7 +62,12 @@ impl Node {
             RpcTag::Audit(slot) => self.auditor.answered(slot, answer, &mut self.cx.cut, network!(self.cx)),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx.cut, network!(self.cx)),
             RpcTag::Poll(poll, node) => {
-                let around = Surroundings { is_unleased: self.cx.lease.is_denied(), clock: &self.cx.clock, tokens: &self.tokens, cut: &mut self.cx.cut };
+                let around = Surroundings {
+                    is_unleased: self.cx.lease.is_denied(),
+                    clock: &self.cx.clock,
+                    tokens: &self.tokens,
+                    cut: &mut self.cx.cut,
+                };
                 self.rounds.answered(poll, *node, answer, around, network!(self.cx))
             }
             RpcTag::RoundTrip(began) => self.other_zones.note_round_trip(began, answer, &mut self.cx),

@@ -108,7 +108,8 @@ pub fn ledger_at(waybill: &Waybill, mut followers: BTreeMap<GroupId, Follower>) 
     let cut = waybill.whole_cut().ok_or(Invalid("the cut is not whole"))?;
     check_cut(waybill, &followers)?;
     followers.retain(|group, _| waybill.trails.get(group).is_some_and(|trail| trail.digest.is_some()));
-    let ready = |(group, it): (_, Follower)| if let State::Ready(shard) = it.state { Some((group, *shard)) } else { None };
+    let ready =
+        |(group, it): (_, Follower)| if let State::Ready(shard) = it.state { Some((group, *shard)) } else { None };
     let stands = BTreeMap::from_iter(followers.into_iter().filter_map(ready));
     let awaited = Vec::from_iter(stands.values().filter_map(|shard| Some(shard.taking()?.handoff())));
     let mut shards = Vec::new();

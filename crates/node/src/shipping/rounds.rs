@@ -27,7 +27,7 @@ use crate::{
 
 /// The pause after a cut that was not whole, or a poll that has begun a copy. A handoff or an election is soon over.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(200);
-/// After so many such rounds in a row, a shard is down, and the usual interval will do.
+/// After so many such rounds in a row the usual interval will do, unless only copies are awaited.
 const MAX_HURRIED_ROUNDS: u32 = 10;
 /// How long a round gives way to a seal on its own node. One that lasts longer waits for a shard that is down.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -159,7 +159,9 @@ impl Rounds {
 
     fn rest(&mut self, is_whole: bool, now: Duration) {
         self.hurried = if is_whole { 0 } else { self.hurried + 1 };
-        if (1..=MAX_HURRIED_ROUNDS).contains(&self.hurried) {
+        // A copy that is ready is of use only while its leader keeps every entry after it.
+        let awaits_copy = !is_whole && self.tally.serves_every_key() && self.tally.is_filling_gap();
+        if (1..=MAX_HURRIED_ROUNDS).contains(&self.hurried) || awaits_copy {
             self.next = self.next.min(now + HURRIED_INTERVAL);
         }
     }

@@ -72,6 +72,12 @@ impl Tally {
         gaps(Prefix::ROOT, &Vec::from_iter(self.stands().filter_map(|stand| stand.serves))).is_empty()
     }
 
+    /// Whether a leader is making a copy that its trail cannot go on without.
+    pub fn is_filling_gap(&self) -> bool {
+        let mut leaders = self.0.values().filter_map(Reports::leader);
+        leaders.any(|(_, report, lead)| lead.is_copying && report.can_continue == Some(false))
+    }
+
     /// The stands that make up the cut, if it is whole. `trails` must include this poll's legs. `early` are the nodes that had not
     /// heard of the cut when its round began.
     pub fn whole_cut(

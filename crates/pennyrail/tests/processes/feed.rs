@@ -21,7 +21,7 @@ fn get(bench: &Bench, node: usize, query: &str) -> (u16, Value) {
 }
 
 /// Reads from each node in turn until a page has caught up. Returns the events by account, and the last cursor.
-fn catch_up(bench: &Bench, query: &str, cursor: &str) -> (Vec<Value>, String) {
+pub fn catch_up(bench: &Bench, query: &str, cursor: &str) -> (Vec<Value>, String) {
     let (mut events, mut cursor) = (Vec::new(), cursor.to_owned());
     for node in (0..bench.cluster.nodes.len()).cycle() {
         let (status, page) =

@@ -54,6 +54,7 @@ mod signals;
 mod slow_archive;
 mod sockets;
 mod stale_copies;
+mod standby;
 mod starved;
 mod status;
 mod store_faults;

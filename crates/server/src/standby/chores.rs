@@ -94,7 +94,11 @@ impl Standby<'_> {
     }
 
     /// `barred` is the last link that was found barred, and since when.
-    async fn judge_fence(&self, known: &mut Option<Fence>, barred: &mut Option<(u64, Instant)>) -> Result<Vec<String>, Error> {
+    async fn judge_fence(
+        &self,
+        known: &mut Option<Fence>,
+        barred: &mut Option<(u64, Instant)>,
+    ) -> Result<Vec<String>, Error> {
         let mut fence = match known.take() {
             Some(mut fence) => fence.refresh().await.map(|()| fence)?,
             None => Fence::find_original(&self.copy).await?,
@@ -164,7 +168,11 @@ impl Standby<'_> {
             let held = self.found.borrow().report.held;
             sleep(if held.is_some() { TRIM_INTERVAL } else { RETRY_INTERVAL }).await;
             if let Some(held) = held {
-                self.note_failure("trim", "the copy's old log cannot be deleted", &self.copy.trim_log(held.ended).await);
+                self.note_failure(
+                    "trim",
+                    "the copy's old log cannot be deleted",
+                    &self.copy.trim_log(held.ended).await,
+                );
             }
         }
     }

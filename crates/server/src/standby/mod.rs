@@ -80,9 +80,8 @@ impl<'a> Standby<'a> {
         let successor = Successor { replaces: Some(ClusterId(copy.cluster())), ..successor };
         let standby = Standby { primary, copy, successor, found };
         match soon(standby.check_new_places()).await {
-            Err(error @ (Error::Foreign(_) | Error::Fenced(_) | Error::UnfitPlace(..))) => {
-                Err(error).context("--archive and --fence are for the cluster that a promotion founds, and must be empty")
-            }
+            Err(error @ (Error::Foreign(_) | Error::Fenced(_) | Error::UnfitPlace(..))) => Err(error)
+                .context("--archive and --fence are for the cluster that a promotion founds, and must be empty"),
             _ => Ok(standby),
         }
     }

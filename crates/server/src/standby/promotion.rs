@@ -67,7 +67,8 @@ impl Standby<'_> {
         };
         self.show("writing the ledger as a backup".into());
         let mut rolled = replay.finish(&self.copy, waybill).await?;
-        let (lost_from, totals, (outlines, links)) = (rolled.cut.began, rolled.ledger.totals().into(), rolled.outline());
+        let (lost_from, totals, (outlines, links)) =
+            (rolled.cut.began, rolled.ledger.totals().into(), rolled.outline());
         let name = rolled.write(&self.copy, &|_, _, _| ()).await?;
         let backup = AuditedBackup { manifest: self.copy.manifest(name).await?, outlines, totals, links };
 
@@ -100,8 +101,12 @@ impl Standby<'_> {
             let (old, new) = tokio::join!(soon(old), soon(self.check_new_places()));
             if let Ok(link) = old.as_ref().map(Fence::state) {
                 match link.successor {
-                    Some((own, _)) if own == self.successor.cluster.0 => self.found.borrow_mut().has_closed_fence = true,
-                    Some((other, _)) => return Err(Halt::Refused(format!("cluster {other:016x} has replaced the primary"))),
+                    Some((own, _)) if own == self.successor.cluster.0 => {
+                        self.found.borrow_mut().has_closed_fence = true
+                    }
+                    Some((other, _)) => {
+                        return Err(Halt::Refused(format!("cluster {other:016x} has replaced the primary")));
+                    }
                     None if order.and_then(|it| it.drained_link).is_some_and(|number| number != link.number) => {
                         return Err(Halt::Refused("the fence has changed since the primary was suspended".into()));
                     }
@@ -139,6 +144,8 @@ impl Standby<'_> {
             }
             sleep(TICK).await;
         }
-        Err(Halt::Refused("no whole cut has come from the primary since it was suspended; see `pennyrail status` there".into()))
+        Err(Halt::Refused(
+            "no whole cut has come from the primary since it was suspended; see `pennyrail status` there".into(),
+        ))
     }
 }

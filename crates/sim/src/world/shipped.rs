@@ -1,12 +1,16 @@
 //! The shipped log, and a standby that follows it. Every whole cut is replayed and judged as soon as its waybill is stored.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use ledger::{GroupId, HashSecret, Invalid, Outcome, Restored, Shard, Timestamp};
+use ledger::{FileId, GroupId, HashSecret, Invalid, Outcome, Restored, Shard, Timestamp};
 use node::{ArchiveResult, ArchiveTask, Follower, ledger_at};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{BackupName, Base, Manifest, PartId, SegmentId, ShardCopy, TokenList, Waybill};
+use wire::{BackupName, Base, LegPart, Manifest, PartId, SegmentId, ShardCopy, TokenList, Waybill};
 
 use super::{Call, World, clock::DAWN};
 use crate::{Failure, Path};
@@ -22,6 +26,8 @@ pub struct Shipped {
     /// When each was stored, as far as they have been judged.
     stored: Vec<Duration>,
     followers: BTreeMap<GroupId, Follower>,
+    /// The files of history that a standby would have copied by what the waybills name, without their forks.
+    named_files: BTreeSet<FileId>,
     /// The newest whole cut.
     ledger: Option<Restored>,
     /// A stream of its own, so that it leaves the course of other faults alone.
@@ -30,8 +36,16 @@ pub struct Shipped {
 
 impl Shipped {
     pub fn new(seed: u64) -> Shipped {
-        let (segments, waybills, stored, followers, ledger) = Default::default();
-        Shipped { segments, waybills, stored, followers, ledger, rng: SmallRng::seed_from_u64(seed ^ 1 << 61) }
+        let (segments, waybills, stored, followers, named_files, ledger) = Default::default();
+        Shipped {
+            segments,
+            waybills,
+            stored,
+            followers,
+            named_files,
+            ledger,
+            rng: SmallRng::seed_from_u64(seed ^ 1 << 61),
+        }
     }
 
     /// A write that fails may have been stored all the same.
@@ -53,6 +67,17 @@ impl Shipped {
                 succeeds.then(|| (self.waybills.len() as u64, self.waybills.last().cloned())),
             ),
         }
+    }
+
+    fn note_files(&mut self, waybill: &Waybill) -> Result<(), Invalid> {
+        let (stored, files) = (|id| self.segments.get(&id).into_iter().flatten(), &mut self.named_files);
+        for leg in waybill.trails.values().flat_map(|trail| &trail.leg) {
+            let mut slices = leg.base.into_iter().flat_map(Base::segments).flat_map(stored);
+            slices.try_for_each(|slice| ledger::note_files_of_slice(slice, files))?;
+            let inline = leg.parts.iter().flat_map(|it| if let LegPart::Inline(it) = it { &it[..] } else { &[] });
+            inline.chain(leg.segments().flat_map(stored)).try_for_each(|entry| node::note_files(entry, files))?;
+        }
+        Ok(())
     }
 
     /// Applies the legs of `waybill` that `target` needs.
@@ -96,6 +121,7 @@ impl World {
             let mut followers = std::mem::take(&mut self.shipped.followers);
             followers.retain(|group, _| waybill.trails.contains_key(group));
             self.shipped.follow(&waybill, &waybill, &mut followers).map_err(bad)?;
+            self.shipped.note_files(&waybill).map_err(bad)?;
             for (&group, trail) in &waybill.trails {
                 let digest = followers.get_mut(&group).and_then(Follower::shard).map(|shard| shard.digest());
                 if self.invariants.digest_at(group, trail.tip.index).is_some_and(|true_one| Some(true_one) != digest) {
@@ -116,6 +142,14 @@ impl World {
                     return Err(Failure::BadCut(waybill.number, format!("it lacks {call:?}")));
                 }
                 check_payees(&ledger).map_err(bad)?;
+                if !ledger
+                    .shards()
+                    .iter()
+                    .flat_map(Shard::links)
+                    .all(|(_, it)| self.shipped.named_files.contains(&it.file))
+                {
+                    return Err(bad(Invalid("a standby would lack a file of history")));
+                }
                 self.shipped.ledger = Some(ledger);
             }
             self.shipped.followers = followers;

@@ -26,19 +26,6 @@ fn a_slice_of_seeds_passes_and_reaches_every_rare_path() {
     assert_eq!(missed, [], "no seed reached these paths");
 }
 
-/// Of `disaster`. They are left out of the sweep of pockets and fares.
-const SEEDS_WITH_NO_WHOLE_CUT: [u64; 2] = [1049, 1059];
-
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "ships no whole cut")]
-fn known_bug_1334_a_cluster_with_no_fault_ships_a_whole_cut() {
-    let failures = SEEDS_WITH_NO_WHOLE_CUT.map(|seed| seeded::run(Faults::Disaster, seed, 0).err());
-    let failures = Vec::from_iter(failures.iter().flatten().map(ToString::to_string));
-    assert!(failures.iter().all(|it| it.ends_with("ships no whole cut")), "a seed fails in another way");
-    assert!(failures.is_empty(), "{failures:?}");
-}
-
 #[test]
 #[ignore = "long"]
 fn pockets_and_fares_meet_faults_restores_and_salvages() {
@@ -46,14 +33,7 @@ fn pockets_and_fares_meet_faults_restores_and_salvages() {
         let run =
             |seed| seeded::run(faults, seed, 0).unwrap_or_else(|failure| panic!("{faults:?} seed {seed}: {failure}"));
         let mut coverage = Coverage::default();
-        let is_left_out = |seed: &u64| matches!(faults, Faults::Disaster) && SEEDS_WITH_NO_WHOLE_CUT.contains(seed);
-        (1000..1060)
-            .into_par_iter()
-            .filter(|seed| !is_left_out(seed))
-            .map(run)
-            .collect::<Vec<_>>()
-            .iter()
-            .for_each(|it| coverage += &it.coverage);
+        (1000..1060).into_par_iter().map(run).collect::<Vec<_>>().iter().for_each(|it| coverage += &it.coverage);
         let paths = [Path::DrewOnSeveralPockets, Path::RefundedToAPocket, Path::CapturedInPart, Path::HoldReplaced];
         assert!(paths.iter().all(|&path| coverage[path] > 0), "{faults:?}: {:?}", paths.map(|path| coverage[path]));
     }

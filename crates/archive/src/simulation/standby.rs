@@ -1,0 +1,213 @@
+//! The same world with what a standby adds: second places, suspensions and switch-overs, and nodes that are cut off from some buckets.
+//!
+//! **Invariant:** besides those of the [whole simulation](super), a switch-over succeeds only if no lease of the old ledger has run since
+//! it was drained. And the outage of either place costs no lease.
+
+use wire::{ClusterConfig, Policy, TokenList, Waybill};
+
+use super::*;
+use crate::SecondPlace;
+
+fn bucket_in(address: &str) -> String {
+    address.trim_start_matches("s3://").trim_end_matches('/').into()
+}
+
+impl World {
+    /// A second place needs a shipped log.
+    async fn ship(&self, archive: &Archive) -> Result<(), Error> {
+        let waybill = Waybill {
+            format: Format::V6,
+            number: 1,
+            time: Timestamp(1),
+            newest_cut: None,
+            trails: BTreeMap::new(),
+            cluster_config: ClusterConfig::new(ClusterId(archive.cluster()), 1, 1),
+            policy: Policy::default(),
+            tokens: TokenList::Here(Vec::new()),
+        };
+        archive.write_copied_waybill(&waybill).await
+    }
+
+    fn newest_source(&self) -> String {
+        self.0.borrow().sources.last().unwrap().clone()
+    }
+
+    async fn set_second(self, source: String, second: SecondPlace) -> Result<(), Error> {
+        let archive = Archive::open(at(&source)).await?;
+        self.ship(&archive).await?;
+        Fence::find_original(&archive).await?.change(&FenceChange { second: Some(second), ..Default::default() }).await
+    }
+
+    async fn change_second(self) {
+        let place = (draw(0..8) > 0).then(|| at(&format!("second-{}", self.name())));
+        let change = self.clone().set_second(self.newest_source(), place.map_or(SecondPlace::None, SecondPlace::At));
+        if let Some(Ok(())) = mortal(3_000, change).await {
+            self.0.borrow_mut().changes += 1;
+        }
+    }
+
+    async fn resume(self) {
+        let resume = async {
+            Fence::find_original(&Archive::open(at(&self.newest_source())).await?).await?.resume(any_lease()).await
+        };
+        mortal(3_000, resume).await;
+    }
+
+    /// As `pennyrail standby switch` and the standby do.
+    async fn switch_over(self) {
+        let (cluster, plan) = (self.name(), self.any_plan());
+        let switch = async {
+            let source = Archive::open(at(&self.newest_source())).await?;
+            let mut fence = Fence::find_original(&source).await?;
+            fence.drain().await?;
+            let drained = Instant::now();
+            // The last cut is taken now, and the backup written.
+            sleep(up_to(10_000)).await;
+            let succession = Succession {
+                archive: at(&archive_of(cluster)),
+                fence: &plan,
+                cluster: ClusterId(cluster),
+                replaces: Some(ClusterId(source.cluster())),
+                stopped: &[],
+                without_fence: false,
+                longest_lease: None,
+                drained_link: Some(fence.state().number),
+            };
+            let (_, revoked) =
+                succession.take_over(&source, (BackupName(Timestamp(1)), Format::V6, Origin::Empty)).await?;
+            anyhow::Ok((drained, revoked))
+        };
+        if let Some(Ok((drained, revoked))) = mortal(60_000, switch).await {
+            {
+                let History { ledgers, broken, switches, .. } = &mut *self.0.borrow_mut();
+                *broken = broken
+                    .or(ledgers.iter().any(|(_, end)| *end > drained).then_some("a switch-over has lost payments"));
+                *switches += 1;
+            }
+            self.start_nodes(cluster, &plan, revoked);
+        }
+    }
+
+    /// Cuts the serving ledger's nodes off from the first place of its fence, or from everything. Operators still reach both.
+    async fn cut_off(self) {
+        let Some(&(cluster, _)) = self.0.borrow().ledgers.last() else { return };
+        let link = async { Archive::open(at(&archive_of(cluster))).await?.latest_link().await };
+        let Ok(Some(link)) = link.await else { return };
+        let second = link.second_address().filter(|_| draw(0..4) == 0);
+        cloud(|it| it.cut_off.extend([link.address()].into_iter().chain(second).map(|it| (cluster, bucket_in(it)))));
+    }
+
+    /// For a while only the nodes reach the second place.
+    async fn hide_second(self) {
+        let link = async { Archive::open(at(&self.newest_source())).await?.latest_link().await };
+        let Ok(Some(link)) = link.await else { return };
+        let ways = Vec::from_iter(link.second_address().map(|address| (0, bucket_in(address))));
+        cloud(|it| it.cut_off.extend(ways.clone()));
+        sleep(up_to(90_000)).await;
+        cloud(|it| it.cut_off.retain(|way| !ways.contains(way)));
+    }
+
+    async fn regional_storm(&self) {
+        self.start_nodes(FOUNDER, &self.found().await, BTreeSet::new());
+        self.clone().change_second().await;
+        let (faults, pace) =
+            ([0.0, 0.0, 0.002, 0.02][draw(0..4) as usize], [4_000, 15_000, 30_000][draw(0..3) as usize]);
+        cloud(|it| it.faults = faults);
+        let mut commands = Vec::new();
+        while commands.len() < 16 {
+            sleep(up_to(pace)).await;
+            let world = self.clone();
+            commands.push(match draw(0..17) {
+                0..2 => spawn_local(futures_util::FutureExt::map(world.restore(draw(1..6)), drop)),
+                2..5 => spawn_local(world.switch_over()),
+                5..7 => spawn_local(world.resume()),
+                7..10 => spawn_local(world.change_second()),
+                10..12 => spawn_local(world.change_fence()),
+                12..15 => spawn_local(world.cut_off()),
+                15 => spawn_local(world.hide_second()),
+                _ => spawn_local(async { cloud(|it| it.cut_off.clear()) }),
+            });
+        }
+        sleep(Duration::from_secs(60)).await;
+        cloud(|it| it.faults = 0.0);
+        futures_util::future::join_all(commands).await;
+        cloud(|it| it.cut_off.clear());
+        self.restore_in_the_calm().await;
+    }
+}
+
+#[test]
+fn second_places_and_switch_overs_leave_one_ledger_and_lose_nothing() {
+    let run = |seed| run_as(seed, async |world| world.regional_storm().await);
+    let histories = run_seeds(run);
+    let [switches, from_second] =
+        [0, 1].map(|at| histories.iter().map(|it| [it.switches, it.second_leases][at]).sum::<u64>());
+    println!("{switches} switch-overs, and {from_second} leases from second places");
+    assert!(histories.len() < 100 || switches.min(from_second) > histories.len() as u64 / 2, "the seeds do too little");
+}
+
+#[test]
+fn the_outage_of_either_place_costs_no_lease_though_the_lease_is_being_shortened() {
+    for away in ["first", "second"] {
+        simulate(0, async {
+            let (world, lease) = (World::default(), Duration::from_secs(20));
+            let plan = FencePlan { place: Some(at("first")), lease: Some(2 * lease) };
+            let archive = plan.claim(at(&archive_of(FOUNDER)), ClusterId(FOUNDER)).await.unwrap();
+            Fence::found(&archive, plan.place.as_ref(), 2 * lease, BTreeMap::new()).await.unwrap();
+            world.clone().set_second(archive_of(FOUNDER), SecondPlace::At(at("second"))).await.unwrap();
+            let change = FenceChange { lease: Some(lease), ..Default::default() };
+            Fence::find_original(&archive).await.unwrap().change(&change).await.unwrap();
+            // The nodes start during the outage.
+            cloud(|it| it.hung.insert(away.into()));
+            world.start_nodes(FOUNDER, &plan, BTreeSet::new());
+            sleep(2 * HEAD_START).await;
+            for second in 0..300 {
+                let left =
+                    world.0.borrow().ledgers.last().map(|(_, end)| end.saturating_duration_since(Instant::now()));
+                assert!(left > Some(lease / 2), "without the {away} place, {left:?} is left after {second} s");
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_fence_that_is_given_up_shuts_its_second_place_or_needs_the_word_that_it_is_gone() {
+    for is_restored in [false, true] {
+        simulate(0, async {
+            let (world, lease) = (World::default(), Duration::from_secs(5));
+            let plan = FencePlan { place: Some(at("first")), lease: Some(lease) };
+            let archive = plan.claim(at(&archive_of(FOUNDER)), ClusterId(FOUNDER)).await.unwrap();
+            Fence::found(&archive, plan.place.as_ref(), lease, BTreeMap::new()).await.unwrap();
+            world.clone().set_second(archive_of(FOUNDER), SecondPlace::At(at("second"))).await.unwrap();
+            world.start_nodes(FOUNDER, &plan, BTreeSet::new());
+            sleep(lease).await;
+            store::copy(&archive_of(FOUNDER), "copy").await.unwrap();
+            cloud(|it| it.hung = ["first".into(), "second".into()].into());
+            cloud(|it| it.cut_off.insert((FOUNDER, archive_of(FOUNDER))));
+            let (copy, new) = (Archive::open(at("copy")).await.unwrap(), FencePlan::default());
+            let succession = Succession {
+                archive: at("new"),
+                fence: &new,
+                cluster: ClusterId(2),
+                replaces: Some(ClusterId(FOUNDER)),
+                stopped: &[],
+                without_fence: true,
+                longest_lease: Some(lease),
+                drained_link: None,
+            };
+            let give_up = async || match is_restored {
+                true => {
+                    succession.take_over(&copy, (BackupName(Timestamp(1)), Format::V6, Origin::Empty)).await.map(drop)
+                }
+                false => Ok(Fence::recreate(&copy, &FenceChange::default(), lease).await.map(drop)?),
+            };
+            assert!(give_up().await.unwrap_err().to_string().contains("--second-place-gone"));
+            cloud(|it| it.hung.remove("second"));
+            give_up().await.unwrap();
+            let given_up = Instant::now();
+            sleep(20 * lease).await;
+            assert!(world.0.borrow().ledgers[0].1 <= given_up + lease, "the old nodes have got another lease");
+        });
+    }
+}

@@ -1,0 +1,452 @@
+//! A standby in another region, its promotion, and the switch-over and back.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Output, Stdio},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use archive::StandbyReport;
+use client::{Bulk, Client, Commit, Wait};
+use ledger::{AccountId, Prefix, Transfer};
+use server::{
+    drill::Faults,
+    local::{Process, Reservation, reserve_any},
+};
+use wire::Addr;
+
+use crate::{
+    backups::{archive, forget_at_once, said},
+    feed::catch_up,
+    harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, assert_fails, currency, eventually, run, top_up, wallet},
+    leases::{fence, pays},
+    tokens::grant,
+};
+
+const LEASE: Duration = Duration::from_secs(3);
+const PAYERS: u64 = 200;
+
+/// A standby and its empty nodes.
+struct Region {
+    nodes: Vec<Process>,
+    copy: PathBuf,
+    /// Of the cluster that it becomes.
+    archive: PathBuf,
+    _ports: Reservation,
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+/// Gives the fence two places outside this archive.
+fn protect(archive: &Path) -> [PathBuf; 2] {
+    let places = ["first", "second"].map(|place| archive.with_extension(place));
+    // A second place needs a shipped log.
+    let args = ["--move-to", text(&places[0]), "--second-place", text(&places[1])];
+    eventually(|| fence(archive, &args).status.success().then_some(()));
+    places
+}
+
+/// Its shards forget at once, so that old keys and statements need the history.
+fn primary(nodes: usize) -> (Bench, [PathBuf; 2]) {
+    let mut bench = Bench::start_with_a_short_lease(nodes, false);
+    forget_at_once(&mut bench);
+    let bulk = Bulk { accounts: 2000..2000 + PAYERS, currency: currency(), balance: 1_000_000.try_into().ok() };
+    bench.runtime.block_on(bench.client.load(bulk, |_| {})).unwrap();
+    let places = protect(&archive(&bench));
+    (bench, places)
+}
+
+impl Region {
+    /// It has as many nodes as the bench, with their credentials.
+    fn follow(bench: &Bench, from: &Path, name: &str) -> Region {
+        let count = bench.cluster.nodes.len() as u16;
+        let (port, _ports) = reserve_any(2 * count).unwrap();
+        let [copy, archive] = ["copy", "archive"].map(|it| bench.dir.path().join(format!("{name}-{it}")));
+        let seeds = Vec::from_iter((0..count).map(|node| Addr::from(&*format!("127.0.0.1:{}", port + 2 * node))));
+        let make = |node: u16| {
+            let mut process = bench.cluster.nodes[0].successor(format!("{name}{node}"), port + 2 * node, &[]);
+            let own = process.command.iter().position(|word| word == "--data").unwrap();
+            let mut options = process.command.split_off(own);
+            for flag in ["--join", "--cluster", "--archive"] {
+                while let Some(at) = options.iter().position(|word| word == flag) {
+                    options.drain(at..at + 2);
+                }
+            }
+            options.extend(seeds.iter().map(|seed| format!("--join={seed}")));
+            let follow = ["standby", "follow", "--from", text(from), "--copy", text(&copy), "--lease=3s"];
+            let words = [PROGRAM].into_iter().chain(if node == 0 { follow.to_vec() } else { vec!["node"] });
+            process.command = words.chain(["--archive", text(&archive)]).map(String::from).chain(options).collect();
+            process.start().map(|()| process).unwrap()
+        };
+        Region { nodes: (0..count).map(make).collect(), copy, archive, _ports }
+    }
+
+    fn command(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.arg("standby").args(args).arg("--copy").arg(&self.copy).stdin(Stdio::null());
+        command
+    }
+
+    fn run(&self, args: &[&str]) -> Output {
+        self.command(args).output().unwrap()
+    }
+
+    fn await_report(&self, is_awaited: impl Fn(&StandbyReport) -> bool) {
+        eventually(|| serde_json::from_slice(&self.run(&["status", "--json"]).stdout).ok().filter(&is_awaited));
+    }
+
+    /// Waits until it is ready, and has all that has been confirmed.
+    fn await_all(&self, bench: &Bench) {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        eventually(|| {
+            // An idle ledger ships no later cut.
+            bench.runtime.block_on(bench.client.open(u128::from(rand::random::<u64>()).into(), currency())).unwrap();
+            let output = Some(self.run(&["status", "--json"])).filter(|it| it.status.success())?;
+            serde_json::from_slice::<StandbyReport>(&output.stdout).unwrap().held.filter(|held| held.began.0 > now)
+        });
+    }
+
+    fn client(&self, bench: &Bench) -> Client {
+        let _inside = bench.runtime.enter();
+        let seeds = self.nodes.iter().map(|node| node.addr.clone()).collect();
+        Client::new(seeds, bench.cluster.admin.clone()).with_timeout(TEST_TIMEOUT)
+    }
+
+    /// The bench is of the promoted cluster from now on, and this region has the old nodes.
+    fn swap(&mut self, bench: &mut Bench) {
+        bench.client = self.client(bench);
+        std::mem::swap(&mut self.nodes, &mut bench.cluster.nodes);
+    }
+
+    fn restart(&mut self) {
+        self.nodes[0].kill();
+        self.nodes[0].start().unwrap();
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        for node in &self.nodes {
+            if thread::panicking() {
+                eprintln!("{}:\n{}", node.name, fs::read_to_string(&node.log).unwrap_or_default());
+            }
+            _ = node.remove_witness();
+        }
+    }
+}
+
+fn destroy(bench: &mut Bench) {
+    bench.cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
+    fs::remove_dir_all(archive(bench)).unwrap();
+}
+
+fn round() -> Vec<Transfer> {
+    (2000..2000 + PAYERS).map(|id| Transfer { from: AccountId::from(u128::from(id)), ..top_up() }).collect()
+}
+
+/// Each with its answer, and a time by which that had come.
+type Sent = Vec<(Transfer, Option<(Commit, SystemTime)>)>;
+
+/// Pays through this client, and splits and merges a shard if there are two, until `work` has ended.
+fn under_load<T>(runtime: &tokio::runtime::Runtime, client: &Client, work: impl FnOnce() -> T) -> (T, Sent) {
+    let (is_done, hasty) = (AtomicBool::new(false), client.with_timeout(Duration::from_secs(1)));
+    thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            let mut sent = Sent::new();
+            while !is_done.load(Relaxed) {
+                let round = round();
+                let outcomes = runtime.block_on(hasty.transfer_batch(&round, Wait::Committed));
+                let now = SystemTime::now();
+                sent.extend(round.into_iter().zip(outcomes.into_iter().map(|it| Some((it.ok()?, now)))));
+                thread::sleep(Duration::from_millis(100));
+            }
+            sent
+        });
+        scope.spawn(|| {
+            let upper: Prefix = "1".parse().unwrap();
+            while !is_done.load(Relaxed) {
+                _ = runtime.block_on(hasty.split(upper));
+                thread::sleep(Duration::from_millis(700));
+                _ = runtime.block_on(hasty.merge(upper.halves().unwrap()[1]));
+            }
+        });
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
+        is_done.store(true, Relaxed);
+        (result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)), load.join().unwrap())
+    })
+}
+
+/// Sends all again. Each that was confirmed before `lost_from` must get its first answer, and then each has paid once.
+fn assert_kept(bench: &Bench, sent: &Sent, lost_from: SystemTime) {
+    let mut kept = 0;
+    for round in sent.chunks(PAYERS as usize) {
+        let transfers = Vec::from_iter(round.iter().map(|(transfer, _)| *transfer));
+        let retries = bench.runtime.block_on(bench.client.transfer_batch(&transfers, Wait::Committed));
+        for ((transfer, first), retry) in round.iter().zip(retries.into_iter().map(Result::unwrap)) {
+            if let Some((first, _)) = first.clone().filter(|(_, confirmed)| *confirmed < lost_from) {
+                let answers =
+                    [retry, Commit { replayed: true, ..first }].map(|it| (it.replayed, it.sequence, it.balance));
+                assert_eq!(answers[0], answers[1], "{transfer:?}");
+                kept += 1;
+            }
+        }
+    }
+    assert!(kept >= PAYERS, "only {kept} payments were judged");
+    eventually(|| (bench.balance() == sent.len() as u64).then_some(()));
+    let page = |from| bench.runtime.block_on(bench.client.statement(sent[0].0.from, 1000, from)).unwrap().unwrap();
+    let pages = std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next?))));
+    assert_eq!(pages.map(|it| it.entries.len()).sum::<usize>(), 1 + sent.len() / PAYERS as usize);
+    assert!(said(bench.run(["audit"])).contains("supply 1000000000 ="));
+}
+
+fn lost_from(said: &str) -> SystemTime {
+    let from = said.split("Requests from ").nth(1).and_then(|rest| rest.split(' ').next());
+    humantime::parse_rfc3339(from.expect(said)).unwrap()
+}
+
+fn last_confirmed(sent: &Sent) -> SystemTime {
+    sent.iter().filter_map(|(_, answer)| Some(answer.as_ref()?.1)).max().unwrap()
+}
+
+#[test]
+#[ignore = "long"]
+fn a_region_that_is_lost_under_load_and_handoffs_costs_only_its_last_seconds() {
+    let (mut bench, _) = primary(3);
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+    let (client, runtime) = (bench.client.clone(), tokio::runtime::Runtime::new().unwrap());
+    let ((mut region, [kept, stolen], lost), sent) = under_load(&runtime, &client, || {
+        // It begins late, so it must find the history that is already there.
+        thread::sleep(Duration::from_secs(3));
+        let mut region = Region::follow(&bench, &archive(&bench), "b");
+        let [(kept, _), (stolen, id)] = [(); 2].map(|()| bench.token(grant(&["admin"], None)));
+        region.await_all(&bench);
+        region.restart();
+        region.await_all(&bench);
+        said(bench.run(["token", "revoke", &format!("{id:016x}")]));
+        let lost = SystemTime::now();
+        destroy(&mut bench);
+        (region, [kept, stolen], lost)
+    });
+
+    let refusal = region.run(&["promote"]);
+    assert_fails(&refusal, "give --yes");
+    assert!(
+        String::from_utf8_lossy(&refusal.stdout).contains("A promotion loses whatever the primary has confirmed since")
+    );
+    let lost_from = lost_from(&said(region.run(&["promote", "--yes"])));
+    assert!(lost_from + Duration::from_secs(10) > lost, "the last {:?} may be lost", lost.duration_since(lost_from));
+    region.swap(&mut bench);
+    assert_kept(&bench, &sent, lost_from);
+    assert_eq!([&kept, &stolen].map(|it| bench.http(0, it, "GET /v1/tokens", "").0), [200, 401]);
+    let backup = crate::backups::back_up(&bench);
+    said(run(["backups", "check", &backup, "--from", text(&region.archive)]));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_primary_that_is_cut_off_and_still_called_has_stopped_when_the_standby_begins() {
+    let (bench, _) = primary(1);
+    let region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    let (first_answer, sent) = under_load(&bench.runtime, &bench.client, || {
+        thread::scope(|scope| {
+            let promotion = scope.spawn(|| said(region.run(&["promote", "--yes"])));
+            // It takes a lease up to the last moment.
+            eventually(|| fs::read_to_string(region.copy.join("standby/order")).ok());
+            bench.cluster.nodes[0].remote().set_faults(&Faults { without_archive: true, ..Faults::default() }).unwrap();
+            let new = region.client(&bench).with_timeout(Duration::from_millis(200));
+            eventually(|| bench.runtime.block_on(new.account(wallet())).ok());
+            let first_answer = SystemTime::now();
+            assert!(!pays(&bench), "the old ledger pays beside the new one");
+            promotion.join().map(|_| first_answer).unwrap()
+        })
+    });
+    assert!(last_confirmed(&sent) < first_answer);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_switch_over_and_the_way_back_lose_nothing_and_the_feed_goes_on() {
+    let (mut bench, _) = primary(3);
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+    let (mut from, mut sent, mut regions) = (archive(&bench), Sent::new(), Vec::new());
+    let (mut events, mut cursor) = catch_up(&bench, "limit=1000", "");
+    for name in ["b", "a"] {
+        let mut region = Region::follow(&bench, &from, name);
+        region.await_all(&bench);
+        let (output, more) = under_load(&bench.runtime, &bench.client, || {
+            thread::scope(|scope| {
+                let switch = scope.spawn(|| region.run(&["switch"]));
+                // A consumer reads up to the last moment.
+                let request = |cursor: &str| format!("GET /v1/changes?limit=1000&cursor={cursor}");
+                let mut web = bench.web(0, &bench.cluster.admin);
+                while let Some((status, page)) = web.send(&request(&cursor), "").filter(|_| !switch.is_finished()) {
+                    if status == 200 {
+                        events.extend(page["events"].as_array().unwrap().iter().cloned());
+                        cursor = page["cursor"].as_str().unwrap().into();
+                    }
+                    thread::sleep(Duration::from_millis(20));
+                }
+                switch.join().unwrap()
+            })
+        });
+        assert!(said(output).contains("nothing has been lost"));
+        sent.extend(more);
+        region.swap(&mut bench);
+        // Nothing may be needed of the region that was left.
+        region.nodes.iter_mut().for_each(Process::kill);
+        fs::remove_dir_all(std::mem::replace(&mut from, region.archive.clone())).unwrap();
+        regions.last().into_iter().for_each(|earlier: &Region| fs::remove_dir_all(&earlier.copy).unwrap());
+        assert_kept(&bench, &sent, SystemTime::now());
+        protect(&from);
+        regions.push(region);
+    }
+    eventually(|| {
+        let more;
+        (more, cursor) = catch_up(&bench, "limit=1000", &cursor);
+        events.extend(more);
+        let credits = events.iter().filter(|it| it["account"] == "1001" && it["type"] == "entry");
+        (std::collections::BTreeSet::from_iter(credits.map(|it| it["id"].to_string())).len() == sent.len())
+            .then_some(())
+    });
+}
+
+#[test]
+#[ignore = "long"]
+fn an_idle_ledger_is_switched_over_with_its_last_payment() {
+    let (mut bench, _) = primary(1);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    bench.pay(1);
+    said(region.run(&["switch"]));
+    region.swap(&mut bench);
+    assert_eq!(bench.balance(), 1);
+}
+
+#[test]
+#[ignore = "long"]
+fn either_place_gives_leases_and_a_promotion_waits_for_both() {
+    let (mut bench, places) = primary(1);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    let away = bench.dir.path().join("away");
+    for place in &places {
+        region.await_all(&bench);
+        fs::rename(place, &away).unwrap();
+        bench.cluster.nodes[0].kill();
+        bench.cluster.nodes[0].start().unwrap();
+        let promotion = Running::spawn(&mut region.command(&["promote", "--yes"]));
+        eventually(|| {
+            String::from_utf8(region.run(&["status"]).stdout)
+                .ok()
+                .filter(|it| it.contains("being promoted: waiting for the fence"))
+        });
+        let began = Instant::now();
+        while began.elapsed() < 2 * LEASE {
+            bench.pay(1);
+        }
+        // The order of a command that has been killed is not carried out when the place returns.
+        drop(promotion);
+        region.await_report(|it| matches!(it.stage, archive::StandbyStage::Refused { .. }));
+        fs::rename(&away, place).unwrap();
+    }
+    region.await_all(&bench);
+    let balance = bench.balance();
+
+    fs::rename(&places[1], &away).unwrap();
+    let promotion = region.command(&["promote", "--yes"]).stdout(Stdio::piped()).spawn().unwrap();
+    region.await_report(|it| matches!(it.stage, archive::StandbyStage::Promoting(_)));
+    fs::rename(&away, &places[1]).unwrap();
+    said(promotion.wait_with_output().unwrap());
+    region.swap(&mut bench);
+    assert_eq!(bench.balance(), balance);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_standby_that_has_lagged_catches_up_and_restarts_without_its_primary() {
+    let (mut bench, _) = primary(1);
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    region.nodes[0].kill();
+    let (refusal, sent) = under_load(&bench.runtime, &bench.client, || region.run(&["promote", "--yes"]));
+    assert_fails(&refusal, "the standby is not running");
+    region.nodes[0].start().unwrap();
+    region.await_all(&bench);
+    destroy(&mut bench);
+    region.restart();
+    assert!(lost_from(&said(region.run(&["promote", "--yes"]))) > last_confirmed(&sent));
+
+    // Its command now runs the node.
+    region.restart();
+    region.swap(&mut bench);
+    assert_kept(&bench, &sent, SystemTime::now());
+    assert!(said(region.run(&["promote"])).contains("It serves"));
+}
+
+#[test]
+#[ignore = "long"]
+fn while_a_shard_is_down_a_switch_over_is_called_off_and_a_promotion_says_what_it_would_lose() {
+    let dir = tempfile::tempdir().unwrap();
+    let plan = server::local::Plan {
+        replicas: 1,
+        lease: Some(LEASE),
+        ..server::local::Plan::new(PROGRAM, dir.path().into(), 2)
+    };
+    let mut bench = Bench::start_as(&plan, dir);
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+    protect(&archive(&bench));
+    let upper = eventually(|| {
+        let mut shards = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+        shards.sort_by_key(|shard| shard.marker.prefix.first());
+        (shards[0].leader != shards[1].leader).then(|| shards[1].leader.clone())
+    });
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    bench.cluster.nodes.iter_mut().filter(|node| node.addr == upper).for_each(Process::kill);
+
+    assert_fails(&region.run(&["switch"]), "called off, and the primary serves again");
+    let mut lower = (5000..).map(AccountId::from).filter(|id: &AccountId| id.key().0 >> 63 == 0);
+    let (late, hasty) = (lower.next().unwrap(), bench.client.with_timeout(Duration::from_secs(1)));
+    bench.runtime.block_on(bench.client.open(late, currency())).unwrap();
+    eventually(|| {
+        _ = bench.runtime.block_on(hasty.open(lower.next().unwrap(), currency()));
+        String::from_utf8(region.run(&["status"]).stdout).ok().filter(|it| it.contains("A shard is down there"))
+    });
+    assert_fails(&region.run(&["promote", "--yes"]), "give --despite-gap");
+    said(region.run(&["promote", "--yes", "--despite-gap"]));
+    region.swap(&mut bench);
+    assert_eq!(bench.runtime.block_on(bench.client.account(late)).unwrap(), None);
+    bench.pay(1);
+}
+
+#[test]
+fn a_standby_takes_no_place_that_is_in_use_and_warns_of_a_fence_that_would_stop_it() {
+    let bench = Bench::start(1);
+    let (live, dir) = (archive(&bench), bench.dir.path());
+    let (port, _ports) = reserve_any(2).unwrap();
+    let (listen, http) = (format!("--listen=127.0.0.1:{port}"), format!("--http=127.0.0.1:{}", port + 1));
+    let follow = |copy: &Path, new: &Path| {
+        let places = ["--from", text(&live), "--copy", text(copy), "--archive", text(new)];
+        run(["standby", "follow", &listen, &http, "--data", text(&dir.join("s"))].iter().chain(&places))
+    };
+    assert_fails(&follow(&live, &dir.join("new")), "is neither empty nor a standby's copy");
+    assert_fails(&follow(&live.join("copy"), &dir.join("new")), "is neither empty nor a standby's copy");
+    assert_fails(&follow(&dir.join("copy"), &live), "are for the cluster that a promotion founds");
+    assert_fails(&run(["standby", "promote", "--yes", "--copy", text(&live)]), "there is no standby's copy");
+
+    let region = Region::follow(&bench, &live, "b");
+    region.await_report(|it| it.held.is_some() && it.troubles.len() == 2);
+    let status = region.run(&["status"]);
+    assert_fails(&status, "not ready");
+    let warnings = String::from_utf8(status.stdout).unwrap();
+    assert!(warnings.contains("the fence is in the primary's archive") && warnings.contains("would wait 16m 30s"));
+    assert_fails(&region.run(&["switch"]), "pennyrail fence --lease 20s");
+    assert_fails(&fence(&live, &["--move-to", text(&region.copy)]), "is a standby's copy");
+    bench.pay(1);
+}
