@@ -50,6 +50,7 @@ Older entries also use these words:
 - [rollback.md](decisions/rollback.md): how a shard notices that all of its folders are old copies.
 - [backups.md](decisions/backups.md): one cut with no pause, a chain of fences, and why one lost shard cannot be revived.
 - [backup-cost.md](decisions/backup-cost.md): why a backup raised the p99, and one pace for all of its copies.
+- [standby.md](decisions/standby.md): a lease from either of two places, a suspension as a lease of no length, and which history a cut needs.
 - [shipping.md](decisions/shipping.md): every log in the archive, a cut each second that idle shards do not log, and rolling forward.
 - [upgrades.md](decisions/upgrades.md): one format number that travels ahead of its bytes, and a rolling upgrade under load.
 - [hung-disks.md](decisions/hung-disks.md): telling one hung disk from three, and a flaky test that was right.

@@ -1,6 +1,6 @@
 # Changes to tests: the long sweeps of seeds
 
-No limit or workload has changed. Seeds 1049 and 1059 of `disaster` have moved from the sweep of pockets and fares to [an expected failure](../../bugs/1334-no-cut-is-whole-with-no-fault.md).
+No limit or workload has changed. Seeds 1049 and 1059 of `disaster` have moved from the sweep of pockets and fares to [an expected failure](../../bugs/1334-no-cut-is-whole-with-no-fault.md). They have since gone back, with that bug's fix.
 
 | test | change | why it is as strict |
 | --- | --- | --- |

@@ -16,7 +16,7 @@ use crate::{
     s3,
 };
 
-const WALKS: [&str; 4] = ["operate", "restore", "recover", "pay"];
+const WALKS: [&str; 5] = ["operate", "restore", "recover", "pay", "regions"];
 const LANGUAGES: [&str; 4] = ["sh\n", "console\n", "python\n", "ts\n"];
 
 /// The examples that no walk runs: a page, some words of the example, and what runs it instead.
@@ -59,7 +59,7 @@ fn walk(name: &str, examples: &[(String, String)]) -> Vec<usize> {
     let (folder, port) = (tempfile::tempdir().unwrap(), s3::Port::reserve());
     let home = folder.path();
     let write = |file: &str, text: &str| fs::write(home.join(file), localize(text, &port)).unwrap();
-    for folder in ["examples", "docs/guides", "s3/my-bucket", "s3/far-bucket"] {
+    for folder in ["examples", "docs/guides", "s3/my-bucket", "s3/far-bucket", "s3/standby-bucket"] {
         fs::create_dir_all(home.join(folder)).unwrap();
     }
     for (number, (page, text)) in examples.iter().enumerate() {
