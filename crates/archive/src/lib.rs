@@ -79,7 +79,7 @@ pub use lookout::{Bearings, Lookout, Verdict};
 pub use mirror::{Mirror, Step};
 pub use second::SecondPlace;
 pub use shipped::LOG_BLOCK;
-pub use standby::{HeldCut, StandbyOrder, StandbyReport, StandbyStage};
+pub use standby::{HeldCut, Promotion, StandbyOrder, StandbyReport, StandbyStage};
 pub use succession::{FencePlan, Succession};
 
 /// Holds the id of the cluster that the archive belongs to.

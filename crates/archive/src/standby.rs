@@ -24,17 +24,20 @@ pub struct StandbyReport {
     pub written: Timestamp,
     /// The cut that it holds in memory.
     pub held: Option<HeldCut>,
-    /// The time of the latest waybill that the primary was seen to have.
-    pub log_until: Option<Timestamp>,
+    /// The times of the first and the last waybill that the primary was seen to have beyond that cut, if those are seconds apart.
+    pub gap: Option<(Timestamp, Timestamp)>,
     /// When the primary's archive last answered, by the standby's clock.
     pub primary_read: Option<Timestamp>,
     /// What would make a promotion fail, wait or lose more.
     pub troubles: Vec<String>,
     pub stage: StandbyStage,
+    /// What it is about to do, or has done. It is reported before the fence is closed, since the standby may stop at any moment after that.
+    pub promotion: Option<Promotion>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeldCut {
+    pub waybill: u64,
     /// It has all that was confirmed before this.
     pub began: Timestamp,
     /// It has nothing from after this.
@@ -55,12 +58,17 @@ pub enum StandbyStage {
         order: u64,
         why: String,
     },
-    Promoted {
-        cluster: u64,
-        archive: String,
-        backup: String,
-        lost_from: Timestamp,
-    },
+    Promoted,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Promotion {
+    pub cluster: u64,
+    /// The new cluster's.
+    pub archive: String,
+    pub backup: String,
+    /// None if nothing is lost.
+    pub lost_from: Option<Timestamp>,
 }
 
 /// It stands only while its `beat` goes on changing, so one whose command has ended is never carried out later.

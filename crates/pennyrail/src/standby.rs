@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use archive::{Archive, Error, Fence, Location, StandbyOrder, StandbyReport, StandbyStage};
+use archive::{Archive, Error, Fence, Location, Promotion, StandbyOrder, StandbyReport, StandbyStage};
 use humantime::format_duration;
 use indicatif::HumanCount;
 use ledger::Timestamp;
@@ -18,10 +18,8 @@ use tokio::time::{sleep, timeout};
 use crate::{lost::rfc3339, serve, typed};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// A standby that runs writes a report each second.
+/// A standby that runs writes a report each second, and reads the primary nearly as often.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The log normally goes a second or two beyond the standby's cut.
-const MAX_GAP: Duration = Duration::from_secs(10);
 /// Payments pause for a tenth of the lease, besides the promotion.
 const MAX_SWITCHED_LEASE: Duration = Duration::from_secs(60);
 /// For a primary that an earlier command has left suspended.
@@ -154,25 +152,36 @@ fn between(earlier: Timestamp, later: Timestamp) -> Duration {
     Duration::from_secs(later.0.saturating_sub(earlier.0).div_ceil(1000))
 }
 
+/// The standby's last report. It may have stopped just before it could say that it had been promoted, and then its node's log shows that.
+async fn last_report(copy: &Archive) -> Result<StandbyReport, Error> {
+    let mut report = copy.report().await?;
+    if let Some(archive) = report.promotion.as_ref().and_then(|it| it.archive.parse().ok()) {
+        let has_run = async { Archive::open(archive).await?.newest_waybill().await };
+        if report.stage != StandbyStage::Promoted && has_run.await.is_ok_and(|(number, _)| number > 0) {
+            report.stage = StandbyStage::Promoted;
+        }
+    }
+    Ok(report)
+}
+
+fn promoted(report: &StandbyReport) -> Option<Promotion> {
+    report.promotion.clone().filter(|_| report.stage == StandbyStage::Promoted)
+}
+
 /// A report that the standby has written since this call, so that no clock is needed to tell that it runs.
 async fn fresh_report(copy: &Archive) -> Result<StandbyReport> {
-    let (first, began) = (copy.report().await?, Instant::now());
+    let (first, began) = (last_report(copy).await?, Instant::now());
     let mut report = first.clone();
-    while report.written == first.written && !matches!(report.stage, StandbyStage::Promoted { .. }) {
+    while report.written == first.written && promoted(&report).is_none() {
         ensure!(
             began.elapsed() < SILENCE_TIMEOUT,
             "the standby is not running: its last report is of {}. Start `pennyrail standby follow`",
             rfc3339(report.written)
         );
         sleep(POLL_INTERVAL).await;
-        report = copy.report().await?;
+        report = last_report(copy).await?;
     }
     Ok(report)
-}
-
-/// How far the primary's log is known to go beyond the standby's cut, if that is more than usual.
-fn gap(report: &StandbyReport) -> Option<Duration> {
-    Some(between(report.held?.ended, report.log_until?)).filter(|gap| *gap > MAX_GAP)
 }
 
 fn describe(report: &StandbyReport) -> Vec<String> {
@@ -185,8 +194,8 @@ fn describe(report: &StandbyReport) -> Vec<String> {
         ),
         None => "The standby holds no ledger yet. It is copying or replaying the log.".into(),
     }];
-    if let Some((gap, until)) = gap(report).zip(report.log_until) {
-        let (gap, until) = (format_duration(gap), rfc3339(until));
+    if let Some((from, until)) = report.gap {
+        let (gap, until) = (format_duration(between(from, until)), rfc3339(until));
         lines.push(format!(
             "The primary's log goes {gap} further, to {until}. A shard is down there, or the standby lags."
         ));
@@ -201,16 +210,14 @@ fn describe(report: &StandbyReport) -> Vec<String> {
 
 async fn status(Copy { copy }: Copy, json: bool) -> Result<()> {
     let report = fresh_report(&Archive::open_copy(copy).await?).await?;
-    match &report.stage {
+    match (&report.stage, promoted(&report)) {
         _ if json => say(serde_json::to_string(&report)?),
-        StandbyStage::Promoted { cluster, archive, .. } => {
-            say(format!("It has become cluster {cluster:016x}, with its archive at {archive}."))
-        }
-        StandbyStage::Promoting(doing) => say(format!("It is being promoted: {doing}.")),
+        (_, Some(it)) => say(format!("It has become cluster {:016x}, with its archive at {}.", it.cluster, it.archive)),
+        (StandbyStage::Promoting(doing), _) => say(format!("It is being promoted: {doing}.")),
         _ => say(describe(&report).join("\n")),
     }
-    ensure!(!matches!(report.stage, StandbyStage::Promoted { .. }), "this is no longer a standby");
-    let is_ready = report.held.is_some() && report.primary_read.is_some() && gap(&report).is_none();
+    ensure!(promoted(&report).is_none(), "this is no longer a standby");
+    let is_ready = report.held.is_some() && report.primary_read.is_some() && report.gap.is_none();
     ensure!(is_ready && report.troubles.is_empty(), "the standby is not ready");
     Ok(())
 }
@@ -218,24 +225,26 @@ async fn status(Copy { copy }: Copy, json: bool) -> Result<()> {
 async fn promote(Copy { copy }: Copy, yes: bool, despite_gap: bool) -> Result<()> {
     let copy = Archive::open_copy(copy).await?;
     let mut report = fresh_report(&copy).await?;
-    let is_promoted = |report: &StandbyReport| matches!(report.stage, StandbyStage::Promoted { .. });
-    if report.held.is_none() && !is_promoted(&report) {
+    if report.held.is_none() && promoted(&report).is_none() {
         say(describe(&report).join("\n"));
         // A standby that has just started replays its copy first.
         let has_cut = copy.newest_waybill().await?.1.is_some_and(|it| it.newest_cut.is_some());
         ensure!(has_cut, "the standby has no whole cut to promote");
-        while report.held.is_none() && !is_promoted(&report) {
+        while report.held.is_none() && promoted(&report).is_none() {
             report = fresh_report(&copy).await?;
         }
     }
-    if let Some(held) = report.held.filter(|_| !is_promoted(&report)) {
+    if let Some(promotion) = promoted(&report) {
+        return await_service(promotion).await;
+    }
+    if let Some(held) = report.held {
         say(describe(&report).join("\n"));
         say(format!(
             "A promotion loses whatever the primary has confirmed since {}, and what it confirms until its leases end.",
             rfc3339(held.began)
         ));
         ensure!(
-            despite_gap || gap(&report).is_none(),
+            despite_gap || report.gap.is_none(),
             "that is more than seconds. Let the standby catch up, or mend the primary's shard. To lose it all the same, give --despite-gap"
         );
         ensure!(
@@ -243,8 +252,7 @@ async fn promote(Copy { copy }: Copy, yes: bool, despite_gap: bool) -> Result<()
             "nothing has been changed. To promote the standby, give --yes. If the primary is well, `pennyrail standby switch` loses nothing"
         );
     }
-    let stage = command(&copy, None, &*server::stop_signal()?).await?;
-    await_service(stage, false).await
+    await_service(command(&copy, None, &*server::stop_signal()?).await?).await
 }
 
 fn is_confirmed() -> Result<bool> {
@@ -259,13 +267,13 @@ fn is_confirmed() -> Result<bool> {
 async fn switch(Copy { copy }: Copy) -> Result<()> {
     let copy = Archive::open_copy(copy).await?;
     let report = fresh_report(&copy).await?;
-    if matches!(report.stage, StandbyStage::Promoted { .. }) {
-        return await_service(report.stage, false).await;
+    if let Some(promotion) = promoted(&report) {
+        return await_service(promotion).await;
     }
     say(describe(&report).join("\n"));
-    let is_following = report.primary_read.is_some_and(|read| between(read, report.written) <= MAX_GAP);
+    let is_following = report.primary_read.is_some_and(|read| between(read, report.written) <= SILENCE_TIMEOUT);
     ensure!(
-        report.held.is_some() && is_following && gap(&report).is_none(),
+        report.held.is_some() && is_following && report.gap.is_none(),
         "a switch-over needs a standby that keeps up, and a primary whose shards all serve. Nothing has been changed"
     );
     let mut fence = Fence::find_original(&copy).await?;
@@ -290,7 +298,7 @@ async fn switch(Copy { copy }: Copy) -> Result<()> {
         command(&copy, Some(fence.state().number), &stop).await
     };
     let failure = match switch.await {
-        Ok(stage) => return await_service(stage, true).await,
+        Ok(promotion) => return await_service(promotion).await,
         Err(failure) => failure,
     };
     Err(match fence.resume(if lease.is_zero() { USUAL_LEASE } else { lease }).await {
@@ -309,15 +317,17 @@ async fn stopped(stop: &AtomicBool) {
 }
 
 /// Keeps an order standing until the standby has carried it out. A planned one is not waited for without end, since payments pause.
-async fn command(copy: &Archive, drained_link: Option<u64>, stop: &AtomicBool) -> Result<StandbyStage> {
+async fn command(copy: &Archive, drained_link: Option<u64>, stop: &AtomicBool) -> Result<Promotion> {
     let mut order = StandbyOrder { id: rand::random(), beat: 0, drained_link };
     let carry_out = async {
         let (mut shown, mut since) = (None, Instant::now());
         loop {
             order.beat += 1;
-            let (written, report) = tokio::join!(copy.write_order(Some(order)), copy.report());
+            let (written, report) = tokio::join!(copy.write_order(Some(order)), last_report(copy));
+            if let Some(promotion) = report.as_ref().ok().and_then(promoted) {
+                return Ok(promotion);
+            }
             let doing = match written.and(report).map(|report| report.stage) {
-                Ok(stage @ StandbyStage::Promoted { .. }) => return Ok(stage),
                 Ok(StandbyStage::Refused { order: id, why }) if id == order.id => {
                     bail!("the standby has not been promoted: {why}")
                 }
@@ -343,10 +353,7 @@ async fn command(copy: &Archive, drained_link: Option<u64>, stop: &AtomicBool) -
 }
 
 /// The new cluster ships a whole cut only once every shard has been loaded.
-async fn await_service(stage: StandbyStage, was_planned: bool) -> Result<()> {
-    let StandbyStage::Promoted { cluster, archive, backup, lost_from } = stage else {
-        bail!("the standby has not been promoted")
-    };
+async fn await_service(Promotion { cluster, archive, backup, lost_from }: Promotion) -> Result<()> {
     say(format!("The primary is fenced. Cluster {cluster:016x} has replaced it, from backup {backup}."));
     say(
         "It serves once the old leases have ended, and its nodes have loaded the ledger. Ending this command changes nothing.",
@@ -367,9 +374,9 @@ async fn await_service(stage: StandbyStage, was_planned: bool) -> Result<()> {
         served = serves => served.context("the standby has been promoted, but whether it serves cannot be seen from here")?,
         () = stopped(&stop) => bail!("interrupted"),
     }
-    say(match was_planned {
-        true => "It serves, and nothing has been lost.".into(),
-        false => format!("It serves. Requests from {} on may be lost.", rfc3339(lost_from)),
+    say(match lost_from {
+        None => "It serves, and nothing has been lost.".into(),
+        Some(lost_from) => format!("It serves. Requests from {} on may be lost.", rfc3339(lost_from)),
     });
     Ok(())
 }

@@ -66,8 +66,8 @@ pub struct Mirror {
 pub struct Step {
     /// The newest whole cut in the copy.
     pub newest_cut: Option<WholeCut>,
-    /// The time of the latest waybill that the primary was seen to have.
-    pub log_until: Option<Timestamp>,
+    /// The number and the time of the latest waybill that the primary was seen to have.
+    pub log_end: Option<(u64, Timestamp)>,
     /// The number of the primary's next waybill, if that was absent at some moment during the step.
     pub absent: Option<u64>,
     pub has_copied: bool,
@@ -99,7 +99,7 @@ impl Mirror {
         })
     }
 
-    /// Copies some waybills, if there are any. After a failure it may be called again.
+    /// Copies some waybills, if there are any. After a failure it must be resumed.
     pub async fn step(&mut self) -> Result<Step, Error> {
         let mut step = Step::default();
         let is_listing = self.listed.is_none_or(|at| at.elapsed() >= LISTING_INTERVAL);
@@ -107,17 +107,17 @@ impl Mirror {
         if is_listing {
             self.primary.check_owner().await?;
             let (number, newest) = self.primary.newest_waybill().await?;
-            (highest, step.log_until, self.listed) = (Some(number), newest.map(|it| it.time), Some(Instant::now()));
+            (highest, step.log_end, self.listed) =
+                (Some(number), newest.map(|it| (number, it.time)), Some(Instant::now()));
             if number + 1 < self.next {
-                self.listed = None;
                 return Err(Error::BadLog(
                     "ends before the standby's copy of it, so this is not the live archive".into(),
                 ));
             }
         }
         match self.copy_some(highest, &mut step).await {
-            Err(Error::BadLog(_)) if self.aim_anew().await? => step.has_copied = true,
-            copied => copied.inspect_err(|_| self.listed = None)?,
+            Err(Error::BadLog(_)) if self.aim_anew().await? => self.copy_some(highest, &mut step).await?,
+            copied => copied?,
         }
         Ok(Step { newest_cut: self.newest_cut, lost_files: self.progress.lost.len(), ..step })
     }
@@ -151,7 +151,7 @@ impl Mirror {
         };
         self.next = self.next.max(aim.as_ref().map_or(0, Waybill::first_needed));
         let mut waybills = self.fetch(highest, step).await?;
-        step.log_until = step.log_until.max(waybills.last().map(|it| it.time));
+        step.log_end = step.log_end.max(waybills.last().map(|it| (it.number, it.time)));
         if let Some(aim) = &aim {
             waybills.iter_mut().filter(|it| it.number < aim.number).for_each(|it| strip(it, aim, self.newest_cut));
         }

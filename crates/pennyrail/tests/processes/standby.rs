@@ -357,6 +357,13 @@ fn either_place_gives_leases_and_a_promotion_waits_for_both() {
     region.await_all(&bench);
     let balance = bench.balance();
 
+    // Nor is one that a standby finds when it wakes.
+    region.nodes[0].pause().unwrap();
+    fs::write(region.copy.join("standby/order"), r#"{"id": 1, "beat": 1, "drained_link": null}"#).unwrap();
+    thread::sleep(2 * LEASE);
+    region.nodes[0].resume().unwrap();
+    (0..2).for_each(|_| region.await_all(&bench));
+
     fs::rename(&places[1], &away).unwrap();
     let promotion = region.command(&["promote", "--yes"]).stdout(Stdio::piped()).spawn().unwrap();
     region.await_report(|it| matches!(it.stage, archive::StandbyStage::Promoting(_)));
@@ -386,6 +393,9 @@ fn a_standby_that_has_lagged_catches_up_and_restarts_without_its_primary() {
     region.restart();
     region.swap(&mut bench);
     assert_kept(&bench, &sent, SystemTime::now());
+    // It may have been killed before it could report that.
+    let status = region.copy.join("standby/status");
+    fs::write(&status, fs::read_to_string(&status).unwrap().replace("promoted", "following")).unwrap();
     assert!(said(region.run(&["promote"])).contains("It serves"));
 }
 

@@ -46,7 +46,7 @@ impl Standby<'_> {
             self.note("mirror", Vec::from_iter((step.lost_files > 0).then_some(lost)));
             {
                 let mut found = self.found.borrow_mut();
-                found.report.log_until = found.report.log_until.max(step.log_until);
+                found.log_end = found.log_end.max(step.log_end);
                 found.absent = step.absent.map(|number| (began, number)).or(found.absent);
                 found.newest_cut = step.newest_cut;
             }
@@ -70,10 +70,11 @@ impl Standby<'_> {
                     Some(known) => known,
                     None => self.open_primary().await?,
                 };
-                let latest = known.newest_waybill().await?.1.map(|it| it.time);
-                let report = || std::cell::RefMut::map(self.found.borrow_mut(), |it| &mut it.report);
-                let log_until = report().log_until.max(latest);
-                (report().log_until, report().primary_read) = (log_until, Some(now()));
+                let latest = known.newest_waybill().await?.1.map(|it| (it.number, it.time));
+                {
+                    let found = &mut *self.found.borrow_mut();
+                    (found.log_end, found.report.primary_read) = (found.log_end.max(latest), Some(now()));
+                }
                 self.copy.learn_fence_from(&known).await.map(|()| primary = Some(known))
             };
             let learnt = soon(learn).await;
@@ -136,13 +137,15 @@ impl Standby<'_> {
     }
 
     async fn take_orders(&self) -> Infallible {
-        // The first that it reads may be years old.
         let mut last = None;
         loop {
+            let asked = Instant::now();
+            // The first that it reads, after its start or a pause, may be years old.
             if let Ok(order) = soon(self.copy.order()).await
-                && last.replace(order).is_some_and(|last| last != order)
+                && let Some((last, last_asked)) = last.replace((order, asked))
+                && last != order
             {
-                self.found.borrow_mut().order = order.map(|order| (order, Instant::now()));
+                self.found.borrow_mut().order = order.map(|order| (order, last_asked));
             }
             sleep(POLL_INTERVAL).await;
         }

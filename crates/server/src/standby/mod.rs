@@ -29,6 +29,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const PLACE_TIMEOUT: Duration = Duration::from_secs(10);
 /// An order lapses once its command has been silent for so long.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The primary's log normally goes a second or two beyond the standby's cut, with a waybill each second.
+const MAX_GAP: Duration = Duration::from_secs(10);
 
 pub struct Standby<'a> {
     primary: Location,
@@ -44,11 +46,13 @@ struct Findings {
     report: StandbyReport,
     /// By the task that has them.
     troubles: BTreeMap<&'static str, Vec<String>>,
+    /// The number and the time of the latest waybill that the primary was seen to have.
+    log_end: Option<(u64, Timestamp)>,
     /// The newest in the copy.
     newest_cut: Option<WholeCut>,
     /// The number of a waybill that the primary lacked at some moment after this one.
     absent: Option<(Instant, u64)>,
-    /// With when it was last seen to change.
+    /// With a time after which it has changed.
     order: Option<(StandbyOrder, Instant)>,
     /// Whether this standby has closed the fence, perhaps in an earlier run. It must then finish, with or without an order.
     has_closed_fence: bool,
@@ -75,8 +79,8 @@ impl<'a> Standby<'a> {
     pub async fn start(primary: Location, copy: Location, successor: Successor<'a>) -> Result<Standby<'a>> {
         let copy = Archive::open_or_begin_copy(copy, &primary).await?;
         let newest = copy.newest_waybill().await?.1;
-        let report = StandbyReport { log_until: newest.as_ref().map(|it| it.time), ..StandbyReport::default() };
-        let found = Findings { report, newest_cut: newest.and_then(|it| it.newest_cut), ..Findings::default() }.into();
+        let log_end = newest.as_ref().map(|it| (it.number, it.time));
+        let found = Findings { log_end, newest_cut: newest.and_then(|it| it.newest_cut), ..Findings::default() }.into();
         let successor = Successor { replaces: Some(ClusterId(copy.cluster())), ..successor };
         let standby = Standby { primary, copy, successor, found };
         match soon(standby.check_new_places()).await {
@@ -121,7 +125,7 @@ impl<'a> Standby<'a> {
             let Held { mut replay, .. } = std::mem::take(held);
             replay.advance(&self.copy, &target, &mut None, &|_, _, _| ()).await?;
             let (accounts, shards) = replay.size();
-            let shown = HeldCut { began: cut.began, ended: target.time, accounts, shards };
+            let shown = HeldCut { waybill: target.number, began: cut.began, ended: target.time, accounts, shards };
             *held = Held { replay, at: Some(target) };
             Ok::<_, Error>(shown)
         };
@@ -156,11 +160,27 @@ impl<'a> Standby<'a> {
         self.note(task, Vec::from_iter(result.as_ref().err().map(|why| format!("{what}: {why}"))));
     }
 
+    /// It counts from the first waybill after the cut, since an idle ledger writes none.
+    async fn gap(&self) -> Result<Option<(Timestamp, Timestamp)>, Error> {
+        let (held, log_end) = (self.found.borrow().report.held, self.found.borrow().log_end);
+        let Some((held, (last, until))) = held.zip(log_end).filter(|(held, end)| end.1 > held.ended.plus(MAX_GAP))
+        else {
+            return Ok(None);
+        };
+        let from = match self.copy.waybill(held.waybill + 1).await {
+            Err(Error::BadLog(_)) if last <= held.waybill + MAX_GAP.as_secs() => until,
+            Err(Error::BadLog(_)) => held.ended,
+            next => next?.time,
+        };
+        Ok((until > from.plus(MAX_GAP)).then_some((from, until)))
+    }
+
     async fn write_report(&self) -> Result<(), Error> {
+        let gap = self.gap().await?;
         let report = {
             let found = self.found.borrow();
             let troubles = found.troubles.values().flatten().cloned().collect();
-            StandbyReport { written: now(), troubles, ..found.report.clone() }
+            StandbyReport { written: now(), troubles, gap, ..found.report.clone() }
         };
         self.copy.write_report(&report).await
     }

@@ -5,8 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
-use archive::{Error, Fence, StandbyOrder, StandbyStage};
+use anyhow::Result;
+use archive::{Error, Fence, Promotion, StandbyOrder, StandbyStage};
 use tokio::time::sleep;
 
 use super::{Held, RETRY_INTERVAL, Standby, TICK, now, soon};
@@ -34,9 +34,10 @@ impl Standby<'_> {
     /// Says whether the folder has been founded. With no order, it finishes what has closed the fence.
     pub(super) async fn promote(&self, order: Option<StandbyOrder>, held: &mut Held) -> Result<bool> {
         let (stage, result) = match self.take_over(order, held).await {
-            Ok(stage) => (stage, Ok(true)),
+            Ok(()) => (StandbyStage::Promoted, Ok(true)),
             Err(Halt::Refused(why)) => {
                 tracing::warn!(event = "promotion_refused", "the standby follows on: {why}");
+                self.found.borrow_mut().report.promotion = None;
                 sleep(RETRY_INTERVAL).await;
                 (StandbyStage::Refused { order: order.map_or(0, |it| it.id), why }, Ok(false))
             }
@@ -54,11 +55,12 @@ impl Standby<'_> {
         }
     }
 
-    async fn take_over(&self, order: Option<StandbyOrder>, held: &mut Held) -> Result<StandbyStage, Halt> {
+    async fn take_over(&self, order: Option<StandbyOrder>, held: &mut Held) -> Result<(), Halt> {
         let drained_link = order.and_then(|it| it.drained_link);
         self.show("checking the fence".into());
         self.await_places(order, held).await?;
-        if drained_link.is_some() && !self.found.borrow().has_closed_fence {
+        let is_lossless = drained_link.is_some() && !self.found.borrow().has_closed_fence;
+        if is_lossless {
             self.await_last_cut(held).await?;
         }
         self.catch_up(held).await;
@@ -73,6 +75,12 @@ impl Standby<'_> {
         let backup = AuditedBackup { manifest: self.copy.manifest(name).await?, outlines, totals, links };
 
         let successor = Successor { drained_link, ..self.successor };
+        let archive = successor.archive.address(Some(successor.cluster));
+        let archive = archive.ok_or_else(|| Halt::Refused("the new archive has no address".into()))?;
+        let (cluster, lost_from) = (successor.cluster.0, Some(lost_from).filter(|_| !is_lossless));
+        let promotion = Promotion { cluster, archive, backup: name.to_string(), lost_from };
+        self.found.borrow_mut().report.promotion = Some(promotion);
+        self.write_report().await?;
         for attempt in 1.. {
             self.await_places(order, &mut Held::default()).await?;
             self.show("closing the fence".into());
@@ -83,9 +91,7 @@ impl Standby<'_> {
             }
             sleep(RETRY_INTERVAL).await;
         }
-        let archive = successor.archive.address(Some(successor.cluster));
-        let archive = archive.ok_or_else(|| Halt::Failed(anyhow!("the new archive has no address")))?;
-        Ok(StandbyStage::Promoted { cluster: successor.cluster.0, archive, backup: name.to_string(), lost_from })
+        Ok(())
     }
 
     /// Waits until both of the fence's places answer, and the new cluster's. It replays on meanwhile, if it holds a ledger.
