@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::{BufRead, BufReader},
     path::{Path, PathBuf},
     process::{Command, Output, Stdio},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,10 +12,11 @@ use std::{
 
 use archive::StandbyReport;
 use client::{Bulk, Client, Commit, Wait};
+use drill::{SlowStore, StoreConditions};
 use ledger::{AccountId, Prefix, Transfer};
 use server::{
     drill::Faults,
-    local::{Process, Reservation, reserve_any},
+    local::{Plan, Process, Reservation, reserve_any},
 };
 use wire::Addr;
 
@@ -64,9 +66,13 @@ fn primary(nodes: usize) -> (Bench, [PathBuf; 2]) {
 impl Region {
     /// It has as many nodes as the bench, with their credentials.
     fn follow(bench: &Bench, from: &Path, name: &str) -> Region {
-        let count = bench.cluster.nodes.len() as u16;
-        let (port, _ports) = reserve_any(2 * count).unwrap();
-        let [copy, archive] = ["copy", "archive"].map(|it| bench.dir.path().join(format!("{name}-{it}")));
+        let places = ["copy", "archive"].map(|it| bench.dir.path().join(format!("{name}-{it}")));
+        Region::follow_with(bench, from, name, bench.cluster.nodes.len() as u16, places, &["--lease=3s"])
+    }
+
+    fn follow_with(bench: &Bench, from: &Path, name: &str, count: u16, places: [PathBuf; 2], more: &[&str]) -> Region {
+        let ((port, _ports), [copy, archive]) = (reserve_any(2 * count).unwrap(), places);
+        let program = &*bench.cluster.nodes[0].command[0];
         let seeds = Vec::from_iter((0..count).map(|node| Addr::from(&*format!("127.0.0.1:{}", port + 2 * node))));
         let make = |node: u16| {
             let mut process = bench.cluster.nodes[0].successor(format!("{name}{node}"), port + 2 * node, &[]);
@@ -78,8 +84,8 @@ impl Region {
                 }
             }
             options.extend(seeds.iter().map(|seed| format!("--join={seed}")));
-            let follow = ["standby", "follow", "--from", text(from), "--copy", text(&copy), "--lease=3s"];
-            let words = [PROGRAM].into_iter().chain(if node == 0 { follow.to_vec() } else { vec!["node"] });
+            let follow = [&["standby", "follow", "--from", text(from), "--copy", text(&copy)], more].concat();
+            let words = [program].into_iter().chain(if node == 0 { follow } else { vec!["node"] });
             process.command = words.chain(["--archive", text(&archive)]).map(String::from).chain(options).collect();
             process.start().map(|()| process).unwrap()
         };
@@ -88,7 +94,13 @@ impl Region {
 
     fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(PROGRAM);
-        command.arg("standby").args(args).arg("--copy").arg(&self.copy).stdin(Stdio::null());
+        command
+            .arg("standby")
+            .args(args)
+            .arg("--copy")
+            .arg(&self.copy)
+            .stdin(Stdio::null())
+            .envs(SlowStore::variables());
         command
     }
 
@@ -403,11 +415,7 @@ fn a_standby_that_has_lagged_catches_up_and_restarts_without_its_primary() {
 #[ignore = "long"]
 fn while_a_shard_is_down_a_switch_over_is_called_off_and_a_promotion_says_what_it_would_lose() {
     let dir = tempfile::tempdir().unwrap();
-    let plan = server::local::Plan {
-        replicas: 1,
-        lease: Some(LEASE),
-        ..server::local::Plan::new(PROGRAM, dir.path().into(), 2)
-    };
+    let plan = Plan { replicas: 1, lease: Some(LEASE), ..Plan::new(PROGRAM, dir.path().into(), 2) };
     let mut bench = Bench::start_as(&plan, dir);
     bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
     protect(&archive(&bench));
@@ -459,4 +467,101 @@ fn a_standby_takes_no_place_that_is_in_use_and_warns_of_a_fence_that_would_stop_
     assert_fails(&region.run(&["switch"]), "pennyrail fence --lease 20s");
     assert_fails(&fence(&live, &["--move-to", text(&region.copy)]), "is a standby's copy");
     bench.pay(1);
+}
+
+/// Times a promotion, or with `SWITCH=1` a switch-over. The primary's archive and the fence's places are 60 ms away, and the standby's
+/// bucket has the delays of S3. `ACCOUNTS` and `FUNDED` are the ledger's size, `PENNYRAIL` may name an optimised program, and
+/// `STORES` a folder for the buckets.
+#[test]
+#[ignore = "a measurement"]
+fn by_hand_a_promotion_of_a_large_ledger() {
+    let variable = |name, default: &str| std::env::var(name).unwrap_or(default.into());
+    let [accounts, funded] = ["ACCOUNTS", "FUNDED"].map(|name| variable(name, "1000000").parse::<u64>().unwrap());
+    let (dir, stores) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in(variable("STORES", "/tmp")).unwrap());
+    let far = StoreConditions::steady(60);
+    let [old, first, second, near] =
+        [("old", far), ("first", far), ("second", far), ("near", StoreConditions::default())]
+            .map(|(name, conditions)| SlowStore::start(stores.path().join(name), conditions).unwrap());
+    let at = |store: &SlowStore, prefix: &str| PathBuf::from(format!("{}{prefix}", store.location()));
+    let plan = Plan {
+        archive: Some(old.location()),
+        variables: SlowStore::variables(),
+        lease: Some(Duration::from_secs(20)),
+        retry_window: Some(Duration::from_secs(5)),
+        tls: true,
+        ..Plan::new(variable("PENNYRAIL", PROGRAM), dir.path().into(), 1)
+    };
+    let (mut bench, began) = (Bench::start_as(&plan, dir), Instant::now());
+    bench.cluster.split_to(8, TEST_TIMEOUT).unwrap();
+    let (from, first_place, second_place) = (at(&old, ""), at(&first, "a"), at(&second, "a"));
+    let mut protect = Command::new(PROGRAM);
+    protect.args([
+        "fence",
+        "--archive",
+        text(&from),
+        "--move-to",
+        text(&first_place),
+        "--second-place",
+        text(&second_place),
+    ]);
+    eventually(|| protect.envs(SlowStore::variables()).output().unwrap().status.success().then_some(()));
+    for node in &mut bench.cluster.nodes {
+        let memory = node.command.iter().position(|word| word == "--memory").unwrap();
+        node.command[memory + 1] = "4GiB".into();
+    }
+    let (places, new_fence) = ([at(&near, "copy"), at(&near, "new")], format!("--fence={}", text(&at(&first, "b"))));
+    let mut region = Region::follow_with(&bench, &from, "b", 6, places, &["--nodes=6", "--replicas=3", &new_fence]);
+    let ranges =
+        [(2000..2000 + PAYERS, 1_000_000), (10_000..10_000 + funded, 10), (10_000 + funded..10_000 + accounts, 0)];
+    for (accounts, balance) in ranges {
+        let bulk = Bulk { accounts, currency: currency(), balance: balance.try_into().ok() };
+        bench.runtime.block_on(bench.client.load(bulk, |_| {})).unwrap();
+    }
+    println!("{accounts} accounts loaded after {:?}", began.elapsed());
+    region.await_all(&bench);
+    println!("the standby has them after {:?}", began.elapsed());
+
+    let (client, runtime, is_planned) =
+        (bench.client.clone(), tokio::runtime::Runtime::new().unwrap(), variable("SWITCH", "") == "1");
+    let ((said, lost, serves), sent) = under_load(&runtime, &client, || {
+        thread::sleep(Duration::from_secs(10));
+        let lost = SystemTime::now();
+        if !is_planned {
+            bench.cluster.nodes[0].wipe().unwrap();
+            drop(old);
+        }
+        let args: &[&str] = if is_planned { &["switch"] } else { &["promote", "--yes"] };
+        let (mut command, began) = (region.command(args).stdout(Stdio::piped()).spawn().unwrap(), Instant::now());
+        let new = region.client(&bench).with_timeout(Duration::from_secs(1));
+        thread::scope(|scope| {
+            let lines = BufReader::new(command.stdout.take().unwrap()).lines().map(Result::unwrap);
+            let said =
+                scope.spawn(move || Vec::from_iter(lines.inspect(|line| println!("{:6.1?} {line}", began.elapsed()))));
+            while runtime
+                .block_on(new.transfer_batch(&round_of_nothing(), Wait::Committed))
+                .iter()
+                .any(|it| matches!(it, Err(client::PayError::Unknown(_))))
+            {
+                assert!(
+                    command.try_wait().unwrap().is_none_or(|it| it.success()) && began.elapsed() < 2 * TEST_TIMEOUT
+                );
+            }
+            let serves = SystemTime::now();
+            println!("{:6.1?} every shard has judged a payment", began.elapsed());
+            assert!(command.wait().unwrap().success());
+            (said.join().unwrap().join("\n"), lost, serves)
+        })
+    });
+    let lost_from = if is_planned { SystemTime::now() } else { lost_from(&said) };
+    match is_planned {
+        true => println!("payments paused for {:?}", serves.duration_since(last_confirmed(&sent)).unwrap()),
+        false => println!("the last {:?} may be lost", lost.duration_since(lost_from).unwrap()),
+    }
+    region.swap(&mut bench);
+    assert_kept(&bench, &sent, lost_from);
+}
+
+/// Payments that every shard rejects, since their payers do not exist.
+fn round_of_nothing() -> Vec<Transfer> {
+    (0..PAYERS).map(|id| Transfer { from: AccountId::from(u128::from(u64::MAX - id)), ..top_up() }).collect()
 }
