@@ -50,6 +50,7 @@ Older entries also use these words:
 - [rollback.md](decisions/rollback.md): how a shard notices that all of its folders are old copies.
 - [backups.md](decisions/backups.md): one cut with no pause, a chain of fences, and why one lost shard cannot be revived.
 - [backup-cost.md](decisions/backup-cost.md): why a backup raised the p99, and one pace for all of its copies.
+- [standby.md](decisions/standby.md): a lease from either of two places, a suspension as a lease of no length, and which history a cut needs.
 - [shipping.md](decisions/shipping.md): every log in the archive, a cut each second that idle shards do not log, and rolling forward.
 - [upgrades.md](decisions/upgrades.md): one format number that travels ahead of its bytes, and a rolling upgrade under load.
 - [hung-disks.md](decisions/hung-disks.md): telling one hung disk from three, and a flaky test that was right.
@@ -105,6 +106,7 @@ Older entries also use these words:
 - [handshake-ration.md](decisions/handshake-ration.md): spreading the handshakes that follow a stall, and relay links on the event loop.
 - [engine.md](decisions/engine.md): a cheaper engine.
 - [gathering-packages.md](decisions/gathering-packages.md): packages that gather.
+- [routed-callers.md](decisions/routed-callers.md): HTTP callers that find leaders, leave silent nodes, size their pools and gather every call.
 - [handshakes.md](decisions/handshakes.md): no handshake in a payment's way.
 - [leaving.md](decisions/leaving.md): machines that leave.
 - [letters.md](decisions/letters.md): a receipt that nobody awaits takes its time.
@@ -142,16 +144,19 @@ Older entries also use these words:
 - [reinstating.md](decisions/reinstating.md): a salvage applies what callers were told.
 - [given-up-files.md](decisions/given-up-files.md): what follows when a file of history is lost.
 - [exact-rewinds.md](decisions/exact-rewinds.md): why a rewind goes by era, and how its cursor stays small.
+- [packs.md](decisions/packs.md): old files in a few objects, and what a year costs.
 - [remade-forks.md](decisions/remade-forks.md): a lost file hides no other.
 - [restoring-paused.md](decisions/restoring-paused.md): no lost key is judged before it is listed.
 - [log-mark-tree.md](decisions/log-mark-tree.md): how log marks are filed.
 - [slow-store.md](decisions/slow-store.md): testing beside a store with real delays.
 - [crews.md](decisions/crews.md): how a shard commits without the archive while a replica is out.
+- [scribes.md](decisions/scribes.md): how three other nodes stand in for a replica that is late or away.
 - [rebuild.md](decisions/rebuild.md): one shard from its survivor, while the others serve.
 - [logged-time.md](decisions/logged-time.md): holds that end by time in the log.
 - [orders-in-the-log.md](decisions/orders-in-the-log.md): orders and tokens on the same quorum as a payment.
 - [always-wait.md](decisions/always-wait.md): why no declaration shortens a replacement's wait.
 - [finding.md](decisions/finding.md): an index for searches that no payment waits for, and past balances by undoing.
+- [who-asked.md](decisions/who-asked.md): outcomes name their token, and tokens expire.
 - [first-run.md](decisions/first-run.md): a demo that shares its compiled code with the tests.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 

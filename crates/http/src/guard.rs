@@ -74,6 +74,7 @@ enum Need {
 fn need(method: &str, path: &str) -> Need {
     match (if method == "HEAD" { "GET" } else { method }, path) {
         ("GET", "/" | "/dashboard/{file}" | "/healthz" | "/readyz" | "/servez" | "/openapi.json") => Need::Nothing,
+        ("OPTIONS", "/" | "/healthz" | "/readyz" | "/servez") => Need::Nothing,
         ("GET", "/v1/accounts/{id}" | "/v1/accounts/{id}/entries") => Need::Reader,
         ("GET", "/v1/accounts/{id}/holds" | "/v1/accounts/{id}/labels" | "/v1/accounts/{id}/balance") => Need::Reader,
         ("GET", "/v1/accounts" | "/v1/balances" | "/v1/transfers/search") => Need::Reader,
@@ -81,7 +82,7 @@ fn need(method: &str, path: &str) -> Need {
         ("GET", "/v1/shards" | "/v1/audit" | "/v1/status" | "/metrics") => Need::Scope(Scope::Read),
         ("GET", "/v1/nodes" | "/v1/fleet" | "/v1/policy") => Need::Scope(Scope::Read),
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT" | "PATCH", "/v1/accounts/{id}") => Need::Token,
-        ("POST", "/v1/transfers" | "/v1/transfers/batch" | "/v1/accounts/batch") => Need::Token,
+        ("POST", "/v1/transfers" | "/v1/transfers/batch" | "/v1/accounts/batch" | "/v1/batch") => Need::Token,
         ("POST", "/v1/holds") | ("DELETE", "/v1/accounts/{id}/holds/{key}") => Need::Token,
         ("GET", "/v1/accounts/{id}/caps") => Need::Reader,
         ("POST", "/v1/accounts/{id}/close") | ("PUT", "/v1/accounts/{id}/pockets/{name}") => Need::Token,
@@ -106,7 +107,8 @@ pub fn needs_a_shard(path: &str) -> bool {
 fn weight(need: &Need, path: &str) -> u32 {
     match (need, path) {
         // The handler of a batch or a refill spends for all its transfers at once: a part spent here could leave nothing for the rest.
-        (Need::Token, "/v1/transfers/batch" | "/v1/accounts/batch") | (Need::Scope(Scope::Reserve), _) => 0,
+        (Need::Token, "/v1/transfers/batch" | "/v1/accounts/batch" | "/v1/batch")
+        | (Need::Scope(Scope::Reserve), _) => 0,
         (Need::Reader, "/v1/accounts/{id}/labels" | "/v1/accounts/{id}/caps") => 1,
         (Need::Reader | Need::Scope(Scope::Read), path) if path != "/v1/accounts/{id}" => Op::HEAVY,
         (Need::Nothing | Need::Scope(Scope::Feed), _) => Op::HEAVY,
@@ -118,7 +120,7 @@ fn weight(need: &Need, path: &str) -> u32 {
 pub(crate) struct Description;
 
 const REFUSALS: [(&str, &str); 3] = [
-    ("401", "The token is missing, unknown or revoked"),
+    ("401", "The token is missing, unknown, expired or revoked"),
     ("403", "The token does not allow this"),
     ("429", "The token is over its rate, or has too many connections"),
 ];
@@ -240,10 +242,19 @@ async fn authorize(
 
 fn charge(token: Arc<TokenState>, need: &Need, route: &str) -> Result<Arc<TokenState>, Problem> {
     token.spend(weight(need, route))?;
+    check_need(&token, need).map(|()| token)
+}
+
+/// Whether the token may make a request that its batch has paid for.
+pub(crate) fn check_batched(token: &TokenState, method: &str, route: &str) -> Result<(), Problem> {
+    check_need(token, &need(method, route))
+}
+
+fn check_need(token: &TokenState, need: &Need) -> Result<(), Problem> {
     match *need {
         Need::Reader if !token.grant.has(Scope::Read) => Err(Denial::Forbidden.into()),
         Need::Scope(scope) if !token.grant.has_for_all(scope) => Err(Denial::Forbidden.into()),
-        _ => Ok(token),
+        _ => Ok(()),
     }
 }
 
@@ -284,9 +295,9 @@ impl ConnectionAuth {
         self.permit().is_some()
     }
 
-    /// Whether its token has been revoked, unless that is by its own request, which has yet to be answered.
+    /// Whether its token has expired or been revoked, unless that is by its own request, which has yet to be answered.
     pub fn must_close(&self) -> bool {
-        self.token().is_some_and(|token| token.is_revoked()) && !self.is_revoking_itself.load(SeqCst)
+        self.token().is_some_and(|token| token.end().is_some()) && !self.is_revoking_itself.load(SeqCst)
     }
 
     /// It lasts until the request is answered.
@@ -357,7 +368,7 @@ impl ConnectionAuth {
         let shown = self.show(secret);
         let is_unjudged = shown.as_ref().is_ok_and(|token| self.keyring.cannot_judge(token));
         Some(match shown {
-            Ok(token) if token.is_revoked() => Err(Denial::Revoked.into()),
+            Ok(token) if let Some(end) = token.end() => Err(end.into()),
             Ok(token) if !is_unjudged => Ok(token),
             Err(Refusal::Denied(denial)) => Err(denial.into()),
             _ if waited < TOKENS_TIMEOUT => return None,
@@ -368,7 +379,9 @@ impl ConnectionAuth {
 
     fn show(&self, secret: &Secret) -> Result<Arc<TokenState>, Refusal> {
         let (mut last, fingerprint) = (self.permit(), access::fingerprint(secret));
-        let token = match last.as_ref().filter(|(shown, permit)| *shown == fingerprint && !permit.token().is_revoked())
+        let token = match last
+            .as_ref()
+            .filter(|(shown, permit)| *shown == fingerprint && permit.token().end().is_none())
         {
             Some((_, permit)) => permit.token().clone(),
             None => last.insert((fingerprint, self.keyring.admit(secret, self.free_connections)?)).1.token().clone(),

@@ -69,7 +69,7 @@ pub async fn put_account(
 
 /// The steps of [`put_account`], which the fast path takes too.
 pub(crate) struct Opening {
-    account: AccountId,
+    pub account: AccountId,
     currency: Currency,
     may_read: bool,
     pub outcome: Option<Result<(StatusCode, view::Account), Problem>>,
@@ -161,7 +161,7 @@ fn view_of(id: AccountId, found: Result<Option<Wallet>, Error>) -> Result<view::
 
 /// [`get_account`] on the fast path.
 pub(crate) struct Reading {
-    id: AccountId,
+    pub id: AccountId,
     pub found: Option<Result<Option<Wallet>, Error>>,
 }
 
@@ -266,7 +266,15 @@ impl Payment {
     }
 
     pub fn view(&self) -> Result<view::Transfer, Problem> {
-        Ok(view::Transfer::new(self.instruction.clone(), self.wait, self.outcome.clone()?))
+        match (self.outcome.clone(), self.instruction.transfer.from) {
+            // Its caller may know the payer only as `cashier:CODE`.
+            (Err(PayError::Conflict), payer) if payer.is_cashier() => {
+                let mut problem = Problem::from(PayError::Conflict);
+                problem.detail += &format!(". Its payer is the cashier {payer}");
+                Err(problem)
+            }
+            (outcome, _) => Ok(view::Transfer::new(self.instruction.clone(), self.wait, outcome?)),
+        }
     }
 
     pub fn answer(&self, json: &mut Vec<u8>) -> Answer {

@@ -55,7 +55,7 @@ mod time;
 mod tokens;
 
 pub use config::{Config, Identity, Limits, max_unarchived};
-pub use consensus::crew::is_recall;
+pub use consensus::is_about_backing;
 pub use env::profile::Profile;
 pub use flow::batching::BEAT_CYCLE;
 pub use io::{
@@ -69,5 +69,5 @@ pub use replica::{
     recovery::Recovery,
     replay::{CaughtUp, Damaged, Replay},
 };
-pub use shipping::replay::{Follower, ledger_at};
+pub use shipping::replay::{Follower, check_cut, ledger_at, note_files};
 pub use tokens::store::{KeyedHash, Tokens};

@@ -13,6 +13,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[serde(remote = "Self")]
 #[strum(serialize_all = "snake_case")]
 pub enum Answer {
     /// Try there. It says nothing about earlier attempts.
@@ -170,6 +171,11 @@ pub enum Answer {
     Logs(Vec<(types::GroupId, crate::ReplicaId, crate::LogReport)>),
     /// Since format 6.
     Shipped(Box<crate::Shipped>),
+    /// An answer that has records, and the token of each. It is only a shape of their bytes, and is never received. Since format 6.
+    #[doc(hidden)]
+    WithTokens(Box<(crate::RecordsAnswer, Vec<crate::TokenId>)>),
+    /// Since format 6.
+    Scribing(Box<crate::Scribing>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -237,7 +243,9 @@ pub enum Unavailable {
     Unreachable,
     #[error("the credit has not arrived yet")]
     NotCredited,
-    #[error("the key is dated in the future; check the caller's clock")]
+    #[error(
+        "the key is dated in the future; check the caller's clock, and that its library makes a UUIDv7 as RFC 9562 does"
+    )]
     FutureId,
     #[error("the shard holds as much unarchived history as it may; check that the archive can be written")]
     ArchiveBehind,

@@ -64,7 +64,7 @@ fn judged(scale: f64, tamper: impl FnMut(Account) -> Account) -> Report {
 /// The history lacks its last batches, and does not say that it is finished.
 fn judged_without(lost: usize, scale: f64, tamper: impl FnMut(Account) -> Account) -> Report {
     let text = include_str!("../../../../scenarios/festival.toml").into();
-    let source = Source { text, scale, seed: None, http: false };
+    let source = Source { text, scale, seed: None, http: false, routed: false };
     let (scenario, start) = (source.read().unwrap(), SystemTime::UNIX_EPOCH);
     let book = Book::new(&scenario);
     let accounts = book.ids().filter_map(book.opening()).map(|account| (account.id, account)).collect();
