@@ -3,8 +3,6 @@
 //! **Invariant:** a payment stays in its bundle only if its payee has been found. Any other is singled out, and goes on as if it had
 //! been checked by itself. The payments for each owner wait apart, so a shard that is down holds up no others.
 
-use std::collections::BTreeMap;
-
 use ledger::{AccountId, GroupId, Payee};
 use routing::Target;
 use wire::{Answer, PeerOp};
@@ -15,16 +13,6 @@ use crate::{
     flow::waits::Waits,
     payments::bundle::{Bundle, Write},
 };
-
-/// The payments in these bundles wait for their payees' owners.
-#[derive(Default)]
-pub(super) struct Cold {
-    /// Those of this turn.
-    unasked: BTreeMap<Option<GroupId>, Vec<Bundle<Write>>>,
-    /// By the number of the question.
-    asked: BTreeMap<u64, Vec<Bundle<Write>>>,
-    questions: u64,
-}
 
 /// What an owner's answer has made of the payments that waited for it.
 #[derive(Default)]

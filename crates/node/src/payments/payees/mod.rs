@@ -24,13 +24,14 @@ use rand::seq::IteratorRandom;
 use routing::Target;
 use wire::{Addr, Answer, PeerOp, Unavailable};
 
-use self::{cache::Cache, cold::Cold, popular::Popular};
+use self::{cache::Cache, popular::Popular};
 use crate::{
     cluster::gossip::Hints,
     context::{Check, Network, PendingRequest, RpcTag, SeenPayees},
     env::{Env, output::Caller},
     flow::waits::Waits,
     group::Groups,
+    payments::bundle::{Bundle, Write},
 };
 
 /// Popular payees are cached a few in each turn, since each may touch a fresh page. More than so many are dropped.
@@ -57,6 +58,16 @@ pub(crate) struct Payees {
     cache: Cache,
     cold: Cold,
     popular: Popular,
+}
+
+/// The payments in these bundles wait for their payees' owners.
+#[derive(Default)]
+struct Cold {
+    /// Those of this turn.
+    unasked: BTreeMap<Option<GroupId>, Vec<Bundle<Write>>>,
+    /// By the number of the question.
+    asked: BTreeMap<u64, Vec<Bundle<Write>>>,
+    questions: u64,
 }
 
 impl Payees {
