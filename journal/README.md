@@ -50,6 +50,7 @@ Older entries also use these words:
 - [rollback.md](decisions/rollback.md): how a shard notices that all of its folders are old copies.
 - [backups.md](decisions/backups.md): one cut with no pause, a chain of fences, and why one lost shard cannot be revived.
 - [backup-cost.md](decisions/backup-cost.md): why a backup raised the p99, and one pace for all of its copies.
+- [standby.md](decisions/standby.md): a lease from either of two places, a suspension as a lease of no length, and which history a cut needs.
 - [shipping.md](decisions/shipping.md): every log in the archive, a cut each second that idle shards do not log, and rolling forward.
 - [upgrades.md](decisions/upgrades.md): one format number that travels ahead of its bytes, and a rolling upgrade under load.
 - [hung-disks.md](decisions/hung-disks.md): telling one hung disk from three, and a flaky test that was right.
@@ -110,6 +111,8 @@ Older entries also use these words:
 - [leaving.md](decisions/leaving.md): machines that leave.
 - [letters.md](decisions/letters.md): a receipt that nobody awaits takes its time.
 - [quiet-nodes.md](decisions/quiet-nodes.md): letting a quiet node sleep.
+- [scouts.md](decisions/scouts.md): one node in 32 looks at the fence.
+- [shortcuts.md](decisions/shortcuts.md): payee checks go straight, and why there are no signed handles.
 - [replica-count.md](decisions/replica-count.md): changing the number of replicas.
 - [joint-resizing.md](decisions/joint-resizing.md): from three replicas to five with no roster that one zone can stop.
 - [aftermath.md](decisions/aftermath.md): the simulator's invariants for repairs, splits and circuit breakers.
@@ -141,11 +144,13 @@ Older entries also use these words:
 - [reinstating.md](decisions/reinstating.md): a salvage applies what callers were told.
 - [given-up-files.md](decisions/given-up-files.md): what follows when a file of history is lost.
 - [exact-rewinds.md](decisions/exact-rewinds.md): why a rewind goes by era, and how its cursor stays small.
+- [packs.md](decisions/packs.md): old files in a few objects, and what a year costs.
 - [remade-forks.md](decisions/remade-forks.md): a lost file hides no other.
 - [restoring-paused.md](decisions/restoring-paused.md): no lost key is judged before it is listed.
 - [log-mark-tree.md](decisions/log-mark-tree.md): how log marks are filed.
 - [slow-store.md](decisions/slow-store.md): testing beside a store with real delays.
 - [crews.md](decisions/crews.md): how a shard commits without the archive while a replica is out.
+- [scribes.md](decisions/scribes.md): how three other nodes stand in for a replica that is late or away.
 - [rebuild.md](decisions/rebuild.md): one shard from its survivor, while the others serve.
 - [logged-time.md](decisions/logged-time.md): holds that end by time in the log.
 - [orders-in-the-log.md](decisions/orders-in-the-log.md): orders and tokens on the same quorum as a payment.

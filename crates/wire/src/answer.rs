@@ -174,6 +174,8 @@ pub enum Answer {
     /// An answer that has records, and the token of each. It is only a shape of their bytes, and is never received. Since format 6.
     #[doc(hidden)]
     WithTokens(Box<(crate::RecordsAnswer, Vec<crate::TokenId>)>),
+    /// Since format 6.
+    Scribing(Box<crate::Scribing>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

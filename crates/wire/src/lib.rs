@@ -29,6 +29,7 @@ pub use admin::note::{Failpoint, Note, Stage};
 pub use admin::op::AdminOp;
 pub use admin::rebuild::{Incomplete, RebuildProgress};
 pub use admin::salvage::{LogEnd, SalvageAnswer, SalvageStep, Survivor};
+pub use admin::scribing::Scribing;
 pub use admin::status::{DiskSpace, Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use admin::trust::{DiskFate, Trust};
 pub use answer::{Answer, FullCut, Unavailable};
@@ -45,8 +46,9 @@ pub use peer::mail::{DeliveryId, Letter, NodeTag, ShortEnvelope};
 pub use peer::op::{NodeCapacity, Order, PeerOp};
 pub use peer::packet::{
     Birth, Create, Envelope, Gossip, Jumps, LatestBoot, MemoryQuota, Packet, Payload, PeerMessage, RaftEntry,
-    RaftMessage, SnapshotEnd, SnapshotSlice,
+    RaftMessage, ScoutsReport, SnapshotEnd, SnapshotSlice,
 };
+pub use peer::scribing::{FromScribe, ToScribe};
 pub use peer::shipping::{Duty, LeadReport, LogReport, Poll, Shipped, Stand};
 pub use request::{Op, Relay, Request, Response};
 pub use stored::backup::{
@@ -57,6 +59,7 @@ pub use stored::format::{Format, Formats, Unsupported};
 pub use stored::log_mark::{Crew, LogMark, Rebuilt, Tip};
 pub use stored::member::{Addr, Boot, ClusterId, DiskId, Joint, Member, ReplicaId, Roster, Route, RouteVersion};
 pub use stored::node_record::{Condition, Intent, NodeRecord};
+pub use stored::scribe::{Page, Post, PostId, SCRIBES, Scribe};
 pub use stored::settings::{
     Basis, Choices, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyDigest, PolicyEdit, Settings,
 };

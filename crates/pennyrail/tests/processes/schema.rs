@@ -28,6 +28,7 @@ pub fn schema() -> BTreeSet<String> {
         wire::{Intent, Condition, Origin, Role, Stage, StoredScope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
         wire::{RecordsAnswer, SalvageStep, SalvageAnswer},
         wire::{Incomplete, RebuildProgress},
+        wire::{ToScribe, FromScribe},
         wire::{StandingOrder, Subject},
         wire::{Base, LegPart, TokenList},
         wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest, Waybill}
@@ -51,8 +52,9 @@ pub fn schema() -> BTreeSet<String> {
     trace_fields!(wire::Choices, ledger::Manner, ledger::Told, ledger::ToldEffects, ledger::Traces);
     trace_fields!(ledger::Extras, ledger::Effects, ledger::PocketFindings);
     trace_fields!(ledger::Reading, ledger::Timekeeper, ledger::Anchor, ledger::Timeline, ledger::HoldLimit);
-    trace_fields!(wire::Rebuilt);
+    trace_fields!(wire::Rebuilt, wire::ScoutsReport);
     trace_fields!(wire::LogMark, wire::Crew);
+    trace_fields!(wire::Scribe, wire::Post, wire::Page, wire::Scribing);
     trace_fields!(
         wire::Leg,
         wire::Trail,

@@ -55,6 +55,8 @@ mod restores;
 mod reverted_machines;
 mod rollback;
 mod salvage;
+mod scouts;
+mod scribes;
 mod scripts;
 mod seeds;
 mod shipping;

@@ -340,3 +340,115 @@ fn a_payee_check_waits_for_no_whole_round_in_a_busy_cluster_that_does_not_forwar
     println!("with a check, the median commit takes {median:?}, and the p99 is {p99:?}");
     assert!(p99 < 14 * MS);
 }
+
+/// Busy enough, and for long enough, that each leader has a shortcut to every other.
+fn with_shortcuts(nodes: usize, friends: usize) -> Cluster {
+    let (rate, seconds) = (40 * nodes, 3 + nodes / 12);
+    let mut cluster = Cluster::new(small_machines(nodes, nodes), friends + rate * seconds);
+    for _ in 0..rate * seconds {
+        let (payer, friend) =
+            (cluster.payers[cluster.rng.random_range(0..PAYERS * nodes)], cluster.friends.pop().unwrap());
+        cluster.pay(payer, friend, 1, Wait::Committed);
+        cluster.world.run_for(Duration::from_secs(1) / rate as u32).unwrap();
+    }
+    cluster.run([]);
+    cluster
+}
+
+#[test]
+#[ignore = "long"]
+fn a_payment_to_a_stranger_commits_nearly_as_soon_as_one_to_a_merchant() {
+    let nodes = setting("NODES", 64);
+    let (rate, transfers) = (nodes * setting("RATE", 2_500), nodes * 500);
+    let mut cluster = with_shortcuts(nodes, 2 * transfers / FRIEND_EVERY);
+    cluster.load(transfers, rate);
+    let first = cluster.world.calls().len();
+    cluster.world.count_traffic();
+    cluster.load(transfers, rate);
+    let [packets, envelopes] = [cluster.mean("all", |it| it.packets), cluster.mean("forward", |it| it.messages)];
+    cluster.run([]);
+    let calls = &cluster.world.calls()[first..];
+    let [merchants, strangers, all] = [Some(Wait::Committed), Some(Wait::Settled), None].map(|wait| {
+        let calls =
+            calls.iter().filter(|call| matches!(call.ask, Ask::Pay(_, it) if wait.is_none_or(|wait| it == wait)));
+        let mut times = Vec::from_iter(calls.map(|call| call.reply.as_ref().unwrap().0 - call.start));
+        times.sort();
+        [times[times.len() / 2], times[times.len() * 99 / 100]]
+    });
+    let settle = cluster.latency(first, Wait::Settled);
+    println!(
+        "p50 and p99 of commits to merchants {merchants:.1?}, to strangers {strangers:.1?}, and of all {all:.1?}; {settle:.1?} to \
+         settle; {packets} packets and {envelopes} envelopes for 500 payments"
+    );
+    assert!(strangers[0] < merchants[0] + 4 * MS && all[1] < merchants[1] + 4 * MS);
+}
+
+#[test]
+fn checks_go_round_a_shortcut_that_is_cut_one_way_and_no_stranger_is_taken_on_trust() {
+    for is_answer_lost in [false, true] {
+        let mut cluster = with_shortcuts(24, 2_000);
+        let leader_of = |cluster: &Cluster, account: AccountId| {
+            let serves = |group: &&sim::Group| group.serving.is_some_and(|it| it.prefix.contains(account.key()));
+            cluster.world.groups().values().find(serves).unwrap().leader.unwrap().1
+        };
+        let payer = cluster.payers[0];
+        let asker = leader_of(&cluster, payer);
+        cluster.world.count_traffic();
+        cluster.friends.split_off(1_900).into_iter().for_each(|friend| cluster.pay(payer, friend, 1, Wait::Committed));
+        cluster.run([]);
+        let owner = *cluster.world.traffic(asker).unwrap()["request.currencies_of"].peers.first().unwrap();
+        let [from, to] = if is_answer_lost { [owner, asker] } else { [asker, owner] }.map(sim::Parties::node);
+        cluster.world.inject(sim::Fault::Cut { from, to, both_ways: false }).unwrap();
+
+        let is_there = |account: &AccountId| leader_of(&cluster, *account) == owner;
+        let friends = Vec::from_iter(cluster.friends.iter().copied().filter(is_there).take(20));
+        let unknown = Vec::from_iter((1 << 40..).map(AccountId::from).filter(is_there).take(20));
+        let first = cluster.world.calls().len();
+        for payees in friends.into_iter().zip(unknown) {
+            [payees.0, payees.1].into_iter().for_each(|payee| cluster.pay(payer, payee, 1, Wait::Committed));
+            cluster.world.run_for(100 * MS).unwrap();
+        }
+        cluster.run([]);
+        assert_eq!(cluster.world.calls().len(), first + 40);
+        for (number, call) in cluster.world.calls()[first..].iter().enumerate() {
+            let is_rejected =
+                call.paid().unwrap().outcome == ledger::Outcome::Rejected(ledger::Rejection::UnknownPayee);
+            let took = call.reply.as_ref().unwrap().0 - call.start;
+            assert!(
+                is_rejected == (number % 2 == 1) && took < MS * if number < 20 { 1_000 } else { 60 },
+                "{number}: {took:?}"
+            );
+        }
+    }
+}
+
+/// At a low rate, some idle shard among so many wakes between any two polls.
+#[test]
+#[ignore = "long"]
+fn the_shipped_log_of_many_shards_keeps_a_recent_cut_while_they_wake_split_and_merge() {
+    let (nodes, seconds) = (setting("NODES", 64), 14);
+    let (shards, rate) = (setting("SHARDS", 256), setting("RATE", 400));
+    let mut cluster = Cluster::new(small_machines(nodes, shards), rate * seconds / FRIEND_EVERY + seconds * 10);
+    cluster.world.await_whole_cut().unwrap();
+    cluster.world.use_slow_store();
+    cluster.world.count_traffic();
+    let (start, first, mut ages) = (cluster.world.date(), cluster.world.waybills().len(), Vec::new());
+    let pair = |number: usize| Prefix::of(Key((number as u64).reverse_bits()), shards.ilog2() as u8 - 1);
+    for half_second in 0..2 * seconds {
+        if let Some(number) = half_second.checked_sub(seconds) {
+            let asks =
+                [Some(Ask::Merge(pair(number).halves().unwrap()[1])), number.checked_sub(4).map(pair).map(Ask::Split)];
+            asks.into_iter().flatten().for_each(|ask| _ = cluster.world.ask(0, ask).unwrap());
+        }
+        cluster.load(rate / 2, rate);
+        let cut = cluster.world.waybills().last().unwrap().newest_cut.unwrap();
+        ages.push(cluster.world.date().0.saturating_sub(cut.began.max(start).0));
+    }
+    let packets =
+        ["forward.poll", "forward.logs", "all"].map(|kind| cluster.mean(kind, |it| it.packets) / seconds as u64);
+    let waybills = cluster.world.waybills().len() - first;
+    println!(
+        "{waybills} waybills; a node's packets a second with polls, with answers, and in all: {packets:?}; ages in ms: {ages:?}"
+    );
+    assert!(ages.iter().all(|&age| age < 5_000));
+}

@@ -142,6 +142,34 @@ pub enum PeerMessage {
         from: ReplicaId,
         to: ReplicaId,
     },
+    /// Since [`Format::V6`].
+    ToScribe(Box<crate::ToScribe>),
+    /// For this replica. Since [`Format::V6`].
+    FromScribe(ReplicaId, Box<crate::FromScribe>),
+    /// The last `Snapshot` of a copy, or its last `SnapshotEntries`, with the scribes that its end leaves out. Since [`Format::V6`].
+    #[strum(serialize = "snapshot")]
+    LastSlice {
+        slice: Box<SnapshotSlice>,
+        holds_entries: bool,
+        scribes: Vec<crate::Scribe>,
+    },
+    /// "Tell me what your next look at the fence finds." The number is new for each question. Since [`Format::V6`].
+    LookForMe(u64),
+    /// Since [`Format::V6`].
+    Looked(Box<ScoutsReport>),
+}
+
+types::extensible! {
+    /// What a look at the fence has found, which began after the question had come. One that gave no lease is not reported.
+    #[derive(Clone, Debug, PartialEq)]
+    pub struct ScoutsReport {
+        pub question: u64,
+        /// The bounds of what the store's clock showed.
+        pub earliest: Timestamp,
+        pub latest: Timestamp,
+        /// The length of the lease that it gave.
+        pub lease: Duration,
+    }
 }
 
 /// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.
@@ -242,8 +270,9 @@ impl PeerMessage {
             )
     }
 
-    fn is_snapshot(&self) -> bool {
-        matches!(self, PeerMessage::Snapshot(_) | PeerMessage::SnapshotFragment(_) | PeerMessage::SnapshotEntries(_))
+    pub fn is_snapshot(&self) -> bool {
+        use PeerMessage::*;
+        matches!(self, Snapshot(_) | SnapshotFragment(_) | SnapshotEntries(_) | LastSlice { .. })
     }
 
     fn peer_op(&self) -> Option<&PeerOp> {
@@ -340,6 +369,9 @@ pub struct SnapshotEnd {
     pub term: u64,
     pub commands: u64,
     pub roster: Roster,
+    /// They travel beside the rest, in [`PeerMessage::LastSlice`] and in a record of their own.
+    #[serde(skip)]
+    pub scribes: Vec<crate::Scribe>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
