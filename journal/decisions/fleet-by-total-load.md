@@ -28,7 +28,7 @@ The peak is 23,300 operations a second, and midday 6,200. At the guide's 1,100 f
 | as it is | 2,500 | passed | 38, 27 | 15, 10 | 24, 247 | 515 | 28 |
 | finer shards | 2,500 | **failed** | 47, 65 | 24, 21 | 40, 676 | 1,125 | 103 |
 
-The two failures were waits of over 2 s. No answer was wrong. The first two rows ran together, and the last two. The first is `eb752d7c`, and the third the new build with its switch off.
+The two failures were waits of over 2 s. No answer was wrong. **The store's disk was found full afterwards,** since a time that we do not know, so the last two rows may show that too. The first two rows ran together, and the last two. The first is `eb752d7c`, and the third the new build with its switch off.
 
 ## What it shows
 
