@@ -91,6 +91,32 @@ async fn an_old_day_is_packed_and_its_files_go_a_day_later_and_every_reader_gets
     read(&reader, FILES).await.unwrap();
 }
 
+/// The day of an upgrade has files with fewer columns beside the new ones.
+#[tokio::test]
+async fn the_files_of_an_earlier_format_get_packs_of_their_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let (packer, own) = (archive(folder.path()).await, folder.path().join("history/date=2027-01-06"));
+    let samples = concat!(env!("CARGO_MANIFEST_DIR"), "/../pennyrail/tests/samples/3/archive/history/date=2027-01-06");
+    fs::create_dir_all(&own).unwrap();
+    for sample in fs::read_dir(samples).unwrap().map(Result::unwrap) {
+        fs::copy(sample.path(), own.join(sample.file_name())).unwrap();
+    }
+    let day = crate::day_named("date=2027-01-06").unwrap();
+    for file in 0..FILES {
+        packer.write(ledger::FileId::new(day, mix(file)), contents(file)).await.unwrap();
+    }
+    let paths = || Vec::from_iter(fs::read_dir(&own).unwrap().map(|it| it.unwrap().path()));
+    let (rows, mut records) = (BTreeSet::from_iter(parquet_rows(&paths())), Vec::new());
+    for file in packer.own_files().await.unwrap() {
+        records.push((file, packer.records(file).await.unwrap()));
+    }
+    while packer.pack_day(day, Prefix::ROOT, after(2)).await.unwrap() {}
+    assert!(4 * paths().len() < records.len() && BTreeSet::from_iter(parquet_rows(&paths())) == rows);
+    for (file, records) in records {
+        assert_eq!(packer.records(file).await.unwrap(), records);
+    }
+}
+
 #[tokio::test]
 async fn damage_is_never_packed_and_no_file_is_deleted_for_a_damaged_pack() {
     let folder = tempfile::tempdir().unwrap();

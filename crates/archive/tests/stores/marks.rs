@@ -199,6 +199,12 @@ async fn an_idle_shards_marks_are_found_after_a_sheet_is_full_and_after_another_
             assert!(read(&reader, Prefix::ROOT).await.contains(&mark), "{mark:?} is hidden");
         }
     }
+    let sheets = || folder.path().join("marks/sheets").read_dir().unwrap().map(|sheet| sheet.unwrap().path());
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+    while sheets().any(|sheet| sheet.read_dir().unwrap().count() > 8) {
+        assert!(std::time::Instant::now() < deadline, "the full sheet keeps its superseded writes");
+        tokio::task::yield_now().await;
+    }
 }
 
 /// The S3 client, or a proxy, may send a write twice.
