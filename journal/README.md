@@ -50,6 +50,7 @@ Older entries also use these words:
 - [rollback.md](decisions/rollback.md): how a shard notices that all of its folders are old copies.
 - [backups.md](decisions/backups.md): one cut with no pause, a chain of fences, and why one lost shard cannot be revived.
 - [backup-cost.md](decisions/backup-cost.md): why a backup raised the p99, and one pace for all of its copies.
+- [standby.md](decisions/standby.md): a lease from either of two places, a suspension as a lease of no length, and which history a cut needs.
 - [shipping.md](decisions/shipping.md): every log in the archive, a cut each second that idle shards do not log, and rolling forward.
 - [upgrades.md](decisions/upgrades.md): one format number that travels ahead of its bytes, and a rolling upgrade under load.
 - [hung-disks.md](decisions/hung-disks.md): telling one hung disk from three, and a flaky test that was right.
@@ -110,6 +111,8 @@ Older entries also use these words:
 - [leaving.md](decisions/leaving.md): machines that leave.
 - [letters.md](decisions/letters.md): a receipt that nobody awaits takes its time.
 - [quiet-nodes.md](decisions/quiet-nodes.md): letting a quiet node sleep.
+- [scouts.md](decisions/scouts.md): one node in 32 looks at the fence.
+- [shortcuts.md](decisions/shortcuts.md): payee checks go straight, and why there are no signed handles.
 - [replica-count.md](decisions/replica-count.md): changing the number of replicas.
 - [joint-resizing.md](decisions/joint-resizing.md): from three replicas to five with no roster that one zone can stop.
 - [aftermath.md](decisions/aftermath.md): the simulator's invariants for repairs, splits and circuit breakers.

@@ -5,6 +5,7 @@
 //! exactly the rows that were written or fails. It never gives fewer, for "no such row" is an answer about money.
 
 mod activity;
+mod authorities;
 mod backups;
 mod bucket;
 mod clock;
@@ -28,6 +29,7 @@ mod location;
 mod lookout;
 mod lost_fence;
 mod marks;
+mod mirror;
 mod missing;
 mod moves;
 mod notes;
@@ -43,11 +45,14 @@ mod rules;
 mod scan;
 mod sealed;
 mod search;
+mod second;
 mod shipped;
 #[cfg(test)]
 mod simulation;
+mod standby;
 mod store;
 mod succession;
+mod suspension;
 mod timeouts;
 mod upkeep;
 mod vacancy;
@@ -74,7 +79,10 @@ use crate::{
 pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
 pub use lookout::{Bearings, Lookout, Verdict};
+pub use mirror::{Mirror, Step};
+pub use second::SecondPlace;
 pub use shipped::LOG_BLOCK;
+pub use standby::{HeldCut, Promotion, StandbyOrder, StandbyReport, StandbyStage};
 pub use succession::{FencePlan, Succession};
 
 /// Holds the id of the cluster that the archive belongs to.

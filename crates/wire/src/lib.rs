@@ -46,7 +46,7 @@ pub use peer::mail::{DeliveryId, Letter, NodeTag, ShortEnvelope};
 pub use peer::op::{NodeCapacity, Order, PeerOp};
 pub use peer::packet::{
     Birth, Create, Envelope, Gossip, Jumps, LatestBoot, MemoryQuota, Packet, Payload, PeerMessage, RaftEntry,
-    RaftMessage, SnapshotEnd, SnapshotSlice,
+    RaftMessage, ScoutsReport, SnapshotEnd, SnapshotSlice,
 };
 pub use peer::scribing::{FromScribe, ToScribe};
 pub use peer::shipping::{Duty, LeadReport, LogReport, Poll, Shipped, Stand};

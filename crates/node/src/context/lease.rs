@@ -8,15 +8,16 @@
 //!
 //! A lease ends by the first clock that says so: either of the node's own, or [a peer's](super::peer_clocks).
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use ledger::Timestamp;
 use rand::{Rng, seq::IteratorRandom};
-use wire::{Addr, LeaseStatus, Packet, PeerMessage};
+use wire::{Addr, LeaseStatus, Packet, PeerMessage, ScoutsReport};
 
 use super::{
     peer_clocks::{Origins, PeerClocks},
-    timeouts::{LEASE_RETRY_INTERVAL, SLOW_LOOK, URGENT_LEASE_INTERVAL},
+    scouts::{Asking, Scouting},
+    timeouts::{LEASE_RETRY_INTERVAL, OWN_LOOK_INTERVAL, SCOUTS_PAUSE, SLOW_LOOK, URGENT_LEASE_INTERVAL},
 };
 use crate::{
     ArchiveTask, Lease, Now,
@@ -57,6 +58,10 @@ pub(crate) struct Leaseholder {
     next_round: Duration,
     /// Other nodes' questions, which are answered at the end of the turn.
     askers: Vec<(Addr, u64)>,
+    asking: Asking,
+    scouting: Scouting,
+    /// When the node last began a look of its own.
+    last_own_look: Duration,
 }
 
 impl Leaseholder {
@@ -145,7 +150,45 @@ impl Leaseholder {
 
     fn look(&mut self, env: &mut Env) {
         (self.look_began, self.origins_at_look) = (Some(env.now), self.peer_clocks.origins());
+        self.last_own_look = env.now;
+        self.scouting.begin_look();
         env.use_archive(ArchiveTask::LookAtFence { since: self.now });
+    }
+
+    /// Has a [scout](super::scouts) look for this node, or looks for others. A node with any doubt about the time sees for itself.
+    pub fn share_looks(&mut self, is_sure_of_time: bool, hints: &Hints, env: &mut Env) {
+        if self.scouting.is_awaited() {
+            self.look_after(SCOUTS_PAUSE);
+        } else if is_sure_of_time && self.is_sound() {
+            self.asking.tick(self.now, &self.peer_clocks, hints, env);
+        }
+    }
+
+    fn is_sound(&self) -> bool {
+        self.has_read_fence && self.trouble.is_none() && self.is_held()
+    }
+
+    pub fn hear_scouts_question(&mut self, from: &Addr, question: u64) {
+        self.scouting.hear_question(from, question);
+    }
+
+    /// Notes what the store's clock has shown to this node's own look.
+    pub fn hear_store(&mut self, shown: Option<RangeInclusive<Timestamp>>) {
+        self.scouting.hear_store(shown);
+    }
+
+    /// If the report stands for a look, this gives the moment at which that began.
+    pub fn hear_report(&mut self, report: &ScoutsReport, now: Duration, hints: &mut Hints) -> Option<Now> {
+        let question = self.asking.answered(report, now)?;
+        let asked = question.asked.elapsed;
+        // A late report would tell the time only roughly.
+        if self.look_began.is_some() || asked <= self.last_own_look || now > asked + SLOW_LOOK || !self.is_sound() {
+            return None;
+        }
+        self.take(Lease::new(question.asked, report.lease.min(*wire::LEASES.end())), question.origins, hints);
+        let pause = wire::renewal_interval(self.lease.length).saturating_sub(self.age_of_held());
+        (self.look_ended, self.next_look) = (now, (now + pause).min(self.last_own_look + OWN_LOOK_INTERVAL));
+        Some(question.asked)
     }
 
     /// Looks without waiting for a tick.
@@ -173,6 +216,7 @@ impl Leaseholder {
     }
 
     pub fn looked(&mut self, result: Result<Lease, String>, hints: &mut Hints) {
+        self.scouting.end_look(result.as_ref().ok().map(|lease| lease.length));
         let pause = result.as_ref().map_or(LEASE_RETRY_INTERVAL, |&lease| {
             wire::renewal_interval(lease.length).saturating_sub(self.age(lease))
         });
@@ -209,6 +253,7 @@ impl Leaseholder {
         if !self.is_held() {
             self.askers.clear();
         }
+        self.scouting.report(output);
         for (node, question) in std::mem::take(&mut self.askers) {
             let (left, length) = (self.left(), self.lease.length);
             output.send(&node, PeerMessage::ThisLease { question, left, length });
