@@ -31,6 +31,7 @@ A scribe draws the id of its *post*, and answers only for posts that it has. So 
 A rebooted scribe counts at once. An old copy of its disk is the one scribe that may be harmed, and one tip is all that it has to catch up on.
 
 **A group without a zone records a crew, and then dismisses its scribes.** It commits in one round again, and the second price, that any of four machines can stop it, lasts about a second.
+It also dismisses them if a zone is slow. Each mark otherwise waited for their round, and a test's p99 rose from 3 ms to 20.
 
 **There are none without three zones.** The first version took any three other machines. Two tests of promise 9 then failed: with six nodes, one shard's machines are the other's scribes, and its loss with one more machine stopped both.
 No rule that commits on scribes can avoid that. With zones the operator has said what fails together, and a zone holds one scribe of a shard.

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use placement::scribes;
+use placement::{Peers as _, scribes};
 use wire::{Addr, Format, Intent, PeerMessage, PostId, SCRIBES, Scribe, ToScribe};
 
 use super::timeouts::{DISMISSAL_TIMEOUT, HIRING_PAUSE, HIRING_TIMEOUT};
@@ -145,7 +145,16 @@ fn why_dismiss(group: &Group, cx: &mut Placing) -> Option<String> {
     let patience =
         DISMISSAL_TIMEOUT.max(if is_pressing { Duration::ZERO } else { env.config.limits.replace_after / 2 });
     let is_gone = |it: &&Scribe| silence(it) >= patience;
-    if let Some(scribe) = scribes.iter().find(is_leaving) {
+    // They could not stand in for that voter, and each mark would only wait for them.
+    let is_slow = |node: &Addr| cx.peers.report(node).is_some_and(|it| it.condition.is_slow());
+    let is_slow_with_a_voter = |it: &&Scribe| {
+        let zone = cx.net.hints.node_records().get(&it.addr).map(|record| &record.domain);
+        let is_beside = |voter| zone.is_some_and(|zone| zone.shares_zone(cx.net.hints.domain_of(voter)));
+        is_slow(&it.addr) && consensus.roster().voters.iter().any(|voter| is_slow(&voter.addr) && is_beside(voter))
+    };
+    if let Some(scribe) = scribes.iter().find(is_slow_with_a_voter) {
+        Some(format!("{} is slow, and so is the voter in its zone", name_of(&scribe.addr, cx)))
+    } else if let Some(scribe) = scribes.iter().find(is_leaving) {
         Some(format!("{} is leaving", name_of(&scribe.addr, cx)))
     } else if let Some(scribe) = scribes.iter().find(is_gone) {
         Some(format!("{} does not answer, or has given up its post", name_of(&scribe.addr, cx)))

@@ -82,6 +82,20 @@ fn a_shard_serves_without_one_node_and_the_archive() {
     });
 }
 
+/// Without scribes these are bugs 621 and 931.
+#[test]
+fn it_does_beside_an_archive_that_hangs_if_that_node_reboots_or_returns_empty() {
+    assert_spends_once(|seed| {
+        let (mut world, voters, _) = cluster(seed)?;
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 600 * SECOND, failing: 1.0 })?;
+        let (node, damage) = (voters[seed as usize % 2], (seed >= 10).then_some(Damage::Wipe));
+        let absence = world.inject(Fault::Crash { node, loses_power: true, damage })?;
+        world.run_for(SECOND).and_then(|()| world.heal(absence))?;
+        assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard waits");
+        assert_pays_fast(&mut world, seed).map(|()| world)
+    });
+}
+
 #[test]
 fn a_killed_leader_is_replaced_and_then_repaired_with_no_mark() {
     assert_spends_once(|seed| {
