@@ -15,7 +15,9 @@ use crate::{
 pub(crate) struct DiskMoves {
     /// How many of them each node has been the source or the target of.
     counts: BTreeMap<Addr, usize>,
-    /// Until when each source is passed over by the moves that can wait.
+    /// How many of the group's copies have failed on each node, as they do on a disk that has no room for them.
+    failures: BTreeMap<Addr, usize>,
+    /// Until when each source, and each such node, is passed over by the moves that can wait.
     shunned: BTreeMap<Addr, Duration>,
     /// When the last of them began, or else when this leader first looked for a move.
     last: Option<Duration>,
@@ -31,6 +33,13 @@ impl DiskMoves {
         // It has shown that it lacks the room, which counts as one more try.
         self.shunned.insert(from.clone(), now + pause_after(self.count(from) + 1));
         self.last = Some(now);
+    }
+
+    pub fn note_failed_copy(&mut self, node: Addr, now: Duration) {
+        let failures = self.failures.entry(node.clone()).or_default();
+        *failures += 1;
+        let until = self.shunned.entry(node).or_default();
+        *until = (now + pause_after(*failures)).max(*until);
     }
 
     pub fn shuns(&self, node: &Addr, now: Duration) -> bool {

@@ -171,6 +171,11 @@ impl Rebalancer {
         may_begin
     }
 
+    /// Keeps the moves that can wait away from this node, for longer after each failure.
+    pub fn note_failed_copy(&mut self, node: Addr, now: Duration) {
+        self.disk_moves.note_failed_copy(node, now);
+    }
+
     /// A shard that has lost its majority in the middle of a change keeps that roster, so an old change is left out.
     fn changing_rosters<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Roster> {
         let is_recent = |roster: &&Roster| self.first_saw(roster).is_none_or(|at| view.now < at + STALE_CHANGE);
@@ -368,6 +373,22 @@ mod tests {
         assert!(rebalancer.try_begin(&proposal, &answers[1], &it.view()));
         it.run(2, 2_000, 0.2);
         assert!(rebalancer.should_abort(false, &it.load, &it.view()));
+    }
+
+    /// Bug 833.
+    #[test]
+    fn a_move_that_can_wait_passes_over_a_node_on_which_copies_have_failed() {
+        let (mut it, mut rebalancer) = (Fixture::new(), Rebalancer::default());
+        it.world.accounts = it.view().limits.consolidated_accounts / 2 + 1;
+        it.run(11, 100, 0.1);
+        (0..2).for_each(|_| rebalancer.note_failed_copy("d".into(), it.now));
+        let proposal = rebalancer.look(&it.load, &it.world.shard(), &it.view(), &mut rng()).unwrap();
+        let answers = [NodeCapacity { accounts: it.world.accounts * 2, ..capacity("a") }, capacity("d")];
+        let targets = [59, 1].map(|seconds| {
+            it.now += Duration::from_secs(seconds);
+            target(&proposal, &answers, &it)
+        });
+        assert_eq!(targets, [None, Some("d".into())]);
     }
 
     #[test]

@@ -4,8 +4,8 @@
 //!
 //! **Invariant:** this only ends a lead and passes over votes, as a network may. `vouching` alone says what an election proves.
 
-use raft::eraftpb::MessageType;
-use wire::{Member, RaftMessage};
+use raft::eraftpb::{Message, MessageType};
+use wire::{Member, RaftMessage, ReplicaId};
 
 use super::{
     Consensus,
@@ -20,6 +20,16 @@ impl Consensus {
         self.holdout.unvouched.retain(|&(voter, _)| voter != envelope.from);
         if is_pre_vote && !envelope.vouched {
             self.holdout.unvouched.push((envelope.from, env.now));
+        }
+    }
+
+    /// An old copy sends its pre-votes to the roster that it has. So it sends one to a leader that it refuses and does not know, who
+    /// would otherwise never hold out for it. That is in the leader's own term, and so is never granted.
+    pub(super) fn show_itself_to(&mut self, leader: ReplicaId, term: u64) {
+        if !self.is_vouched() && self.roster.member(leader).is_none() {
+            let (from, to, end) = (self.id().0, leader.0, self.log_end());
+            let (msg_type, index, log_term) = (MessageType::MsgRequestPreVote, end.index, end.term);
+            self.raw.raft.msgs.push(Message { msg_type, from, to, term, index, log_term, ..Message::default() });
         }
     }
 

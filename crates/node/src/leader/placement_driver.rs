@@ -151,6 +151,7 @@ impl Placement {
 
     fn review_moves(&mut self, planner: &Planner, repair: &mut Repair, group: &mut Group, cx: &mut Placing) {
         let Placement { load, scaler, rebalancer, .. } = self;
+        repair.failed_on.take().into_iter().for_each(|node| rebalancer.note_failed_copy(node, cx.net.env.now));
         let is_giving = group.shard.giving().is_some();
         if is_giving {
             scaler.reset();

@@ -110,6 +110,8 @@ pub(crate) struct Repair {
     /// How often each node's learner has been given up since the last promotion.
     given_up: BTreeMap<Addr, u32>,
     pub shunned: Shunned,
+    /// The node of the last learner whose copy has failed, until placement has heard of that.
+    pub failed_on: Option<Addr>,
     /// When each member last said that it will not follow.
     refusals: BTreeMap<ReplicaId, Duration>,
     survey: Option<(Survey, Need)>,
@@ -189,6 +191,7 @@ impl Repair {
     pub fn copy_failed(&mut self, member: ReplicaId, group: &Group) {
         if let Some(learner) = self.learner(member, group) {
             learner.has_failed_copy = true;
+            self.failed_on = group.consensus.roster().member(member).map(|it| it.addr.clone());
         } else if group.consensus.roster().member(member).is_some() {
             self.failed_copies.entry(member).or_insert((0, group.consensus.progress(member).matched)).0 += 1;
         }

@@ -4,7 +4,7 @@
 //! a node that is *short of disk* checkpoints early, and its shards remember less and take no handoff. One with less room still
 //! gives up its large snapshots.
 
-use super::set::Replicas;
+use super::{set::Replicas, snapshot::admits_snapshot};
 use crate::{context::Context, env::Env};
 
 /// Takes a new measure of the room on the disk.
@@ -15,8 +15,12 @@ pub(crate) fn review(free_bytes: u64, replicas: &mut Replicas, cx: &mut Context)
     replicas.values_mut().for_each(|replica| replica.snapshots.abandon_without_room(&mut replica.group, &mut cx.env));
 }
 
-/// Whether the disk lacks room for a checkpoint, and half as much again.
+/// Whether the disk lacks room for a checkpoint, and half as much again. A node that holds nothing needs room for a first replica,
+/// or it would be given the same ones that have just left it.
 fn is_short(replicas: &Replicas, env: &Env) -> bool {
+    if replicas.is_empty() {
+        return !admits_snapshot(u64::MAX, env);
+    }
     let sizes = || replicas.values().map(|it| (it.snapshots.saved_bytes, it.group.shard.copy_bytes()));
     // Each new snapshot may be larger than the old one, and the log grows by a third of it meanwhile.
     let growth: u64 = sizes().map(|(old, new)| new.saturating_sub(old) + new / 3).sum();

@@ -222,6 +222,29 @@ fn trust_is_enough_after_a_power_cut_that_takes_a_member_of_the_crew() {
     });
 }
 
+/// Bug 1280. The copy is so old that it knows neither of the other voters.
+#[test]
+fn a_member_of_a_crew_that_returns_on_an_old_disk_is_taken_back_by_a_unanimous_election() {
+    assert_spends_once(|seed| {
+        let mut world = open_account(World::new(Shape::plain(5), seed, crate::fixtures::trace_level())?);
+        let holders = |world: &World| Vec::from_iter(world.nodes().filter(|&node| !world.replicas(node).is_empty()));
+        let first = holders(&world);
+        world.back_up(first[0]);
+        for &node in &first[1..] {
+            world.ask(0, Ask::Assign(sim::Party::Node(node).addr(), wire::Intent::Drain))?;
+            world.settle()?;
+        }
+        let others = Vec::from_iter(holders(&world).into_iter().filter(|&node| node != first[0]));
+        let absence = crash(&mut world, others[seed as usize % 2])?;
+        pay_for(2 * SECOND, &mut world)?;
+        let restore =
+            world.inject(Fault::Crash { node: first[0], loses_power: true, damage: Some(Damage::Rollback) })?;
+        world.heal(restore).and_then(|()| world.heal(absence))?;
+        assert!(pays_within(10 * SECOND, &mut world), "with seed {seed} the shard waits for its crew");
+        Ok(world)
+    });
+}
+
 /// It holds the newest mark's tip, since it was still there when it was recorded.
 #[test]
 fn a_survivor_that_was_out_is_refused() {

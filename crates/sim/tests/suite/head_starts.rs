@@ -160,20 +160,10 @@ fn return_from_another_history(seed: u64) -> Vec<bool> {
     bring_back_keeping(Some(with_lost_openings), &mut world, outage).0
 }
 
-/// A member of a crew comes back on an old disk.
-const STUCK_SEED: u64 = 29;
-
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "has no leader")]
-fn known_bug_1280_a_shard_whose_crew_has_an_old_disk_serves_again() {
-    seeded::run(Faults::Reboots, STUCK_SEED, 0).unwrap_or_else(|failure| panic!("{failure}"));
-}
-
 #[test]
 #[ignore = "long"]
 fn seeds_with_many_head_starts_pass() {
-    let head_starts = (0..150).into_par_iter().filter(|&seed| seed != STUCK_SEED).map(|seed| {
+    let head_starts = (0..150).into_par_iter().map(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults reboots";
         let report = seeded::run(Faults::Reboots, seed, 0);
         report.unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}")).coverage[Path::HeadStart]

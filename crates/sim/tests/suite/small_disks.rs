@@ -85,3 +85,19 @@ fn a_handoff_is_refused_if_any_voter_of_the_receiver_is_short_of_disk() {
     assert_eq!(world.replicas(0).len(), 3);
     world.finish(Vec::new()).unwrap();
 }
+
+/// Bug 833. Its zone would be evened out onto it, one shard after another.
+#[test]
+fn an_empty_node_with_a_full_disk_is_given_no_replica_that_can_wait() {
+    let policy = wire::Policy { autoscale: false, ..wire::Policy::default() };
+    let mut world = funded(Shape { zones: 3, policy, ..Shape::plain(6) });
+    ["", "0", "1", "00", "01", "10", "11"].into_iter().for_each(|it| run(&mut world, Ask::Split(it.parse().unwrap())));
+    let assign = |intent| Ask::Assign(sim::Party::Node(3).addr(), intent);
+    run(&mut world, assign(wire::Intent::Drain));
+    world.measure_disk(3, 2000 * KB);
+    world.ask(0, assign(wire::Intent::Serve)).and_then(|_| world.run_for(20_000 * MS)).unwrap();
+    assert_eq!(world.replicas(3).len(), 0);
+    world.measure_disk(3, u64::MAX);
+    world.run_for(20_000 * MS).unwrap();
+    assert!(!world.replicas(3).is_empty(), "the zone is not evened out once there is room");
+}

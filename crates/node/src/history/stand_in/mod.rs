@@ -14,6 +14,7 @@
 //! A rebuild changes the roster on the survivor's disk alone, so one old copy can make the old roster unanimous. A winner with a vote
 //! that may be such a copy's therefore *checks* the newest mark before it takes office. It does without only if the archive fails,
 //! since a shard must outlast a reboot then. `context::rebuilds` does not rest on this one reading.
+//! A winner whose node is denied a lease always checks, and never does without. It could serve nobody, and its first entry would fork the log.
 
 mod crews;
 mod hearsay;
@@ -31,7 +32,7 @@ use super::{
 };
 use crate::{ArchiveTask, Office, cluster::peers::Peers, env::Env, group::Group};
 
-/// All but `latest` begins afresh with each term in which its replica is a candidate.
+/// All but `latest` and `is_unleased` begins afresh with each term in which its replica is a candidate.
 #[derive(Default)]
 pub(crate) struct StandIn {
     /// The latest mark that it has read, stored or been told of. None if it does not even know whether there is one.
@@ -61,6 +62,8 @@ pub(crate) struct StandIn {
     is_away: bool,
     /// Whether it has read the newest mark, and found nothing against itself.
     has_checked: bool,
+    /// Whether its node is denied a lease.
+    pub is_unleased: bool,
     ruined: Option<Ruined>,
 }
 
@@ -98,7 +101,7 @@ impl StandIn {
         if self.term != office.term {
             // What stands for a ruined mark is no mark.
             let latest = self.latest.take().filter(|_| self.ruined.is_none());
-            *self = StandIn { term: office.term, latest, ..StandIn::default() };
+            *self = StandIn { term: office.term, latest, is_unleased: self.is_unleased, ..StandIn::default() };
             // A candidate reads ahead, which shortens a failover. If the mark is stale by the time that it is needed, the write fails.
             if !group.consensus.leads() {
                 self.begin_reading(office, env);
@@ -181,10 +184,9 @@ impl StandIn {
         let consensus = &group.consensus;
         let is_yet_to_take_office = !self.has_won || consensus.is_victory_withheld();
         is_yet_to_take_office
-            && consensus.has_unsure_vote()
+            && (consensus.has_unsure_vote() && !self.is_away || self.is_unleased)
             && !consensus.is_in_doubt()
             && !self.has_checked
-            && !self.is_away
     }
 
     pub fn hear_that_archive_is_away(&mut self) {

@@ -108,7 +108,7 @@ fn a_pair_that_has_run_all_along_asks_the_fence_before_it_is_overruled() {
     }
 }
 
-/// Without a lease the three still elect a leader.
+/// Without a lease the three still hold an election.
 fn return_after_a_lease((copy, restore): (&str, &str)) -> String {
     story(KILLED_BESIDE_ONE_STORE, copy, &format!("allow_forks\ncut_archive old\nrun 15m\n{restore}\nheal kill"))
 }
@@ -121,8 +121,8 @@ fn out_of_reach_of_every_store_the_old_roster_pays_for_one_lease_at_most() {
     }
 }
 
+/// Bug 1210.
 #[test]
-#[should_panic(expected = "stuck")]
-fn known_bug_1210_the_shard_is_repaired_once_such_a_roster_is_back_in_touch() {
+fn the_shard_is_repaired_once_such_a_roster_is_back_in_touch() {
     assert_pays_once(&return_after_a_lease(COPIES[0]));
 }
