@@ -5,6 +5,10 @@
 **How it shows.** Over a lease after a rebuild, the lost pair and an old copy of the survivor reach no store and no other node. They pay nothing, but elect a leader that takes office.
 Once they are back in touch, the simulator ends with `stuck`, since the shard lacks a replica. The cause of that has not been traced.
 
-**Open.** A node without a lease could hold Raft messages until its search for rebuilds succeeds, since it cannot serve anyway. That was not tried, as it changes what status says after a power cut with no store.
+**Cause.** That leader's first entry is committed, and so forks the log. The rebuilt shard is then found outdated, and serves no more, which is worse than this report had it.
 
-**Test.** `known_bug_1210_*` is expected to fail.
+**Fixed.** A winner whose node is denied a lease reads the newest log mark before it takes office, however long the archive is away. It could serve nobody meanwhile.
+
+**Not covered.** A copy that is restored with its memory while it leads holds no election. That has no test.
+
+**Test.** `old_rosters::the_shard_is_repaired_once_such_a_roster_is_back_in_touch` was the expected failure.

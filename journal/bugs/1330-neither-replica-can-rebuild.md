@@ -10,3 +10,9 @@
 **Not chosen.** To record no crew until each member holds the mark's tip would make the rebuild enough. But a failover would then wait for a second mark. It was not tried.
 
 **Tests.** That seed, and `crews::or_for_the_word_that_the_disk_of_the_second_is_lost`. No test of real processes has this case.
+
+**A second reading for safety** found no hole. Each commit of the crew is on its other member, whose endorsement shows that the winner has it, and the given-up disk is the one that may be harmed.
+Marks carry the crew forward, and the roster stays joint, until the fence has the bypass. Two things rest on less than they seem to:
+
+- The command is sent only to the winner, but the word that counts is about the *endorser*. The declaration's "that it reaches" does not name that one. The fault model covers it, since the lost disk is already the minority.
+- A disk is given up for every shard. So any other winner that waits for a crew's member on it goes on too, with no command of its own, on the same argument.

@@ -21,3 +21,6 @@ Beside a store that hangs, the holdout waits for a request's timeout, so payment
 And a folder from before a split has no replica of the new half, which therefore waits for the archive, as it does beside an empty disk.
 
 In format 6 such a request fails after 1.5 s. Three reboots on six real nodes, beside a store that hung, stopped payments for 3.2 to 3.4 s. Crews do not help, since their record needs the store.
+
+**With [scribes](../decisions/scribes.md)** neither case waits, as `scribes::it_does_beside_an_archive_that_hangs_*` shows. Without them, to hold out once a mark has stalled would gain little:
+the unanimous winner has an unsure vote, and so waits for its reading of the newest mark to fail, which takes the same 1.5 s. That is by reading.

@@ -8,3 +8,5 @@
 Payments waited 14 s, and once over 30. A crew may now be recorded during a replacement, and with the first mark that is due.
 
 **Open,** with no test. A first mark that is too early still makes it 12 s.
+
+A shard with [scribes](../decisions/scribes.md) needs no mark for one reboot.

@@ -7,3 +7,4 @@ These have had no second reader.
 | `notices::a_node_leaves_while_the_shard_of_the_first_key_is_down` | It has four shards in place of two, and the node that leaves is no scribe of the dead shard. The limits are the same. | It shows that leaving needs no order through the first key's shard, and so takes a node that is no member of that. With two shards every other holder is now its scribe, whose page a rebuild would need. `a_scribe_of_a_shard_that_is_down_does_not_leave` has that case. |
 | the simulator's operator | It also gives `trust --lost` if a rebuild finds no scribe. | That is what status advises. |
 | the model | A harmed voter no longer resumes a campaign that had ended before its harm began. | The model's own rule is that it goes back only to states since then. A longer walk used such a campaign, with a roster of three, after two of five had been harmed. |
+| `known_bug_1210_*`, `known_bug_1280_*` | The first is an ordinary test. The second's seed is back among the others, and a written story has its case. | Both are fixed. |
