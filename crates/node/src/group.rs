@@ -11,7 +11,10 @@ use wire::{Condition, Member, Note, PeerOp, RaftEntry, ReplicaId, Roster, Route,
 use crate::{
     Effect, Office,
     cluster::gossip::Hints,
-    consensus::{Consensus, Position, is_about_backing, scribes::enlisted_by},
+    consensus::{
+        Consensus, Position,
+        entries::{enlisted_by, is_about_backing},
+    },
     context::{LeaderRpc, Network, RpcTag},
     env::Env,
 };

@@ -55,7 +55,7 @@ mod time;
 mod tokens;
 
 pub use config::{Config, Identity, Limits, max_unarchived};
-pub use consensus::is_about_backing;
+pub use consensus::entries::is_about_backing;
 pub use env::profile::Profile;
 pub use flow::batching::BEAT_CYCLE;
 pub use io::{

@@ -18,16 +18,9 @@ use wire::{Crew, DiskId, ReplicaId, Roster, Tip};
 
 use super::{
     Consensus,
+    entries::RECALL,
     state::{Bypass, Duty},
 };
-
-/// How a recall begins. No batch does, since these bytes are no number.
-const RECALL: [u8; 10] = [0xff; 10];
-
-/// Whether an entry with these contents is a recall, which changes nothing in the shard.
-pub(super) fn is_recall(data: &[u8]) -> bool {
-    data.starts_with(&RECALL)
-}
 
 impl Consensus {
     /// The crew that commits for this leader now.

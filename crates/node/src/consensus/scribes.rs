@@ -18,24 +18,15 @@ use std::borrow::Cow;
 use raft::eraftpb::Entry;
 use wire::{SCRIBES, Scribe, Tip};
 
-use super::{Consensus, state::Bypass};
+use super::{
+    Consensus,
+    entries::{CHANGE, change_in},
+    state::Bypass,
+};
 use crate::env::wal::encode;
-
-/// How an entry begins that enlists or dismisses scribes. No batch does, since these bytes are no number.
-const CHANGE: [u8; 10] = [0xfe; 10];
 
 /// So many scribes share a sound one with all three.
 const MEETING: usize = 2;
-
-/// The scribes that an entry with these contents enlists, which are none in a dismissal. None if it is any other entry.
-pub(crate) fn enlisted_by(data: &[u8]) -> Option<postcard::Result<Vec<Scribe>>> {
-    data.strip_prefix(&CHANGE).map(postcard::from_bytes)
-}
-
-/// The same, for an entry that has been accepted into a log.
-pub(super) fn change_in(entry: &Entry) -> Option<Vec<Scribe>> {
-    enlisted_by(&entry.data).map(|scribes| scribes.expect("an enlistment could not be decoded"))
-}
 
 impl Consensus {
     /// The changes of scribes that it has not applied, with the latest first.
