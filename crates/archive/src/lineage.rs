@@ -160,7 +160,7 @@ impl Archive {
 
     /// Tries a write beside the object `fence`, since a copy of an archive is often read-only.
     pub async fn check_fenceable(&self) -> Result<(), Error> {
-        self.store.replace(&TRIAL.into(), self.owner.clone()).await?;
+        self.store.replace_insistently(&TRIAL.into(), self.owner.clone()).await?;
         // A restore needs no right to delete.
         _ = self.store.delete(&TRIAL.into()).await;
         Ok(())
@@ -210,7 +210,7 @@ impl Archive {
 
     async fn disown(&self, successor: u64) -> Result<(), Error> {
         let owner = Bytes::from(format!("{:016x}\n{REPLACED_BY}{successor:016x}\n", self.cluster));
-        self.store.replace(&OWNER.into(), owner).await
+        self.store.replace_insistently(&OWNER.into(), owner).await
     }
 }
 

@@ -13,7 +13,10 @@ impl Archive {
     }
 
     pub(crate) async fn write_note(&self, name: &str, note: &impl Serialize) -> Result<(), Error> {
-        let json = serde_json::to_string(note).expect("a note could not be encoded");
-        self.store.replace(&name.into(), format!("{json}\n").into()).await
+        self.store.replace(&name.into(), encode_note(note)).await
     }
+}
+
+pub(crate) fn encode_note(note: &impl Serialize) -> bytes::Bytes {
+    format!("{}\n", serde_json::to_string(note).expect("a note could not be encoded")).into()
 }

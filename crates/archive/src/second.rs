@@ -50,7 +50,8 @@ impl Archive {
     /// Comes before the next link is written.
     pub(crate) async fn bar(&self, link: &FenceState) -> Result<(), Error> {
         let Some(named) = &link.second else { return Ok(()) };
-        let bar = async { self.second_place(named).await?.store.replace(&bar(link), Bytes::from("\n")).await };
+        let bar =
+            async { self.second_place(named).await?.store.replace_insistently(&bar(link), Bytes::from("\n")).await };
         bar.await.map_err(|why| Error::SecondPlaceUnreached(named.address.clone(), why.into()))
     }
 

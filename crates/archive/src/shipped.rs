@@ -55,11 +55,13 @@ impl Archive {
     /// For a standby's copy, which has one writer and may be mended.
     pub(crate) async fn write_copied_waybill(&self, waybill: &Waybill) -> Result<(), Error> {
         let path = waybill_path(waybill.number);
-        self.store.replace(&path, seal(&path, waybill)).await
+        self.store.replace_insistently(&path, seal(&path, waybill)).await
     }
 
     pub(crate) async fn write_copied_segment(&self, id: SegmentId, contents: Vec<Bytes>) -> Result<(), Error> {
-        self.store.replace(&segment_path(id), compute(move || seal(&segment_path(id), &contents)).await).await
+        self.store
+            .replace_insistently(&segment_path(id), compute(move || seal(&segment_path(id), &contents)).await)
+            .await
     }
 
     /// The highest number that is taken, or 0, and that waybill unless it is damaged. It will outlast a power cut.

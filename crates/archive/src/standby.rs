@@ -11,7 +11,7 @@
 use ledger::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Error, Fence, FencePlan, Location, environment, vacancy::is_same, variables};
+use crate::{Archive, Error, Fence, FencePlan, Location, environment, notes::encode_note, vacancy::is_same, variables};
 
 const REPORT: &str = "standby/status";
 const ORDER: &str = "standby/order";
@@ -137,7 +137,7 @@ impl Archive {
     }
 
     pub async fn write_report(&self, report: &StandbyReport) -> Result<(), Error> {
-        self.write_note(REPORT, report).await
+        self.store.replace_insistently(&REPORT.into(), encode_note(report)).await
     }
 
     pub async fn order(&self) -> Result<Option<StandbyOrder>, Error> {
@@ -145,7 +145,7 @@ impl Archive {
     }
 
     pub async fn write_order(&self, order: Option<StandbyOrder>) -> Result<(), Error> {
-        self.write_note(ORDER, &order).await
+        self.store.replace_insistently(&ORDER.into(), encode_note(&order)).await
     }
 
     /// Gives this copy the primary's way to its fence, and its revocations.

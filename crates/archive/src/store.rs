@@ -11,7 +11,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures_util::{FutureExt, future::try_join_all};
 use object_store::{aws::AmazonS3Builder, path::Path};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Error, Location, OWNER,
@@ -24,6 +24,9 @@ use crate::{
 
 /// However well a prompt store's write progresses. A node sizes its files and parts to take half of this at most.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// An upload is late after this time, and that of its bytes at this rate.
+const MIN_RESEND_DELAY: Duration = Duration::from_millis(700);
+const SLOW_BYTES_PER_SECOND: f64 = 4e6;
 /// The deletions that are sent at once.
 const MAX_DELETIONS: usize = 16;
 
@@ -231,6 +234,22 @@ impl Store {
         let copy = contents.clone();
         let of_bucket = |bucket: Bucket, path| async move { bucket.replace(&path, copy).await };
         self.send(Limit::Write, path, move |root, path| root.replace(path, &contents), of_bucket).await
+    }
+
+    /// The same, for an object that may be written twice, and late. A request on a connection that has fallen silent is given up only
+    /// after 30 seconds, so a bucket is sent another beside it, and then a third.
+    pub async fn replace_insistently(&self, path: &Path, contents: Bytes) -> Result<(), Error> {
+        let delay = MIN_RESEND_DELAY + Duration::from_secs_f64(contents.len() as f64 / SLOW_BYTES_PER_SECOND);
+        let after = async |delay| {
+            sleep(delay).await;
+            self.replace(path, contents.clone()).await
+        };
+        tokio::select! {
+            biased;
+            result = self.replace(path, contents.clone()) => result,
+            Ok(()) = after(delay), if self.is_bucket() => Ok(()),
+            Ok(()) = after(3 * delay), if self.is_bucket() => Ok(()),
+        }
     }
 
     pub async fn delete(&self, path: &Path) -> Result<(), Error> {

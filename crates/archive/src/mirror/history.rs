@@ -63,7 +63,7 @@ impl Mirror {
             }
             self.save(Progress::clone(&progress)).await?;
             let write = async |(file, contents): &(FileId, Bytes)| {
-                self.copy.store.replace(&path(*file), contents.clone()).await
+                self.copy.store.replace_insistently(&path(*file), contents.clone()).await
             };
             try_join_all(writes.iter().map(write)).await?;
             self.copied.extend(writes.into_iter().map(|(file, _)| file));

@@ -469,6 +469,20 @@ fn a_standby_takes_no_place_that_is_in_use_and_warns_of_a_fence_that_would_stop_
     bench.pay(1);
 }
 
+/// The client gives such a request up only after 30 seconds.
+#[test]
+fn a_standbys_write_does_not_wait_for_a_connection_that_has_fallen_silent() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = SlowStore::start(dir.path().into(), StoreConditions::steady(0)).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let copy = archive::Archive::with_variables(store.location(), 1, SlowStore::variables()).unwrap().patient();
+        copy.write_order(None).await.unwrap();
+        store.silence_connections();
+        let write = tokio::time::timeout(Duration::from_secs(20), copy.write_order(None));
+        write.await.expect("it has waited for the silent connection").unwrap();
+    });
+}
+
 /// Times a promotion, or with `SWITCH=1` a switch-over. The primary's archive and the fence's places are 60 ms away, and the standby's
 /// bucket has the delays of S3. `ACCOUNTS` and `FUNDED` are the ledger's size, `PENNYRAIL` may name an optimised program, and
 /// `STORES` a folder for the buckets.
