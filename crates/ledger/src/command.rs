@@ -79,6 +79,8 @@ pub enum Command {
     MakePocket { account: AccountId, name: crate::PocketName },
     /// Replaces an account's labels, if they have that version. Since format 6.
     SetLabels(Box<crate::SetLabels>),
+    /// Each of these keys' buckets keeps a fingerprint of the ids after this date that it forgets, or of none. Since format 6.
+    KeepFingerprints(Vec<(Key, Option<Timestamp>)>),
 }
 
 /// What a leader has found out about the time of one hold.

@@ -61,6 +61,7 @@ types::table! {
             instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Findings, manner: Manner, pockets: Box<PocketFindings>
         },
         35 SetLabels(change: Box<crate::SetLabels>) in Command,
+        36 KeepFingerprints(buckets: Vec<(Key, Option<crate::Timestamp>)>) in Command,
     }
     write {
         Command::Pay(it @ Payment { payee, .. }) if it.findings().pockets.is_some() =>

@@ -46,8 +46,8 @@ pub use feed::{FeedProgress, Replay};
 pub use finding::{Errand, FindProgress, Recall};
 pub use handoff::{Giving, Taking};
 pub use history::{
-    Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, LostFork, MARKS, MarkQuery,
-    PlacedLink, PlacedRecord, Progress, Row, Rows, Search, Span, Wanted,
+    Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fingerprinting, Fold, Forgetting, Link, LostFork,
+    MARKS, MarkQuery, PlacedLink, PlacedRecord, Progress, Row, Rows, Search, Span, Wanted,
 };
 pub use holds::HoldLimit;
 pub use loading::{LoadPlace, LoadPlan, Loading, Portion};

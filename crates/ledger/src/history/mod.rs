@@ -9,7 +9,8 @@
 //! one. All are filed under the account's key, so handoffs carry them like a balance.
 //!
 //! Payers that do not exist share their bucket's floor. A bucket also keeps spans of the dates that it has forgotten,
-//! in `store::dates`, so that an id from a wrong clock does not make every fresh id below it look forgotten.
+//! in `store::dates`, so that an id from a wrong clock does not make every fresh id below it look forgotten. While callers have a backlog it
+//! keeps `store::fingerprints` too, so that an id which has only waited does not.
 
 mod catalogue;
 mod file;
@@ -33,10 +34,10 @@ pub use self::{
     marks::{ArchiveMark, MARKS, MarkQuery},
     remake::{LostFork, PlacedLink},
     search::{Progress, Search},
-    walks::{Collecting, Forgetting},
+    walks::{Collecting, Fingerprinting, Forgetting},
 };
 use crate::{
-    Applied, FileId, Key, Refusal, Timestamp,
+    Applied, FileId, Key, Refusal, Timestamp, TransferId,
     books::Books,
     store::{Found, Header, PREFETCHED_BUCKETS, Sought, StoredAccount, fetch_all},
 };
@@ -145,44 +146,44 @@ impl Books<'_> {
     }
 
     pub(crate) fn forget(&mut self, spans: &[Span]) -> Result<Applied, Refusal> {
-        let (mut payers, mut dates, mut places) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut payers, mut ids, mut places) = (Vec::new(), Vec::new(), Vec::new());
         for spans in spans.chunks(PREFETCHED_BUCKETS) {
             self.store.prefetch_records(spans.iter().map(|span| (span.key, span.positions())));
             payers.clear();
-            dates.clear();
-            places.extend(spans.iter().map(|&span| self.list_outcomes(span, &mut payers, &mut dates)));
+            ids.clear();
+            places.extend(spans.iter().map(|&span| self.list_outcomes(span, &mut payers, &mut ids)));
             self.store.prefetch_guessed(&payers);
             for (&span, places) in spans.iter().zip(places.drain(..)) {
-                self.forget_span(span, &payers[places.clone()], &dates[places]);
+                self.forget_span(span, &payers[places.clone()], &ids[places]);
             }
         }
         Ok(Applied::Done)
     }
 
-    /// Adds the payer and the id's date of each of the span's outcomes to these lists, and returns where they are.
-    fn list_outcomes(&self, span: Span, payers: &mut Vec<Sought>, dates: &mut Vec<Timestamp>) -> Range<usize> {
+    /// Adds the payer and the id of each of the span's outcomes to these lists, and returns where they are.
+    fn list_outcomes(&self, span: Span, payers: &mut Vec<Sought>, ids: &mut Vec<TransferId>) -> Range<usize> {
         let Some(bucket) = self.store.bucket(span.key) else { return 0..0 };
         let (first, secret) = (payers.len(), self.store.secret());
         for (_, record, guess) in bucket.history.range(span.positions()) {
             if record.is_keyed() {
                 bucket.history.prefetch_name(&secret, &record);
                 payers.push(Sought { id: record.account(), key: span.key, guess });
-                dates.push(record.id().date());
+                ids.push(record.id());
             }
         }
         first..payers.len()
     }
 
-    /// `payers` and `dates` are those of the span's outcomes.
-    fn forget_span(&mut self, span: Span, payers: &[Sought], dates: &[Timestamp]) {
+    /// `payers` and `ids` are those of the span's outcomes.
+    fn forget_span(&mut self, span: Span, payers: &[Sought], ids: &[TransferId]) {
         let mut header = self.store.header(span.key);
         if span.start != header.forgotten || span.end > header.archived || !self.has_records(span) {
             return;
         }
         header.forgotten = span.end;
         self.store.edit(span.key).set_header(header);
-        self.store.edit(span.key).cover(dates.iter().copied());
-        for (payer, &floor) in payers.iter().zip(dates) {
+        self.store.edit(span.key).cover(ids);
+        for (payer, floor) in payers.iter().zip(ids.iter().map(|id| id.date())) {
             match self.store.find_sought(payer) {
                 Some(found @ Found { key, account, .. }) if floor > account.floor => {
                     self.store.edit(key).update(&found, &StoredAccount { floor, ..account })
@@ -194,6 +195,13 @@ impl Books<'_> {
                 _ => {}
             }
         }
+    }
+
+    pub(crate) fn keep_fingerprints(&mut self, buckets: &[(Key, Option<Timestamp>)]) -> Result<Applied, Refusal> {
+        for &(key, after) in buckets.iter().filter(|(key, _)| self.served.contains(*key)) {
+            self.store.edit(key).keep_fingerprints(after);
+        }
+        Ok(Applied::Done)
     }
 
     fn has_records(&self, span: Span) -> bool {

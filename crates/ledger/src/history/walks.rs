@@ -178,6 +178,54 @@ impl Forgetting {
     }
 }
 
+/// One pass that has each bucket keep the fingerprints of the ids that it forgets, as far back as a horizon, or else drop them.
+pub struct Fingerprinting {
+    horizon: Option<Timestamp>,
+    /// The shard's fingerprints, and how many of them are over its limit.
+    held: u64,
+    excess: u64,
+    walk: Walk,
+    /// In the bucket where the last step stopped: the date reached, and what is left of its share of the excess.
+    partial: Option<(Timestamp, u64)>,
+}
+
+impl Fingerprinting {
+    /// If the shard holds over `limit` fingerprints, each bucket gives up its share of the excess, the oldest first.
+    pub fn new(shard: &Shard, horizon: Option<Timestamp>, limit: u64) -> Fingerprinting {
+        let held = shard.fingerprints();
+        Fingerprinting { horizon, held, excess: held.saturating_sub(limit), walk: Walk::default(), partial: None }
+    }
+
+    /// The contents of one `KeepFingerprints` command, which drops about so many at most. None once the pass is over.
+    pub fn step(&mut self, shard: &Shard, fingerprints: u32) -> Option<Vec<(Key, Option<Timestamp>)>> {
+        self.walk.current(shard)?;
+        let (mut left, mut buckets) = (u64::from(fingerprints), Vec::new());
+        while left > 0
+            && let Some((key, bucket)) = self.walk.current(shard)
+        {
+            let (partial, mut last, mut count) = (self.partial.take(), None, 0);
+            if let Some(kept) = &bucket.fingerprints {
+                let (reached, share) =
+                    partial.unwrap_or((kept.after, (kept.len() * self.excess).div_ceil(self.held.max(1))));
+                let is_due = |&(date, place): &(_, u64)| place <= share || self.horizon.is_none_or(|it| date <= it);
+                if let Some((date, place)) = kept.dates_after(reached).zip(1..=left).take_while(is_due).last() {
+                    (last, count) = (Some(date), place);
+                    self.partial = (count == left).then_some((date, share.saturating_sub(count)));
+                }
+            }
+            if self.partial.is_some() {
+                buckets.push((key, last));
+            } else {
+                let after = self.horizon.and(self.horizon.max(last));
+                buckets.extend((after.is_some() || bucket.fingerprints.is_some()).then_some((key, after)));
+                self.walk.advance(shard);
+            }
+            left -= count.max(1);
+        }
+        Some(buckets)
+    }
+}
+
 /// The lowest key of the bucket that has been reached, or None after the last.
 #[derive(Clone, Copy)]
 struct Walk(Option<Key>);

@@ -9,11 +9,12 @@ use super::{
     accounts::Accounts,
     cache::{CACHE_LINE, fetch, fetch_all},
     dates::ForgottenDates,
+    fingerprints::Fingerprints,
     history::History,
     labels::Labelled,
     restrictions::Restricted,
 };
-use crate::{AccountId, Amount, Currency, Key, Link, Outbox, Stream, Timestamp};
+use crate::{AccountId, Amount, Currency, Key, Link, Outbox, Stream, Timestamp, TransferId};
 
 /// The fields are in the order of how often they are read, so that a payment reads only the first few cache lines.
 #[derive(Default)]
@@ -23,6 +24,7 @@ pub(crate) struct Bucket {
     pub header: Header,
     pub history: History,
     pub(super) forgotten_dates: ForgottenDates,
+    pub fingerprints: Option<Fingerprints>,
     /// In the order of their starts.
     pub catalogue: Vec<Link>,
     pub supplies: BTreeMap<Currency, Amount>,
@@ -67,6 +69,8 @@ pub(super) enum Part {
     Openers,
     /// Since format 6.
     Labels(AccountId),
+    /// Number 0 is the date after which they are kept. Since format 6.
+    Fingerprint(u64),
 }
 
 impl Bucket {
@@ -102,6 +106,12 @@ impl Bucket {
     fn prefetch_bytes(&self, bytes: usize) {
         let start = std::ptr::from_ref(self).cast::<u8>();
         (0..bytes).step_by(CACHE_LINE).for_each(|offset| fetch(start.wrapping_add(offset)));
+    }
+
+    /// It is true of every id that it has forgotten.
+    #[inline(never)]
+    pub(super) fn may_have_forgotten(&self, id: TransferId) -> bool {
+        self.forgotten_dates.covers(id.date()) && !self.fingerprints.as_ref().is_some_and(|it| it.rule_out(id))
     }
 
     /// What its accounts hold in each currency. A zero may be all that is left of a record that was overwritten.
@@ -159,7 +169,7 @@ impl Bucket {
     pub(super) fn tail(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
         let terms = self.history.terms.range(match from {
             Part::Terms(position) => position..,
-            Part::Restrictions(_) | Part::Outbox(..) | Part::Openers | Part::Labels(_) => u64::MAX..,
+            _ if from > Part::Terms(u64::MAX) => u64::MAX..,
             _ => 0..,
         });
         let terms = terms.map(move |(at, terms)| (Part::Terms(at), Change::Terms(key, at, Box::new(terms.clone()))));
@@ -179,8 +189,15 @@ impl Bucket {
         });
         let openers = self.openers.if_any().map(|openers| (Part::Openers, Change::Openers(key, openers.clone())));
         let labels = self.labelled.accounts.range(if let Part::Labels(id) = from { id } else { AccountId::from(0) }..);
+        let labels = labels.take_while(move |_| from < Part::Fingerprint(0));
         let labels = labels.map(|(&id, labels)| (Part::Labels(id), Change::Labels(id, labels.clone().into())));
-        terms.chain(restrictions).chain(outboxes).chain(openers).chain(labels).filter(move |(part, _)| *part >= from)
+        let fingerprints = self.fingerprints.iter().flat_map(move |kept| {
+            let rest = kept.all.range(if let Part::Fingerprint(first) = from { first } else { 0 }..);
+            let rest = rest.map(move |&it| (Part::Fingerprint(it), Change::Fingerprint(key, it)));
+            std::iter::once((Part::Fingerprint(0), Change::FingerprintsAfter(key, Some(kept.after)))).chain(rest)
+        });
+        let all = terms.chain(restrictions).chain(outboxes).chain(openers).chain(labels).chain(fingerprints);
+        all.filter(move |(part, _)| *part >= from)
     }
 
     /// Sets or drops the link with this start, and gives the one that was there.
@@ -206,6 +223,7 @@ impl Bucket {
             || self.history.shed()
             || self.restricted.shed()
             || self.labelled.accounts.pop_last().is_some()
+            || self.fingerprints.as_mut().is_some_and(Fingerprints::shed)
             || self.outboxes.values_mut().any(Outbox::shed)
     }
 }

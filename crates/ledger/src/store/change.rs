@@ -47,6 +47,10 @@ pub(super) enum Change {
     CountedRestrictions(AccountId, Box<Restrictions>, Box<LaterAdditions>),
     /// Replaces the account's labels. Since format 6.
     Labels(AccountId, Box<super::StoredLabels>),
+    /// This key's bucket keeps the fingerprints of ids after this date, or none, and drops the others. Since format 6.
+    FingerprintsAfter(Key, Option<Timestamp>),
+    /// Since format 6.
+    Fingerprint(Key, u64),
 }
 
 type LaterAdditions = (Additions, Vec<(TransferId, HoldAdditions)>, Pockets);
@@ -75,6 +79,7 @@ impl Change {
             Change::Record(_, ref record) => record.account().key(),
             Change::Terms(key, ..) | Change::SameTerms(key, ..) | Change::Openers(key, _) => key,
             Change::Stream(stream, _) | Change::Receipt(stream, ..) | Change::Acknowledged(stream, _) => stream.0,
+            Change::FingerprintsAfter(key, _) | Change::Fingerprint(key, _) => key,
             Change::Clear(prefix) => prefix.first(),
         }
     }
@@ -148,6 +153,8 @@ impl Store {
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
             Change::Acknowledged(_, number) => self.edit(key).acknowledge([number]),
             Change::Labels(id, ref labels) => self.edit(key).label(id, (**labels).clone()),
+            Change::FingerprintsAfter(_, after) => self.edit(key).set_fingerprints_after(after),
+            Change::Fingerprint(_, fingerprint) => self.edit(key).add_fingerprint(fingerprint),
             Change::Clear(prefix) => self.clear(prefix),
             Change::Openers(_, ref openers) => self.edit(key).set_openers(openers.clone()),
         }
@@ -225,6 +232,9 @@ impl Store {
             Change::Openers(_, ref openers) if !openers.is_possible() => "a number is larger than any ledger makes",
             Change::Labels(id, ref labels) if !labels.is_possible() || self.find(id).is_none() => {
                 "labels belong to no account, or have a version that no ledger makes"
+            }
+            Change::FingerprintsAfter(_, Some(after)) if after.0 > MAX_DATE => {
+                "a number is larger than any ledger makes"
             }
             Change::Record(position, _) if position != held().end => "a history has no gaps",
             Change::Terms(_, position, _) | Change::SameTerms(_, position, ..) if !held().contains(&position) => {

@@ -164,9 +164,12 @@ impl Copier {
             Part::Header | Part::Dates(_) | Part::Link(_) | Part::Supply(_) => (0, positions.start),
             Part::Account(slot) => (slot, positions.start),
             Part::Record(position) => (total, position.clamp(positions.start, positions.end)),
-            Part::Terms(_) | Part::Restrictions(_) | Part::Outbox(..) | Part::Openers | Part::Labels(_) => {
-                (total, positions.end)
-            }
+            Part::Terms(_)
+            | Part::Restrictions(_)
+            | Part::Outbox(..)
+            | Part::Openers
+            | Part::Labels(_)
+            | Part::Fingerprint(_) => (total, positions.end),
         };
 
         let count = (total - slot).min(*room);

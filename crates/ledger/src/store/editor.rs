@@ -7,9 +7,15 @@ use serde::Serialize;
 
 use super::{
     Bucket, Change, Counts, Found, Guess, Header, Openers, Part, Place, Restrictions, Shelf, Store, StoredAccount,
-    StoredRecord, accounts::Base, chunks::Copied, dates::DateSpan,
+    StoredRecord,
+    accounts::{Base, MAX_DATE},
+    chunks::Copied,
+    dates::DateSpan,
+    fingerprints::{Fingerprints, date_of, fingerprint},
 };
-use crate::{AccountId, Amount, Currency, FeedTime, HashSecret, Key, Link, Receipt, Stream, Terms, Timestamp, digest};
+use crate::{
+    AccountId, Amount, Currency, FeedTime, HashSecret, Key, Link, Receipt, Stream, Terms, Timestamp, TransferId, digest,
+};
 
 pub(crate) struct Editor<'a> {
     key: Key,
@@ -55,10 +61,13 @@ impl Editor<'_> {
         self.note(Part::Header, |key| Change::Header(key, header));
     }
 
-    /// Grows the bucket's spans of forgotten dates to cover these.
-    pub fn cover(&mut self, dates: impl Iterator<Item = Timestamp>) {
+    /// Grows the bucket's spans of forgotten dates to cover these ids, and takes their fingerprints if it keeps any.
+    pub fn cover(&mut self, ids: &[TransferId]) {
+        if self.bucket.fingerprints.is_some() {
+            ids.iter().for_each(|&id| self.add_fingerprint(fingerprint(id)));
+        }
         let before = self.bucket.forgotten_dates.clone();
-        let after = before.with(dates);
+        let after = before.with(ids.iter().map(|id| id.date()));
         for gone in before.spans().iter().filter(|old| after.spans().iter().all(|new| new.first != old.first)) {
             self.set_dates(gone.first, None);
         }
@@ -71,6 +80,40 @@ impl Editor<'_> {
         let span = last.map(|last| DateSpan { first, last });
         replace(self.digest, self.bucket.forgotten_dates.replace(first, span), span);
         self.note(Part::Dates(first), |key| Change::Dates(key, first, last));
+    }
+
+    /// From now on it keeps the fingerprints of the ids that are dated after this, as far as it has them all. With None it keeps none.
+    pub fn keep_fingerprints(&mut self, after: Option<Timestamp>) {
+        let least = match &self.bucket.fingerprints {
+            Some(kept) => kept.after,
+            None => self.bucket.forgotten_dates.spans().last().map_or(Timestamp(0), |span| span.last),
+        };
+        self.set_fingerprints_after(after.map(|after| after.min(Timestamp(MAX_DATE)).max(least)));
+    }
+
+    pub(super) fn set_fingerprints_after(&mut self, after: Option<Timestamp>) {
+        let old = self.bucket.fingerprints.take();
+        replace(self.digest, old.as_ref().map(|old| (Part::Fingerprint(0), old.after)), None);
+        replace(self.digest, None, after.map(|after| (Part::Fingerprint(0), after)));
+        self.counts.fingerprints -= old.as_ref().map_or(0, |old| 1 + old.len());
+        let mut all = old.map(|old| old.all).unwrap_or_default();
+        while let Some(&first) = all.first().filter(|&&first| after.is_none_or(|after| date_of(first) <= after)) {
+            all.pop_first();
+            replace(self.digest, Some(Part::Fingerprint(first)), None);
+        }
+        self.counts.fingerprints += after.map_or(0, |_| 1 + all.len() as u64);
+        self.bucket.fingerprints = after.map(|after| Fingerprints { after, all });
+        self.note(Part::Fingerprint(0), |key| Change::FingerprintsAfter(key, after));
+    }
+
+    /// It does nothing unless the bucket keeps those of that date.
+    pub(super) fn add_fingerprint(&mut self, fingerprint: u64) {
+        let kept = self.bucket.fingerprints.as_mut().filter(|kept| date_of(fingerprint) > kept.after);
+        if kept.is_some_and(|kept| kept.all.insert(fingerprint)) {
+            self.counts.fingerprints += 1;
+            replace(self.digest, None, Some(Part::Fingerprint(fingerprint)));
+            self.note(Part::Fingerprint(fingerprint), |key| Change::Fingerprint(key, fingerprint));
+        }
     }
 
     /// In place of any with the same start.

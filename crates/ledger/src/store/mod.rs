@@ -15,6 +15,7 @@ mod chunks;
 mod copier;
 mod dates;
 mod editor;
+mod fingerprints;
 mod garbage;
 mod history;
 mod index;
@@ -107,6 +108,8 @@ pub(crate) struct Counts {
     pub unarchived: u64,
     /// Records added since this store was made, whether or not they are still in it.
     pub appended: u64,
+    /// Those of forgotten ids, and one more for each bucket that keeps them.
+    pub fingerprints: u64,
 }
 
 impl Counts {
@@ -248,7 +251,7 @@ impl Store {
     #[inline(always)]
     pub fn may_have_forgotten(&self, key: Key, payer: Option<StoredAccount>, id: TransferId) -> bool {
         id.date() <= payer.map_or_else(|| self.header(key).floor, |payer| payer.floor)
-            && self.bucket(key).is_some_and(|bucket| bucket.forgotten_dates.covers(id.date()))
+            && self.bucket(key).is_some_and(|bucket| bucket.may_have_forgotten(id))
     }
 
     /// Whether an id that is not remembered may still have been used, for all that `absence` proves.
@@ -279,6 +282,7 @@ impl Store {
             self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();
             self.counts.restrictions -= bucket.restricted.weight;
             self.counts.labels -= bucket.labelled.weight;
+            self.counts.fingerprints -= bucket.fingerprints.as_ref().map_or(0, |it| 1 + it.len());
             self.counts.subtract_history(&bucket);
             self.garbage.push(bucket);
         }

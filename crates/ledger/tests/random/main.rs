@@ -26,3 +26,20 @@ fn money_and_ownership_survive_any_order_of_commands() {
         assert!(reached.get(event).is_some_and(|&times| times >= seeds / 2), "too few of {event}: {reached:?}");
     }
 }
+
+#[test]
+fn each_key_has_one_outcome_while_fingerprints_come_and_go() {
+    let (seeds, mut reached) = (20, BTreeMap::new());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut world = world::World::new(seed, &mut reached);
+        for _ in 0..100 {
+            (0..30).for_each(|_| world.stir());
+            world.review_fingerprints();
+        }
+        world.settle();
+    }
+    for event in ["fingerprints", "split", "merge", "restore", "forgotten outcome"] {
+        assert!(reached.get(event).is_some_and(|&times| times >= seeds / 2), "too few of {event}: {reached:?}");
+    }
+}

@@ -95,6 +95,17 @@ impl<'a> World<'a> {
         }
     }
 
+    /// Has one group take a pass over its fingerprints.
+    pub fn review_fingerprints(&mut self) {
+        let (id, age) = (self.any_group(), Duration::from_millis(self.rng.random_range(0..3000)));
+        let horizon = self.rng.random_bool(0.9).then(|| self.now.minus(age));
+        let mut pass = Fingerprinting::new(&self.groups[&id].shard, horizon, self.rng.random_range(0..200));
+        while let Some(buckets) = pass.step(&self.groups[&id].shard, self.rng.random_range(1..10)) {
+            self.send(id, Command::KeepFingerprints(buckets));
+        }
+        self.count("fingerprints", self.shard(id).fingerprints() > 1 << self.depth);
+    }
+
     /// With every command in flight lost, all must still finish, and agree with the model.
     pub fn settle(&mut self) {
         self.calm = true;

@@ -30,6 +30,8 @@ enum Action {
     CommitFile,
     /// Asks to forget one more record, whether or not it is archived.
     Forget,
+    /// Asks to keep the fingerprints of ids after this date, or none.
+    KeepFingerprints(Option<Timestamp>),
     /// Begins a split or a merge of the payer's half, and copies this many records.
     Begin(u32),
     Seal,
@@ -43,6 +45,8 @@ struct Bounds {
     dates: &'static [u64],
     slow_files: u8,
     handoffs: u8,
+    /// How often it may be told which fingerprints to keep.
+    horizons: u8,
 }
 
 struct World {
@@ -107,6 +111,10 @@ impl World {
             Action::Forget => {
                 let last = EARLIER_FILES + self.proofs.len() as u64;
                 (EARLIER_FILES..=last).rev().for_each(|position| self.forget(position..position + 1));
+            }
+            Action::KeepFingerprints(after) => {
+                self.left.horizons = self.left.horizons.checked_sub(1)?;
+                _ = self.owner.run(Command::KeepFingerprints(vec![(self.payer.key(), after)]));
             }
             Action::Begin(records) if handoff.is_none() => {
                 self.left.handoffs = self.left.handoffs.checked_sub(1)?;
@@ -238,8 +246,17 @@ impl World {
     fn fingerprint(&self) -> Vec<u8> {
         let World { left, proofs, outcomes, slow_file, .. } = self;
         let shards = (self.owner.digest(), self.other.as_ref().map(Shard::digest));
-        postcard::to_stdvec(&(left.slow_files, left.handoffs, shards, self.files.len(), proofs, outcomes, slow_file))
-            .unwrap()
+        postcard::to_stdvec(&(
+            left.slow_files,
+            left.handoffs,
+            left.horizons,
+            shards,
+            self.files.len(),
+            proofs,
+            outcomes,
+            slow_file,
+        ))
+        .unwrap()
     }
 }
 
@@ -260,6 +277,8 @@ fn explore(bounds: Bounds) {
     let mut actions =
         vec![Open, Archive, WriteFile, CommitFile, Forget, Begin(2), Begin(u32::MAX), Seal, Activate, Abort];
     actions.extend((0..bounds.dates.len()).flat_map(|key| [Pay(key), LookUp(key)]));
+    let horizons = bounds.dates.iter().map(|date| Some(Timestamp(NOW.0 + date)));
+    actions.extend(horizons.chain([Some(Timestamp(0)), None]).map(KeepFingerprints));
     let (mut seen, mut queue) = (HashSet::new(), VecDeque::from([Vec::new()]));
     let replay = |path: &[Action]| {
         let mut world = World::new(bounds);
@@ -294,22 +313,27 @@ fn explore(bounds: Bounds) {
 #[test]
 #[ignore = "long"]
 fn three_keys_around_a_wrong_clock_get_one_outcome_each() {
-    explore(Bounds { dates: &[3, 10_000, YEAR_MS], slow_files: 0, handoffs: 0 });
+    explore(Bounds { dates: &[3, 10_000, YEAR_MS], slow_files: 0, handoffs: 0, horizons: 0 });
 }
 
 /// The first grows the span of earlier dates, and the second may then fall inside it.
 #[test]
 fn two_keys_that_share_a_span_get_one_outcome_each_with_a_slow_leader() {
-    explore(Bounds { dates: &[10_000, 5_000], slow_files: 1, handoffs: 0 });
+    explore(Bounds { dates: &[10_000, 5_000], slow_files: 1, handoffs: 0, horizons: 0 });
 }
 
 #[test]
 #[ignore = "long"]
 fn two_keys_of_one_date_get_one_outcome_each_across_a_split() {
-    explore(Bounds { dates: &[60_000, 60_000], slow_files: 0, handoffs: 1 });
+    explore(Bounds { dates: &[60_000, 60_000], slow_files: 0, handoffs: 1, horizons: 0 });
 }
 
 #[test]
 fn a_late_key_gets_one_outcome_across_a_split_and_a_merge_with_a_slow_leader() {
-    explore(Bounds { dates: &[3], slow_files: 1, handoffs: 2 });
+    explore(Bounds { dates: &[3], slow_files: 1, handoffs: 2, horizons: 0 });
+}
+
+#[test]
+fn two_keys_get_one_outcome_each_whenever_fingerprints_are_kept_or_dropped() {
+    explore(Bounds { dates: &[10_000, 5_000], slow_files: 0, handoffs: 0, horizons: 3 });
 }

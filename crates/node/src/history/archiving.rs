@@ -9,10 +9,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Prefix, Shard};
+use ledger::{ArchiveMark, Collected, Collecting, Command, Contents, FileId, GroupId, Prefix, Shard};
 use rand::Rng;
 
-use super::{key_ages::KeyAges, rollback::RollbackCheck, rounds::Rounds};
+use super::{forgetter::Forgetter, rollback::RollbackCheck, rounds::Rounds};
 use crate::{
     ArchiveTask,
     cluster::{gossip::Hints, peers::Peers, quotas::MemoryQuotas},
@@ -34,21 +34,18 @@ use crate::{
 const WINDOW: usize = 4;
 /// The records that are collected or named for each one added. The two then take half of the time, and writing has the rest.
 const ARCHIVED_PER_RECORD: u64 = 4;
-/// Likewise for forgetting, which waits for no store.
-const FORGOTTEN_PER_RECORD: u64 = 2;
 /// No turn handles more slices of records, so that the node has time for heartbeats.
 const MAX_TURN_SLICES: u64 = 32;
 /// Nor does one command handle many more than this, since a replica applies it at once, in about a millisecond.
-const MAX_COMMAND_SLICES: u32 = 4;
+pub(super) const MAX_COMMAND_SLICES: u32 = 4;
 /// The most files that a shard writes side by side. They carry a million transfers a second if a write takes half a second.
 const MAX_FILES: usize = 8;
 /// A bucket costs each write about as much as 10 rows do, so a shard with many buckets waits for this many rows in each.
 const ROWS_PER_BUCKET: u64 = 64;
 /// Collected rows are larger than stored ones. A write holds no more than one in this many of the node's unarchived records.
 const ROOM_PER_COLLECTED_ROW: u64 = 8;
-/// In each retry window, a shard writes at least this many files and makes at least this many passes to forget records.
+/// In each retry window, a shard writes at least this many files.
 const FILES_PER_RETRY_WINDOW: u32 = 6;
-const PASSES_PER_RETRY_WINDOW: u32 = 30;
 
 /// What archiving borrows from its node for one turn.
 pub(crate) struct ArchivingContext<'a> {
@@ -68,18 +65,15 @@ pub(crate) struct Archiving {
     collecting: Collecting,
     /// How many files the next write may have. It doubles with each write that succeeds, as in TCP's slow start.
     allowed_files: usize,
-    forgetting: Option<Forgetting>,
-    pub key_ages: KeyAges,
-    /// `Archived` and `Forget` commands not yet applied.
+    pub forgetter: Forgetter,
+    /// `Archived` commands not yet applied.
     archived_in_flight: usize,
-    forgets_in_flight: usize,
     /// The shard's running count of records, at the last step.
     appended: u64,
     backpressure: Backpressure,
     rounds: Rounds,
     job: Job,
     next_file: Duration,
-    next_pass: Duration,
 }
 
 /// Files that are written side by side, after one mark. No two have records of the same bucket.
@@ -134,16 +128,13 @@ impl Archiving {
             state: State::Resting,
             collecting: Collecting::default(),
             allowed_files: 1,
-            forgetting: None,
-            key_ages: KeyAges::new(env.now),
+            forgetter: Forgetter::new(env.now),
             archived_in_flight: 0,
-            forgets_in_flight: 0,
             appended: shard.appended(),
             backpressure: Backpressure::default(),
             rounds: Rounds::default(),
             job: Job::default(),
             next_file: env.now,
-            next_pass: env.now,
         }
     }
 
@@ -168,8 +159,9 @@ impl Archiving {
         }
         self.rounds.note_keys(group.shard.served());
         let pace = Pace { inflow, has_slot };
-        let has_worked = [self.archive(pace, proposals, rollback, group, cx), self.forget(pace, proposals, group, cx)]
-            .contains(&true);
+        let has_worked =
+            [self.archive(pace, proposals, rollback, group, cx), self.forgetter.advance(pace, proposals, group, cx)]
+                .contains(&true);
         if has_worked && has_slot {
             cx.budget.spend(&mut self.job, Priority::Low, cx.delay, cx.env);
         }
@@ -231,7 +223,7 @@ impl Archiving {
 
     pub fn applied(&mut self, waiter: &Waiter) {
         self.archived_in_flight -= usize::from(matches!(waiter, Waiter::Archived));
-        self.forgets_in_flight -= usize::from(matches!(waiter, Waiter::Forget));
+        self.forgetter.in_flight -= usize::from(matches!(waiter, Waiter::Forget));
     }
 
     fn archive(
@@ -337,51 +329,18 @@ impl Archiving {
             write.rows += rows;
         }
     }
-
-    fn forget(&mut self, pace: Pace, proposals: &mut Proposals, group: &Group, cx: &mut ArchivingContext) -> bool {
-        let (shard, limits) = (&group.shard, &cx.env.config.limits);
-        let mut remembered = limits.remembered_within(cx.quotas.least_part(group.consensus.roster()));
-        // Records are most of a busy shard's snapshot.
-        if shard.records() > limits.file_rows && group.has_voter_short_of_disk(cx.peers, cx.env) {
-            remembered = remembered.min(limits.file_rows.max(shard.records() / 2));
-        }
-        self.key_ages.tick(limits.retry_window, cx.env.now);
-        let excess = shard.records().saturating_sub(remembered);
-        let is_due = cx.env.now >= self.next_pass || excess >= limits.file_rows;
-        if self.forgetting.is_none() && is_due && self.forgets_in_flight == 0 && shard.records() > shard.unarchived() {
-            // A pass visits every bucket, as a write does, so it forgets a little more than it must.
-            let extra = worthwhile_write(shard, limits).saturating_sub(limits.file_rows).min(remembered / 8);
-            let window = self.key_ages.window(limits.retry_window, shard.records(), cx.env.now);
-            self.forgetting = Some(Forgetting::new(shard, window, remembered - extra));
-            self.next_pass = cx.env.now + limits.retry_window / PASSES_PER_RETRY_WINDOW;
-        }
-        let records = pace.records(FORGOTTEN_PER_RECORD, excess / limits.file_rows, self.forgets_in_flight, limits);
-        let Some(forgetting) = self.forgetting.as_mut().filter(|_| records > 0) else { return false };
-        let Some(time) = cx.clock.date(cx.env.now) else { return false };
-        for records in slices(records, MAX_COMMAND_SLICES * limits.slice_records) {
-            let Some(spans) = forgetting.step(shard, time, records) else {
-                self.forgetting = None;
-                break;
-            };
-            if !spans.is_empty() {
-                proposals.push(Command::Forget(spans), Waiter::Forget);
-                self.forgets_in_flight += 1;
-            }
-        }
-        true
-    }
 }
 
 /// The unarchived records at which a shard writes before its time. It stays far below the budget, whose first eighth is
 /// all that a bulk load uses.
-fn worthwhile_write(shard: &Shard, limits: &Limits) -> u64 {
+pub(super) fn worthwhile_write(shard: &Shard, limits: &Limits) -> u64 {
     let dense = (ROWS_PER_BUCKET * shard.served_buckets()).min(limits.unarchived_records / 16);
     dense.clamp(limits.file_rows, limits.file_rows * MAX_FILES as u64 / 2).min(limits.unarchived_records / 4)
 }
 
 /// What pays for one turn's work.
 #[derive(Clone, Copy)]
-struct Pace {
+pub(super) struct Pace {
     /// The records that the shard has added since the last such turn.
     inflow: u64,
     has_slot: bool,
@@ -389,7 +348,7 @@ struct Pace {
 
 impl Pace {
     /// How many records to handle. A slot is worth an eighth of a slice, or up to a whole one with a backlog of several `files`.
-    fn records(self, per_record: u64, files: u64, in_flight: usize, limits: &Limits) -> u64 {
+    pub(super) fn records(self, per_record: u64, files: u64, in_flight: usize, limits: &Limits) -> u64 {
         let slice = u64::from(limits.slice_records);
         let by_slot = if self.has_slot && in_flight < WINDOW { slice.div_ceil(8) << files.min(3) } else { 0 };
         by_slot.max(per_record * self.inflow).min(MAX_TURN_SLICES * slice)
@@ -397,7 +356,7 @@ impl Pace {
 }
 
 /// Cuts a number of records into steps of at most `slice`.
-fn slices(records: u64, slice: u32) -> impl Iterator<Item = u32> {
+pub(super) fn slices(records: u64, slice: u32) -> impl Iterator<Item = u32> {
     (0..records).step_by(slice as usize).map(move |done| (records - done).min(slice.into()) as u32)
 }
 

@@ -1,6 +1,7 @@
 //! Writes a shard's history to the archive, and notices a shard that is older than its archive.
 
 pub(crate) mod archiving;
+pub(crate) mod forgetter;
 pub(crate) mod key_ages;
 pub(crate) mod rollback;
 pub(crate) mod rounds;

@@ -60,7 +60,7 @@ impl Leader {
                     (request.op.payment(), result.as_ref().map(Applied::outcome))
                 {
                     self.placement.load.count_transfer(transfer.from.key(), request.arrival());
-                    self.archiving.key_ages.note(transfer.id, cx.clock.time(cx.env.now));
+                    self.archiving.forgetter.key_ages.note(transfer.id, cx.clock.time(cx.env.now));
                 }
                 if let Ok(Applied::Paid { outcome: Outcome::Held { .. }, replayed: false }) = result
                     && group.shard.timed_holds(None).next().is_some()
@@ -116,7 +116,7 @@ impl Leader {
                 };
                 if !replayed {
                     self.placement.load.count_transfer(transfer.from.key(), origin.arrival);
-                    self.archiving.key_ages.note(transfer.id, time);
+                    self.archiving.forgetter.key_ages.note(transfer.id, time);
                 }
                 cx.load.record_payment(cx.batch_timer.wait_at_short_beats(whole_wait));
                 cx.env.metrics.paid(outcome, replayed, latency);

@@ -41,7 +41,11 @@ fn resend_time(env: &Env) -> Duration {
 /// as three accounts. A sound copy ends after about a tenth of that.
 fn max_inflow(group: &Group, env: &Env) -> u64 {
     let shard = &group.shard;
-    shard.size() + shard.receipts() + 3 * shard.records() + Bounds::uncopied(&env.config.limits).soft()
+    shard.size()
+        + shard.fingerprints()
+        + shard.receipts()
+        + 3 * shard.records()
+        + Bounds::uncopied(&env.config.limits).soft()
 }
 
 /// One of a copy's messages: a slice, or a part of one.
