@@ -13,6 +13,7 @@
 //! keeps `store::fingerprints` too, so that an id which has only waited does not.
 
 mod catalogue;
+mod descent;
 mod file;
 mod last_records;
 mod look_up;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     catalogue::{Fold, Link},
+    descent::{Descent, Heirlooms},
     file::{Contents, Excerpt, Row, Rows, Wanted},
     last_records::PlacedRecord,
     look_up::Absence,
