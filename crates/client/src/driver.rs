@@ -21,11 +21,8 @@ use wire::{Addr, Answer, Denial, Request, Response, TokenId, Unavailable};
 use crate::{
     Ask, Reply, Session, Unknown,
     link::{Heard, NodeConnection, Pin},
+    session::MAX_OPEN_CALLS,
 };
-
-/// No new job starts while this many calls are open. A node holds fewer, and what it refuses is throttled.
-/// Stalled calls do not count, or one shard's outage would hold up the calls for every other.
-const MAX_OPEN_CALLS: usize = 50_000;
 
 /// The length of the driver's two queues. Their senders wait when they are full.
 const QUEUE_LENGTH: usize = 1024;
@@ -145,7 +142,7 @@ impl Driver {
             let next_tick = self.session.next_tick();
             tokio::select! {
                 Some((node, news)) = heard.recv() => self.hear(&node, news),
-                job = jobs.recv(), if self.has_room() => match job {
+                job = jobs.recv(), if self.session.has_room() => match job {
                     Some(job) => self.start(job),
                     None => return,
                 },
@@ -156,7 +153,7 @@ impl Driver {
                 let Ok((node, news)) = heard.try_recv() else { break };
                 self.hear(&node, news);
             }
-            while self.has_room()
+            while self.session.has_room()
                 && let Ok(job) = jobs.try_recv()
             {
                 self.start(job);
@@ -170,10 +167,6 @@ impl Driver {
 
     fn now(&self) -> Duration {
         self.started.elapsed()
-    }
-
-    fn has_room(&self) -> bool {
-        self.session.open_calls() < MAX_OPEN_CALLS + self.stalled.load(Relaxed)
     }
 
     fn start(&mut self, job: Job) {

@@ -17,6 +17,10 @@ use wire::{
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
+/// A session has no room while this many calls are open. A node holds fewer, and what it refuses is throttled.
+/// Stalled calls do not count, or one shard's outage would hold up the calls for every other.
+pub(crate) const MAX_OPEN_CALLS: usize = 50_000;
+
 /// How far a transfer must get.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
@@ -642,7 +646,12 @@ impl<T: Clone> Session<T> {
         self.calls.len()
     }
 
-    /// How many of those wait for a shard that is failing its calls, up to a bound.
+    /// Whether more calls may be started. Beyond this a backlog costs less in a queue of the caller's own.
+    pub fn has_room(&self) -> bool {
+        self.open_calls() < MAX_OPEN_CALLS || self.open_calls() < MAX_OPEN_CALLS + self.stalled_calls()
+    }
+
+    /// How many of the open calls wait for a shard that is failing its calls, up to a bound.
     pub fn stalled_calls(&self) -> usize {
         self.calls.stalled()
     }

@@ -1,6 +1,7 @@
 //! Clients that speak the binary protocol. Each is the library's [`Session`], with its own connection to each node.
 
 use std::{
+    collections::VecDeque,
     hash::{BuildHasher, RandomState},
     io,
     sync::Arc,
@@ -41,6 +42,8 @@ pub struct BinaryClients {
     end: Duration,
     /// Only a request for routes has no ticket.
     sessions: Vec<Session<Option<Ticket>>>,
+    /// What waits for room in each client's session, as it would in the library's queue.
+    queued: FxHashMap<usize, VecDeque<(Ask, Ticket)>>,
     links: ClientSockets,
     routes: SharedRoutes,
     /// The clients that have been fed in this turn. Each sends at its end, as the library does after a pass.
@@ -64,6 +67,7 @@ impl BinaryClients {
         let mut clients = BinaryClients {
             end: scenario.end(),
             sessions: numbers.iter().map(|number| Session::new(entropy.hash_one(number), nodes.to_vec())).collect(),
+            queued: FxHashMap::default(),
             links: ClientSockets {
                 hello: Hello::Client(credentials.secret().clone()),
                 sockets: Sockets::new(credentials, *has_own_cores)?,
@@ -135,6 +139,14 @@ impl BinaryClients {
     /// Does what a session wants after it has been fed.
     fn flush(&mut self, client: usize, now: Duration) {
         let session = &mut self.sessions[client];
+        if let Some(queue) = self.queued.get_mut(&client) {
+            while let Some((ask, ticket)) = queue.pop_front_if(|_| session.has_room()) {
+                session.start(now, ask, self.end + CALM, Some(ticket));
+            }
+            if queue.is_empty() {
+                self.queued.remove(&client);
+            }
+        }
         loop {
             let mut frames = session.frames(now);
             frames.retain(|(node, requests)| {
@@ -168,7 +180,11 @@ impl Clients for BinaryClients {
     }
 
     fn start(&mut self, now: Duration, client: usize, ask: Ask, ticket: Ticket) {
-        self.sessions[client].start(now, ask, self.end + CALM, Some(ticket));
+        if self.sessions[client].has_room() && !self.queued.contains_key(&client) {
+            self.sessions[client].start(now, ask, self.end + CALM, Some(ticket));
+        } else {
+            self.queued.entry(client).or_default().push_back((ask, ticket));
+        }
         self.fed.push(client);
     }
 
