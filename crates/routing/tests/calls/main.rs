@@ -52,6 +52,28 @@ fn a_lost_leader_costs_little_more_than_its_election() {
     }
 }
 
+/// Most of these calls rest, and do not watch for silence.
+#[test]
+fn a_backlog_follows_a_new_leader_as_soon_as_a_single_call_does() {
+    let time_to_follow = |calls_a_millisecond: usize| {
+        let mut world = World::new(0);
+        world.round_trip = 1000;
+        for _ in 0..1500 {
+            (0..calls_a_millisecond).for_each(|_| world.call(Target::Owner));
+            world.run(1);
+        }
+        world.lose_answers();
+        (world.moods[0], world.truth, world.round_trip) = (Mood::Paused, route(2, [1, 2, 0]), 1);
+        let failed = world.now;
+        while !world.calls.is_empty() {
+            world.run(1);
+        }
+        assert_eq!(world.expired, []);
+        world.now - failed
+    };
+    assert!(time_to_follow(20) <= time_to_follow(1));
+}
+
 #[test]
 fn calls_go_through_followers_while_the_leader_is_cut_off_and_no_longer() {
     for (mut world, gap) in callers() {

@@ -147,6 +147,10 @@ impl World {
         }
     }
 
+    pub fn lose_answers(&mut self) {
+        self.arriving.clear();
+    }
+
     /// Lets every call end, and requires that each was answered.
     pub fn max_latency(&mut self) -> u64 {
         self.run(5000);
