@@ -107,6 +107,12 @@ impl Command {
         })
     }
 
+    /// A load's payment whose id needs no look-up.
+    #[inline]
+    pub fn fund(transfer: Transfer, payee: Payee) -> Command {
+        Command::Pay(Payment { transfer, rest: crate::payment::Rest::Funding(payee, crate::TokenId::NONE) })
+    }
+
     /// A transfer with its terms. It is the same as [`Command::pay`] if nothing sets it apart from that.
     pub fn pay_with(
         instruction: Instruction,

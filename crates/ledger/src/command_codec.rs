@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** a row of the table never changes, and a new one goes at the end. The samples of each format pin the rows.
 //!
-//! Nine rows pay, and only this file knows them apart. A payment takes the shortest that can hold it, so it needs format 6 only if its
+//! Ten rows pay, and only this file knows them apart. A payment takes the shortest that can hold it, so it needs format 6 only if its
 //! [`Manner`], its token, its terms or its findings do.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -67,8 +67,12 @@ types::table! {
             pockets: Option<Box<PocketFindings>>, token: [u8; 4]
         },
         38 KeepFingerprints(buckets: Vec<(Key, Option<crate::Timestamp>)>) in Command,
+        39 FundBy { transfer: Transfer, payee: Payee, token: [u8; 4] },
     }
     write {
+        Command::Pay(Payment { transfer, rest: Rest::Funding(payee, token @ TokenId(1..)) }) =>
+            Flat::FundBy { transfer, payee, token: &token.0.to_le_bytes() },
+        Command::Pay(Payment { transfer, rest: Rest::Funding(payee, _) }) => Flat::Fund { transfer, payee, absence: &Absence::NONE },
         Command::Pay(Payment { transfer, rest: Rest::Plain(payee, token @ TokenId(1..)) }) =>
             Flat::PayBy { transfer, payee, token: &token.0.to_le_bytes() },
         Command::Pay(it) if it.token() != TokenId::NONE =>
@@ -83,7 +87,7 @@ types::table! {
             },
         Command::Pay(it @ Payment { transfer, .. }) if has_no_terms(it) =>
             Flat::Pay { transfer, payee: &it.payee(), absence: &it.absence() },
-        Command::Pay(it @ Payment { transfer, .. }) if it.manner() == funding() =>
+        Command::Pay(it @ Payment { transfer, .. }) if it.manner() == Manner::funding() =>
             Flat::Fund { transfer, payee: &it.payee(), absence: &it.absence() },
         Command::Pay(it) if it.manner() == Manner::default() =>
             Flat::PayWith { instruction: &instruction(it), payee: &it.payee(), absence: &it.absence(), findings: it.findings() },
@@ -93,6 +97,8 @@ types::table! {
             Flat::PayInManner { instruction: &instruction(it), payee: &it.payee(), absence: &it.absence(), findings: it.findings(), manner: &it.manner() },
     }
     read {
+        Flat::FundBy { transfer, payee, token } => Command::fund(transfer, payee).asked_by(TokenId(u32::from_le_bytes(token))),
+        Flat::Fund { transfer, payee, absence: Absence::NONE } => Command::fund(transfer, payee),
         Flat::PayBy { transfer, payee, token } => Command::pay(transfer, payee, Absence::NONE).asked_by(TokenId(u32::from_le_bytes(token))),
         Flat::PayInFull { instruction, payee, absence, findings, manner, pockets, token } => {
             let command = Command::pay_with(*instruction, payee, absence, Findings { pockets, ..findings }, manner);
@@ -100,7 +106,7 @@ types::table! {
         },
         Flat::Pay { transfer, payee, absence } => Command::pay(transfer, payee, absence),
         Flat::Fund { transfer, payee, absence } => {
-            Command::pay_with(transfer.into(), payee, absence, Findings::default(), funding())
+            Command::pay_with(transfer.into(), payee, absence, Findings::default(), Manner::funding())
         },
         Flat::OpenTimedHold { instruction, absence } => {
             let manner = Manner { is_timed_hold: true, ..Manner::default() };
@@ -125,15 +131,15 @@ types::table! {
 fn has_no_terms(payment: &Payment) -> bool {
     let is_bare =
         |it: &Details| it.terms == *Terms::NONE && it.findings == *Findings::NONE && it.manner == Manner::default();
-    payment.details().is_none_or(is_bare)
+    match &payment.rest {
+        Rest::Plain(..) => true,
+        Rest::Funding(..) => false,
+        Rest::Detailed(all) => is_bare(&all.2),
+    }
 }
 
 fn instruction(payment: &Payment) -> Box<Instruction> {
     Box::new(Instruction { transfer: payment.transfer, terms: payment.terms().clone() })
-}
-
-fn funding() -> Manner {
-    Manner { is_first_funding: true, ..Manner::default() }
 }
 
 /// The part of a [`Manner`] that the row `PayAs` holds.
@@ -160,7 +166,7 @@ impl From<Flags> for Manner {
 impl Manner {
     /// Whether a payment in this manner takes a row that format 5 has.
     fn fits_format_5(self) -> bool {
-        self == funding() || self == Flags::from(self).into()
+        self == Manner::funding() || self == Flags::from(self).into()
     }
 }
 
@@ -176,7 +182,7 @@ mod tests {
         let cases = [
             (Terms::NONE, plain, 2),
             (&noted, plain, 13),
-            (Terms::NONE, funding(), 26),
+            (Terms::NONE, Manner::funding(), 26),
             (&noted, admitted, 27),
             (Terms::NONE, Manner { is_first_funding: true, ..admitted }, 28),
         ];

@@ -12,6 +12,8 @@ pub struct Payment {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Rest {
     Plain(Payee, TokenId),
+    /// It has no details but [`Manner::funding`]. A load makes millions.
+    Funding(Payee, TokenId),
     Detailed(Box<(Payee, TokenId, Details)>),
 }
 
@@ -54,10 +56,21 @@ types::extensible! {
     }
 }
 
+impl Manner {
+    /// That of a load's payment.
+    #[inline]
+    pub fn funding() -> Manner {
+        Manner { is_first_funding: true, ..Manner::default() }
+    }
+}
+
 impl Payment {
     pub fn new(transfer: Transfer, payee: Payee, details: Details) -> Payment {
         let rest = match details == Details::default() {
             true => Rest::Plain(payee, TokenId::NONE),
+            false if details == Details { manner: Manner::funding(), ..Details::default() } => {
+                Rest::Funding(payee, TokenId::NONE)
+            }
             false => Rest::Detailed((payee, TokenId::NONE, details).into()),
         };
         Payment { transfer, rest }
@@ -66,7 +79,7 @@ impl Payment {
     #[inline]
     pub fn payee(&self) -> Payee {
         match &self.rest {
-            Rest::Plain(payee, _) => *payee,
+            Rest::Plain(payee, _) | Rest::Funding(payee, _) => *payee,
             Rest::Detailed(all) => all.0,
         }
     }
@@ -75,7 +88,7 @@ impl Payment {
     #[inline]
     pub fn token(&self) -> TokenId {
         match &self.rest {
-            Rest::Plain(_, token) => *token,
+            Rest::Plain(_, token) | Rest::Funding(_, token) => *token,
             Rest::Detailed(all) => all.1,
         }
     }
@@ -83,12 +96,12 @@ impl Payment {
     #[inline]
     pub(crate) fn set_token(&mut self, token: TokenId) {
         match &mut self.rest {
-            Rest::Plain(_, own) => *own = token,
+            Rest::Plain(_, own) | Rest::Funding(_, own) => *own = token,
             Rest::Detailed(all) => all.1 = token,
         }
     }
 
-    /// A plain transfer has none.
+    /// A plain transfer has none, and nor has a load's.
     #[inline]
     pub fn details(&self) -> Option<&Details> {
         if let Rest::Detailed(all) = &self.rest { Some(&all.2) } else { None }
@@ -111,7 +124,11 @@ impl Payment {
 
     #[inline]
     pub fn manner(&self) -> Manner {
-        self.details().map(|it| it.manner).unwrap_or_default()
+        match &self.rest {
+            Rest::Plain(..) => Manner::default(),
+            Rest::Funding(..) => Manner::funding(),
+            Rest::Detailed(all) => all.2.manner,
+        }
     }
 }
 

@@ -106,7 +106,9 @@ impl Terms {
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self == Terms::NONE
+        let Terms { reference, fees, refund_of, hold, rules, breakdown, labels } = self;
+        fees.is_empty()
+            && matches!((reference, refund_of, hold, rules, breakdown, labels), (None, None, None, None, None, None))
     }
 
     /// The terms as a record or a receipt keeps them: None if they are empty.

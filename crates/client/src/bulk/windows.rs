@@ -21,7 +21,8 @@ const RUN: usize = 16;
 const MAX_WINDOW: usize = 12;
 /// The chunks under way for all leaders together.
 const MAX_CHUNKS: usize = 4 * DISTRIBUTORS;
-/// A client works on one thread, which keeps up with one or two leaders.
+/// A client works on one thread, and one is barely enough for a leader.
+const CLIENTS_PER_LEADER: usize = 2;
 const MAX_CLIENTS: usize = 12;
 /// The routes are read again after this many chunks for each shard, since a load makes shards split.
 const CHUNKS_PER_READING: usize = 128;
@@ -68,7 +69,11 @@ impl Windows {
                 && let Some((place, mut chunks)) = turns.remove(turn)
             {
                 let (Some(chunk), leader) = (chunks.next(), self.leaders[place]) else { continue };
-                let task = task(self.clients[leader % self.clients.len()].clone(), chunk.to_vec());
+                let task = task(
+                    self.clients[(leader * CLIENTS_PER_LEADER + place % CLIENTS_PER_LEADER) % self.clients.len()]
+                        .clone(),
+                    chunk.to_vec(),
+                );
                 running.spawn(async move { (leader, task.await) });
                 under_way[leader] += 1;
                 turns.insert(if chunks.len().is_multiple_of(RUN) { turns.len() } else { turn }, (place, chunks));
@@ -97,7 +102,7 @@ impl Windows {
         self.window = MAX_WINDOW.min(MAX_CHUNKS / nodes.len());
         self.chunks_until_reading *= routes.len().max(1);
         let threads = thread::available_parallelism().map_or(1, |cores| cores.get() * 3 / 4);
-        while self.clients.len() < nodes.len().min(threads).min(MAX_CLIENTS) {
+        while self.clients.len() < (CLIENTS_PER_LEADER * nodes.len()).min(threads).min(MAX_CLIENTS) {
             self.clients.push(self.clients[0].twin());
         }
     }

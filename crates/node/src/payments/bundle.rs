@@ -60,6 +60,7 @@ impl Write {
 
     pub fn command(self) -> Command {
         match self {
+            Write::Pay { transfer, payee } if transfer.is_first_funding() => Command::fund(transfer, payee),
             Write::Pay { transfer, payee } => Command::pay(transfer, payee, Absence::default()),
             Write::Open { account, currency } => Command::Open { account, currency },
         }
@@ -129,6 +130,9 @@ impl<A: Ask> Bundle<A> {
 /// A call joins one of the latest so many bundles, or begins another. Few nodes lead more shards than this.
 const MAX_OPEN_BUNDLES: usize = 8;
 
+/// A bundle is cut into entries from its front, and each cut copies the rest. This is one entry at most.
+const MAX_CALLS: usize = 4096;
+
 /// The bundles of one kind that have been admitted since the last turn.
 pub(crate) struct Arrivals<A>(pub Vec<Bundle<A>>);
 
@@ -146,7 +150,10 @@ impl<A> Arrivals<A> {
 
     pub fn add(&mut self, token: TokenId, key: Key, call: Call<A>, begin: impl FnOnce(Key) -> (Prefix, Origin)) {
         let mut open = self.0.iter_mut().rev().take(MAX_OPEN_BUNDLES);
-        match open.find(|bundle| bundle.origin.token == token && bundle.span.contains(key)) {
+        match open
+            .find(|bundle| bundle.origin.token == token && bundle.span.contains(key))
+            .filter(|it| it.calls.len() < MAX_CALLS)
+        {
             Some(bundle) => bundle.calls.push(call),
             None => {
                 let (span, origin) = begin(key);

@@ -75,7 +75,7 @@ impl Leader {
     pub(super) fn is_plain(&mut self, transfer: Transfer, group: &Group, cx: &Context) -> bool {
         // Whether a hold defers a payment depends on the payer's others, so each of those must be queued before the next is judged.
         self.wait_of(transfer, Terms::NONE, false, group, cx).is_none()
-            && self.admit(transfer, Terms::NONE, Absence::default(), group, cx).is_ok_and(|it| it == Manner::default())
+            && self.admit(transfer, Terms::NONE, Absence::default(), group, cx).is_ok_and(|it| it.told.is_none())
     }
 
     /// Whether a command that is queued or proposed may open a hold of this account.
