@@ -10,7 +10,7 @@ So the rate falls, keys wait longer, and more need a look-up. When only the gene
 
 **Fix.** A leader notes the ages of the new keys that it applies, and [remembers for longer](../decisions/waiting-keys.md) while many are old. It changes no format.
 
-**Cost.** Memory during the backlog, within the limits that a shard already had. Beyond those limits the bug remains, as [510](510-a-backlog-outgrows-a-shards-memory.md).
+**Cost.** Memory during the backlog, within the limits that a shard already had. Beyond those limits the bug remained, as [510](510-a-backlog-outgrows-a-shards-memory.md).
 
 **Tests.** `keys_that_wait_for_longer_than_the_retry_window_need_no_look_up` and `nor_do_they_at_a_new_leader`. Each made about 31,000 reads of the archive, and now makes none.
 The receipt that one of the first runs left outstanding was not seen again, and not traced.

@@ -77,3 +77,18 @@ fn a_cashier_can_be_opened_only_in_its_own_currency() {
     assert_eq!(shard.run(Command::Open { account, currency: "EUR".parse().unwrap() }), Err(Refusal::Taken));
     assert!(shard.run(Command::Open { account, currency: pny() }).is_ok());
 }
+
+#[test]
+fn a_batch_funds_only_the_accounts_that_have_had_no_entry() {
+    let (payer, used, fresh) = (under("0", 0), under("0", 1), under("0", 2));
+    let mut shard = funded(&[payer, used]);
+    shard.run(Command::Open { account: fresh, currency: pny() }).unwrap();
+    let fund = |(id, to)| Command::fund(transfer(id, payer, to, 7), Payee::Unchecked).asked_by(TokenId(5));
+    let commands = [(10, fresh), (11, used), (12, fresh), (10, fresh)].map(fund);
+    let commands = postcard::from_bytes(&postcard::to_stdvec(&commands[..]).unwrap()).unwrap();
+    let mut outcomes = Vec::new();
+    shard.apply_all(NOW, commands, |result| outcomes.extend(result.unwrap().outcome()));
+    let paid = Outcome::Committed { sequence: 2, balance: 93, receipt: None };
+    assert_eq!(outcomes, [(paid, false), (Outcome::NOT_DUE, false), (Outcome::NOT_DUE, false), (paid, true)]);
+    assert_eq!([payer, used, fresh].map(|id| shard.balance(id)), [93, 100, 7]);
+}
