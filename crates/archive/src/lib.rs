@@ -5,6 +5,7 @@
 //! exactly the rows that were written or fails. It never gives fewer, for "no such row" is an answer about money.
 
 mod activity;
+mod authorities;
 mod backups;
 mod bucket;
 mod clock;
@@ -28,11 +29,13 @@ mod location;
 mod lookout;
 mod lost_fence;
 mod marks;
+mod mirror;
 mod missing;
 mod moves;
 mod notes;
 mod object;
 mod origin;
+mod packs;
 mod pages;
 mod reader;
 mod rebuilds;
@@ -42,12 +45,16 @@ mod rules;
 mod scan;
 mod sealed;
 mod search;
+mod second;
 mod shipped;
 #[cfg(test)]
 mod simulation;
+mod standby;
 mod store;
 mod succession;
+mod suspension;
 mod timeouts;
+mod upkeep;
 mod vacancy;
 mod variables;
 
@@ -57,12 +64,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use chrono::DateTime;
-use ledger::{Contents, Excerpt, FileId, Wanted};
+use chrono::{DateTime, NaiveDate, NaiveTime};
+use ledger::{Contents, Day, Excerpt, FileId, Timestamp, Wanted};
 use object_store::path::Path;
 use tokio::sync::OnceCell;
 
-pub use crate::{completeness::Scrutiny, error::Error, folder::make_folder, location::Location, store::WRITE_TIMEOUT};
+pub use crate::{error::Error, folder::make_folder, location::Location, store::WRITE_TIMEOUT};
 use crate::{
     lineage::{Ancestors, REPLACED_BY},
     marks::Marks,
@@ -72,7 +79,10 @@ use crate::{
 pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
 pub use lookout::{Bearings, Lookout, Verdict};
+pub use mirror::{Mirror, Step};
+pub use second::SecondPlace;
 pub use shipped::LOG_BLOCK;
+pub use standby::{HeldCut, Promotion, StandbyOrder, StandbyReport, StandbyStage};
 pub use succession::{FencePlan, Succession};
 
 /// Holds the id of the cluster that the archive belongs to.
@@ -92,6 +102,7 @@ pub struct Archive {
     reader: Reader,
     marks: Marks,
     turns: search::Turns,
+    upkeep: upkeep::Turns,
     inherited_days: OnceCell<String>,
     /// The archives whose fences [led here](Archive::current).
     predecessors: Vec<Location>,
@@ -142,6 +153,7 @@ impl Archive {
             reader,
             marks: Marks::default(),
             turns: search::Turns::default(),
+            upkeep: upkeep::Turns::default(),
             store,
             location,
             variables,
@@ -271,10 +283,26 @@ fn owner_in(object: &[u8]) -> Option<u64> {
     u64::from_str_radix(str::from_utf8(object).ok()?.lines().next()?, 16).ok()
 }
 
-/// In a folder for each day, named as Hive names a partition, so that a query for one day opens no other.
+/// Where a file is until it is [packed](packs).
 fn path(id: FileId) -> Path {
-    let midnight = DateTime::from_timestamp_millis(id.day().start().0 as i64).expect("a file's day has no date");
-    format!("{HISTORY}date={}/{id}.parquet", midnight.date_naive()).into()
+    format!("{}/{id}.parquet", folder_of(id.day())).into()
+}
+
+/// It is named as Hive names a partition, so that a query for one day opens no other.
+fn folder_of(day: Day) -> String {
+    let midnight = DateTime::from_timestamp_millis(day.start().0 as i64).expect("a file's day has no date");
+    format!("{HISTORY}date={}", midnight.date_naive())
+}
+
+/// The day whose folder has this name.
+fn day_named(name: &str) -> Option<Day> {
+    let date: NaiveDate = name.strip_prefix("date=")?.parse().ok()?;
+    Some(Day::of(Timestamp(date.and_time(NaiveTime::MIN).and_utc().timestamp_millis().try_into().ok()?)))
+}
+
+/// The file that has this name in its day's folder.
+fn loose_named(name: &str) -> Option<FileId> {
+    file_named(name.strip_suffix(".parquet")?)
 }
 
 /// The file whose id is displayed so.
