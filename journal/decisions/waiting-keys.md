@@ -52,5 +52,7 @@ The drill's clients also opened millions of calls, where the library opens 50,00
 | and the two changes to callers | 339, 311, 307 | 65 | 0.6 |
 
 All three miss the scenario's limit at that size, since the backlog is more than 25 s of work. At `--scale 0.75` the last passed: it was normal 21 s after the load fell, having worked at 280,000 to 350,000 a second until then.
+**The old build passed at that size too**, and was normal 12 s sooner. Its host was quicker, so it took 330,000 a second and had little backlog. It was also built with one unit of code generation, against 16. So that pair shows nothing,
+and the scenario tells the builds apart only where the load is well over what the nodes take. In each of the three runs with fingerprints, one shard's rate from the 5th to the 15th second was 10 to 25% under the old build's. We have not shown how much of that is theirs.
 
 **What is left.** While a split copies, the rate falls by a third, since here the copy takes the same four cores. Callers get uneven shares of an overloaded node, so a few keys wait for several times the median.

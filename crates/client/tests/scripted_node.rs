@@ -834,6 +834,11 @@ async fn load_beside_a_rider(is_moment: fn(Transfer) -> bool) {
         if op.payment().is_some_and(|(transfer, _)| is_moment(transfer)) {
             ledger.accounts.get_mut(&1.into()).unwrap().sequence += 2;
         }
+        // Every ledger in service has this rule.
+        let is_not_due = |it: Transfer| it.is_first_funding() && ledger.accounts[&it.to].sequence > 0;
+        if op.payment().is_some_and(|(transfer, _)| is_not_due(transfer)) {
+            return Some(Answer::Paid { outcome: Outcome::NOT_DUE, replayed: false });
+        }
         Some(ledger.answer(op))
     });
     let bulk = Bulk { accounts: 1..3, currency, balance: Amount::try_from(7).ok() };
