@@ -12,7 +12,12 @@ use std::{collections::VecDeque, time::Duration};
 use ledger::{ArchiveMark, Collected, Collecting, Command, Contents, FileId, GroupId, Prefix, Shard};
 use rand::Rng;
 
-use super::{forgetter::Forgetter, rollback::RollbackCheck, rounds::Rounds};
+use super::{
+    forgetter::{Forgetter, Room},
+    pace::{MAX_COMMAND_SLICES, MAX_FILES, Pace, slices, worthwhile_write},
+    rollback::RollbackCheck,
+    rounds::Rounds,
+};
 use crate::{
     ArchiveTask,
     cluster::{gossip::Hints, peers::Peers, quotas::MemoryQuotas},
@@ -29,19 +34,8 @@ use crate::{
     time::Clock,
 };
 
-/// How many `Archived` commands, and how many `Forget` commands, may be proposed and not yet applied. Beyond that only the
-/// load pays for more, which shows that the log is moving.
-const WINDOW: usize = 4;
 /// The records that are collected or named for each one added. The two then take half of the time, and writing has the rest.
 const ARCHIVED_PER_RECORD: u64 = 4;
-/// No turn handles more slices of records, so that the node has time for heartbeats.
-const MAX_TURN_SLICES: u64 = 32;
-/// Nor does one command handle many more than this, since a replica applies it at once, in about a millisecond.
-pub(super) const MAX_COMMAND_SLICES: u32 = 4;
-/// The most files that a shard writes side by side. They carry a million transfers a second if a write takes half a second.
-const MAX_FILES: usize = 8;
-/// A bucket costs each write about as much as 10 rows do, so a shard with many buckets waits for this many rows in each.
-const ROWS_PER_BUCKET: u64 = 64;
 /// Collected rows are larger than stored ones. A write holds no more than one in this many of the node's unarchived records.
 const ROOM_PER_COLLECTED_ROW: u64 = 8;
 /// In each retry window, a shard writes at least this many files.
@@ -159,9 +153,10 @@ impl Archiving {
         }
         self.rounds.note_keys(group.shard.served());
         let pace = Pace { inflow, has_slot };
-        let has_worked =
-            [self.archive(pace, proposals, rollback, group, cx), self.forgetter.advance(pace, proposals, group, cx)]
-                .contains(&true);
+        let has_archived = self.archive(pace, proposals, rollback, group, cx);
+        let part = cx.quotas.least_part(group.consensus.roster());
+        let room = Room { part, is_short_of_disk: group.has_voter_short_of_disk(cx.peers, cx.env) };
+        let has_worked = self.forgetter.advance(pace, room, proposals, &group.shard, cx.clock, cx.env) || has_archived;
         if has_worked && has_slot {
             cx.budget.spend(&mut self.job, Priority::Low, cx.delay, cx.env);
         }
@@ -329,35 +324,6 @@ impl Archiving {
             write.rows += rows;
         }
     }
-}
-
-/// The unarchived records at which a shard writes before its time. It stays far below the budget, whose first eighth is
-/// all that a bulk load uses.
-pub(super) fn worthwhile_write(shard: &Shard, limits: &Limits) -> u64 {
-    let dense = (ROWS_PER_BUCKET * shard.served_buckets()).min(limits.unarchived_records / 16);
-    dense.clamp(limits.file_rows, limits.file_rows * MAX_FILES as u64 / 2).min(limits.unarchived_records / 4)
-}
-
-/// What pays for one turn's work.
-#[derive(Clone, Copy)]
-pub(super) struct Pace {
-    /// The records that the shard has added since the last such turn.
-    inflow: u64,
-    has_slot: bool,
-}
-
-impl Pace {
-    /// How many records to handle. A slot is worth an eighth of a slice, or up to a whole one with a backlog of several `files`.
-    pub(super) fn records(self, per_record: u64, files: u64, in_flight: usize, limits: &Limits) -> u64 {
-        let slice = u64::from(limits.slice_records);
-        let by_slot = if self.has_slot && in_flight < WINDOW { slice.div_ceil(8) << files.min(3) } else { 0 };
-        by_slot.max(per_record * self.inflow).min(MAX_TURN_SLICES * slice)
-    }
-}
-
-/// Cuts a number of records into steps of at most `slice`.
-pub(super) fn slices(records: u64, slice: u32) -> impl Iterator<Item = u32> {
-    (0..records).step_by(slice as usize).map(move |done| (records - done).min(slice.into()) as u32)
 }
 
 /// Whether a majority of the voters can reach the archive. A folder that only this machine sees would hold the only

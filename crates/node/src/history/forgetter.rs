@@ -9,13 +9,13 @@ use ledger::{Command, Fingerprinting, Forgetting, Shard, Timestamp};
 use wire::Format;
 
 use super::{
-    archiving::{ArchivingContext, MAX_COMMAND_SLICES, Pace, slices, worthwhile_write},
     key_ages::KeyAges,
+    pace::{MAX_COMMAND_SLICES, Pace, slices, worthwhile_write},
 };
 use crate::{
     env::Env,
-    group::Group,
     payments::proposals::{Proposals, Waiter},
+    time::Clock,
 };
 
 /// The records that are forgotten for each one added, and likewise the fingerprints that are dropped.
@@ -24,6 +24,13 @@ const FORGOTTEN_PER_RECORD: u64 = 2;
 const PASSES_PER_RETRY_WINDOW: u32 = 30;
 /// A leader that knows no ages yet forgets only what its memory cannot hold.
 const UNKNOWN_WINDOW: Duration = Duration::from_hours(24 * 365);
+
+/// What the shard's voters can hold.
+pub(super) struct Room {
+    /// The records that each has room for in this shard.
+    pub part: u64,
+    pub is_short_of_disk: bool,
+}
 
 pub(crate) struct Forgetter {
     pub key_ages: KeyAges,
@@ -53,22 +60,23 @@ impl Forgetter {
     pub(super) fn advance(
         &mut self,
         pace: Pace,
+        Room { part, is_short_of_disk }: Room,
         proposals: &mut Proposals,
-        group: &Group,
-        cx: &ArchivingContext,
+        shard: &Shard,
+        clock: &Clock,
+        env: &Env,
     ) -> bool {
-        let (shard, limits) = (&group.shard, &cx.env.config.limits);
-        let Some(time) = cx.clock.date(cx.env.now) else { return false };
-        let part = cx.quotas.least_part(group.consensus.roster());
+        let limits = &env.config.limits;
+        let Some(time) = clock.date(env.now) else { return false };
         let mut remembered = limits.remembered_within(part);
         // Records are most of a busy shard's snapshot.
-        if shard.records() > limits.file_rows && group.has_voter_short_of_disk(cx.peers, cx.env) {
+        if shard.records() > limits.file_rows && is_short_of_disk {
             remembered = remembered.min(limits.file_rows.max(shard.records() / 2));
         }
         let excess = shard.records().saturating_sub(remembered);
-        let is_due = cx.env.now >= self.next_pass || excess >= limits.file_rows;
+        let is_due = env.now >= self.next_pass || excess >= limits.file_rows;
         if is_due && !self.is_in_pass() && self.in_flight == 0 {
-            self.begin_pass(shard, remembered, part, time, cx.env);
+            self.begin_pass(shard, remembered, part, time, env);
         }
         let records = pace.records(FORGOTTEN_PER_RECORD, excess / limits.file_rows, self.in_flight, limits);
         let has_work = self.is_in_pass() && records > 0;

@@ -3,6 +3,7 @@
 pub(crate) mod archiving;
 pub(crate) mod forgetter;
 pub(crate) mod key_ages;
+mod pace;
 pub(crate) mod rollback;
 pub(crate) mod rounds;
 pub(crate) mod stand_in;
