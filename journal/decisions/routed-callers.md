@@ -21,10 +21,14 @@ Batches do not go to leaders. One for each of 12 leaders would be a twelfth as f
 | --- | --- |
 | A timeout of 250 ms | Every call to a dead shard, and every call in a stall, would be repeated, each with a handshake. |
 | Send a second copy to another node, and take the first answer | It doubles the load just when all nodes are slow. |
-| The node sends `102 Processing` while it works | 50,000 calls that wait would cost it 650,000 sends a second, and some proxies take it for the answer. |
-| **Greet two other nodes, and then the quiet one** | Two or three requests for a caller, however many calls it has. |
+| The node sends `102 Processing` all the while it works | 50,000 calls that wait would cost it 650,000 sends a second. |
+| Greet two other nodes, and then the quiet one (`98e2932a`) | It suited one process, and made a storm among a thousand: see below. It remains for a node behind a proxy. |
+| **One `102` after 40 ms, the *pulse*, and greet two other nodes if it does not come** | One more send for each slow request that has asked. It is asked for in `Connection`, since some proxies take a 102 for the answer. |
 
-The other nodes are asked first, so a stall of all nodes brings no dial to the quiet one. With waits of 80 ms, a payment whose node was paused took 194 to 330 ms on crowded cores, failover and credit included. So they are 60.
+**A wrong guess.** We took a greeting for cheap. But a small caller's one connection to the quiet node is busy, so the greeting needs a handshake, and a crowd's handshakes take longer than the patience.
+During any failover such callers gave up sound nodes, closed their connections, and dialled again. The table below has that run.
+
+A greeting that is answered slowly shows a stall of all nodes, and puts doubts off for as long again. With waits of 80 ms, a payment whose node was paused took 194 to 330 ms on crowded cores, failover and credit included. So they are 60.
 
 A node that only seems silent costs a retry with the same key. A call without a key can then end in `NoAnswer` where it would have been refused, as after any retry.
 

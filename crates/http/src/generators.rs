@@ -9,10 +9,12 @@ pub(crate) fn suit(description: &mut Value) {
     if description["info"]["license"]["name"] == "" {
         description["info"].as_object_mut().and_then(|info| info.remove("license"));
     }
-    // A statement's query may leave any value empty. A union with the empty string would become a type of its own.
-    let parameters = description.pointer_mut("/paths/~1v1~1accounts~1{id}~1entries/get/parameters");
-    for parameter in parameters.and_then(Value::as_array_mut).into_iter().flatten().filter(|it| it["in"] == "query") {
-        parameter["allowEmptyValue"] = json!(true);
+    // The query of a page may leave any optional value empty. A union with the empty string would become a type of its own.
+    for path in ["/v1/accounts/{id}/entries", "/v1/accounts", "/v1/balances", "/v1/transfers/search"] {
+        let parameters = description["paths"][path]["get"]["parameters"].as_array_mut().into_iter().flatten();
+        for parameter in parameters.filter(|it| it["in"] == "query" && it["required"] != true) {
+            parameter["allowEmptyValue"] = json!(true);
+        }
     }
     adjust_all(description);
     if let Value::Object(schemas) = &mut description["components"]["schemas"] {
