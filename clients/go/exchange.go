@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"sync/atomic"
 	"time"
 )
@@ -54,17 +55,28 @@ func (ns *nodes) exchange(ctx context.Context, n *node, asked *call, timeout tim
 
 	began := time.Now()
 	defer time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) }).Stop()
-	if hasOthers && !asked.isPatient {
-		defer time.AfterFunc(ns.patience(), func() { ns.watch(ctx, n, began) }).Stop()
-	}
 	var wasConnected atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }}
+	watched, endWatch := context.WithCancel(ctx)
+	defer endWatch()
+	if hasOthers && !asked.isPatient {
+		hasArrived := func() bool { return wasConnected.Load() && len(asked.body) <= maxQuickBytes }
+		defer time.AfterFunc(ns.patience(), func() { ns.watch(watched, n, began, hasArrived) }).Stop()
+	}
+	trace := &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) },
+		Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			ns.with(func(n *node) { n.heard = time.Now() }, n)
+			endWatch()
+			return nil
+		},
+	}
 	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), asked.method, n.url+asked.path, bytes.NewReader(asked.body))
 	if err != nil {
 		return &failure{reason: err.Error(), wasNotSent: true}
 	}
 	// With this the library would repeat a change by itself, and its refusal would pass for that of a first attempt.
 	request.GetBody, request.Header = nil, ns.header.Clone()
+	request.Header.Set("Connection", "keep-alive, "+pulse)
 	if asked.key != "" {
 		request.Header.Set("Idempotency-Key", asked.key)
 	}
@@ -75,6 +87,10 @@ func (ns *nodes) exchange(ctx context.Context, n *node, asked *call, timeout tim
 	if err == nil {
 		defer response.Body.Close()
 		ns.hear(n, response, time.Since(began))
+		// A batch whose answer has begun gets no pulse that this would hear.
+		if response.Header.Get("Connection") == pulse {
+			endWatch()
+		}
 		err = read(response)
 	}
 	if err == nil {

@@ -37,6 +37,7 @@ type node struct {
 	restsUntil    time.Time
 	isGreeted     bool
 	isDoubted     bool
+	givesPulses   bool
 	// It ends when the node is given up, and its requests with it.
 	trust  context.Context
 	giveUp context.CancelFunc
@@ -54,6 +55,8 @@ type nodes struct {
 	leaders    leaders
 	quickest   time.Duration
 	nextSearch time.Time
+	// No node is given up until then.
+	calmUntil time.Time
 	// A call with no time for two nodes has run out of it since the last answer. Half of the calls then ask the first node last.
 	suspectsFirst bool
 }
@@ -128,6 +131,7 @@ func (ns *nodes) hear(n *node, response *http.Response, took time.Duration) {
 	ns.Lock()
 	defer ns.Unlock()
 	n.heard, ns.quickest = time.Now(), min(ns.quickest, took)
+	n.givesPulses = response.Header.Get("Connection") == pulse
 	if id, zone, isNode := strings.Cut(response.Header.Get("Pennyrail-Node"), ";"); isNode {
 		n.id, n.zone = id, zone
 		if response.StatusCode < 300 {

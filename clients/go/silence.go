@@ -1,7 +1,8 @@
 package pennyrail
 
-// A node is given up only if another has just served, and it has itself said nothing since, not even to a greeting.
-// That is an empty batch, which needs no shard. So waiting for a dead shard, or through a stall of all nodes, repeats no call.
+// A node is given up only if another has just served, and it has itself said nothing since, though it owes a sign of life.
+// That is the pulse that it gives once for a slow request, or else its answer to a greeting, which is an empty batch. Neither
+// needs a shard. So waiting for a dead shard, or through a stall of all nodes, repeats no call.
 
 import (
 	"cmp"
@@ -21,6 +22,11 @@ const (
 	witnesses = 2
 	// A wait looks at the nodes so many times.
 	steps = 8
+	// With this option a node gives pulses, unless a proxy is in between. A longer request may still be on its way.
+	pulse         = "pennyrail-pulse"
+	maxQuickBytes = 10_000
+	// The longest for which a slow greeting puts doubts off.
+	maxCalm = time.Second
 )
 
 var greeting = &call{method: http.MethodPost, path: batchPath, body: []byte(`{"requests":[]}`), lane: greetings, isPatient: true}
@@ -42,7 +48,7 @@ func (ns *nodes) greet(n *node) {
 	}
 	n.isGreeted = true
 	go func() {
-		began := time.Now()
+		began, patience := time.Now(), ns.patience()
 		ns.exchange(context.Background(), n, greeting, greetingTimeout, func(response *http.Response) error {
 			_, err := io.Copy(io.Discard, response.Body)
 			return err
@@ -50,6 +56,10 @@ func (ns *nodes) greet(n *node) {
 		ns.Lock()
 		defer ns.Unlock()
 		n.isGreeted = false
+		// A slow success shows a stall that is not one node's. The backlog may last as long again.
+		if took := time.Since(began); took > patience && n.served.After(began) {
+			ns.calmUntil = time.Now().Add(min(took, maxCalm))
+		}
 		if n.served.Before(began) {
 			n.restsUntil = time.Now().Add(restTime)
 		} else if ns.isNear(n) && !ns.isNear(ns.order[0]) {
@@ -59,17 +69,17 @@ func (ns *nodes) greet(n *node) {
 }
 
 // watch lasts as long as one request. The longer the node goes on answering others, the more seldom it is doubted.
-func (ns *nodes) watch(request context.Context, n *node, since time.Time) {
+func (ns *nodes) watch(request context.Context, n *node, since time.Time, hasArrived func() bool) {
 	for pause := ns.patience(); request.Err() == nil; pause *= 2 {
-		ns.callTheRoll(n, since)
+		ns.callTheRoll(n, since, hasArrived)
 		since = time.Now()
 		sleep(request, pause)
 	}
 }
 
-func (ns *nodes) callTheRoll(n *node, since time.Time) {
+func (ns *nodes) callTheRoll(n *node, since time.Time, hasArrived func() bool) {
 	ns.Lock()
-	if n.isDoubted || n.heard.After(since) {
+	if n.isDoubted || n.heard.After(since) || time.Now().Before(ns.calmUntil) {
 		ns.Unlock()
 		return
 	}
@@ -83,13 +93,13 @@ func (ns *nodes) callTheRoll(n *node, since time.Time) {
 	ns.Unlock()
 
 	var witness *node
-	isCleared := func() bool { return n.heard.After(began) }
+	isCleared := func() bool { return n.heard.After(began) || ns.calmUntil.After(began) }
 	ns.await(func() bool {
 		witness = anyOf(ns.those(func(other *node) bool { return other != n && other.served.After(began) }))
 		return witness != nil || isCleared()
 	})
 	ns.Lock()
-	if witness != nil && !isCleared() {
+	if witness != nil && !isCleared() && !(n.givesPulses && hasArrived()) {
 		ns.greet(n)
 	}
 	ns.Unlock()
