@@ -28,3 +28,6 @@ pub(super) const STOPPING_TTL: Duration = Duration::from_millis(200);
 
 /// The pause before a leader that waits for a crew reads the newest mark again, in case that crew has been dropped. It grows with the wait.
 pub(super) const CREW_PAUSES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(2);
+
+/// A leader that lacks its scribes lets another voter try, but no more often than this.
+pub(super) const SCRIBES_TURN: Duration = Duration::from_secs(10);

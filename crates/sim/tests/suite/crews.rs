@@ -239,7 +239,8 @@ fn a_member_of_a_crew_that_returns_on_an_old_disk_is_taken_back_by_a_unanimous_e
         pay_for(2 * SECOND, &mut world)?;
         let restore =
             world.inject(Fault::Crash { node: first[0], loses_power: true, damage: Some(Damage::Rollback) })?;
-        world.heal(restore).and_then(|()| world.heal(absence))?;
+        // The others have held their election by the time that it is back.
+        world.heal(absence).and_then(|()| world.run_for(5 * SECOND)).and_then(|()| world.heal(restore))?;
         assert!(pays_within(10 * SECOND, &mut world), "with seed {seed} the shard waits for its crew");
         Ok(world)
     });

@@ -216,21 +216,19 @@ fn a_payment_that_one_scribe_has_missed_needs_the_archive() {
     });
 }
 
-/// Its successor has been elected by the scribes alone, so the archive has nothing against it.
+/// The scribes would know nothing of that mark, and elect the laggard and a reverted follower.
 #[test]
-fn a_leader_that_lacks_its_scribes_confirms_nothing_with_a_reverted_follower_and_the_archive() {
+fn a_leader_that_lacks_its_scribes_confirms_nothing_with_a_follower_and_the_archive() {
     assert_spends_once(|seed| {
-        let (mut world, [first, followers @ ..], _) = cluster(seed)?;
-        let sleep = world.inject(Fault::Pause { node: first, suspended: true })?;
-        world.run_for(SECOND)?;
-        assert!(pays(&mut world)?);
+        let (mut world, [first, follower, laggard], scribes) = cluster(seed)?;
+        let to = scribes.map(Party::Node).into_iter().collect();
+        world.inject(Fault::Cut { from: Parties::node(first), to, both_ways: true })?;
+        let lag = world.inject(Fault::Lag(laggard))?;
+        pays_within(100 * MS, &mut world);
+        isolate(&mut world, first);
         world.allow_forks();
-        let reverted = followers[seed as usize % 2];
-        world.revert_machine(reverted, cluster(seed)?.0)?;
-        let pair = Parties::from_iter([first, reverted].map(Party::Node));
-        world.inject(Fault::Cut { from: pair, to: Parties::NODES.without(pair), both_ways: true })?;
-        world.heal(sleep)?;
-        assert!(!pays(&mut world)?, "with seed {seed} they have confirmed a payment");
+        world.revert_machine(follower, cluster(seed)?.0).and_then(|()| world.heal(lag))?;
+        assert!(pays(&mut world)?, "with seed {seed} the others do not go on");
         Ok(world)
     });
 }
@@ -252,6 +250,23 @@ fn a_reverted_leader_gets_no_rival_tip_taken() {
         assert!(!pays(&mut world)?, "with seed {seed} it has confirmed a payment");
         world.heal(absence)?;
         assert!(pays(&mut world)?, "with seed {seed} the shard does not serve again");
+        Ok(world)
+    });
+}
+
+/// Without scribes, that leader would have gone on with its follower and the archive.
+#[test]
+fn a_leader_that_reaches_only_one_follower_gives_way_to_it() {
+    assert_spends_once(|seed| {
+        let (mut world, [first, follower, other], scribes) = cluster(seed)?;
+        let from = Parties::node(first);
+        let unreached = scribes[seed as usize % 2..].iter().chain([&other]).map(|&node| Party::Node(node));
+        world.inject(Fault::Cut { from, to: unreached.collect(), both_ways: true })?;
+        if seed >= 10 {
+            crash(&mut world, other)?;
+        }
+        assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard waits");
+        assert_eq!(leader(&world), follower);
         Ok(world)
     });
 }
@@ -421,7 +436,7 @@ fn with_short_logs() -> Shape {
 
 /// The entry that enlisted them is long gone from every log.
 #[test]
-fn snapshots_and_checkpoints_keep_the_scribes_and_their_posts() {
+fn snapshots_keep_the_scribes() {
     assert_spends_once(|seed| {
         let (mut world, [first, second, laggard], scribes) = cluster_of(with_short_logs(), seed)?;
         let (enlisted, absence) = (scribes_at(&world, first), crash(&mut world, laggard)?);
@@ -435,6 +450,19 @@ fn snapshots_and_checkpoints_keep_the_scribes_and_their_posts() {
         assert!(pays_within(SECOND, &mut world), "with seed {seed} the scribes do not stand in");
         Ok(world)
     });
+}
+
+/// A node's own replicas fill its log, and its posts do not change meanwhile.
+#[test]
+fn a_checkpoint_keeps_the_posts() {
+    let (mut world, ..) = cluster_of(with_short_logs(), 0).unwrap();
+    world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.run_for(3 * SECOND)).unwrap();
+    pay_for(4 * SECOND, &mut world).unwrap();
+    for node in 0..6 {
+        let posts = world.scribing(node).unwrap().posts;
+        crash(&mut world, node).and_then(|it| world.heal(it)).and_then(|()| world.run_for(300 * MS)).unwrap();
+        assert_eq!((posts.len(), world.scribing(node).unwrap().posts[0].id), (1, posts[0].id));
+    }
 }
 
 /// Pays among faults of nodes, zones, links and the archive. They last long enough for scribes and crews to come and go.

@@ -28,11 +28,11 @@ use wire::{Crew, Format, LogMark, Member, Note, ReplicaId};
 use self::muster::Muster;
 use super::{
     rollback::Comparison,
-    timeouts::{CREW_PAUSES, STALL_TIMEOUT, STAND_IN_PAUSES, VOTER_TIMEOUT},
+    timeouts::{CREW_PAUSES, SCRIBES_TURN, STALL_TIMEOUT, STAND_IN_PAUSES, VOTER_TIMEOUT},
 };
 use crate::{ArchiveTask, Office, cluster::peers::Peers, env::Env, group::Group};
 
-/// All but `latest` and `is_unleased` begins afresh with each term in which its replica is a candidate.
+/// All but `latest`, `is_unleased` and `keeps_lead_until` begins afresh with each term in which its replica is a candidate.
 #[derive(Default)]
 pub(crate) struct StandIn {
     /// The latest mark that it has read, stored or been told of. None if it does not even know whether there is one.
@@ -64,6 +64,8 @@ pub(crate) struct StandIn {
     has_checked: bool,
     /// Whether its node is denied a lease.
     pub is_unleased: bool,
+    /// It has given way for want of its scribes, and does not again until then. Status can show the wait only while there is a winner.
+    keeps_lead_until: Duration,
     ruined: Option<Ruined>,
 }
 
@@ -101,7 +103,8 @@ impl StandIn {
         if self.term != office.term {
             // What stands for a ruined mark is no mark.
             let latest = self.latest.take().filter(|_| self.ruined.is_none());
-            *self = StandIn { term: office.term, latest, is_unleased: self.is_unleased, ..StandIn::default() };
+            let StandIn { is_unleased, keeps_lead_until, .. } = *self;
+            *self = StandIn { term: office.term, latest, is_unleased, keeps_lead_until, ..StandIn::default() };
             // A candidate reads ahead, which shortens a failover. If the mark is stale by the time that it is needed, the write fails.
             if !group.consensus.leads() {
                 self.begin_reading(office, env);
@@ -158,6 +161,11 @@ impl StandIn {
         } else if let Some(voter) = group.consensus.dissenter(lacks_crew).filter(|_| is_failing || self.is_stalled(env))
         {
             group.consensus.give_way_to(voter);
+        } else if let Some(voter) = self.next_to_try_scribes(group, env) {
+            if !group.consensus.prepare_successor(voter) {
+                group.consensus.give_way_to(voter);
+                self.keeps_lead_until = env.now + SCRIBES_TURN;
+            }
         } else if lacks_crew && self.is_stalled(env) && self.needs_election(group, env) {
             group.consensus.step_down_to(0);
         } else {
@@ -191,6 +199,15 @@ impl StandIn {
 
     pub fn hear_that_archive_is_away(&mut self) {
         self.is_away = true;
+    }
+
+    /// A voter that should have a turn, since it may reach the scribes that this leader lacks.
+    fn next_to_try_scribes(&self, group: &Group, env: &Env) -> Option<ReplicaId> {
+        let consensus = &group.consensus;
+        let is_due = self.is_stalled(env) && env.now >= self.keeps_lead_until;
+        let is_stuck = is_due && consensus.lacks_scribes() && !consensus.leads_alone();
+        let mut others = consensus.roster().voters.iter().filter(|voter| voter.replica != consensus.id());
+        others.find(|voter| is_stuck && group.is_responsive(voter, env)).map(|voter| voter.replica)
     }
 
     fn is_stalled(&self, env: &Env) -> bool {
