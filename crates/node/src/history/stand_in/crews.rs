@@ -48,7 +48,7 @@ impl StandIn {
         }
         let consensus = &group.consensus;
         let is_plain = !consensus.is_in_doubt() && !consensus.is_overruled() && !consensus.leads_alone();
-        let is_needed = is_mark_due || !consensus.do_scribes_serve(env) && crate::consensus::backing::slack() == 0;
+        let is_needed = is_mark_due || !consensus.do_scribes_serve(env);
         if is_plain && is_needed && self.ruined.is_none() {
             self.muster.crew_to_record(is_mark_due, group, env)
         } else {
