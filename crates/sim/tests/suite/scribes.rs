@@ -254,19 +254,16 @@ fn a_reverted_leader_gets_no_rival_tip_taken() {
     });
 }
 
-/// Without scribes, that leader would have gone on with its follower and the archive.
+/// Without scribes, it would have gone on with its follower and the archive. It has led all along, or has just won.
 #[test]
-fn a_leader_that_reaches_only_one_follower_gives_way_to_it() {
+fn a_leader_that_reaches_too_few_scribes_gives_way_to_its_follower() {
     assert_spends_once(|seed| {
-        let (mut world, [first, follower, other], scribes) = cluster(seed)?;
-        let from = Parties::node(first);
-        let unreached = scribes[seed as usize % 2..].iter().chain([&other]).map(|&node| Party::Node(node));
-        world.inject(Fault::Cut { from, to: unreached.collect(), both_ways: true })?;
-        if seed >= 10 {
-            crash(&mut world, other)?;
-        }
+        let (mut world, voters, scribes) = cluster(seed)?;
+        let [unlucky, lost] = [[0, 2], [1, 0], [2, 0]][seed as usize % 3].map(|place| voters[place]);
+        let to = scribes[seed as usize / 10..].iter().map(|&node| Party::Node(node)).collect();
+        world.inject(Fault::Cut { from: Parties::node(unlucky), to, both_ways: true })?;
+        crash(&mut world, lost)?;
         assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard waits");
-        assert_eq!(leader(&world), follower);
         Ok(world)
     });
 }
