@@ -11,4 +11,4 @@ A restore uses up those ten as it loads. From then on each copy was ready within
 
 **Fixed.** Rounds stay hurried for as long as every key is served and a leader is copying to fill a gap. That costs five rounds a second for the time of the copy.
 
-**Tests.** `cuts_become_whole_again_after_a_long_gap_though_a_copy_soon_loses_its_entries`, with a planted bug. Both seeds passed with only this change, and are back in their sweep.
+**Tests.** `cuts_become_whole_again_after_a_long_gap_though_a_copy_soon_loses_its_entries`, with a planted bug. Its first form passed without the fix too, since with a quick store the copy was ready within its own round. Both seeds passed with only this change, and are back in their sweep.

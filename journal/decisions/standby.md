@@ -53,6 +53,23 @@ The backup is written before the fence is closed, though closing first would sav
 
 `promote --yes` refuses a gap of over 10 s between the cut and the primary's log. While one shard is down that gap has no bound, and a script should not accept it unread.
 
+## The simulation
+
+The fence's simulation has a second storm, with second places, suspensions, switch-overs, and nodes or operators that are cut off from one place. Seeds 0 to 2,199 of both storms passed, the second with about 1,150 switch-overs and 22,000 leases from second places. They found no bug, so these were planted:
+
+| bug | seeds of 200 that catch it |
+| --- | --- |
+| No link is barred. | 34 |
+| A closing is not barred. | 6 |
+| A second place that fails is passed over. | 4 |
+| The second place gives a lease for a link that gives none. | 20 |
+| A switch-over waits for half of the lease. | over 40 |
+| A switch-over closes a link that has changed. | 2 |
+| A fence that is given up does not shut its second place. | a script |
+| A look waits for a second place that hangs. | a script |
+
+It runs the fence's part of a promotion. The copying, the orders and the signs of life run only on real processes.
+
 ## Not done
 
 - The Rust library keeps to its first cluster, so its programs are restarted.

@@ -47,6 +47,7 @@ mod sealed;
 mod search;
 mod second;
 mod shipped;
+mod signs_of_life;
 #[cfg(test)]
 mod simulation;
 mod standby;
@@ -82,6 +83,7 @@ pub use lookout::{Bearings, Lookout, Verdict};
 pub use mirror::{Mirror, Step};
 pub use second::SecondPlace;
 pub use shipped::LOG_BLOCK;
+pub use signs_of_life::{LogCover, SignOfLife};
 pub use standby::{HeldCut, Promotion, StandbyOrder, StandbyReport, StandbyStage};
 pub use succession::{FencePlan, Succession};
 

@@ -22,6 +22,7 @@ use crate::{
     clock::Shown,
     compute,
     second::{Cue, Understudy},
+    signs_of_life::{SignOfLife, Signer},
 };
 
 /// A look needs one round trip, or three if it starts afresh. The timeout doubles whenever it passes, so that a slow store gives a
@@ -84,6 +85,7 @@ pub struct Lookout {
     /// The revocations at the fence's place that the node has yet to be told. None until they have been read.
     inherited: Option<BTreeSet<Fingerprint>>,
     second: Understudy,
+    signer: Signer,
     /// Ends the wait for longer leases, if that needs a second place. No look waits for it, since that place may be away.
     shortening: Option<JoinHandle<Result<(), Error>>>,
 }
@@ -91,8 +93,18 @@ pub struct Lookout {
 impl Default for Lookout {
     fn default() -> Lookout {
         let (archive, timeout) = (Arc::default(), FIRST_LOOK_TIMEOUT);
-        let (second, shortening) = Default::default();
-        Lookout { archive, fence: None, timeout, seen: None, copying: None, inherited: None, second, shortening }
+        let (second, signer, shortening) = Default::default();
+        Lookout {
+            archive,
+            fence: None,
+            timeout,
+            seen: None,
+            copying: None,
+            inherited: None,
+            second,
+            signer,
+            shortening,
+        }
     }
 }
 
@@ -115,6 +127,15 @@ impl Lookout {
     /// As [`Fence::read_clock`], at the place that the last look has relied on. None until one has found the fence.
     pub fn read_clock(&self) -> Option<impl Future<Output = Option<Shown>> + use<>> {
         Some(self.second.place().or(self.fence().map(Fence::place))?.store.clone().read_clock())
+    }
+
+    /// Comes after a look that has given a lease.
+    pub fn leave_sign(&mut self, sign: SignOfLife) {
+        if self.last_read().is_some_and(|link| link.second.is_some())
+            && let Some(place) = self.second.place().or(self.fence.as_ref().map(Fence::place))
+        {
+            self.signer.sign(place, sign);
+        }
     }
 
     /// The node must take these in before it uses a lease.

@@ -71,7 +71,7 @@ impl Archive {
     }
 
     /// It fails unless the place is the one that was named, and no copy of it.
-    async fn second_place(&self, named: &Place) -> Result<Archive, Error> {
+    pub(crate) async fn second_place(&self, named: &Place) -> Result<Archive, Error> {
         let place = self.other(self.parse(&named.address)?).await?;
         place.check_owner().await?;
         match place.is_at(named, true).await? {

@@ -8,6 +8,8 @@
 //!
 //! **Invariant:** nothing is copied into a place unless it was empty when a standby of this cluster first took it.
 
+use std::time::Duration;
+
 use ledger::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +26,7 @@ pub struct StandbyReport {
     pub written: Timestamp,
     /// The cut that it holds in memory.
     pub held: Option<HeldCut>,
-    /// The times of the first and the last waybill that the primary was seen to have beyond that cut, if those are seconds apart.
+    /// From when until when the primary is known to have served beyond that cut, if that is more than seconds.
     pub gap: Option<(Timestamp, Timestamp)>,
     /// When the primary's archive last answered, by the standby's clock.
     pub primary_read: Option<Timestamp>,
@@ -76,8 +78,19 @@ pub struct Promotion {
 pub struct StandbyOrder {
     pub id: u64,
     pub beat: u64,
-    /// For a planned switch-over: the number of the fence's [drained](crate::FenceState::is_drained) link.
+    /// The operator's word that more than seconds may be lost.
+    #[serde(default)]
+    pub despite_gap: bool,
+    /// For a planned switch-over: the lease that the primary must get back if the order lapses.
+    pub resume_with: Option<Duration>,
+    /// The number of the fence's [drained](crate::FenceState::is_drained) link. A switch-over has none until then.
     pub drained_link: Option<u64>,
+}
+
+impl StandbyOrder {
+    pub fn is_due(&self) -> bool {
+        self.resume_with.is_none() || self.drained_link.is_some()
+    }
 }
 
 impl Archive {

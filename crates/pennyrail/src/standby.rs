@@ -48,7 +48,7 @@ pub enum Command {
         yes: bool,
         // This lets a promotion lose more than seconds. It is off because a script would otherwise drop hours of payments while one
         // shard is down. Give it once you have read what would be lost. See journal/decisions/standby.md.
-        /// Go on although the primary's log has much that the standby's cut lacks
+        /// Go on although the primary has served for more than seconds beyond the standby's cut
         #[arg(long)]
         despite_gap: bool,
     },
@@ -197,7 +197,8 @@ fn describe(report: &StandbyReport) -> Vec<String> {
     if let Some((from, until)) = report.gap {
         let (gap, until) = (format_duration(between(from, until)), rfc3339(until));
         lines.push(format!(
-            "The primary's log goes {gap} further, to {until}. A shard is down there, or the standby lags."
+            "The primary has served for {gap} beyond that, until {until}. A shard is down there, its log does not reach the standby, or \
+             the standby lags."
         ));
     }
     lines.push(match report.primary_read {
@@ -252,7 +253,10 @@ async fn promote(Copy { copy }: Copy, yes: bool, despite_gap: bool) -> Result<()
             "nothing has been changed. To promote the standby, give --yes. If the primary is well, `pennyrail standby switch` loses nothing"
         );
     }
-    await_service(command(&copy, None, &*server::stop_signal()?).await?).await
+    let order = StandbyOrder { id: rand::random(), beat: 0, despite_gap, resume_with: None, drained_link: None };
+    let promotion = command(&copy, order, &*server::stop_signal()?).await;
+    withdraw_order(&copy).await;
+    await_service(promotion?).await
 }
 
 fn is_confirmed() -> Result<bool> {
@@ -290,24 +294,46 @@ async fn switch(Copy { copy }: Copy) -> Result<()> {
 
     let stop = server::stop_signal()?;
     say(format!("Suspending the primary. It serves for up to {} more.", format_duration(longest)));
+    let lease = if lease.is_zero() { USUAL_LEASE } else { lease };
+    let mut order =
+        StandbyOrder { id: rand::random(), beat: 0, despite_gap: false, resume_with: Some(lease), drained_link: None };
+    // From now on the standby resumes the primary, if this command is killed.
+    copy.write_order(Some(order)).await?;
     let switch = async {
+        let beat = async {
+            loop {
+                sleep(POLL_INTERVAL).await;
+                order.beat += 1;
+                _ = copy.write_order(Some(order)).await;
+            }
+        };
         tokio::select! {
             drained = fence.drain() => drained?,
+            never = beat => never,
             () = stopped(&stop) => bail!("interrupted"),
         }
-        command(&copy, Some(fence.state().number), &stop).await
+        command(&copy, StandbyOrder { drained_link: Some(fence.state().number), ..order }, &stop).await
     };
     let failure = match switch.await {
         Ok(promotion) => return await_service(promotion).await,
         Err(failure) => failure,
     };
-    Err(match fence.resume(if lease.is_zero() { USUAL_LEASE } else { lease }).await {
+    let resumed = fence.resume(lease).await;
+    if resumed.is_ok() {
+        withdraw_order(&copy).await;
+    }
+    Err(match resumed {
         Ok(()) => failure.context("the switch-over has been called off, and the primary serves again"),
         Err(Error::Fenced(_)) => failure.context("the primary's fence has been closed; see `pennyrail standby status`"),
         Err(why) => {
             anyhow!("{failure:#}. The primary may still be suspended, so run `pennyrail fence --lease 20s`: {why}")
         }
     })
+}
+
+/// Otherwise it lapses by itself.
+async fn withdraw_order(copy: &Archive) {
+    _ = timeout(POLL_INTERVAL * 4, copy.write_order(None)).await;
 }
 
 async fn stopped(stop: &AtomicBool) {
@@ -317,8 +343,7 @@ async fn stopped(stop: &AtomicBool) {
 }
 
 /// Keeps an order standing until the standby has carried it out. A planned one is not waited for without end, since payments pause.
-async fn command(copy: &Archive, drained_link: Option<u64>, stop: &AtomicBool) -> Result<Promotion> {
-    let mut order = StandbyOrder { id: rand::random(), beat: 0, drained_link };
+async fn command(copy: &Archive, mut order: StandbyOrder, stop: &AtomicBool) -> Result<Promotion> {
     let carry_out = async {
         let (mut shown, mut since) = (None, Instant::now());
         loop {
@@ -339,17 +364,14 @@ async fn command(copy: &Archive, drained_link: Option<u64>, stop: &AtomicBool) -
                 say(format!("Promoting: {doing}"));
                 since = if doing.starts_with("waiting") { since } else { Instant::now() };
             }
-            ensure!(drained_link.is_none() || since.elapsed() < SWITCH_TIMEOUT, "the standby has taken too long");
+            ensure!(order.drained_link.is_none() || since.elapsed() < SWITCH_TIMEOUT, "the standby has taken too long");
             sleep(POLL_INTERVAL).await;
         }
     };
-    let result = tokio::select! {
+    tokio::select! {
         result = carry_out => result,
         () = stopped(stop) => Err(anyhow!("interrupted. A standby that has closed the fence goes on; see `pennyrail standby status`")),
-    };
-    // Otherwise it lapses by itself.
-    _ = timeout(POLL_INTERVAL * 4, copy.write_order(None)).await;
-    result
+    }
 }
 
 /// The new cluster ships a whole cut only once every shard has been loaded.

@@ -13,6 +13,11 @@ impl Node {
         Shipped { cut_age: cut.map(|it| it.at(now)), expected_for: self.rounds.expected_for(now) }
     }
 
+    /// The age of the newest whole cut that a poll has told of, and the number of a later waybill.
+    pub fn polled_cut(&self) -> Option<(std::time::Duration, u64)> {
+        Some((self.dock.newest_cut?.at(self.cx.env.now), self.dock.next_waybill))
+    }
+
     pub(super) fn serve_polls(&mut self) {
         for held in self.dock.take_due(&mut self.cx.env) {
             // Payments slow down once history is far behind, so that comes first on a link that cannot carry both.

@@ -42,6 +42,8 @@ pub(crate) struct Dock {
     limit: FileLimit,
     /// As the last poll has told.
     pub newest_cut: Option<Age>,
+    /// That cut is in a waybill before this one.
+    pub next_waybill: u64,
 }
 
 struct Cargo {
@@ -77,6 +79,7 @@ pub(crate) struct Berth<'a> {
 impl Dock {
     pub fn take(&mut self, caller: Caller, poll: Arc<Poll>, env: &Env) {
         self.newest_cut = poll.cut_age.map(|age| Age { age, as_of: env.now }).or(self.newest_cut);
+        self.next_waybill = poll.cut_age.map_or(self.next_waybill, |_| poll.waybill);
         self.held.push((caller, poll, env.now + PENDING_TIMEOUT));
     }
 

@@ -444,6 +444,47 @@ fn while_a_shard_is_down_a_switch_over_is_called_off_and_a_promotion_says_what_i
 }
 
 #[test]
+#[ignore = "long"]
+fn a_log_that_just_ends_while_the_primary_serves_is_a_gap_and_an_idle_one_is_none() {
+    let (mut bench, [first, _]) = primary(1);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    thread::sleep(Duration::from_secs(25));
+    said(region.run(&["status"]));
+
+    // The archive moves, and nobody tells the standby.
+    bench.cluster.nodes[0].kill();
+    let moved = crate::leases::copy(&archive(&bench));
+    said(fence(&moved, &["--move-to", text(&first)]));
+    crate::leases::give_archive(&mut bench, &moved);
+    eventually(|| {
+        bench.pay(1);
+        Some(region.run(&["status"]))
+            .filter(|it| String::from_utf8_lossy(&it.stdout).contains("does not reach the standby"))
+    });
+    // The standby must know that after a restart too, when the primary has been lost.
+    bench.cluster.nodes[0].kill();
+    region.restart();
+    assert_fails(&region.run(&["promote", "--yes"]), "give --despite-gap");
+    said(region.run(&["promote", "--yes", "--despite-gap"]));
+}
+
+#[test]
+#[ignore = "long"]
+fn the_standby_resumes_a_primary_whose_switch_over_has_been_killed() {
+    let (bench, _) = primary(1);
+    let region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    let is_suspended = || said(fence(&archive(&bench), &[])).contains("suspended");
+    let switch = Running::spawn(&mut region.command(&["switch"]));
+    eventually(|| is_suspended().then_some(()));
+    drop(switch);
+    eventually(|| (!is_suspended()).then_some(()));
+    assert!(said(fence(&archive(&bench), &[])).contains("A lease lasts 3s"));
+    bench.pay(1);
+}
+
+#[test]
 fn a_standby_takes_no_place_that_is_in_use_and_warns_of_a_fence_that_would_stop_it() {
     let bench = Bench::start(1);
     let (live, dir) = (archive(&bench), bench.dir.path());
@@ -459,7 +500,7 @@ fn a_standby_takes_no_place_that_is_in_use_and_warns_of_a_fence_that_would_stop_
     assert_fails(&run(["standby", "promote", "--yes", "--copy", text(&live)]), "there is no standby's copy");
 
     let region = Region::follow(&bench, &live, "b");
-    region.await_report(|it| it.held.is_some() && it.troubles.len() == 2);
+    region.await_report(|it| it.held.is_some() && it.troubles.len() == 3);
     let status = region.run(&["status"]);
     assert_fails(&status, "not ready");
     let warnings = String::from_utf8(status.stdout).unwrap();

@@ -9,7 +9,7 @@ use archive::{Archive, Error, Fence, FenceChange, Mirror};
 use humantime::format_duration;
 use tokio::time::{sleep, timeout};
 
-use super::{RETRY_INTERVAL, Standby, TICK, now, soon};
+use super::{ORDER_TIMEOUT, RETRY_INTERVAL, Standby, TICK, now, soon};
 
 /// Between looks for the primary's next waybill, and for an order. Each is one read.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -111,7 +111,7 @@ impl Standby<'_> {
             self.found.borrow_mut().has_closed_fence = is_own;
             return Ok(Vec::from_iter((!is_own).then(|| format!("cluster {successor:016x} has replaced the primary"))));
         }
-        let is_barred = self.copy.is_barred(&state).await?;
+        let (is_barred, ()) = tokio::try_join!(self.copy.is_barred(&state), self.read_sign(&fence))?;
         barred.take_if(|(number, _)| !is_barred || *number != state.number);
         if is_barred && barred.get_or_insert((state.number, Instant::now())).1.elapsed() >= BAR_TIMEOUT {
             fence.change(&FenceChange::default()).await?;
@@ -120,12 +120,21 @@ impl Standby<'_> {
         let troubles = [
             (fence.depends_on(&self.primary))
                 .then(|| "the fence is in the primary's archive, so no promotion can follow the loss of that; see `pennyrail fence`".into()),
+            state.second_address().is_none().then(|| {
+                "the fence has no second place, so its outage stops payments, and a log that stops may pass for an idle one; see \
+                 `pennyrail fence --second-place`".into()
+            }),
             (wait > MAX_WAIT)
                 .then(|| format!("a promotion would wait {} for the old leases; see `pennyrail fence --lease`", format_duration(wait))),
             state.lease.is_zero().then(|| "the primary is suspended; `pennyrail fence --lease TIME` ends that".into()),
         ];
         *known = Some(fence);
         Ok(troubles.into_iter().flatten().collect())
+    }
+
+    pub(super) async fn read_sign(&self, fence: &Fence) -> Result<(), Error> {
+        // It replaces the last, so that one from a wrong clock is forgotten.
+        fence.sign_of_life().await.map(|sign| self.found.borrow_mut().sign = sign)
     }
 
     async fn watch_new_places(&self) -> Infallible {
@@ -137,18 +146,37 @@ impl Standby<'_> {
     }
 
     async fn take_orders(&self) -> Infallible {
-        let mut last = None;
+        let (mut last, mut changed) = (None, Instant::now());
         loop {
             let asked = Instant::now();
-            // The first that it reads, after its start or a pause, may be years old.
-            if let Ok(order) = soon(self.copy.order()).await
-                && let Some((last, last_asked)) = last.replace((order, asked))
-                && last != order
-            {
-                self.found.borrow_mut().order = order.map(|order| (order, last_asked));
+            if let Ok(order) = soon(self.copy.order()).await {
+                // The first that it reads, after its start or a pause, may be years old.
+                match last.replace((order, asked)) {
+                    Some((last, last_asked)) if last != order => {
+                        self.found.borrow_mut().order = order.map(|order| (order, last_asked));
+                        changed = Instant::now();
+                    }
+                    _ => {}
+                }
+                if let Some(lease) = order.and_then(|it| it.resume_with).filter(|_| asked > changed + ORDER_TIMEOUT) {
+                    self.note_failure("resume", "the primary cannot be resumed", &soon(self.call_off(lease)).await);
+                }
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// For a switch-over whose command has been killed.
+    async fn call_off(&self, lease: Duration) -> Result<(), Error> {
+        match Fence::find_original(&self.copy).await?.resume(lease).await {
+            Ok(()) => tracing::warn!(
+                event = "switch_called_off",
+                "a switch-over has been abandoned, so the primary serves on"
+            ),
+            Err(Error::Fenced(_)) => {}
+            Err(error) => return Err(error),
+        }
+        self.copy.write_order(None).await
     }
 
     async fn report(&self) -> Infallible {

@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use archive::{Archive, Error, HeldCut, Location, StandbyOrder, StandbyReport, StandbyStage};
+use archive::{Archive, Error, HeldCut, Location, SignOfLife, StandbyOrder, StandbyReport, StandbyStage};
 use ledger::Timestamp;
 use tokio::time::{sleep, timeout};
 use wire::{ClusterId, Waybill, WholeCut};
@@ -31,6 +31,8 @@ const PLACE_TIMEOUT: Duration = Duration::from_secs(10);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The primary's log normally goes a second or two beyond the standby's cut, with a waybill each second.
 const MAX_GAP: Duration = Duration::from_secs(10);
+/// Nodes leave a sign every 5 seconds, of a cut that may be as old.
+const MAX_UNCOVERED: Duration = Duration::from_secs(15);
 
 pub struct Standby<'a> {
     primary: Location,
@@ -48,6 +50,10 @@ struct Findings {
     troubles: BTreeMap<&'static str, Vec<String>>,
     /// The number and the time of the latest waybill that the primary was seen to have.
     log_end: Option<(u64, Timestamp)>,
+    /// The latest that the primary's nodes have left at the fence.
+    sign: SignOfLife,
+    /// The latest time up to which a sign has said that the ledger in memory had everything.
+    covered: Timestamp,
     /// The newest in the copy.
     newest_cut: Option<WholeCut>,
     /// The number of a waybill that the primary lacked at some moment after this one.
@@ -139,7 +145,7 @@ impl<'a> Standby<'a> {
     /// The order whose command is still running, unless it has been refused.
     fn standing_order(&self) -> Option<StandbyOrder> {
         let found = self.found.borrow();
-        let (order, _) = found.order.filter(|(_, changed)| changed.elapsed() < ORDER_TIMEOUT)?;
+        let (order, _) = found.order.filter(|(order, changed)| order.is_due() && changed.elapsed() < ORDER_TIMEOUT)?;
         Some(order).filter(|_| !matches!(found.report.stage, StandbyStage::Refused { order: id, .. } if id == order.id))
     }
 
@@ -160,8 +166,23 @@ impl<'a> Standby<'a> {
         self.note(task, Vec::from_iter(result.as_ref().err().map(|why| format!("{what}: {why}"))));
     }
 
-    /// It counts from the first waybill after the cut, since an idle ledger writes none.
     async fn gap(&self) -> Result<Option<(Timestamp, Timestamp)>, Error> {
+        Ok(self.gap_in_log().await?.into_iter().chain(self.gap_by_signs()).max_by_key(|&(_, until)| until))
+    }
+
+    /// The log just ends if the first shard is down, if it cannot be written, or if it goes elsewhere. Only the fence shows that the
+    /// primary has served on.
+    fn gap_by_signs(&self) -> Option<(Timestamp, Timestamp)> {
+        let found = &mut *self.found.borrow_mut();
+        let (held, SignOfLife { at, cover }) = (found.report.held?, found.sign);
+        let said = cover.filter(|it| it.next_waybill <= held.waybill + 1).map(|it| it.until);
+        found.covered = found.covered.max(said.unwrap_or_default());
+        let covered = found.covered.max(held.began);
+        (at > covered.plus(MAX_UNCOVERED)).then_some((covered, at))
+    }
+
+    /// It counts from the first waybill after the cut, since an idle ledger writes none.
+    async fn gap_in_log(&self) -> Result<Option<(Timestamp, Timestamp)>, Error> {
         let (held, log_end) = (self.found.borrow().report.held, self.found.borrow().log_end);
         let Some((held, (last, until))) = held.zip(log_end).filter(|(held, end)| end.1 > held.ended.plus(MAX_GAP))
         else {

@@ -64,6 +64,13 @@ impl Standby<'_> {
             self.await_last_cut(held).await?;
         }
         self.catch_up(held).await;
+        // The command has judged by a report, which may be from before the fence was in reach.
+        let may_lose = is_lossless || self.found.borrow().has_closed_fence || order.is_some_and(|it| it.despite_gap);
+        if !may_lose && self.gap().await?.is_some() {
+            let why = "the primary has served for more than seconds beyond its cut. See `pennyrail standby status`, and to lose that, \
+                       give --despite-gap";
+            return Err(Halt::Refused(why.into()));
+        }
         let Held { replay, at: Some(waybill) } = std::mem::take(held) else {
             return Err(Halt::Refused("the standby has no whole cut yet".into()));
         };
@@ -100,7 +107,7 @@ impl Standby<'_> {
             let old = async {
                 let fence = Fence::find_original(&self.copy).await?;
                 if fence.check_open().is_ok() {
-                    self.copy.is_barred(fence.state()).await?;
+                    tokio::try_join!(self.copy.is_barred(fence.state()), self.read_sign(&fence))?;
                 }
                 Ok(fence)
             };

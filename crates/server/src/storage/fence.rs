@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use archive::{Bearings, Error, Fence, FenceState, Location, Lookout, Verdict};
+use archive::{Bearings, Error, Fence, FenceState, Location, LogCover, Lookout, SignOfLife, Verdict};
 use disk::{KeptLease, LocalFile};
 use futures_util::future::join_all;
 use ledger::Timestamp;
@@ -45,6 +45,8 @@ pub struct Look {
     pub clocks: (Instant, i64),
     /// Whether the cluster was founded from a backup.
     pub is_restored: bool,
+    /// See [`node::Node::polled_cut`].
+    pub cut: Option<(Duration, u64)>,
 }
 
 struct Watch {
@@ -197,6 +199,9 @@ impl Watch {
             Ok(Verdict::Halted) => return ArchiveResult::Halted,
             Ok(Verdict::Lease(length)) => {
                 self.lease = Lease::new(look.since, length);
+                let at = look.since.wall;
+                let cover = look.cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
+                self.lookout.leave_sign(SignOfLife { at, cover });
                 // A lease must not outlast a crash that the news of a rebuild does not.
                 if let Some((file, boot)) = self.witness.as_ref().filter(|_| rebuilds(self) == told) {
                     // Without it a restart only loses the lease.

@@ -140,11 +140,13 @@ fn an_outage_of_the_archive_keeps_memory_bounded_and_is_healed_by_fresh_copies()
 /// Its leaders keep less than a second of their logs, so a copy is of no use by the next ordinary round.
 #[test]
 fn cuts_become_whole_again_after_a_long_gap_though_a_copy_soon_loses_its_entries() {
-    let mut world = cluster(2, Limits { tail_bytes: 2 << 10, ..Limits::default() });
+    let mut world = cluster(2, Limits { tail_bytes: 512, ..Limits::default() });
     let nodes = Parties::NODES.without(Parties::node(leader_of(&world, Key(0))));
     let outage = world.inject(Fault::Archive { nodes, delay: MS, failing: 1.0 }).unwrap();
     pay_for(&mut world, 5 * SECOND);
     world.heal(outage).unwrap();
+    // No copy is ready in the round that begins it.
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 20 * MS, failing: 0.0 }).unwrap();
     pay_for(&mut world, 10 * SECOND);
     let oldest = pay_for(&mut world, 10 * SECOND);
     assert!(oldest < 5 * SECOND, "the newest whole cut was {oldest:?} old");
