@@ -75,7 +75,8 @@ pub enum Event {
     Archive(ArchiveResult),
     /// The fraction of recent time for which the driver's thread was busy. It is sent about twice a second.
     Busy(f32),
-    /// The share of one core that serving took in that time, callers' sockets included. It is 1 if one thread was not enough.
+    /// The share of one core that serving took in that time, or 1 if one thread was not enough. Callers' sockets count
+    /// only on a machine with no cores to spare, since other threads can otherwise take them.
     CoreUse(f32),
     /// Whether the machine is about to be taken away with its disk. A node that starts on such a disk is told before its first turn.
     Notice(bool),

@@ -1,12 +1,34 @@
 //! Measures how busy the cores are that this process may run on, whichever process keeps them so.
 
-use std::{fs, io, thread, time::Duration};
+use std::{
+    fs, io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
 
 use node::{Event, MachineLoad};
 
 use crate::inbox::{InboxSender, Message};
 
 const PERIOD: Duration = Duration::from_secs(1);
+
+/// On cores that are busier than this, threads wait for one so often that long beats shorten a payment's wait.
+/// See journal/decisions/long-beats.md.
+const MAX_BUSY_WITH_SPARE: f32 = 0.65;
+
+/// Whether more work for callers would find idle cores.
+#[derive(Clone, Default)]
+pub struct SpareCores(Arc<AtomicBool>);
+
+impl SpareCores {
+    pub fn exist(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
 
 /// The kernel's running totals over some cores, in clock ticks.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -24,7 +46,9 @@ fn schedule() -> Option<[u64; 2]> {
 }
 
 /// Posts an [`Event::Machine`] in each [`PERIOD`], unless the kernel keeps no such figures.
-pub fn spawn(to_loop: InboxSender) -> io::Result<()> {
+pub fn spawn(to_loop: InboxSender) -> io::Result<SpareCores> {
+    let (spare_cores, usable) = (SpareCores::default(), crate::machine::cores());
+    let SpareCores(exist) = spare_cores.clone();
     let read = || {
         let allowed = rustix::thread::sched_getaffinity(None).ok()?;
         let is_allowed = |core| core < rustix::thread::CpuSet::MAX_CPU && allowed.is_set(core);
@@ -39,16 +63,19 @@ pub fn spawn(to_loop: InboxSender) -> io::Result<()> {
             if now.cores == before.cores && now.all > before.all {
                 let [ran, waited] = [0, 1].map(|at| later[at].saturating_sub(earlier[at]));
                 let busy = 1.0 - now.spare.saturating_sub(before.spare) as f32 / (now.all - before.all) as f32;
-                to_loop.post(Message::Event(Event::Machine(MachineLoad {
-                    cores: now.cores,
-                    busy,
-                    is_contended: 2 * waited > ran,
-                })));
+                let load = MachineLoad { cores: now.cores, busy, is_contended: 2 * waited > ran };
+                exist.store(has_spare(load, usable), Relaxed);
+                to_loop.post(Message::Event(Event::Machine(load)));
             }
             (before, earlier) = (now, later);
         }
     };
-    thread::Builder::new().name("spare-cores".into()).spawn(measure).map(drop)
+    thread::Builder::new().name("spare-cores".into()).spawn(measure).map(|_| spare_cores)
+}
+
+/// A container's quota may leave it fewer `usable` cores than it sees. Their idle time then says nothing.
+fn has_spare(load: MachineLoad, usable: usize) -> bool {
+    load.busy <= MAX_BUSY_WITH_SPARE && load.cores <= usable
 }
 
 /// Time that is idle, waits for a disk, or goes to processes of low priority is there to be had.
@@ -69,6 +96,15 @@ fn count(stat: &str, is_allowed: impl Fn(usize) -> bool) -> Ticks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn idle_cores_are_spare_unless_a_quota_keeps_the_node_from_them() {
+        let load = |busy| MachineLoad { cores: 8, busy, is_contended: false };
+        assert_eq!(
+            [(0.3, 8), (0.8, 8), (0.3, 2)].map(|(busy, usable)| has_spare(load(busy), usable)),
+            [true, false, false]
+        );
+    }
 
     #[test]
     fn only_the_allowed_cores_are_counted() {

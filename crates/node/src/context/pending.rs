@@ -196,6 +196,8 @@ pub(crate) enum RpcTag {
     Check(Box<Check>, Wait),
     /// A lookup of several accounts, which any replica may answer.
     Checks(Vec<Check>, Wait),
+    /// The same, at this replica in the node's own zone.
+    NearbyChecks(Box<(Addr, Vec<Check>)>, Wait),
     /// A question about this reserve, to a node of some other shard.
     Reserve(AccountId),
     /// A look-up of the payment that this refund names.

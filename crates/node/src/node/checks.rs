@@ -24,7 +24,7 @@ impl Node {
                     by_owner.entry(self.cx.hints.owner(account.key())).or_default().push((account, request));
                 }
             }
-            self.payees.ask_owners(by_owner, &mut self.cx.waits, network!(self.cx));
+            self.payees.ask_owners(by_owner, &mut self.cx.waits, &self.cx.peers, network!(self.cx));
         }
     }
 

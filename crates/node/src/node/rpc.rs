@@ -79,6 +79,12 @@ impl Node {
                 let findings = self.payees.heard_of_payees(&checks, answer);
                 checks.into_iter().zip(findings).for_each(|(check, finding)| self.conclude_check(check, finding))
             }
+            RpcTag::NearbyChecks(asked, wait) => match (*asked, answer) {
+                ((_, checks), answer @ Answer::Currencies { .. }) => {
+                    self.conclude(RpcTag::Checks(checks, wait), answer)
+                }
+                ((node, checks), _) => self.payees.ask_again(node, checks, &self.cx.env),
+            },
             RpcTag::Original(asked, wait) => {
                 drop(wait);
                 if let Some(request) = self.refunds.heard_of_original(*asked, answer, &mut self.cx.env) {

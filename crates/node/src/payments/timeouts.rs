@@ -6,3 +6,7 @@ use std::time::Duration;
 pub(crate) const FUTURE_TOLERANCE: Duration = ledger::Exposure::MAX_KEY_LEAD;
 /// A read waits this long for its entry to get a date, which is longer than a check of the clocks takes unless the store hangs.
 pub(super) const UNDATED_READ_TIMEOUT: Duration = Duration::from_millis(600);
+/// A replica in this zone has so long to answer a payee check, after which the payee's leader is asked.
+pub(super) const NEARBY_TIMEOUT: Duration = Duration::from_millis(30);
+/// One that has failed to is not asked for so long.
+pub(super) const NEARBY_PAUSE: Duration = Duration::from_secs(1);

@@ -38,6 +38,7 @@ mod many_refunds;
 mod memory;
 mod missing_stand_in;
 mod narrow_links;
+mod nearby_payees;
 mod notices;
 mod one_wrong_clock;
 mod openings;

@@ -74,6 +74,8 @@ pub(crate) struct Overlay {
     latest_call: u64,
     /// The ids of the calls that this node has begun in this turn as a client's gateway or for a refund, in order.
     relayed: Vec<u64>,
+    /// Likewise, those that are not to wait for other envelopes.
+    direct: Vec<u64>,
     /// For each node, when it was sent its first request this way since the last answer that came this way.
     #[expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
     unanswered_since: rustc_hash::FxHashMap<Addr, Duration>,
@@ -157,12 +159,18 @@ impl Overlay {
         self.relayed.push(call);
     }
 
+    /// Marks a call whose first attempt is to go at once, and straight to its node.
+    pub fn pass_by(&mut self, call: u64) {
+        self.direct.push(call);
+    }
+
     /// Sends one of this node's own requests, through the overlay if it can be gathered.
     pub fn send_request(&mut self, to: Addr, request: Request, env: &mut Env) {
         let is_first_attempt = request.id > self.latest_call;
         self.latest_call = self.latest_call.max(request.number().unwrap_or(0));
         let is_large = self.is_large();
         let can_be_gathered = match &request.op {
+            _ if self.direct.binary_search(&request.id).is_ok() => false,
             // The policy comes in the same packet as the first shard's answer.
             Op::Peer(PeerOp::Copy { key: Key(0), .. }) => false,
             Op::Peer(PeerOp::Deliver(delivery)) => delivery.receipts.len() <= MAX_GATHERED_ITEMS,
@@ -213,6 +221,7 @@ impl Overlay {
     /// Ends a turn: sends the envelopes that are due.
     pub fn flush(&mut self, env: &mut Env) {
         self.relayed.clear();
+        self.direct.clear();
         for (to, response) in env.output.take_overlay_responses() {
             if matches!(&response.answer, Answer::Cut { sums: Some(sums), .. } if sums.receipts.len() > MAX_GATHERED_AUDIT_RECEIPTS)
                 || matches!(&response.answer, Answer::FullCut(cut) if cut.sums.receipts.len() > MAX_GATHERED_AUDIT_RECEIPTS)

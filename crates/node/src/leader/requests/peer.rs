@@ -7,7 +7,11 @@ use crate::{
     context::{Context, PendingRequest},
     group::Group,
     leader::Leader,
+    payments::proposals::Waiter,
 };
+
+/// A parcel of this size takes longer to import than a beat's payments take to apply.
+const MIN_BULKY_PARCEL_BYTES: usize = 16 << 10;
 
 impl Leader {
     pub(super) fn take_peer(&mut self, request: PendingRequest, group: &mut Group, cx: &mut Context) {
@@ -38,6 +42,10 @@ impl Leader {
                 let taking = shard.taking().filter(|taking| taking.handoff() == handoff);
                 let parcel =
                     taking.map_or_else(|| (**parcel).clone(), |it| self.parcel_dedup.admit(handoff, it.next(), parcel));
+                // The giver seals straight after a small parcel, so that is not kept waiting.
+                if !is_sealed && parcel.contents.len() >= MIN_BULKY_PARCEL_BYTES {
+                    return self.proposals.push_copy(Step::Import { handoff, parcel }, Waiter::Caller(request));
+                }
                 let is_patch = *is_sealed && parcel.opens;
                 Ok(if is_patch { Step::Patch { handoff, parcel } } else { Step::Import { handoff, parcel } }.into())
             }

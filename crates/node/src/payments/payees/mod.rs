@@ -5,10 +5,11 @@
 //! never change currency. `Missing` comes only from a confirmed read that began after the request arrived.
 //!
 //! Most payees are merchants, which every leader soon has in its cache: an owner that is asked about one account tells the
-//! asker of its other popular ones too. For the rest, each owner gets one question a turn, through the overlay.
+//! asker of its other popular ones too. For the rest, each owner gets one question a turn: at a [`nearby`] replica, or else through the overlay.
 //! Followers cache the payees that the log confirms, so that a new leader can pay whomever the old one did.
 
 mod cache;
+mod nearby;
 mod popular;
 mod warming;
 
@@ -21,11 +22,12 @@ use std::{
 use ledger::{Account, AccountId, Currency, GroupId, HashSecret, Payee};
 use rand::seq::IteratorRandom;
 use routing::Target;
-use wire::{Addr, Answer, PeerOp, Unavailable};
+use wire::{Addr, Answer, Op, PeerOp, Unavailable};
 
-use self::{cache::Cache, popular::Popular};
+use self::{cache::Cache, nearby::Nearby, popular::Popular};
+use super::timeouts::NEARBY_TIMEOUT;
 use crate::{
-    cluster::gossip::Hints,
+    cluster::{gossip::Hints, peers::Peers},
     context::{Check, Network, PendingRequest, RpcTag, SeenPayees},
     env::{Env, output::Caller},
     flow::waits::Waits,
@@ -53,13 +55,14 @@ pub(crate) struct Payees {
     awaited_page: Option<(Addr, u32)>,
     cache: Cache,
     popular: Popular,
+    nearby: Nearby,
 }
 
 impl Payees {
     pub fn new(capacity: usize, secret: HashSecret) -> Payees {
-        let (unchecked, asked, is_asking_around, heard) = Default::default();
+        let (unchecked, asked, is_asking_around, heard, nearby) = Default::default();
         let (cache, popular) = (Cache::new(capacity, secret), Popular::new(capacity, secret));
-        Payees { unchecked, asked, is_asking_around, heard, awaited_page: None, cache, popular }
+        Payees { unchecked, asked, is_asking_around, heard, awaited_page: None, cache, popular, nearby }
     }
 
     pub fn open_requests(&self) -> usize {
@@ -115,8 +118,10 @@ impl Payees {
         &mut self,
         by_owner: BTreeMap<Option<GroupId>, Vec<Check>>,
         waits: &mut Waits,
+        peers: &Peers,
         net: &mut Network,
     ) {
+        self.nearby.review(peers);
         for (owner, mut checks) in by_owner {
             let room = waits.room(owner, net.env.config.limits.open_requests);
             checks.drain(room.min(checks.len())..).for_each(|check| refuse_check(check, net.env));
@@ -125,9 +130,23 @@ impl Payees {
             }
             let wait = waits.claim(owner, checks.len());
             self.asked += checks.len();
-            let accounts = checks.iter().map(|&(account, _)| account).collect();
-            net.call(PeerOp::CurrenciesOf(accounts), Target::Owner, RpcTag::Checks(checks, wait));
+            let question = PeerOp::CurrenciesOf(checks.iter().map(|&(account, _)| account).collect());
+            let Some(node) = self.nearby.replica_of(checks[0].0, net) else {
+                net.call(question, Target::Owner, RpcTag::Checks(checks, wait));
+                continue;
+            };
+            let (now, target) = (net.env.now, Target::Node(node.clone()));
+            let tag = RpcTag::NearbyChecks(Box::new((node, checks)), wait);
+            let call = net.calls.start(now, net.hints.routes(), Op::Peer(question), target, now + NEARBY_TIMEOUT, tag);
+            net.overlay.pass_by(call);
         }
+    }
+
+    /// Takes back the checks that a replica in this zone has not answered. This turn or the next asks their leader.
+    pub fn ask_again(&mut self, node: Addr, checks: Vec<Check>, env: &Env) {
+        self.asked -= checks.len();
+        self.unchecked.extend(checks);
+        self.nearby.note_failure(node, env.now);
     }
 
     /// Any account in a currency shows that its reserve exists, so the reserve's shard need not be up.

@@ -1,6 +1,6 @@
 //! What a simulated cluster cannot be made to show: shards whose feed has not begun, exact dates, and the work of a long queue.
 
-use ledger::{Currency, Hold, HoldTerm, Instruction, Payee, Terms, Transfer, TransferId};
+use ledger::{Currency, GroupId, Handoff, Hold, HoldTerm, Instruction, Payee, Receiver, Terms, Transfer, TransferId};
 use wire::{ClusterConfig, DataOp, Packet, PeerMessage, Policy};
 
 use super::*;
@@ -154,4 +154,40 @@ fn a_hold_whose_opening_is_not_applied_by_its_date_decides_no_payment() {
         proposals.propose(group, 0, &cx.clock, &mut cx.batch_timer, &mut cx.env);
         assert_eq!(awaits_expiry(payment(hold, 2), Terms::NONE, &mut proposals, &group.shard, &cx.clock), tenth == 11);
     }
+}
+
+#[test]
+fn a_copys_steps_wait_for_the_beat_and_follow_its_payments_unless_a_seal_is_behind_them() {
+    let mut node = leader_beside_a_clock(Duration::ZERO);
+    let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
+    let (hold, mut proposals) = (lead_with_a_hold(group, LOGGED), Proposals::default());
+    let handoff = Handoff { giver: group.shard.marker().unwrap(), receiver: Receiver::New(GroupId(2)) };
+    let pack = || Step::Pack { handoff, imported: 0, records: 1 };
+    group.shard.apply(LOGGED, Command::BeginEra(1)).unwrap();
+    let mut propose_at = |micros: u64, proposals: &mut Proposals| {
+        cx.env.now = Duration::from_micros(micros);
+        let before = proposals.in_flight.len();
+        proposals.propose(group, 0, &cx.clock, &mut cx.batch_timer, &mut cx.env);
+        let kind = |command: &Command| match command {
+            Command::Handoff(step) if matches!(**step, Step::Seal(_)) => "seal",
+            Command::Handoff(_) => "pack",
+            _ => "pay",
+        };
+        let batches = proposals.in_flight.range(before..).flat_map(|it| &it.batch);
+        Vec::from_iter(batches.map(|batch| Vec::from_iter(batch.commands.iter().map(kind)).join(" ")))
+    };
+    let pay = |serial, proposals: &mut Proposals| {
+        push_payment(Instruction { transfer: payment(hold, serial), terms: Terms::default() }, proposals)
+    };
+
+    pay(2, &mut proposals);
+    assert_eq!(propose_at(100_000, &mut proposals), ["pay"]);
+    (0..2).for_each(|_| proposals.push_copy(pack(), Waiter::Step));
+    pay(3, &mut proposals);
+    assert!(propose_at(100_100, &mut proposals).is_empty());
+    assert_eq!(propose_at(101_000, &mut proposals), ["pay", "pack", "pack"]);
+
+    proposals.push_copy(pack(), Waiter::Step);
+    proposals.push(Step::Seal(handoff).into(), Waiter::Step);
+    assert_eq!([101_100, 101_200].map(|now| propose_at(now, &mut proposals)), [["pack"], ["seal"]]);
 }

@@ -37,7 +37,7 @@ pub(crate) struct Replicas {
     head_starts: Job,
     /// Whether any replica was at work on one in the last turn.
     pub has_head_starts: bool,
-    /// Whether there has been a turn since the entries that followers put off were last applied.
+    /// Whether there has been a turn since the entries that replicas put off were last applied.
     may_have_put_off: bool,
 }
 
