@@ -157,7 +157,7 @@ fn a_hold_whose_opening_is_not_applied_by_its_date_decides_no_payment() {
 }
 
 #[test]
-fn a_copys_steps_wait_for_the_beat_and_follow_its_payments_unless_a_seal_is_behind_them() {
+fn a_copys_steps_wait_for_the_beat_and_follow_its_payments_unless_an_urgent_step_is_behind_them() {
     let mut node = leader_beside_a_clock(Duration::ZERO);
     let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
     let (hold, mut proposals) = (lead_with_a_hold(group, LOGGED), Proposals::default());
