@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Addr, Answer, DeliveryId, Letter, Note, Packet, PeerMessage, Response, TokenId};
+use wire::{Addr, Answer, DeliveryId, Letter, Note, Op, Packet, PeerMessage, PeerOp, Request, Response, TokenId};
 
 use crate::{ClientId, Effect, SnapshotId, SnapshotWrite};
 
@@ -30,6 +30,26 @@ pub(crate) struct ClientFrame {
 const PACKET_BULKY_MESSAGES: usize = 8;
 /// The most messages of any kind. An envelope may be tens of kilobytes.
 const PACKET_MESSAGES: usize = 1024;
+
+/// The order in which a turn's packets leave.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    SealedParcel,
+    Raft,
+    Other,
+}
+
+impl Rank {
+    fn of(message: &PeerMessage) -> Rank {
+        match message {
+            PeerMessage::Request(Request { op: Op::Peer(PeerOp::CheckedImport { is_sealed: true, .. }), .. }) => {
+                Rank::SealedParcel
+            }
+            _ if message.raft().is_some() => Rank::Raft,
+            _ => Rank::Other,
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Output {
@@ -132,10 +152,12 @@ impl Output {
         self.messages.remove(own).unwrap_or_default()
     }
 
-    /// Turns the queued messages into packets. Responses to clients go last, since a delayed write or packet holds up a
-    /// whole batch and a delayed response only one caller.
+    /// Turns the queued messages into packets. Those that a commit or a seal waits for go first, which counts on a slow machine.
+    /// Responses to clients go last, since a delayed write or packet holds up a whole batch and a delayed response only one caller.
     pub fn flush(&mut self, packet: impl Fn(&Addr, Vec<PeerMessage>) -> Packet) {
-        for (to, mut messages) in std::mem::take(&mut self.messages) {
+        let mut queues = Vec::from_iter(std::mem::take(&mut self.messages));
+        queues.sort_by_key(|(_, messages)| messages.iter().map(Rank::of).min());
+        for (to, mut messages) in queues {
             while !messages.is_empty() {
                 let mut bulky = messages.iter().enumerate().filter(|(_, message)| message.is_bulky());
                 let end = bulky.nth(PACKET_BULKY_MESSAGES).map_or(messages.len(), |(position, _)| position);
