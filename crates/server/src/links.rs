@@ -64,6 +64,8 @@ pub struct PeerLinks {
     /// Channels that have input, each once, and those that may have output.
     ready: Vec<usize>,
     fed: Vec<usize>,
+    /// Those that have been given packets in this pass, in that order.
+    given: Vec<usize>,
     /// Nodes whose links have failed, of which the node has yet to be told.
     broken: Vec<Addr>,
     buffer: Vec<u8>,
@@ -94,7 +96,7 @@ enum State {
 
 impl PeerLinks {
     pub fn new(own: Addr, membership: Membership, to_loop: InboxSender, registry: Registry) -> io::Result<PeerLinks> {
-        let (links, connections, ready, fed) = Default::default();
+        let (links, connections, ready, fed, given) = Default::default();
         let (max_links, buffer, last_sweep) = (crate::net::fd_budget::max_links(), vec![0; READ_BYTES], Instant::now());
         Ok(PeerLinks {
             own,
@@ -107,6 +109,7 @@ impl PeerLinks {
             max_links,
             ready,
             fed,
+            given,
             broken: Vec::new(),
             buffer,
             lookups: 0,
@@ -131,7 +134,7 @@ impl PeerLinks {
         let connection = &mut self.connections[slot];
         connection.last_used = now;
         if connection.frames.len() == 0 {
-            self.fed.push(slot);
+            self.given.push(slot);
         }
         if connection.frames.len() < MAX_UNSENT_BYTES {
             connection.queue(now, packet);
@@ -147,8 +150,8 @@ impl PeerLinks {
         if now >= self.next_sweep().unwrap_or(self.last_sweep + SWEEP_INTERVAL[1]) {
             self.sweep(now);
         }
-        // The last is sent first. Commits wait for Raft's packets, so the overlay's go after those.
-        self.fed.sort_by_key(|&slot| self.connections.get(slot).is_some_and(|it| !it.is_in_overlay()));
+        // The last is sent first, and the node has given its most urgent packets first.
+        self.fed.extend(self.given.drain(..).rev());
         while let Some(slot) = self.fed.pop() {
             let Some(connection) = self.connections.get_mut(slot) else { continue };
             let registries = [&self.registry, self.overlay.registry()];

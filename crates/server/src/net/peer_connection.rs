@@ -140,10 +140,6 @@ impl PeerConnection {
         to.register(socket, source.into(), Interest::READABLE | Interest::WRITABLE)
     }
 
-    pub fn is_in_overlay(&self) -> bool {
-        self.is_in_overlay
-    }
-
     pub fn is_dialled(&self) -> bool {
         matches!(self.origin, Origin::Dialled(_))
     }
