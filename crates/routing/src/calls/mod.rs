@@ -393,6 +393,11 @@ impl<T> Calls<T> {
         self.health.feared_lag(now)
     }
 
+    /// The one of these nodes to which a new call for [their group](Target::Group) goes.
+    pub fn first_asked<'a>(&self, members: &'a [Addr]) -> Option<&'a Addr> {
+        members.iter().rev().max_by_key(|member| self.health.last_served(member, members))
+    }
+
     pub fn len(&self) -> usize {
         self.first_attempts.len() + self.open.len()
     }

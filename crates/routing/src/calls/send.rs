@@ -55,9 +55,8 @@ impl<T> Calls<T> {
         let (node, is_detour) = match (&call.target, call.leader()) {
             (Target::Node(node), _) => (node, false),
             (Target::Group(members), _) => {
-                let latest =
-                    (0..members.len()).rev().max_by_key(|&index| self.health.last_served(&members[index], members))?;
-                (&members[(latest + turn) % members.len()], call.may_relay)
+                let first = self.first_asked(members)?;
+                (members.iter().cycle().skip_while(|&member| member != first).nth(turn)?, call.may_relay)
             }
             (Target::Owner, None) => {
                 let contacts = Contacts { routes, seeds: &self.seeds, health: &self.health };

@@ -12,7 +12,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Two shards with two accounts each, of which the first has 100. Everything is archived.
 fn two_shards(nodes: usize, seed: u64) -> (World, [[AccountId; 2]; 2]) {
-    let mut world = World::new(Shape::plain(nodes), seed, 0).unwrap();
+    let mut world = World::new(Shape::plain(nodes), seed, crate::fixtures::trace_level()).unwrap();
     let currency = "PNY".parse().unwrap();
     finish(&mut world, Ask::Issue(currency, 200.try_into().unwrap()));
     let accounts = Prefix::ROOT.halves().unwrap().map(|half| {
