@@ -44,7 +44,11 @@ impl Leader {
                     taking.map_or_else(|| (**parcel).clone(), |it| self.parcel_dedup.admit(handoff, it.next(), parcel));
                 // The giver seals straight after a small parcel, so that is not kept waiting.
                 if !is_sealed && parcel.contents.len() >= MIN_BULKY_PARCEL_BYTES {
-                    return self.proposals.push_copy(Step::Import { handoff, parcel }, Waiter::Caller(request));
+                    return self.proposals.push_copy(
+                        Step::Import { handoff, parcel },
+                        Waiter::Caller(request),
+                        &cx.env,
+                    );
                 }
                 let is_patch = *is_sealed && parcel.opens;
                 Ok(if is_patch { Step::Patch { handoff, parcel } } else { Step::Import { handoff, parcel } }.into())

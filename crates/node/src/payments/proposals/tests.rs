@@ -6,7 +6,10 @@ use wire::{ClusterConfig, DataOp, Packet, PeerMessage, Policy};
 use super::*;
 use crate::{
     Effect, Event, Node, Now, Recovery,
-    env::{output::Caller, wal::Record},
+    env::{
+        output::Caller,
+        wal::{Record, Wal},
+    },
     found,
     group::Change,
     holds::overdue::awaits_expiry,
@@ -162,6 +165,7 @@ fn a_copys_steps_wait_for_the_beat_and_follow_its_payments_unless_an_urgent_step
     let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
     let (hold, mut proposals) = (lead_with_a_hold(group, LOGGED), Proposals::default());
     let handoff = Handoff { giver: group.shard.marker().unwrap(), receiver: Receiver::New(GroupId(2)) };
+    let env = &Env::new(testing::config("n1"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
     let pack = || Step::Pack { handoff, imported: 0, records: 1 };
     group.shard.apply(LOGGED, Command::BeginEra(1)).unwrap();
     let mut propose_at = |micros: u64, proposals: &mut Proposals| {
@@ -182,12 +186,12 @@ fn a_copys_steps_wait_for_the_beat_and_follow_its_payments_unless_an_urgent_step
 
     pay(2, &mut proposals);
     assert_eq!(propose_at(100_000, &mut proposals), ["pay"]);
-    (0..2).for_each(|_| proposals.push_copy(pack(), Waiter::Step));
+    (0..2).for_each(|_| proposals.push_copy(pack(), Waiter::Step, env));
     pay(3, &mut proposals);
     assert!(propose_at(100_100, &mut proposals).is_empty());
     assert_eq!(propose_at(101_000, &mut proposals), ["pay", "pack", "pack"]);
 
-    proposals.push_copy(pack(), Waiter::Step);
+    proposals.push_copy(pack(), Waiter::Step, env);
     proposals.push(Step::Seal(handoff).into(), Waiter::Step);
     assert_eq!([101_100, 101_200].map(|now| propose_at(now, &mut proposals)), [["pack"], ["seal"]]);
 }
