@@ -164,15 +164,15 @@ fn a_restored_shard_delivers_the_receipts_that_it_had_from_a_merge() {
     sim::seeded::run(sim::seeded::Faults::Disaster, 50121, 0).unwrap();
 }
 
-/// The story of that seed, which fails if it no longer comes to the point.
-#[test]
-fn a_restored_shard_delivers_receipts_of_both_streams_though_it_led_while_they_were_loaded() {
-    let limits = Limits { slice_records: 4, ..Limits::default() };
-    let mut old = crowd::cluster(Shape { limits: limits.clone(), ..Shape::plain(NODES) }, 1, &["", "0"]);
-    let under = |prefix: &str| {
-        let prefix: Prefix = prefix.parse().unwrap();
-        (1..=crowd::ACCOUNTS).map(AccountId::from).filter(move |account| prefix.contains(account.key()))
-    };
+fn under(prefix: &str) -> impl Iterator<Item = AccountId> + use<> {
+    let prefix: Prefix = prefix.parse().unwrap();
+    (1..=crowd::ACCOUNTS).map(AccountId::from).filter(move |account| prefix.contains(account.key()))
+}
+
+/// A cluster with a backup in which a merged shard has yet to deliver two streams of receipts. None if the backup's coordinator has
+/// passed them on before the cut.
+fn backed_up_with_receipts(limits: &Limits, seed: u64) -> Option<World> {
+    let mut old = crowd::cluster(Shape { limits: limits.clone(), ..Shape::plain(NODES) }, seed, &["", "0"]);
     let (to, amount) = (under("1").next().unwrap(), 1.try_into().unwrap());
     let payments = |date| {
         let transfers = under("0").map(move |from| Transfer { id: TransferId::new(date, 1), from, to, amount });
@@ -201,7 +201,19 @@ fn a_restored_shard_delivers_receipts_of_both_streams_though_it_led_while_they_w
         .iter()
         .for_each(|&node| _ = old.inject(Fault::Cut { from, to: Parties::node(node), both_ways: true }).unwrap());
     cuts.into_iter().for_each(|cut| old.heal(cut).unwrap());
-    old.run_for(10 * SECOND).unwrap();
+    while old.backups().next().is_none() {
+        assert!(old.now() < 20 * SECOND, "the backup does not end");
+        old.run_for(MS).unwrap();
+    }
+    let waiting: u64 = leaders(&mut old).iter().map(|(_, it)| it.receipts).sum();
+    (waiting as usize == under("0").count()).then_some(old)
+}
+
+/// The story of that seed, which fails if it no longer comes to the point.
+#[test]
+fn a_restored_shard_delivers_receipts_of_both_streams_though_it_led_while_they_were_loaded() {
+    let (limits, to) = (Limits { slice_records: 4, ..Limits::default() }, under("1").next().unwrap());
+    let old = (1..20).find_map(|seed| backed_up_with_receipts(&limits, seed)).expect("no backup has the receipts");
 
     // A new leader or a new route would make the streams known anyway. Slow disks let both come before the load ends.
     let shape = Shape { limits, disk_latency: 10 * MS, ..Shape::plain(NODES) };

@@ -340,6 +340,8 @@ fn assert_diverged_copy_is_replaced(limits: Limits) {
             let outage = world.inject(hang).unwrap();
             if is_latest {
                 pay(&mut world, lower);
+                // The old copies may log a few shipped cuts. If that made their log as long, nothing would show which is the latest.
+                (0..4).for_each(|_| assert!(balance(&mut world, lower[0]).is_some()));
             }
             assert!(balance(&mut world, lower[0]).is_some());
             world.heal(outage).map(|()| terms).unwrap()

@@ -1,0 +1,10 @@
+# Changes to tests, with the commit path
+
+Both stories came to their point only by the luck of their seeds, which any change of timing draws again.
+
+| test | why it was wrong | what replaces it |
+| --- | --- | --- |
+| `rollback::assert_diverged_copy_is_replaced` | It takes the latest folders' log to be the longer. Since logs are shipped, the old copies may log two cuts while they run alone. Both logs then end at the same term and index, and the old one has committed more, so the shard rightly stops. Before the change to the commit path, each of `SEEDS=20..40`, `40..60`, `60..80` and `80..100` failed so. | The latest folders answer four more reads after their payment. The seeds, the point of divergence and every assertion are the same. |
+| `restores::a_restored_shard_delivers_receipts_of_both_streams_*` | It needs a backup that holds 136 undelivered receipts. But the backup's coordinator may relay them first, and the test then failed before it had tested anything. | It takes the first seed from 1 whose backup ends with those receipts waiting, and fails if there is none. The restore and its assertions are the same. |
+
+The two tests of a seal on machines that become 400 and 1,000 times slower failed too. They are unchanged: [the system was mended](../../bugs/1670-a-seal-went-through-a-follower.md).
