@@ -133,6 +133,7 @@ Older entries also use these words:
 - [planted-bugs.md](decisions/planted-bugs.md): one build for all the planted bugs.
 - [rotating-credentials.md](decisions/rotating-credentials.md): changing the authority and the nodes' secret with no outage.
 - [long-beats.md](decisions/long-beats.md): a node that is short of CPU proposes half as often.
+- [moving-payers.md](decisions/moving-payers.md): what a payment waits for during a split, at full size, and what each change gains.
 - [commit-path.md](decisions/commit-path.md): what each step of a commit costs, and why the beat matters most.
 - [cold-callers.md](decisions/cold-callers.md): ten thousand cold callers in the rush.
 - [festival.md](decisions/festival.md): why the festival collapsed.
@@ -197,7 +198,7 @@ That includes zeroing the log's segments before each use.
 - [seeds-that-still-fail.md](verification/seeds-that-still-fail.md): a sweep of all kinds of seeds, and the cause of each failure.
 - [test-changes-format-5.md](verification/test-changes-format-5.md): a second reading of the tests that changed with them.
 - [the-rush-in-format-6.md](measurements/the-rush-in-format-6.md): the production rush, in turn with `7e23de0a`.
-- [the-rush-with-crews-and-shipping.md](measurements/the-rush-with-crews-and-shipping.md): no gain, and one run that collapsed.
+- [the-rush-with-crews-and-shipping.md](measurements/the-rush-with-crews-and-shipping.md): no gain, why one run collapsed, and what takes the memory.
 - [what-the-fixes-cost.md](measurements/what-the-fixes-cost.md): the short rush, in turn with `158f405f`.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [independent-check-e31273d2.md](verification/independent-check-e31273d2.md): each promise as held, broken or not exercised, on up to 54 nodes.

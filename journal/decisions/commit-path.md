@@ -1,7 +1,7 @@
 # The commit path: what each step costs
 
 **The problem.** `production-rush` over HTTPS has a commit median of 14 ms and a moving p99 of 27, where 9 and 15 are the aims.
-This page measures changes to the path inside the nodes. **None of them is in the product, and none ran at full size or during a handoff.**
+This page measures changes to the path inside the nodes. **None of them ran at full size or during a handoff.** [A later study](moving-payers.md) did both.
 
 ## Method
 
@@ -35,7 +35,7 @@ A row's p99s have quartiles 2 to 9 ms apart, so differences of a millisecond the
 - **The beat is the one large item.** Beats of 4 ms took 1.7 ms off the median and 2.7 off the p99, for 4% more CPU.
   But these cores were half idle, and the rush's are not. On 8 crowded cores, ending long beats once raised the median from 22 to 25 ms, and once lowered it from 16.6 to 14.4.
   Among 12 nodes long beats [save 12 to 22%](long-beats.md). So the choice needs a run at full size.
-- **Long beats are on while cores are idle.** A node reports a full core as soon as its edge has a thread. It could go by the machine's spare cores too. That is not built.
+- **Long beats are on while cores are idle.** A node reports a full core as soon as its edge has a thread. It has since come to go by the machine's spare cores too.
 - **The p99 is not twice the median on cores that have room**, but 1.5 times. The slowest 3% differ in the wait for a beat (1.9 ms more), the third voter (1.5), the relay's hop (1.3) and the way back (0.7).
   On crowded cores every hop grows, and the loops waited for a core for 0.6 of the time that they ran.
 - **Applying while the disk syncs** takes 0.4 ms off a commit for nothing. With it, 3 of the simulator's 1,015 tests failed, and we did not find out why, or run them without it.
@@ -50,4 +50,4 @@ We expected the followers' turns and lingering to be worth over a millisecond, a
 
 ## The code
 
-`6434d8f6` has followers apply while they sync, `7a65c9ad` sends a drill's delayed packets first, and `f1220e3e` shortens the log's time slice. They are in the history, and none is in force.
+`6434d8f6` has followers apply while they sync, `7a65c9ad` sends a drill's delayed packets first, and `f1220e3e` shortens the log's time slice. They are in the history, and only the first is in force.
