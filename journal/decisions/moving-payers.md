@@ -65,7 +65,7 @@ Changes are in percent. The errors are about 5 and 9 in the ramp, and 2 and 3 at
 | the relay gathers half as long | | +5, +8 | +1 |
 
 We kept the bold rows, except that an urgent split keeps its large steps: it races a load that may be about to saturate its node.
-A copy also keeps its old priority while payments queue up or outrun it. Without that, `flood-meets-a-merge` lost a twentieth of its flood to timeouts.
+A copy also keeps its old priority while payments queue up or outrun it. In one draft without that, `flood-meets-a-merge` lost a twentieth of its flood to timeouts.
 A seal now follows its beat's payments too, which are then not refused. That was not measured by itself.
 
 **Wrong guesses.** Beats of 4 ms had been the one large gain on idle cores. On full ones, everything that wakes a thread sooner lengthens the waits, at the same CPU, since a full machine only moves its queues.
