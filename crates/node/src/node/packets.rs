@@ -49,6 +49,7 @@ impl Node {
 
     pub(super) fn receive(&mut self, from: &Addr, message: PeerMessage) {
         let cx = &mut self.cx;
+        cx.overlay.hear_directly(from, &message, cx.env.now);
         match message {
             _ if self.lost_disks.includes_own || self.salvage.halt.is_some() => {}
             PeerMessage::Raft(_)
@@ -158,6 +159,12 @@ impl Node {
             PeerMessage::WhatLease(question) => cx.lease.hear_question(from, question),
             PeerMessage::ThisLease { question, left, length } => {
                 cx.lease.hear_answer(from, question, left, length, &mut cx.hints)
+            }
+            PeerMessage::LookForMe(question) => cx.lease.hear_scouts_question(from, question),
+            PeerMessage::Looked(report) => {
+                if let Some(since) = cx.lease.hear_report(&report, cx.env.now, &mut cx.hints) {
+                    cx.clock.hear_store(since, Some(report.earliest..=report.latest));
+                }
             }
             PeerMessage::MemoryQuota(quota) => cx.quotas.hear(from, quota, &mut cx.env),
             PeerMessage::LinkProbe(counts) => cx.load.health.hear_probe(from, counts, cx.env.now),

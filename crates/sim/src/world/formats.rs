@@ -21,6 +21,8 @@ fn since(message: &PeerMessage) -> Format {
         | PeerMessage::FromScribe(..)
         | PeerMessage::LastSlice { .. }
         | PeerMessage::Request(Request { op: Op::Admin(wire::AdminOp::Scribing), .. })
+        | PeerMessage::LookForMe(_)
+        | PeerMessage::Looked(_)
         | PeerMessage::Request(Request {
             op: Op::Peer(PeerOp::LogToken { .. } | PeerOp::ConfirmRevocation(_) | PeerOp::Poll(_)),
             ..

@@ -56,6 +56,7 @@ mod restores;
 mod reverted_machines;
 mod rollback;
 mod salvage;
+mod scouts;
 mod scribes;
 mod scripts;
 mod seeds;
