@@ -79,6 +79,8 @@ pub enum Command {
     MakePocket { account: AccountId, name: crate::PocketName },
     /// Replaces an account's labels, if they have that version. Since format 6.
     SetLabels(Box<crate::SetLabels>),
+    /// Each of these keys' buckets keeps a fingerprint of the ids after this date that it forgets, or of none. Since format 6.
+    KeepFingerprints(Vec<(Key, Option<Timestamp>)>),
 }
 
 /// What a leader has found out about the time of one hold.
@@ -103,6 +105,12 @@ impl Command {
             true => Payment { transfer, rest: crate::payment::Rest::Plain(payee, crate::TokenId::NONE) },
             false => Payment::new(transfer, payee, Details { absence, ..Details::default() }),
         })
+    }
+
+    /// A load's payment whose id needs no look-up.
+    #[inline]
+    pub fn fund(transfer: Transfer, payee: Payee) -> Command {
+        Command::Pay(Payment { transfer, rest: crate::payment::Rest::Funding(payee, crate::TokenId::NONE) })
     }
 
     /// A transfer with its terms. It is the same as [`Command::pay`] if nothing sets it apart from that.
