@@ -9,4 +9,4 @@ That seed fails with the fixes of bugs 621 and 717 turned off too.
 
 **Test.** `known_bug_742_*`, which is that search. It fails for any other stop, and for a balance that is spent twice.
 
-**Another stop.** At `d3747eb1`, seed 1889 of that search ends with three followers in term 22, one of them unvouched and none outdated, and a payment fails 5 s after the last fault. It has not been traced, so it may have another cause, and may or may not end by itself. The seed has a test of its own that is expected to fail, and the search runs all the others.
+**Another stop.** At `d3747eb1`, seed 1889 of that search ends with three followers in term 22, one of them unvouched and none outdated, and a payment fails 5 s after the last fault. It has not been traced, so it may have another cause, and may or may not end by itself. [Later changes of timing](../decisions/moving-payers.md) left none of the search's 2,500 seeds that shows it. They are no fix. The search now runs that seed too, and fails for any such stop.

@@ -50,4 +50,4 @@ We expected the followers' turns and lingering to be worth over a millisecond, a
 
 ## The code
 
-`6434d8f6` has followers apply while they sync, `7a65c9ad` sends a drill's delayed packets first, and `f1220e3e` shortens the log's time slice. They are in the history, and only the first is in force.
+`6434d8f6` has followers apply while they sync, `7a65c9ad` sends a drill's delayed packets first, and `f1220e3e` shortens the log's time slice. They are in the history, and the first and the last are in force.

@@ -48,7 +48,7 @@ Changes are in percent. The errors are about 5 and 9 in the ramp, and 2 and 3 at
 | --- | --- | --- | --- |
 | **followers apply while their disk syncs** | -11, -9 | -9, -7 | +1 |
 | **a copy's steps wait for the beat, and follow its payments** | -4, -14 | | -1 |
-| **steps of 2,560 records**, urgent ones too | -15, -21 | | +3 |
+| steps of 2,560 records, urgent ones too | -15, -21 | | +3 |
 | **payees are checked in the asker's zone, at once** | -11, -14 | +1, +1 | 0 |
 | the same, through the overlay's queues | | -4, -4 | -1 |
 | beats of 2 ms | 0, +13 | +10, +13 | +2 |
@@ -64,12 +64,43 @@ Changes are in percent. The errors are about 5 and 9 in the ramp, and 2 and 3 at
 | the edge rests for 0.9 ms; never | | -10, -13; +9, +18 | 0 |
 | the relay gathers half as long | | +5, +8 | +1 |
 
-We kept the bold rows, except that an urgent split keeps its large steps: it races a load that may be about to saturate its node.
-A copy also keeps its old priority while payments queue up or outrun it.
+We kept the bold rows, and the log's short slice. A copy keeps its old priority while payments queue up or outrun it.
 A seal now follows its beat's payments too, which are then not refused. That was not measured by itself.
 
 **Wrong guesses.** Beats of 4 ms had been the one large gain on idle cores. On full ones, everything that wakes a thread sooner lengthens the waits, at the same CPU, since a full machine only moves its queues.
 So [long beats](long-beats.md) now go by the machine: callers' sockets count towards them only while its cores are over 65% busy. That bound lies between the two measurements, and was not tuned.
+
+## Whole runs show no gain
+
+Six ramps with 10 million riders then took turns on another such machine, with the bold rows and smaller steps for splits that are not urgent, and without them. Each had 28 s of the peak, and passed.
+
+| | the host's wait, s | moving p50, p99 | the seven splits before 25 s: their p99s | commit p50, p99 | the later splits' lengths, s |
+| --- | --- | --- | --- | --- | --- |
+| without | 4 | 16.6, 65 | 25 to 47 | 18.1, 55 | 1.4 to 4.3 |
+| with | 17 | 15.6, 70 | 23 to 28 | 19.6, 71 | 2.1 to 4.9 |
+| without | 23 | 16.4, 61 | 23 to 31 | 21.6, 72 | 1.2 to 3.3 |
+| with | 72 | 23.6, 120 | 23 to 31 | 28.2, 154 | 2.0 to 8.5 |
+| without | 9 | 17.2, 90 | 23 to 30 | 20.1, 71 | 0.9 to 4.8 |
+| with | 72 | 24.7, 233 | 22 to 27 | 34.7, 219 | 2.0 to 7.5 |
+
+**The new build is worse in two pairs, and no better in the third.** It had the busier host each time, so this shows neither a gain nor a loss. The stages that it aims at did shrink in its quietest run: at the median, a follower's lingering from 0.7 ms to 0.4, applying from 0.8 to 0.6, and the check from 0.6 to 0.3.
+But the p99 belongs to the eight splits that come once the machine is full, and there every hop is long. **The limit is the CPU**: 86 µs a call takes 85% of the nodes' 21 cores.
+
+**Smaller steps lost.** They shorten each wait, but a split takes nearly twice as long, so more of it falls in the peak. With 40 million riders that would be tens of seconds. So we took them out again, and what remains has not run at full size.
+
+The last 18 s of each run tried more switches. These are the means of the six runs' effects, whose errors are about 4 and 5.
+
+| | peak p50, p99 | settle p95 |
+| --- | --- | --- |
+| **the log's thread has the shortest time slice** | -5, -6 | -7 |
+| the loop has it | +2, +4 | +2 |
+| beats of 4 ms | -1, +3 | +2 |
+| syncs may follow each other at once | -5, -3 | -3 |
+| the loop rests for 0.9 ms | 0, -5 | -3 |
+| a payee's check wakes the loop | +1, +1 | 0 |
+| deliveries leave on the next beat; at once | +4, +1; +5, +2 | +4; +4 |
+
+Only the first had the same sign in both studies, so it is the only one that we kept.
 
 ## Not built
 

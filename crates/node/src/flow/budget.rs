@@ -149,11 +149,9 @@ impl CopyJob {
     pub fn step_size(&mut self, priority: Priority, inflow: u64, limits: &Limits) -> u32 {
         let slice = u64::from(limits.slice_records);
         let needed = self.arrears(inflow) * self.records_per_inflow;
-        let is_frugal = self.records_per_inflow == FRUGAL_RECORDS_PER_INFLOW;
-        // Every replica of both groups applies a split's step, and the payments of all their nodes wait behind it.
-        let least = if is_frugal && priority == Priority::High { 1 } else { priority.slices() };
-        let size = needed.clamp(slice * least, slice * MAX_STEP_SLICES);
+        let size = needed.clamp(slice * priority.slices(), slice * MAX_STEP_SLICES);
         // A frugal copy has no margin, so later steps make up for what this one cannot.
+        let is_frugal = self.records_per_inflow == FRUGAL_RECORDS_PER_INFLOW;
         self.inflow = inflow - if is_frugal { needed.saturating_sub(size) / self.records_per_inflow } else { 0 };
         size as u32
     }

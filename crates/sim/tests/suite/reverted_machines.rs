@@ -658,18 +658,8 @@ fn a_rival_log_gives_way_to_a_crews_commits() {
     assert!(revert_at_random(1872, true).unwrap());
 }
 
-/// With reboots, it leaves its shard with no leader, though no replica is outdated.
-const STALLING_SEED: u64 = 1889;
-
-#[test]
-#[should_panic(expected = "the shard does not serve again")]
-fn known_bug_742_a_shard_elects_a_leader_after_a_revert_among_reboots() {
-    revert_at_random(STALLING_SEED, true).unwrap();
-}
-
 fn search(seeds: std::ops::Range<u64>, with_reboots: bool) {
-    let others = || seeds.filter(|&seed| !with_reboots || seed != STALLING_SEED).collect();
-    let seeds: Vec<u64> = crate::fixtures::chosen_seeds().map_or_else(others, Vec::from_iter);
+    let seeds: Vec<u64> = crate::fixtures::chosen_seeds().unwrap_or(seeds).collect();
     let play = |seed| revert_at_random(seed, with_reboots).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
     let ends: Vec<_> = seeds.into_par_iter().map(|seed| (seed, std::panic::catch_unwind(|| play(seed)).ok())).collect();
     let [failed, excused] =
