@@ -47,6 +47,7 @@ pub struct Desk {
 pub struct OpenJob {
     pub job: Job,
     pub connection: Serial,
+    pub xp: u128,
     /// When its next line is to go, if it has one.
     pub line_due: Option<Instant>,
 }
@@ -67,6 +68,10 @@ impl Desk {
 
     pub fn deliver(&mut self, from: Serial, requests: Vec<Request>) {
         if !requests.is_empty() {
+            if xp::on(xp::S::trace) {
+                let own = u64::from(from == crate::clients::edge::RELAY);
+                requests.iter().filter_map(|it| it.op.payment()).for_each(|it| xp::pay(6, it.0.id.into(), own, 0));
+            }
             self.request_count += requests.len();
             self.requests.push((client_id(self.worker, from), requests));
         }
@@ -86,12 +91,17 @@ impl Desk {
         let open = self.edge.open_calls.load(Relaxed) + self.calls.len();
         (self.load.now, self.load.unanswered) = (self.now, open.saturating_sub(self.edge.stalled_calls.load(Relaxed)));
         let (worker, job, token) = (self.worker, self.jobs.vacant_key() as u32, request.token());
-        let call = |place, ask| self.calls.push(Call { tag: Tag { worker, job, place }, token, ask });
+        let mut xp = 0;
+        let call = |place, ask: client::Ask| {
+            xp = ask.payment().map_or(0, |it| it.0.id.into());
+            xp::pay(3, xp, 0, 0);
+            self.calls.push(Call { tag: Tag { worker, job, place }, token, ask })
+        };
         let job = request.start(body, &mut self.load, call)?;
         if job.is_done() {
             return Ok(Some(job));
         }
-        self.jobs.insert(OpenJob { job, connection, line_due: None });
+        self.jobs.insert(OpenJob { job, connection, xp, line_due: None });
         Ok(None)
     }
 

@@ -74,7 +74,7 @@ impl OverlayLink {
         match self.urgency {
             Urgency::NextPost => false,
             _ if is_post && (!is_large || self.last_packet + round <= env.now) => true,
-            Urgency::NextRound => env.is_due_on_beat(self.last_packet + round),
+            Urgency::NextRound => env.is_due_on_beat(self.last_packet + xp::micros(xp::S::b).unwrap_or(round)),
             Urgency::Urgent => {
                 let counted = if is_large { self.last_length.clamp(1, URGENT_PACKETS_PER_ROUND) } else { 1 };
                 let due = self.last_packet + round * counted / URGENT_PACKETS_PER_ROUND;

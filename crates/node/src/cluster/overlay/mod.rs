@@ -166,7 +166,7 @@ impl Overlay {
             // The policy comes in the same packet as the first shard's answer.
             Op::Peer(PeerOp::Copy { key: Key(0), .. }) => false,
             Op::Peer(PeerOp::Deliver(delivery)) => delivery.receipts.len() <= MAX_GATHERED_ITEMS,
-            Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.len() <= MAX_GATHERED_ITEMS,
+            Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.len() <= MAX_GATHERED_ITEMS && xp::get(xp::S::near) < 2,
             Op::Peer(PeerOp::CurrencyOf(_) | PeerOp::Cut { .. } | PeerOp::Cursors { .. })
             | Op::Peer(PeerOp::Lull(_) | PeerOp::Copy { .. } | PeerOp::EndCopy { .. } | PeerOp::Poll(_))
             | Op::Data(DataOp::WhoLeads { .. }) => is_large,

@@ -117,7 +117,17 @@ impl Payees {
         waits: &mut Waits,
         net: &mut Network,
     ) {
-        for (owner, mut checks) in by_owner {
+        let mut merged: Vec<(Target, Option<GroupId>, Vec<Check>)> = Vec::new();
+        for (owner, checks) in by_owner {
+            let route = net.hints.routes().get(checks[0].0.key()).filter(|_| xp::on(xp::S::near));
+            let near = route.and_then(|it| it.roster.voters.iter().find(|it| it.domain.shares_zone(&net.env.config.domain)));
+            let target = near.filter(|it| it.addr != net.env.config.addr).map_or(Target::Owner, |it| Target::Node(it.addr.clone()));
+            match merged.iter_mut().find(|it| it.0 == target && target != Target::Owner) {
+                Some(it) => it.2.extend(checks),
+                None => merged.push((target, owner, checks)),
+            }
+        }
+        for (target, owner, mut checks) in merged {
             let room = waits.room(owner, net.env.config.limits.open_requests);
             checks.drain(room.min(checks.len())..).for_each(|check| refuse_check(check, net.env));
             if checks.is_empty() {
@@ -126,7 +136,7 @@ impl Payees {
             let wait = waits.claim(owner, checks.len());
             self.asked += checks.len();
             let accounts = checks.iter().map(|&(account, _)| account).collect();
-            net.call(PeerOp::CurrenciesOf(accounts), Target::Owner, RpcTag::Checks(checks, wait));
+            net.call(PeerOp::CurrenciesOf(accounts), target, RpcTag::Checks(checks, wait));
         }
     }
 

@@ -37,6 +37,8 @@ pub(crate) struct Replicas {
     head_starts: Job,
     /// Whether any replica was at work on one in the last turn.
     pub has_head_starts: bool,
+    /// Whether there has been a turn since the entries that followers put off were last applied.
+    may_have_put_off: bool,
 }
 
 impl Replicas {
@@ -78,6 +80,7 @@ impl Replicas {
     /// Gives each replica its turn. A follower's entries are [lent](super::loan) if this thread has others to apply meanwhile.
     pub fn advance(&mut self, cx: &mut Context) {
         self.take_in_what_was_set_aside(cx);
+        self.may_have_put_off = true;
         let mut behind = self.values().filter(|it| it.group.applied.index < it.group.consensus.applicable()).count();
         let Some(appliers) = self.appliers.as_mut().filter(|_| behind > 1) else {
             return self.values_mut().for_each(|replica| replica.advance(cx));
@@ -93,7 +96,7 @@ impl Replicas {
                 appliers.lend(follower.lend(committed, &cx.env));
                 lent += 1;
             } else {
-                follower.apply_all(committed, cx);
+                follower.apply_or_put_off(committed, cx);
                 follower.act(cx);
             }
         }
@@ -103,6 +106,13 @@ impl Replicas {
             let follower = self.by_id.get_mut(&loan.replica).expect("a replica was removed while its shard was lent");
             follower.take_back(*loan, cx);
             follower.act(cx);
+        }
+    }
+
+    pub fn apply_put_off(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.may_have_put_off) {
+            cx.env.profiler.resume();
+            self.values_mut().for_each(|replica| replica.apply_put_off(cx));
         }
     }
 
