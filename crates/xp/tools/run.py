@@ -3,7 +3,7 @@
 import sys,os,subprocess,time,json,argparse,shutil,glob,ctypes,struct,random,re
 p=argparse.ArgumentParser()
 for k,v in dict(bin='target/release/pennyrail',cc='29-31',nodes=6,shards=8,load=.3,clients=3000,riders=2000000,merchants=200000,w=1.0,dur=30,ramp=4,warm=0.,auto=0,
-  base='trace=8',sets='',perf=0,extra='',steal='',flags='--tls --http',above=20000).items():p.add_argument('--'+k,type=type(v),default=v)
+  base='trace=8',sets='',factors='',perf=0,extra='',steal='',flags='--tls --http',above=20000).items():p.add_argument('--'+k,type=type(v),default=v)
 p.add_argument('dir');a=p.parse_args()
 D=os.path.abspath(a.dir);shutil.rmtree(D,ignore_errors=True);os.makedirs(D+'/tmp')
 t=open(os.path.dirname(os.path.abspath(__file__))+'/../../../scenarios/production-rush.toml').read()
@@ -74,11 +74,13 @@ if a.steal:
     time.sleep(at);hogs=[subprocess.Popen(['taskset','-c',','.join(map(str,allc)),'timeout',str(span),'sh','-c','while :; do :; done']) for _ in range(int(count))]
 while time.time()+a.w<t0+a.dur-1-a.perf and pr.poll() is None:
     if not order:order=random.sample(sets,len(sets))
-    s=order.pop();tb=time.time();switch(s);outside(s);time.sleep(max(0,tb+a.w-time.time()));y=sample();W.append(dict(s=s,a=x,b=y));x=y
+    s=order.pop()
+    if a.factors:s=' '.join(random.choice(['']+f.split('|')) for f in a.factors.split(','))
+    tb=time.time();switch(s);outside(s);time.sleep(max(0,tb+a.w-time.time()));y=sample();W.append(dict(s=s,a=x,b=y));x=y
 rss=sum(int(open(f'/proc/{p}/statm').read().split()[1]) for p,k in P.items() if k=='node')/256 if pr.poll() is None else 0
 if a.perf:
-    switch('trace=0');outside('')
-    subprocess.run(['perf','record','-q','-e','cpu-clock','-F','1999','-g','-o',D+'/perf.data','-p',','.join(str(p) for p,k in P.items() if k=='node'),'--','sleep',str(a.perf-.5)])
+    time.sleep(.4);switch('trace=0');outside('')
+    subprocess.run(['perf','record','-q','-e','cpu-clock','-F','1999','-g','-o',D+'/perf.data','-p',','.join(str(p) for p,k in P.items() if k=='node'),'--','sleep',str(a.perf-1)])
 time.sleep(max(0,t0+a.dur+1-time.time()));os.sched_setaffinity(0,allc)
 pr.wait()
 json.dump(dict(W=W,t0=t0,args=vars(a)),open(D+'/w.json','w'))

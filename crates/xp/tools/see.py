@@ -38,17 +38,17 @@ for t,_,st,lo,hi,_ in K[40].tolist():
     if word(st)=='Begun':H[lo,hi]={};hs.append((lo%2**64,hi%2**64,H[lo,hi]))
     H[lo,hi].setdefault(word(st),t)
 for lo,hi,h in hs:
-    if 'Activate' not in h or 'Sealed' not in h:continue
-    own=(key>=np.uint64(lo))&(key<=np.uint64(hi));moving|=own&(due>=h['Begun'])&(due<=h['Activate']+2e6);seal|=own&(abs(due-h['Sealed'])<1e6);nearseal|=own&(due>h['Sealed']-12e3)&(due<h['Activate']+5e3)
+    h={'Activate':2**62,'Sealed':2**62,**h}
+    own=(key>=np.uint64(lo))&(key<=np.uint64(hi));moving|=own&(due<J['W'][-1]['b']['t']*1e6)&(due>=h['Begun'])&(due<=h['Activate']+2e6);seal|=own&(abs(due-h['Sealed'])<1e6);nearseal|=own&(due>h['Sealed']-12e3)&(due<h['Activate']+5e3)
 pc=lambda w,p:np.percentile(w,p) if len(w) else 0
 G=collections.OrderedDict((s,[]) for s in J['args']['sets'].split(','))
-for w in J['W']:G[w['s']].append(w)
+for w in J['W']:G['' if J['args']['factors'] else w['s']].append(w)
 def within(t,ws,skip=0):
     r=np.zeros(len(t),bool)
     for w in ws:r|=(t>=w['a']['t']*1e6+skip)&(t<w['b']['t']*1e6)
     return r
 cols=[];every=int([x for x in J['args']['base'].split() if 'trace' in x][0][6:])
-print('set: p50 p99 | median window p50 p99 | moving p50 p99 | us/call all (loop edge log) | runq loop edge log | idle steal | /s entries syncs marks dials | checked% | sync p50 p99')
+'z' in opt or print('set: p50 p99 | median window p50 p99 | moving p50 p99 | us/call all (loop edge log) | runq loop edge log | idle steal | /s entries syncs marks dials | checked% | sync p50 p99')
 for s,ws in G.items():
     if not ws:continue
     x=within(due,ws,1e5);sp=sum(w['b']['t']-w['a']['t'] for w in ws);c=collections.Counter();q=collections.Counter();k=collections.Counter()
@@ -65,7 +65,7 @@ def bands(x):
 allw=within(due,J['W'])
 if 'B' not in opt:cols=[allw] if 'b' in opt else []
 if 'm' in opt:
-    cols+=[moving,seal&~nearseal,nearseal]
+    cols=[moving,seal&~nearseal,nearseal]
     print('moving, seal, seal less gap, gap:',*[f'{pc(wait[x],50):.1f}/{pc(wait[x],99):.1f}' for x in(moving,seal,seal&~nearseal,nearseal)],f'gap share {nearseal.sum()/max(1,seal.sum()):.3f}',*[f"{(h['Activate']-h['Sealed'])/1e3:.0f}" for _,_,h in hs if 'Activate' in h and 'Sealed' in h])
 if cols:
     B=[bands(x) for x in cols]
@@ -80,3 +80,17 @@ if 's' in opt:
 if 'h' in opt:
     for h in R['handoffs']:print(h['kind'],h['prefix'],h['accounts'],h['begun'],h['sealed'],'gap',h['gap_ms'],h['commit_ms'])
 if 'c' in opt:print('steps by priority (count, mean records):',*[f'{p}: {(K[33][:,2]==p).sum()} {K[33][K[33][:,2]==p,3].mean():.0f}' for p in np.unique(K[33][:,2])],'handoffs',*[f"{h['begun']:.0f}+{(h['sealed'] or 0)-h['begun']:.1f}:{h['commit_ms']['p99']:.0f}" for h in R['handoffs']])
+if J['args']['factors']:
+    fs=[x for f in J['args']['factors'].split(',') for x in f.split('|')];rows=[];t0=J['W'][0]['a']['t'];span=J['W'][-1]['b']['t']-t0
+    SP=K[5];sd=SP[:,0]-SP[:,3];se=find(19,SP[:,2])[:,0];sw=np.where(se>0,se-sd,10**7)/1e3
+    for w in J['W']:
+        x=within(due,[w],1e5);u=(w['a']['t']-t0)/span;cpu=sum(v[1]-w['a']['th'].get(t,[0,0])[1] for t,v in w['b']['th'].items() if v[0] in('node:main','node:clients','node:log','node:apply'))/(w['b']['t']-w['a']['t'])
+        ok=lambda y,p:np.log(pc(y,p)) if len(y)>=100 else np.nan
+        rows.append([f' {f} ' in f" {w['s']} " for f in fs]+[1,u,u*u,u**3]+[ok(wait[x],50),ok(wait[x],99),ok(wait[x&moving],50),ok(wait[x&moving],99),ok(sw[within(sd,[w],1e5)],95),np.log(cpu)])
+    A=np.array(rows,float);out=[];errs=[]
+    for j in range(len(fs)+4,A.shape[1]):
+        a=A[~np.isnan(A[:,j])];X,y=a[:,:len(fs)+4],a[:,j];wt=np.ones(len(y));b=np.zeros(X.shape[1]);sg=0
+        for _ in range(8 if len(y)>len(fs)+8 else 0):b=np.linalg.lstsq(X*wt[:,None],y*wt,rcond=None)[0];r=y-X@b;sg=1.48*np.median(abs(r));wt=np.sqrt(np.minimum(1,1.3*sg/np.maximum(abs(r),1e-9)))
+        out.append(100*(np.exp(b)-1));errs.append(200*sg/np.sqrt(max(1,len(y))))
+    print('% p50 p99 mov50 mov99 settle95 cpu; err',*[f'{e:.0f}' for e in errs])
+    for i,f in enumerate(fs):print(f,*[f'{o[i]:+.0f}' for o in out])
