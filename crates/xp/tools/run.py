@@ -80,7 +80,7 @@ while time.time()+a.w<t0+a.dur-1-a.perf and pr.poll() is None:
 rss=sum(int(open(f'/proc/{p}/statm').read().split()[1]) for p,k in P.items() if k=='node')/256 if pr.poll() is None else 0
 if a.perf:
     time.sleep(.4);switch('trace=0');outside('')
-    subprocess.run(['perf','record','-q','-e','cpu-clock','-F','1999','-g','-o',D+'/perf.data','-p',','.join(str(p) for p,k in P.items() if k=='node'),'--','sleep',str(a.perf-1)])
+    subprocess.run(['perf','record','-q','-e','cpu-clock','-F','1999','-o',D+'/perf.data','-C',','.join(map(str,nc)),'--','sleep',str(a.perf-1)])
 time.sleep(max(0,t0+a.dur+1-time.time()));os.sched_setaffinity(0,allc)
 pr.wait()
 json.dump(dict(W=W,t0=t0,args=vars(a)),open(D+'/w.json','w'))
