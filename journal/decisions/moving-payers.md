@@ -72,7 +72,7 @@ So [long beats](long-beats.md) now go by the machine: callers' sockets count tow
 
 ## Whole runs show no gain
 
-Six ramps with 10 million riders then took turns on another such machine, with the bold rows and smaller steps for splits that are not urgent, and without them. Each had 28 s of the peak, and passed.
+Six ramps of `1dbbee3a`, with 10 million riders, then took turns on another such machine, with the bold rows and smaller steps for splits that are not urgent, and without them. Each had 28 s of the peak, and passed.
 
 | | the host's wait, s | moving p50, p99 | the seven splits before 25 s: their p99s | commit p50, p99 | the later splits' lengths, s |
 | --- | --- | --- | --- | --- | --- |
@@ -83,7 +83,7 @@ Six ramps with 10 million riders then took turns on another such machine, with t
 | without | 9 | 17.2, 90 | 23 to 30 | 20.1, 71 | 0.9 to 4.8 |
 | with | 72 | 24.7, 233 | 22 to 27 | 34.7, 219 | 2.0 to 7.5 |
 
-**The new build is worse in two pairs, and no better in the third.** It had the busier host each time, so this shows neither a gain nor a loss. The stages that it aims at did shrink in its quietest run: at the median, a follower's lingering from 0.7 ms to 0.4, applying from 0.8 to 0.6, and the check from 0.6 to 0.3.
+**The new build's moving p99 is worse in each pair.** It had the busier host each time, so this shows neither a gain nor a loss. The stages that it aims at did shrink in its quietest run: at the median, a follower's lingering from 0.7 ms to 0.4, applying from 0.8 to 0.6, and the check from 0.6 to 0.3.
 But the p99 belongs to the eight splits that come once the machine is full, and there every hop is long. **The limit is the CPU**: 86 µs a call takes 85% of the nodes' 21 cores.
 
 **Smaller steps lost.** They shorten each wait, but a split takes nearly twice as long, so more of it falls in the peak. With 40 million riders that would be tens of seconds. So we took them out again, and what remains has not run at full size.
@@ -100,7 +100,7 @@ The last 18 s of each run tried more switches. These are the means of the six ru
 | a payee's check wakes the loop | +1, +1 | 0 |
 | deliveries leave on the next beat; at once | +4, +1; +5, +2 | +4; +4 |
 
-Only the first had the same sign in both studies, so it is the only one that we kept.
+We kept the first, which gained in both studies. Dropping the pause between syncs did too, but by less than the errors, and nodes that share a disk need it.
 
 ## Not built
 
