@@ -151,7 +151,7 @@ impl CopyJob {
         let needed = self.arrears(inflow) * self.records_per_inflow;
         let is_frugal = self.records_per_inflow == FRUGAL_RECORDS_PER_INFLOW;
         // Every replica of both groups applies a split's step, and the payments of all their nodes wait behind it.
-        let least = if is_frugal && priority == Priority::High { 1 } else { priority.slices() };
+        let least = if is_frugal && priority == Priority::High && !xp::on(xp::S::slice) { 1 } else { priority.slices() };
         let size = needed.clamp(slice * least, slice * MAX_STEP_SLICES);
         // A frugal copy has no margin, so later steps make up for what this one cannot.
         self.inflow = inflow - if is_frugal { needed.saturating_sub(size) / self.records_per_inflow } else { 0 };

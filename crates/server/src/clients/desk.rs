@@ -51,6 +51,7 @@ pub struct Desk {
 pub struct OpenJob {
     pub job: Job,
     pub connection: Serial,
+    pub xp: u128,
     /// When its next line is to go, if it has one.
     pub line_due: Option<Instant>,
 }
@@ -86,6 +87,10 @@ impl Desk {
 
     pub fn deliver(&mut self, from: Serial, requests: Vec<Request>) {
         if !requests.is_empty() {
+            if xp::on(xp::S::trace) {
+                let own = u64::from(from == crate::clients::edge::RELAY);
+                requests.iter().filter_map(|it| it.op.payment()).for_each(|it| xp::pay(6, it.0.id.into(), own, 0));
+            }
             self.request_count += requests.len();
             self.requests.push((client_id(self.worker, from), requests));
         }
@@ -108,10 +113,12 @@ impl Desk {
         let (tag, made) = (Tag { worker, job, place: 0 }, self.calls.len());
         let job = request.start(body, &mut self.load, add_to(&mut self.calls, tag, token))?;
         time(&mut self.calls[made..], &job);
+        let xp = self.calls.get(made).and_then(|it| it.ask.payment()).map_or(0, |it| it.0.id.into());
+        xp::pay(3, xp, 0, 0);
         if job.is_done() {
             return Ok(Some(job));
         }
-        let key = self.jobs.insert(OpenJob { job, connection, line_due: None });
+        let key = self.jobs.insert(OpenJob { job, connection, xp, line_due: None });
         self.plan_line(key);
         Ok(None)
     }

@@ -269,6 +269,7 @@ impl PeerConnection {
 
 fn is_direct(packet: &Packet) -> bool {
     !packet.messages.iter().all(|message| match message {
+        PeerMessage::Request(_) | PeerMessage::Response(_) if xp::on(xp::S::e) => false,
         // A payment that it serves waits for a beat in any case.
         PeerMessage::Request(request) => matches!(request.op, Op::Peer(PeerOp::CurrenciesOf(_))),
         PeerMessage::Response(response) => matches!(response.answer, Answer::Currencies { .. }),

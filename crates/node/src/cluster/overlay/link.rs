@@ -47,6 +47,7 @@ impl OverlayLink {
         self.urgency = self.urgency.max(match envelope.payload {
             Payload::Request(Request { op: Op::Peer(PeerOp::CurrenciesOf(_)), .. })
             | Payload::Response(Response { answer: Answer::Currencies { .. }, .. }) => Urgency::Urgent,
+            Payload::Request(Request { op: Op::Peer(PeerOp::Deliver(_)), .. }) if xp::on(xp::S::c) => Urgency::Urgent,
             _ if self.queue.len() >= LETTERS_PER_PACKET => Urgency::NextRound,
             Payload::Letter(Letter::Deliver(_) | Letter::Credited(_)) | Payload::Probe => Urgency::NextPost,
             _ => Urgency::NextRound,
@@ -74,7 +75,7 @@ impl OverlayLink {
         match self.urgency {
             Urgency::NextPost => false,
             _ if is_post && (!is_large || self.last_packet + round <= env.now) => true,
-            Urgency::NextRound => env.is_due_on_beat(self.last_packet + round),
+            Urgency::NextRound => env.is_due_on_beat(self.last_packet + xp::micros(xp::S::b).unwrap_or(round)),
             Urgency::Urgent => {
                 let counted = if is_large { self.last_length.clamp(1, URGENT_PACKETS_PER_ROUND) } else { 1 };
                 let due = self.last_packet + round * counted / URGENT_PACKETS_PER_ROUND;

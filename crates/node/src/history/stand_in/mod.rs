@@ -289,6 +289,7 @@ impl StandIn {
         let tip = if is_offered && index > earlier.index { consensus.offer_tip(index) } else { earlier };
         let crews = self.next_crews(number, tip, members, consensus);
         let mark = LogMark { number, term: office.term, leader: office.leader, tip, crews };
+        xp::mark(20, 0, 0, 0);
         env.use_archive(ArchiveTask::WriteLogMark(office, mark.clone()));
         self.state = State::Writing(mark);
     }

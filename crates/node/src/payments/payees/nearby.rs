@@ -30,7 +30,9 @@ impl Nearby {
         let (question, target) = (Op::Peer(PeerOp::CurrenciesOf(accounts.clone())), Target::Node(node.clone()));
         let (now, tag) = (net.env.now, RpcTag::Nearby(Box::new((node, accounts, tag))));
         let call = net.calls.start(now, net.hints.routes(), question, target, now + NEARBY_TIMEOUT, tag);
-        net.overlay.pass_by(call);
+            if xp::get(xp::S::near) != 2 {
+                net.overlay.pass_by(call);
+            }
     }
 
     /// None in a large cluster, whose nodes have links only to their neighbours in the overlay.
@@ -38,7 +40,7 @@ impl Nearby {
         let (route, own) = (net.hints.routes().get(account.key())?, &net.env.config);
         let mut replicas = route.leader().into_iter().chain(&route.roster.voters).filter(|it| it.addr != own.addr);
         let near = replicas.find(|it| it.domain.shares_zone(&own.domain) && !self.failed.contains_key(&it.addr))?;
-        (!net.overlay.is_large()).then(|| near.addr.clone())
+        (!net.overlay.is_large() && xp::get(xp::S::near) != 1).then(|| near.addr.clone())
     }
 
     /// Follows a question that the nearby replica has not answered.
