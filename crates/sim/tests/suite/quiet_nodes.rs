@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
-use client::Ask;
-use ledger::AccountId;
-use sim::{Fault, FaultId, Shape, World};
+use client::{Ask, Wait};
+use ledger::{AccountId, Key, Prefix, Transfer, TransferId};
+use sim::{Fault, FaultId, Parties, Party, Shape, World};
 use wire::{Note, Policy};
+
+use crate::{
+    archive_access::cut,
+    fixtures::{ask_at_once, fund},
+};
 
 const MS: Duration = Duration::from_millis(1);
 const SECONDS: u32 = 5;
@@ -88,4 +93,50 @@ fn a_shard_splits_for_a_load_that_lasts_and_not_for_the_backlog_of_a_power_cut()
         world.groups().values().filter(|group| group.serving.is_some()).count()
     });
     assert!(shards[0] == 1 && shards[1] > 1, "{shards:?}");
+}
+
+/// No shard can serve until its leader has reached the archive. First none can, while callers ask every node for its routes. Then half
+/// can, and owe receipts to the others.
+#[test]
+#[ignore = "long"]
+fn a_large_cluster_that_waits_for_its_archive_after_a_power_cut_does_not_flood_itself_with_retries() {
+    const NODES: usize = 48;
+    const ACCOUNTS: u128 = 256;
+    let mut world = World::new(Shape { max_depth: 5, clients: 8, ..Shape::plain(NODES) }, 0, 0).unwrap();
+    world.require_tokens();
+    fund(&mut world, 1..=ACCOUNTS, 1_000, ask_at_once);
+    for depth in 0..5 {
+        let split = |number: u64| Ask::Split(Prefix::of(Key(number.reverse_bits()), depth));
+        ask_at_once(&mut world, (0..1 << depth).map(split).collect());
+    }
+    world.run_for(5_000 * MS).unwrap();
+    let pay = |world: &mut World, number: u128| {
+        let [from, to] = [number, number + 1 + number / ACCOUNTS].map(|it| (it % ACCOUNTS + 1).into());
+        let id = TransferId::new(world.date(), world.calls().len() as u128);
+        world.ask(0, Ask::Pay(Transfer { id, from, to, amount: 1.try_into().unwrap() }, Wait::Committed)).unwrap();
+    };
+    (0..2_000).for_each(|number| pay(&mut world, number));
+    world.settle().unwrap();
+    (0..2_000).for_each(|number| pay(&mut world, number));
+    world.run_for(10 * MS).unwrap();
+    let half = Parties::from_iter((0..NODES / 2).map(Party::Node));
+    let outages = [half, Parties::NODES.without(half)].map(|nodes| world.inject(cut(nodes)).unwrap());
+    cut_power(&mut world).into_iter().for_each(|cut| world.heal(cut).unwrap());
+
+    let sent_in_a_second = |world: &mut World, kind: &str| {
+        for half_second in 0..10 {
+            if half_second == 8 {
+                world.count_traffic();
+            }
+            (0..8).for_each(|client| _ = world.ask_with_token(0, client, Ask::Routes(None), 500 * MS).unwrap());
+            world.run_for(500 * MS).unwrap();
+        }
+        world.nodes().filter_map(|node| world.traffic(node).unwrap().get(kind)).map(|it| it.messages).sum::<u64>()
+    };
+    let questions = sent_in_a_second(&mut world, "request.status");
+    world.heal(outages[0]).unwrap();
+    let deliveries = sent_in_a_second(&mut world, "forward.deliver");
+    println!("{questions} questions about tokens, and {deliveries} hops of deliveries");
+    world.heal(outages[1]).and_then(|()| world.run_for(5_000 * MS)).unwrap();
+    assert!(world.nodes().flat_map(|node| world.replicas(node)).all(|replica| replica.receipts == 0));
 }
