@@ -69,6 +69,29 @@ And 250 nodes on 8 cores had waits of seconds from the start of their one run, t
 About 30 entries a second remain, and each takes nine wake-ups on its three nodes. At this machine's prices that alone is about 0.025 of a core. Meeting the aim therefore needs fewer copies made at once,
 or payments that wait for each other. We built neither: the first gives up slack, and the second would multiply a lone payment's wait.
 
+## Format 6: the aim of 0.015 is missed too
+
+`thousand-on-one-light` ran at a fifth of its size on ten cores, without LTO, while compilers had the other 22 and shared the cache. It is one run, and the drill's questions are in the figures.
+
+| | a node's ms of CPU a second | its own memory |
+| --- | --- | --- |
+| the peak: 2.6 payments a second and one replica for each node | about 27, of which the event loop has 23 | 22 MB |
+| the night: 10 shards among 200 nodes | about 15, and 11 on a node with no replica | 29 MB |
+
+So 1,000 nodes fit in memory, and need about 27 cores at the peak. A pass of the loop cost about 0.2 ms, and there were 105 a second. These are the packets that a node received in a second at the peak:
+
+| heartbeats and answers | entries and answers | shipping's polls | letters | gossip | the time | probes | other zones | the drill |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 19 | 17 | 11 | 7 | 5 to 11 | 7 | 5 | 4 | 2 |
+
+It also had 12 syncs. No kind is over a quarter, and no function had over 2% of the samples but the kernel's switching. [Scouts](scouts.md) and [bug 1610](../bugs/1610-a-slow-store-makes-nodes-read-certificates.md) took away most of the fence's cost, and nothing else was changed. These were weighed, and not built:
+
+- **Silent idle groups.** A dead leader would be noticed only once a caller had waited for it, which adds a timeout to each failover. At this load few groups are idle.
+- **Polls that wait for letters' packets.** Three polls of five hops each way would take seconds, and a cut may be 5 s old.
+- **Rarer trial marks.** They are 0.8 ms a second, and `/readyz` would learn later that a node cannot write.
+
+Shipping itself kept up in the simulator: with 256 shards that wake, split and merge beside a slow store, the newest cut was never over 1.3 s old. It was not timed on real processes.
+
 ## Quiet nodes, as tuned in `7e23de0a`
 
 A wake-up costs a quiet node more than the work that it brings, so the node avoids them.

@@ -1,0 +1,6 @@
+# Changes to tests: many nodes on one machine
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| The drills' slow store | It has a thread for each core, where it had two. | Its delays, stalls and failures are drawn as before. With two threads among 300 busy nodes it took 5 to 20 s to answer, where its conditions say 25 ms, which no scenario asks for. The drill that showed this [still fails](../../bugs/1611-full-cores-after-a-power-cut.md). |
+| The planted bug `neighbours-payee` | It quotes the new line that pairs payments with their payees' currencies. | It makes the same mistake there. |
