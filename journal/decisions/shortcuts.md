@@ -20,7 +20,7 @@ Only the last was built. It changes no format and no interface, and proves a pay
 The overlay was built because [direct traffic doubled the p99](overlay.md#the-cause). But most of that was deliveries, which stay in it. Three rules keep the rest of its gain:
 
 - No payment waits for a connection. A node probes at most eight new leaders a second, and only if it has enough checks to keep those connections open.
-- At most 500 packets a second take shortcuts. A node with more cold payees sends the rest by the overlay, as before.
+- At most 500 packets a second take shortcuts. A node with more cold payees sends all by the overlay, as before. It first sent only the excess that way, which shortened no tail, and took the guard on busy callers' packets to its limit of 44.
 - A check does not wake a busy node before its beat.
 
 A refund's look-up and the read of a payee's pockets take the same shortcuts.

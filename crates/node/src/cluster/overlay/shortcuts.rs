@@ -47,6 +47,13 @@ impl Shortcuts {
     pub fn take(&mut self, to: &Addr, env: &mut Env) -> bool {
         let now = env.now;
         self.questions += 1.0;
+        if !env.output.has_messages_for(to) {
+            // One that is turned away counts too. While many must cross the overlay, shortcuts for the rest would shorten no tail.
+            self.paid_until = (self.paid_until.max(now) + SHORTCUT_INTERVAL).min(now + SHORTCUT_INTERVAL * 2 * BURST);
+            if self.paid_until > now + SHORTCUT_INTERVAL * BURST {
+                return false;
+            }
+        }
         let owed_since = match self.nodes.get(to) {
             Some(&Shortcut::Open(_)) => now,
             Some(&Shortcut::Owing(since)) if now < since + SHORTCUT_TIMEOUT => since,
@@ -56,12 +63,6 @@ impl Shortcuts {
                 return false;
             }
         };
-        if !env.output.has_messages_for(to) {
-            if self.paid_until >= now + SHORTCUT_INTERVAL * BURST {
-                return false;
-            }
-            self.paid_until = self.paid_until.max(now) + SHORTCUT_INTERVAL;
-        }
         self.nodes.insert(to.clone(), Shortcut::Owing(owed_since));
         true
     }
