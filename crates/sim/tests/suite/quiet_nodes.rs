@@ -120,7 +120,8 @@ fn a_large_cluster_that_waits_for_its_archive_after_a_power_cut_does_not_flood_i
     (0..2_000).for_each(|number| pay(&mut world, number));
     world.run_for(10 * MS).unwrap();
     let half = Parties::from_iter((0..NODES / 2).map(Party::Node));
-    let outages = [half, Parties::NODES.without(half)].map(|nodes| world.inject(cut(nodes)).unwrap());
+    let slow = Fault::Archive { nodes: Parties::NODES.without(half), delay: 30_000 * MS, failing: 0.0 };
+    let outages = [cut(half), slow].map(|fault| world.inject(fault).unwrap());
     cut_power(&mut world).into_iter().for_each(|cut| world.heal(cut).unwrap());
 
     let sent_in_a_second = |world: &mut World, kind: &str| {
@@ -137,6 +138,6 @@ fn a_large_cluster_that_waits_for_its_archive_after_a_power_cut_does_not_flood_i
     world.heal(outages[0]).unwrap();
     let deliveries = sent_in_a_second(&mut world, "forward.deliver");
     println!("{questions} questions about tokens, and {deliveries} hops of deliveries");
-    world.heal(outages[1]).and_then(|()| world.run_for(5_000 * MS)).unwrap();
+    world.heal(outages[1]).and_then(|()| world.run_for(35_000 * MS)).unwrap();
     assert!(world.nodes().flat_map(|node| world.replicas(node)).all(|replica| replica.receipts == 0));
 }
