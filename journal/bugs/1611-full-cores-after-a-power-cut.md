@@ -27,7 +27,7 @@ The drill's store shares those cores, and no shard serves until it has answered.
 - A caller with a token made its node ask six voters 50 times a second. Among over 32 nodes, one whose checks have failed for a second asks five times.
 - The drill's store has [a thread for each core](../verification/test-changes-format-6/scale.md).
 
-**Test.** `a_large_cluster_that_waits_for_its_archive_after_a_power_cut_does_not_flood_itself_with_retries` counts those two. Nothing tests the time.
+**Test.** `a_large_cluster_that_waits_for_its_archive_after_a_power_cut_does_not_flood_itself_with_retries` counts the first two among 48 simulated nodes: 1,205 hops of deliveries a second for 5,353, and 2,373 questions for 8,555. Nothing tests the time.
 
 **Open.** To keep the promise on such a machine, a start would have to cost about a tenth as much. The profile is flat. The largest parts are the wide checks of the clocks, which ask up to 62 nodes each second until the store has answered,
 the TLS library's seeding, at a tenth of the first seconds, and the requests that each node makes of the store as it starts. With a core for each node, all that takes under a second.

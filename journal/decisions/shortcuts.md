@@ -56,3 +56,10 @@ NODES=64 cargo test --release -p sim --test suite a_payment_to_a_stranger -- --i
 
 Each such payment used to leave its bundle, and was then dispatched, proposed and answered by itself. Now a bundle is divided by its payees' owners, each owner is asked once, and each part goes on as a bundle.
 Only the first 64 accounts of a question count towards being popular, so that two payouts to the same riders do not fill every cache.
+
+It gains less than we guessed. This is `bench --nodes 12 --shards 4 --clients 8 --batch 2048 --accounts 4000000 --duration 8s` on ten cores, in turn. A little over half of its payees are cold.
+
+| | transfers a second | CPU-seconds a million |
+| --- | --- | --- |
+| singled out | 360,000 and 386,000 | 21.2 and 19.5 |
+| in their bundles | 374,000 and 436,000 | 21.1 and 18.4 |

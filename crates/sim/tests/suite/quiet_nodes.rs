@@ -137,7 +137,10 @@ fn a_large_cluster_that_waits_for_its_archive_after_a_power_cut_does_not_flood_i
     let questions = sent_in_a_second(&mut world, "request.status");
     world.heal(outages[0]).unwrap();
     let deliveries = sent_in_a_second(&mut world, "forward.deliver");
-    println!("{questions} questions about tokens, and {deliveries} hops of deliveries");
+    assert!(
+        questions < 4_000 && deliveries < 2_500,
+        "{questions} questions about tokens, {deliveries} hops of deliveries"
+    );
     world.heal(outages[1]).and_then(|()| world.run_for(35_000 * MS)).unwrap();
     assert!(world.nodes().flat_map(|node| world.replicas(node)).all(|replica| replica.receipts == 0));
 }
