@@ -32,6 +32,7 @@ Older entries also use these words:
 
 - [main-job.md](decisions/main-job.md): the job, and the one number that we chase. Start here.
 - [drill-verdict.md](decisions/drill-verdict.md): judging a run whose callers died, from its seed.
+- [fleet-by-total-load.md](decisions/fleet-by-total-load.md): finer shards and a measured capacity won in the simulator, and lost on real machines.
 - [helm-chart.md](decisions/helm-chart.md): one set of pods for three zones, and how far it was tested.
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
 - [copy-cost.md](decisions/copy-cost.md): copying in packed runs and then in whole chunks, and one budget for all background work.
@@ -71,7 +72,7 @@ Older entries also use these words:
 - [history.md](decisions/history.md): how history leaves a shard and can still be paged.
 - [cheap-look-ups.md](decisions/cheap-look-ups.md): filters and a cache, so that late keys do not swamp the store.
 - [patching-a-spoiled-copy.md](decisions/patching-a-spoiled-copy.md): copying only the buckets that differ, after the seal.
-- [waiting-keys.md](decisions/waiting-keys.md): remembering for longer while callers have a backlog.
+- [waiting-keys.md](decisions/waiting-keys.md): remembering for longer, and keeping fingerprints, while callers have a backlog.
 - [late-keys.md](decisions/late-keys.md): a first attempt of any age is applied, and only once.
 - [old-keys.md](decisions/old-keys.md): finding any key or page in a few reads, however old the ledger.
 - [terms.md](decisions/terms.md): references, fees and refunds, and what they cost a plain transfer.
@@ -106,6 +107,7 @@ Older entries also use these words:
 - [handshake-ration.md](decisions/handshake-ration.md): spreading the handshakes that follow a stall, and relay links on the event loop.
 - [engine.md](decisions/engine.md): a cheaper engine.
 - [gathering-packages.md](decisions/gathering-packages.md): packages that gather.
+- [edge-on-crowded-cores.md](decisions/edge-on-crowded-cores.md): why the edge cannot be much cheaper, longer rests, and links ahead of a handoff.
 - [routed-callers.md](decisions/routed-callers.md): HTTP callers that find leaders, leave silent nodes, size their pools and gather every call.
 - [handshakes.md](decisions/handshakes.md): no handshake in a payment's way.
 - [leaving.md](decisions/leaving.md): machines that leave.
