@@ -81,7 +81,7 @@ impl Consensus {
     }
 
     /// Asks the scribes for what this leader needs of them. One that may be an old copy must give them no tip, or it would shut out
-    /// the latest folders.
+    /// the latest folders. The exception is one whose first entry would commit a change of scribes.
     pub fn dictate(&mut self, may_give_tips: bool, env: &mut Env) {
         self.keep_contacts(env);
         if self.backing.contacts.is_empty() {
@@ -91,7 +91,11 @@ impl Consensus {
         let (is_withheld, index) = (self.is_victory_withheld(), self.last_on_quorum().min(log.persisted));
         let is_wanted = match is_withheld {
             true => !self.backing.is_unopposed,
-            false => may_give_tips && self.of_own_term(index) > self.last_shared() && self.owes_scribes(index),
+            false => {
+                (may_give_tips || !self.are_scribes_settled())
+                    && self.of_own_term(index) > self.last_shared()
+                    && self.owes_scribes(index)
+            }
         };
         // The last voter has so long for each entry, though one is timed at once.
         let shared = if is_withheld { 0 } else { self.last_shared().max(self.backing.won_with.index) };

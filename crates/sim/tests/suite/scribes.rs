@@ -233,6 +233,23 @@ fn a_leader_that_lacks_its_scribes_confirms_nothing_with_a_follower_and_the_arch
     });
 }
 
+/// Bug 1500. An idle shard records its crew with no word to the scribes.
+#[test]
+fn nor_does_its_crew_commit_their_dismissal() {
+    assert_spends_once(|seed| {
+        let (mut world, [first, follower, laggard], scribes) = cluster(seed)?;
+        let to = scribes.map(Party::Node).into_iter().collect();
+        world.inject(Fault::Cut { from: Parties::node(first), to, both_ways: true })?;
+        let lag = isolate(&mut world, laggard);
+        world.run_for(4 * SECOND)?;
+        assert!(pays(&mut world)?);
+        isolate(&mut world, first);
+        world.allow_forks();
+        world.revert_machine(follower, cluster(seed)?.0).and_then(|()| world.heal(lag))?;
+        pays(&mut world).map(|_| world)
+    });
+}
+
 /// It has not yet read their pages, and gives the laggard a rival of what they hold.
 #[test]
 fn a_reverted_leader_gets_no_rival_tip_taken() {
