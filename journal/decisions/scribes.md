@@ -45,6 +45,8 @@ A dictation names the last eight tips that were sent, and a scribe takes it if i
 
 A healthy leader reads the three pages every 3.3 s, or it would not notice that two scribes had died. That is 2 packets a second beside its 80 heartbeats and their answers. No entry costs more.
 
+A leader that lacks two scribes for 0.5 s gives another voter a turn, once in 10 s. The first version did not, and a winner that was cut off from them then kept its follower from serving.
+
 ## The model
 
 It has scribes, their enlistment and dismissal, and a voter that drops entries. It held in 20,000 random histories of each of 9 more worlds, with replaced voters, growth, a split's new group and rebuilds. Each of 15 more flaws fails.
@@ -53,11 +55,13 @@ It has scribes, their enlistment and dismissal, and a voter that drops entries. 
 - **Scribes can end up with rival tips,** unlike the archive. To drop a log for a tip that two scribes hold is unsafe, since one of them may be reverted next. So a winner passes each tip on to its writer, which alone drops its entries: if it lacks its own tip, it is the harmed one.
   For that to be true, a leader dictates only what it has synced itself.
 
-Its first two failures were its own. It let a mere follower drop entries, and a harmed voter resume a campaign from before its harm.
+The code then had two faults that the model has not, [1500](../bugs/1500-a-crew-dismisses-scribes-unheard.md) and [1501](../bugs/1501-trust-outruns-the-scribes.md). Both were found by reading.
+
+The model's first two failures were its own. It let a mere follower drop entries, and a harmed voter resume a campaign from before its harm.
 
 ## An operator's word
 
-A rebuild needs one scribe, and is refused if the survivor lacks its tip. `trust --lost` and an overruling need none. The fence records all three as a bypass, and the word stops counting once two scribes have caught up.
+A rebuild needs one scribe, and is refused if the survivor lacks its tip. `trust --lost` and an overruling need none, but wait 0.5 s for them, and give way to any that has more. The fence records all three as a bypass, and the word stops counting once two scribes have caught up.
 A salvage drops a minority's last entries if a scribe has a later term, or none is left, since a failover may now leave no mark.
 
 A scribe's node does not leave, drain or get released until its groups have let it go. So it cannot while one of those has no leader.

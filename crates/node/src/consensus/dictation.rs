@@ -1,6 +1,6 @@
 //! A leader's talk with its [`scribes`](super::scribes): it asks for their promises, dictates tips, and notices which are absent.
 //!
-//! **Invariant:** a scribe counts only by what its page shows. The timers here decide only when to ask.
+//! **Invariant:** a scribe counts only by what its page shows. The timers here decide only when to ask, and when an operator's word is taken.
 //!
 //! While every voter keeps up, it only reads their pages, every few seconds. Once a voter is late, it dictates each entry as soon as
 //! a majority has it, until that voter is again quicker than they are.
@@ -12,7 +12,9 @@ use wire::{Addr, FromScribe, Page, PeerMessage, PostId, ReplicaId, Scribe, ToScr
 use super::{
     Consensus,
     state::Contact,
-    timeouts::{DICTATION_DELAY, DICTATION_RETRY_INTERVAL, SCRIBE_CHECKS_PER_REPLACEMENT, SCRIBE_TIMEOUT},
+    timeouts::{
+        DICTATION_DELAY, DICTATION_RETRY_INTERVAL, PROMISE_TIMEOUT, SCRIBE_CHECKS_PER_REPLACEMENT, SCRIBE_TIMEOUT,
+    },
 };
 use crate::env::Env;
 
@@ -108,6 +110,7 @@ impl Consensus {
             return;
         }
         self.backing.is_dictating = true;
+        self.backing.has_waited_for_scribes |= is_withheld && env.is_due(since + PROMISE_TIMEOUT);
         let (from, term, tip) = (self.id(), self.term(), (!is_withheld).then(|| self.offer_tip(index)));
         for contact in &mut self.backing.contacts {
             let is_done = if is_withheld { contact.endorses.is_some() } else { contact.taken >= index };

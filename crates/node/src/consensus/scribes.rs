@@ -134,10 +134,15 @@ impl Consensus {
         (count(true), count(false))
     }
 
-    /// Whether the archive may vote for this winner, as far as the scribes go.
+    /// Whether the archive may vote for this winner, as far as the scribes go. An operator's word stands only for those that do not
+    /// answer, since it may be false, and nothing else may show that. A survivor has waited for them in its examination.
     pub fn do_scribes_consent(&self) -> bool {
         let (endorsing, dissenting) = self.count_scribes();
-        self.scribes().is_empty() || endorsing >= self.scribes_needed() && dissenting < MEETING
+        let is_excused = || {
+            let has_waited = self.leads_alone() || self.backing.has_waited_for_scribes;
+            has_waited && dissenting == 0 && endorsing >= self.scribes_needed()
+        };
+        self.scribes().is_empty() || endorsing >= MEETING || is_excused()
     }
 
     /// Whether this leader can go no further until more of its scribes agree, or every voter does.

@@ -226,6 +226,8 @@ pub(super) struct Backing {
     pub contacts: Vec<Contact>,
     /// Whether a majority and all three scribes have endorsed it.
     pub has_scribes_vote: bool,
+    /// Whether it has asked them for their promises so long ago that any that is in reach has answered.
+    pub has_waited_for_scribes: bool,
     /// Whether two scribes, or every voter, have at some moment had all that it had committed. No operator's word counts after that.
     pub has_met_scribes: bool,
     /// An entry that waits for the last voter, and since when.

@@ -42,6 +42,8 @@ pub(super) const DICTATION_DELAY: Duration = Duration::from_millis(4);
 pub(super) const DICTATION_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A scribe or a voter that has been silent for this long is not waited for. It is four heartbeats.
 pub(super) const SCRIBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a winner that has an operator's word still waits for its scribes. It is the longest round trip, and a sync.
+pub(super) const PROMISE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A whole group reads its scribes' pages so many times in `Limits::replace_after`.
 pub(super) const SCRIBE_CHECKS_PER_REPLACEMENT: u32 = 3;
 

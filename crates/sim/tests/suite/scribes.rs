@@ -323,6 +323,30 @@ fn or_for_an_operator() {
     });
 }
 
+/// Bug 1501. The operator gives up the only disk that has the payment, which nothing but the scribes show.
+#[test]
+fn trust_for_an_old_copy_and_a_laggard_undoes_no_payment() {
+    assert_spends_once(|seed| {
+        let (mut world, [holder, old, laggard], scribes) = cluster(seed)?;
+        let lag = isolate(&mut world, laggard);
+        world.back_up(old);
+        assert!(pays(&mut world)?);
+        world.allow_forks();
+        world.allow_blind_trust(old);
+        for node in scribes {
+            world.inject(Fault::Distant { node, delay: 10 * MS })?;
+        }
+        let mut unplug = |node, damage| world.inject(Fault::Crash { node, loses_power: true, damage });
+        let cuts = [lag, unplug(laggard, None)?, unplug(old, Some(Damage::Rollback))?];
+        unplug(holder, None)?;
+        heal(&mut world, cuts).and_then(|()| world.run_for(3 * SECOND))?;
+        for node in [laggard, old] {
+            world.ask(0, world.trust(node, Prefix::ROOT, false)).and_then(|_| world.run_for(SECOND))?;
+        }
+        pays(&mut world).map(|_| world)
+    });
+}
+
 #[test]
 fn a_shard_is_rebuilt_from_the_one_zone_that_is_left() {
     assert_spends_once(|seed| {
