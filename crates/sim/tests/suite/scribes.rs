@@ -233,6 +233,23 @@ fn a_leader_that_lacks_its_scribes_confirms_nothing_with_a_follower_and_the_arch
     });
 }
 
+/// Bug 1500. An idle shard records its crew with no word to the scribes.
+#[test]
+fn nor_does_its_crew_commit_their_dismissal() {
+    assert_spends_once(|seed| {
+        let (mut world, [first, follower, laggard], scribes) = cluster(seed)?;
+        let to = scribes.map(Party::Node).into_iter().collect();
+        world.inject(Fault::Cut { from: Parties::node(first), to, both_ways: true })?;
+        let lag = isolate(&mut world, laggard);
+        world.run_for(4 * SECOND)?;
+        assert!(pays(&mut world)?);
+        isolate(&mut world, first);
+        world.allow_forks();
+        world.revert_machine(follower, cluster(seed)?.0).and_then(|()| world.heal(lag))?;
+        pays(&mut world).map(|_| world)
+    });
+}
+
 /// It has not yet read their pages, and gives the laggard a rival of what they hold.
 #[test]
 fn a_reverted_leader_gets_no_rival_tip_taken() {
@@ -303,6 +320,30 @@ fn or_for_an_operator() {
         world.run_for(5 * SECOND)?;
         assert_eq!(scribes_at(&world, nodes[0]), [], "with seed {seed}");
         Ok(world)
+    });
+}
+
+/// Bug 1501. The operator gives up the only disk that has the payment, which nothing but the scribes show.
+#[test]
+fn trust_for_an_old_copy_and_a_laggard_undoes_no_payment() {
+    assert_spends_once(|seed| {
+        let (mut world, [holder, old, laggard], scribes) = cluster(seed)?;
+        let lag = isolate(&mut world, laggard);
+        world.back_up(old);
+        assert!(pays(&mut world)?);
+        world.allow_forks();
+        world.allow_blind_trust(old);
+        for node in scribes {
+            world.inject(Fault::Distant { node, delay: 10 * MS })?;
+        }
+        let mut unplug = |node, damage| world.inject(Fault::Crash { node, loses_power: true, damage });
+        let cuts = [lag, unplug(laggard, None)?, unplug(old, Some(Damage::Rollback))?];
+        unplug(holder, None)?;
+        heal(&mut world, cuts).and_then(|()| world.run_for(3 * SECOND))?;
+        for node in [laggard, old] {
+            world.ask(0, world.trust(node, Prefix::ROOT, false)).and_then(|_| world.run_for(SECOND))?;
+        }
+        pays(&mut world).map(|_| world)
     });
 }
 

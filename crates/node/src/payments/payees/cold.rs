@@ -4,8 +4,7 @@
 //! been checked by itself. The payments for each owner wait apart, so a shard that is down holds up no others.
 
 use ledger::{AccountId, GroupId, Payee};
-use routing::Target;
-use wire::{Answer, PeerOp};
+use wire::Answer;
 
 use super::Payees;
 use crate::{
@@ -53,7 +52,7 @@ impl Payees {
             self.cold.questions += 1;
             self.cold.asked.insert(self.cold.questions, bundles);
             let tag = RpcTag::Bundles(self.cold.questions, accounts[0].key(), waits.claim(owner, accounts.len()));
-            net.call(PeerOp::CurrenciesOf(accounts), Target::Owner, tag);
+            self.nearby.ask(accounts, tag, net);
         }
         crowded
     }
