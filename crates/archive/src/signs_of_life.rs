@@ -44,7 +44,7 @@ impl SignOfLife {
 
 /// Writes one node's signs. No look waits for that.
 #[derive(Default)]
-pub(crate) struct Signer(Option<(Instant, &'static str, JoinHandle<Result<(), Error>>)>);
+pub(crate) struct Signer(Option<(Instant, &'static str, JoinHandle<()>)>);
 
 impl Signer {
     pub fn sign(&mut self, place: &Archive, sign: SignOfLife) {
@@ -55,7 +55,7 @@ impl Signer {
         };
         if self.0.as_ref().is_none_or(is_due) {
             let place = place.through(Store::prompt);
-            let task = tokio::spawn(async move { place.write_note(name, &SignOfLife { cover, ..sign }).await });
+            let task = tokio::spawn(async move { _ = place.write_note(name, &SignOfLife { cover, ..sign }).await });
             self.0.replace((Instant::now(), name, task)).into_iter().for_each(|(.., last)| last.abort());
         }
     }
