@@ -7,7 +7,7 @@ use sim::{Fault, Parties, World};
 use crate::{
     archive_access::{cut, pay},
     fixtures::one_shard,
-    hold_clocks::{GATE, MS, RIDER, SECOND, kill},
+    hold_clocks::{GATE, MS, RIDER, SECOND, kill, leader},
 };
 
 const NODES: usize = 40;
@@ -56,11 +56,15 @@ fn a_large_cluster_seldom_looks_at_its_fence_however_short_the_lease_and_though_
 fn a_large_cluster_that_was_frozen_whole_dates_nothing_a_second_later_with_or_without_its_scouts() {
     for (seed, scouts_wake) in (0..6).zip([true, false].into_iter().cycle()) {
         let mut world = cluster(seed, None);
-        let holds_nothing = |node: &usize| world.replicas(*node).is_empty();
-        let idle = Vec::from_iter(world.nodes().filter(holds_nothing));
         let scouts = scouts(&mut world);
+        if scouts.contains(&leader(&world)) {
+            let outage = world.inject(kill(leader(&world))).unwrap();
+            world.run_for(SECOND).and_then(|()| world.heal(outage)).and_then(|()| world.run_for(5 * SECOND)).unwrap();
+        }
+        let leader = leader(&world);
+        assert!(looks(&mut world, 4 * SECOND)[leader] <= 1, "the leader goes by no scout");
         world.freeze_all(&Vec::from_iter(world.nodes()), 60 * SECOND).unwrap();
-        for &node in scouts.iter().filter(|node| !scouts_wake && idle.contains(node)) {
+        for &node in scouts.iter().filter(|_| !scouts_wake) {
             world.inject(Fault::Pause { node, suspended: true }).unwrap();
         }
         world.run_for(1100 * MS).unwrap();
