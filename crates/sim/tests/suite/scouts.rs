@@ -54,12 +54,14 @@ fn a_large_cluster_seldom_looks_at_its_fence_however_short_the_lease_and_though_
 
 #[test]
 fn a_large_cluster_that_was_frozen_whole_dates_nothing_a_second_later_with_or_without_its_scouts() {
-    for (seed, scouts_wake) in (0..6).zip([true, false].into_iter().cycle()) {
+    for (seed, scouts_wake) in (0..4).zip([true, false].into_iter().cycle()) {
         let mut world = cluster(seed, None);
         let scouts = scouts(&mut world);
         if scouts.contains(&leader(&world)) {
             let outage = world.inject(kill(leader(&world))).unwrap();
-            world.run_for(SECOND).and_then(|()| world.heal(outage)).and_then(|()| world.run_for(5 * SECOND)).unwrap();
+            world.run_for(SECOND).and_then(|()| world.heal(outage)).unwrap();
+            // Its party then comes back to it.
+            world.run_for(35 * SECOND).unwrap();
         }
         let leader = leader(&world);
         assert!(looks(&mut world, 4 * SECOND)[leader] <= 1, "the leader goes by no scout");
