@@ -9,6 +9,6 @@ and each look at the fence that takes 2 s makes a new connection. So a store tha
 
 **Fix.** A process reads them once a minute at most, in `crates/archive/src/authorities.rs`. Those threads then took under 7% of a node's time while the store was slow.
 
-**Test.** `a_further_client_of_a_bucket_reads_no_certificates`.
+**Test.** `a_further_client_of_a_bucket_reads_no_certificates`. It was not run without the fix, but `backups list` opened the system's bundle four times before, and once after. A server with an unknown authority is still refused.
 
 **Cost.** A new authority is known up to a minute later.

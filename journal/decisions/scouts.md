@@ -36,6 +36,8 @@ Among 300 real processes, a node's thread for the fence took 0.4 to 0.6 ms a sec
 The first report lent the scout's lease, as a peer's loan does. With a lease of 20 s the nodes then looked 721 times. A loan excuses no more of the other clocks' gains than the lender's own, so those gains add up until the node looks itself.
 A report needs no such limit, since its look is later than the question whatever the scout's clocks have done. What is left comes from the simulator's uptimes, which run a tenth slow.
 
+The first test of a freeze missed a planted bug that ignores the report's time, since its leader was itself a scout.
+
 ## Left as it is
 
 - Up to 100 nodes, a leader that opens holds follows them with up to four looks a second of its own.
