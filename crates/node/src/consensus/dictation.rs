@@ -1,6 +1,6 @@
 //! A leader's talk with its [`scribes`](super::scribes): it asks for their promises, dictates tips, and notices which are absent.
 //!
-//! **Invariant:** a scribe counts only by what its page shows. The timers here decide only when to ask.
+//! **Invariant:** a scribe counts only by what its page shows. The timers here decide only when to ask, and when an operator's word is taken.
 //!
 //! While every voter keeps up, it only reads their pages, every few seconds. Once a voter is late, it dictates each entry as soon as
 //! a majority has it, until that voter is again quicker than they are.
@@ -12,7 +12,9 @@ use wire::{Addr, FromScribe, Page, PeerMessage, PostId, ReplicaId, Scribe, ToScr
 use super::{
     Consensus,
     state::Contact,
-    timeouts::{DICTATION_DELAY, DICTATION_RETRY_INTERVAL, SCRIBE_CHECKS_PER_REPLACEMENT, SCRIBE_TIMEOUT},
+    timeouts::{
+        DICTATION_DELAY, DICTATION_RETRY_INTERVAL, PROMISE_TIMEOUT, SCRIBE_CHECKS_PER_REPLACEMENT, SCRIBE_TIMEOUT,
+    },
 };
 use crate::env::Env;
 
@@ -81,7 +83,7 @@ impl Consensus {
     }
 
     /// Asks the scribes for what this leader needs of them. One that may be an old copy must give them no tip, or it would shut out
-    /// the latest folders.
+    /// the latest folders. The exception is one whose first entry would commit a change of scribes.
     pub fn dictate(&mut self, may_give_tips: bool, env: &mut Env) {
         self.keep_contacts(env);
         if self.backing.contacts.is_empty() {
@@ -91,7 +93,11 @@ impl Consensus {
         let (is_withheld, index) = (self.is_victory_withheld(), self.last_on_quorum().min(log.persisted));
         let is_wanted = match is_withheld {
             true => !self.backing.is_unopposed,
-            false => may_give_tips && self.of_own_term(index) > self.last_shared() && self.owes_scribes(index),
+            false => {
+                (may_give_tips || !self.are_scribes_settled())
+                    && self.of_own_term(index) > self.last_shared()
+                    && self.owes_scribes(index)
+            }
         };
         // The last voter has so long for each entry, though one is timed at once.
         let shared = if is_withheld { 0 } else { self.last_shared().max(self.backing.won_with.index) };
@@ -104,6 +110,7 @@ impl Consensus {
             return;
         }
         self.backing.is_dictating = true;
+        self.backing.has_waited_for_scribes |= is_withheld && env.is_due(since + PROMISE_TIMEOUT);
         let (from, term, tip) = (self.id(), self.term(), (!is_withheld).then(|| self.offer_tip(index)));
         for contact in &mut self.backing.contacts {
             let is_done = if is_withheld { contact.endorses.is_some() } else { contact.taken >= index };

@@ -19,6 +19,7 @@ const MAX_AWAITED: usize = 16;
 impl Node {
     pub(super) fn check_payees(&mut self) {
         self.payees.fill_cache(&mut self.cx.seen_payees, &mut self.cx.env);
+        self.payees.nearby.review(&self.cx.peers);
         for request in self.payees.ask_for_bundles(&mut self.cx.waits, network!(self.cx)) {
             self.dispatch(request);
         }

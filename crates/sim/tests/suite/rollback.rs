@@ -12,7 +12,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Two shards with two accounts each, of which the first has 100. Everything is archived.
 fn two_shards(nodes: usize, seed: u64) -> (World, [[AccountId; 2]; 2]) {
-    let mut world = World::new(Shape::plain(nodes), seed, 0).unwrap();
+    let mut world = World::new(Shape::plain(nodes), seed, crate::fixtures::trace_level()).unwrap();
     let currency = "PNY".parse().unwrap();
     finish(&mut world, Ask::Issue(currency, 200.try_into().unwrap()));
     let accounts = Prefix::ROOT.halves().unwrap().map(|half| {
@@ -340,6 +340,8 @@ fn assert_diverged_copy_is_replaced(limits: Limits) {
             let outage = world.inject(hang).unwrap();
             if is_latest {
                 pay(&mut world, lower);
+                // The old copies may log a few shipped cuts. If that made their log as long, nothing would show which is the latest.
+                (0..4).for_each(|_| assert!(balance(&mut world, lower[0]).is_some()));
             }
             assert!(balance(&mut world, lower[0]).is_some());
             world.heal(outage).map(|()| terms).unwrap()

@@ -5,11 +5,12 @@
 //! never change currency. `Missing` comes only from a confirmed read that began after the request arrived.
 //!
 //! Most payees are merchants, which every leader soon has in its cache: an owner that is asked about one account tells the
-//! asker of its other popular ones too. For the rest, each owner gets one question a turn.
+//! asker of its other popular ones too. For the rest, each owner gets one question a turn, at a [`nearby`] replica if there is one.
 //! Followers cache the payees that the log confirms, so that a new leader can pay whomever the old one did.
 
 mod cache;
 pub(crate) mod cold;
+mod nearby;
 mod popular;
 mod warming;
 
@@ -24,7 +25,7 @@ use rand::seq::IteratorRandom;
 use routing::Target;
 use wire::{Addr, Answer, PeerOp, Unavailable};
 
-use self::{cache::Cache, popular::Popular};
+use self::{cache::Cache, nearby::Nearby, popular::Popular};
 use crate::{
     cluster::gossip::Hints,
     context::{Check, Network, PendingRequest, RpcTag, SeenPayees},
@@ -58,6 +59,7 @@ pub(crate) struct Payees {
     cache: Cache,
     cold: Cold,
     popular: Popular,
+    pub nearby: Nearby,
 }
 
 /// The payments in these bundles wait for their payees' owners.
@@ -72,9 +74,9 @@ struct Cold {
 
 impl Payees {
     pub fn new(capacity: usize, secret: HashSecret) -> Payees {
-        let (unchecked, asked, is_asking_around, heard, cold) = Default::default();
+        let (unchecked, asked, is_asking_around, heard, cold, nearby) = Default::default();
         let (cache, popular) = (Cache::new(capacity, secret), Popular::new(capacity, secret));
-        Payees { unchecked, asked, is_asking_around, heard, awaited_page: None, cache, cold, popular }
+        Payees { unchecked, asked, is_asking_around, heard, awaited_page: None, cache, cold, popular, nearby }
     }
 
     pub fn open_requests(&self) -> usize {
@@ -141,7 +143,7 @@ impl Payees {
             let wait = waits.claim(owner, checks.len());
             self.asked += checks.len();
             let accounts = checks.iter().map(|&(account, _)| account).collect();
-            net.call(PeerOp::CurrenciesOf(accounts), Target::Owner, RpcTag::Checks(checks, wait));
+            self.nearby.ask(accounts, RpcTag::Checks(checks, wait), net);
         }
     }
 
