@@ -305,6 +305,10 @@ impl Fence {
             Some(SecondPlace::At(location)) => Some(archive.claim_second(location, &next.place).await?),
             Some(SecondPlace::None | SecondPlace::Gone) => None,
         };
+        if change.place.is_some() || change.second.is_some() {
+            let left = self.state.second.iter().filter(|_| change.second != Some(SecondPlace::Gone));
+            archive.note_generation_at(left.chain(&next.second), &next.place).await?;
+        }
         if next.longest > self.state.longest {
             archive.announce_lease(self.state.number + 1, next.longest).await?;
         }
@@ -411,7 +415,8 @@ impl Archive {
     pub async fn latest_link(&self) -> Result<Option<FenceState>, Error> {
         match self.link_numbers().await?.last() {
             Some(&number) => self.link(number).await,
-            None => Ok(None),
+            // A listing may lack a chain that has just been begun.
+            None => self.link(1).await,
         }
     }
 

@@ -4,7 +4,7 @@
 //!
 //! **Invariant:** once a move has succeeded, every earlier place of the archive has a lower generation than the fence's note.
 
-use crate::{Archive, Error, Fence, HISTORY, Location, vacancy::is_same};
+use crate::{Archive, Error, Fence, HISTORY, Location, fence::Place, vacancy::is_same};
 
 /// Both are beside the links, which every node may read.
 const OWN: &str = "leases/generation";
@@ -15,8 +15,40 @@ const MOVING_FROM: &str = "leases/moving-from";
 const FIRST: u64 = 1;
 
 impl Archive {
-    /// Whether the archive has been moved away from here. It fails while the fence's place cannot be reached.
+    /// Whether the archive has been moved away from here. It fails while no place of the fence can say.
     pub async fn is_left(&self) -> Result<bool, Error> {
+        match self.is_left_by_first_place().await {
+            Err(error) => self.is_left_by_second_place().await.ok().flatten().ok_or(error),
+            said => said,
+        }
+    }
+
+    /// None unless there is one, and it has been the second place at every move.
+    async fn is_left_by_second_place(&self) -> Result<Option<bool>, Error> {
+        let Some(link) = self.latest_link().await? else { return Ok(None) };
+        let Some(named) = &link.second else { return Ok(None) };
+        let place = self.other(self.parse(&named.address)?).await?;
+        if place.generation(LATEST).await? > self.generation(OWN).await? {
+            return Ok(Some(true));
+        }
+        Ok(place.vouches_for(&link, named).await?.then_some(false))
+    }
+
+    /// Gives these second places the note that the `first` has.
+    pub(crate) async fn note_generation_at(
+        &self,
+        seconds: impl Iterator<Item = &Place>,
+        first: &Place,
+    ) -> Result<(), Error> {
+        for second in Vec::from_iter(seconds) {
+            let latest = self.other(self.parse(&first.address)?).await?.generation(LATEST).await?;
+            let note = async { self.second_place(second).await?.write_note(LATEST, &latest).await };
+            note.await.map_err(|why| Error::SecondPlaceUnreached(second.address.clone(), why.into()))?;
+        }
+        Ok(())
+    }
+
+    async fn is_left_by_first_place(&self) -> Result<bool, Error> {
         let fence = match Fence::find(self).await {
             Err(Error::CopiedFence(copy @ Location::Folder(_), _)) if is_same(&copy, &self.location) => {
                 return Ok(true);

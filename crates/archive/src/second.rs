@@ -81,7 +81,7 @@ impl Archive {
     }
 
     /// Whether this is the link's second place, and showed at some moment during the call that the link was the last.
-    async fn vouches_for(&self, link: &FenceState, named: &Place) -> Result<bool, Error> {
+    pub(crate) async fn vouches_for(&self, link: &FenceState, named: &Place) -> Result<bool, Error> {
         self.store.forget_clock();
         let (bar, shut) = (bar(link), SHUT.into());
         let (bar, shut, ()) = tokio::try_join!(self.store.get(&bar), self.store.get(&shut), self.verify())?;

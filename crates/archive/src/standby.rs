@@ -24,6 +24,8 @@ const ORDER: &str = "standby/order";
 pub struct StandbyReport {
     /// By the standby's clock. It differs in each report.
     pub written: Timestamp,
+    /// The id of the cluster that it would found, which tells it from another standby.
+    pub successor: u64,
     /// The cut that it holds in memory.
     pub held: Option<HeldCut>,
     /// From when until when the primary is known to have served beyond that cut, if that is more than seconds.
@@ -143,6 +145,12 @@ impl Archive {
     /// Opens the archive that a standby follows, which may need [other variables](variables::of_primary) than its own.
     pub async fn open_primary(location: Location) -> Result<Archive, Error> {
         Archive::open_with(location, &variables::of_primary(&environment())).await
+    }
+
+    /// Whether the archive at `location` is that of the cluster which has replaced this copy's.
+    pub async fn is_replaced_by(&self, location: Location) -> Result<bool, Error> {
+        let owner = Archive::open(location).await?.cluster;
+        Ok(self.successor().await?.is_some_and(|successor| successor.cluster == owner))
     }
 
     pub async fn report(&self) -> Result<StandbyReport, Error> {

@@ -129,12 +129,19 @@ impl Follow {
                 drained_link: None,
             };
             runtime.block_on(async {
-                Standby::start(self.from.clone(), self.copy.copy.clone(), successor).await?.run().await
+                match Standby::start(self.from.clone(), self.copy.copy.clone(), successor).await? {
+                    Some(standby) => standby.run().await.map(|()| true),
+                    None => Ok(false),
+                }
             })
         });
         // A read of the primary's folder may never end.
         runtime.shutdown_background();
-        followed?;
+        if !followed? {
+            drop(folder);
+            crate::heap::keep_warm();
+            return self.node.run();
+        }
         // The same command now finds a node in the folder, and runs it with none of this process's memory.
         let mut args = std::env::args_os();
         let error =
@@ -274,14 +281,19 @@ async fn switch(Copy { copy }: Copy) -> Result<()> {
     if let Some(promotion) = promoted(&report) {
         return await_service(promotion).await;
     }
+    let mut fence = Fence::find_original(&copy).await?;
+    if fence.check_open().is_err() {
+        // The standby finishes what it has begun, and refuses if somebody else has closed the fence.
+        let order =
+            StandbyOrder { id: rand::random(), beat: 0, despite_gap: false, resume_with: None, drained_link: None };
+        return await_service(command(&copy, order, &*server::stop_signal()?).await?).await;
+    }
     say(describe(&report).join("\n"));
     let is_following = report.primary_read.is_some_and(|read| between(read, report.written) <= SILENCE_TIMEOUT);
     ensure!(
         report.held.is_some() && is_following && report.gap.is_none(),
         "a switch-over needs a standby that keeps up, and a primary whose shards all serve. Nothing has been changed"
     );
-    let mut fence = Fence::find_original(&copy).await?;
-    fence.check_open()?;
     let (lease, longest) = (fence.state().lease, fence.state().longest);
     ensure!(fence.state().awaited.is_empty(), "the primary does not serve yet; see `pennyrail fence`");
     ensure!(

@@ -361,6 +361,10 @@ fn either_place_gives_leases_and_a_promotion_waits_for_both() {
         while began.elapsed() < 2 * LEASE {
             bench.pay(1);
         }
+        // The restarted node ships its log too.
+        let paid = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        bench.pay(1);
+        region.await_report(|it| it.held.is_some_and(|held| held.ended.0 > paid));
         // The order of a command that has been killed is not carried out when the place returns.
         drop(promotion);
         region.await_report(|it| matches!(it.stage, archive::StandbyStage::Refused { .. }));
@@ -508,6 +512,85 @@ fn a_standby_takes_no_place_that_is_in_use_and_warns_of_a_fence_that_would_stop_
     assert_fails(&region.run(&["switch"]), "pennyrail fence --lease 20s");
     assert_fails(&fence(&live, &["--move-to", text(&region.copy)]), "is a standby's copy");
     bench.pay(1);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_second_standby_of_one_copy_is_refused_and_joins_as_a_node_after_the_promotion() {
+    let (mut bench, _) = primary(1);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    let mut twin =
+        Region::follow_with(&bench, &archive(&bench), "c", 1, [region.copy.clone(), region.archive.clone()], &[]);
+    eventually(|| fs::read_to_string(&region.nodes[0].log).ok().filter(|it| it.contains("another standby")));
+    assert_fails(&region.run(&["status"]), "not ready");
+    twin.nodes[0].wipe().unwrap();
+    region.await_all(&bench);
+    said(region.run(&["switch"]));
+    twin.nodes[0].command.push(format!("--join={}", region.nodes[0].addr));
+    twin.nodes[0].start().unwrap();
+    region.swap(&mut bench);
+    eventually(|| twin.nodes[0].remote().status().ok()?.cluster_config);
+}
+
+/// The second place refuses the bar, which a restore tries again and again.
+#[test]
+#[ignore = "long"]
+fn a_promotion_that_cannot_close_the_fence_ends_with_its_order_and_takes_a_later_cut() {
+    let dir = tempfile::tempdir().unwrap();
+    let second = SlowStore::start(dir.path().join("second"), StoreConditions::steady(0)).unwrap();
+    let plan =
+        Plan { variables: SlowStore::variables(), lease: Some(LEASE), ..Plan::new(PROGRAM, dir.path().into(), 1) };
+    let mut bench = Bench::start_as(&plan, dir);
+    let (from, mut protect) = (archive(&bench), Command::new(PROGRAM));
+    protect.args([
+        "fence",
+        "--archive",
+        text(&from),
+        "--move-to",
+        text(&from.with_extension("first")),
+        "--second-place",
+    ]);
+    protect.arg(second.location().to_string()).envs(SlowStore::variables());
+    eventually(|| protect.output().unwrap().status.success().then_some(()));
+    let mut region = Region::follow(&bench, &from, "b");
+    region.await_all(&bench);
+    let is_closing = |it: &StandbyReport| it.stage == archive::StandbyStage::Promoting("closing the fence".into());
+
+    second.refuse(|line| (line.starts_with("PUT") && line.contains("leases/bars")).then_some(503));
+    let promotion = Running::spawn(&mut region.command(&["promote", "--yes"]));
+    region.await_report(is_closing);
+    drop(promotion);
+    thread::sleep(Duration::from_secs(8));
+    second.refuse(|_| None);
+    region.await_report(|it| !matches!(it.stage, archive::StandbyStage::Promoting(_)));
+    region.await_all(&bench);
+
+    second.refuse(|line| (line.starts_with("PUT") && line.contains("leases/bars")).then_some(503));
+    let promotion = region.command(&["promote", "--yes"]).stdout(Stdio::piped()).spawn().unwrap();
+    region.await_report(is_closing);
+    bench.pay(1);
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(35) {
+        bench.pay(1);
+    }
+    second.refuse(|_| None);
+    said(promotion.wait_with_output().unwrap());
+    region.swap(&mut bench);
+    assert!(bench.balance() > 1, "the promotion has used its first backup");
+}
+
+#[test]
+fn a_fence_is_found_at_once_in_a_store_that_lists_late() {
+    let (dir, conditions) =
+        (tempfile::tempdir().unwrap(), StoreConditions { listing_lag_ms: 60_000, ..StoreConditions::steady(0) });
+    let store = SlowStore::start(dir.path().into(), conditions).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let new = archive::Archive::with_variables(store.location(), 1, SlowStore::variables()).unwrap().patient();
+        new.claim().await.unwrap();
+        archive::Fence::found(&new, None, LEASE, Default::default()).await.unwrap();
+        archive::Fence::find(&new).await.unwrap();
+    });
 }
 
 /// The client gives such a request up only after 30 seconds.

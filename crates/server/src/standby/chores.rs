@@ -9,7 +9,7 @@ use archive::{Archive, Error, Fence, FenceChange, Mirror};
 use humantime::format_duration;
 use tokio::time::{sleep, timeout};
 
-use super::{ORDER_TIMEOUT, RETRY_INTERVAL, Standby, TICK, now, soon};
+use super::{ORDER_TIMEOUT, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon};
 
 /// Between looks for the primary's next waybill, and for an order. Each is one read.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -180,10 +180,22 @@ impl Standby<'_> {
     }
 
     async fn report(&self) -> Infallible {
+        let (mut has_reported, mut twin) = (false, None::<Instant>);
         loop {
+            if has_reported && soon(self.copy.report()).await.is_ok_and(|it| it.successor != self.successor.cluster.0) {
+                twin = Some(Instant::now());
+            }
+            twin.take_if(|seen| seen.elapsed() > ORDER_TIMEOUT);
+            self.note(
+                TWIN,
+                Vec::from_iter(
+                    twin.map(|_| "another standby uses this copy; run `pennyrail node` on all machines but one".into()),
+                ),
+            );
             let stage = self.found.borrow().report.stage.clone();
             let written = soon(self.write_report()).await;
             self.note_failure("report", "the copy cannot be written", &written);
+            has_reported |= written.is_ok();
             let change = async {
                 while self.found.borrow().report.stage == stage {
                     sleep(TICK).await;

@@ -33,6 +33,8 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_GAP: Duration = Duration::from_secs(10);
 /// Nodes leave a sign every 5 seconds, of a cut that may be as old.
 const MAX_UNCOVERED: Duration = Duration::from_secs(15);
+/// The task that has a trouble while two standbys use one copy.
+const TWIN: &str = "twin";
 
 pub struct Standby<'a> {
     primary: Location,
@@ -81,18 +83,20 @@ async fn soon<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Erro
 }
 
 impl<'a> Standby<'a> {
-    /// Only its first start needs the primary.
-    pub async fn start(primary: Location, copy: Location, successor: Successor<'a>) -> Result<Standby<'a>> {
+    /// Only its first start needs the primary. None if the promotion is over, and this machine has only to join the new cluster.
+    pub async fn start(primary: Location, copy: Location, successor: Successor<'a>) -> Result<Option<Standby<'a>>> {
         let copy = Archive::open_or_begin_copy(copy, &primary).await?;
         let newest = copy.newest_waybill().await?.1;
         let log_end = newest.as_ref().map(|it| (it.number, it.time));
         let found = Findings { log_end, newest_cut: newest.and_then(|it| it.newest_cut), ..Findings::default() }.into();
         let successor = Successor { replaces: Some(ClusterId(copy.cluster())), ..successor };
         let standby = Standby { primary, copy, successor, found };
+        let new_archive = successor.archive.location(successor.cluster)?;
         match soon(standby.check_new_places()).await {
+            Err(Error::Foreign(_)) if standby.copy.is_replaced_by(new_archive).await.unwrap_or(false) => Ok(None),
             Err(error @ (Error::Foreign(_) | Error::Fenced(_) | Error::UnfitPlace(..))) => Err(error)
                 .context("--archive and --fence are for the cluster that a promotion founds, and must be empty"),
-            _ => Ok(standby),
+            _ => Ok(Some(standby)),
         }
     }
 
@@ -201,7 +205,7 @@ impl<'a> Standby<'a> {
         let report = {
             let found = self.found.borrow();
             let troubles = found.troubles.values().flatten().cloned().collect();
-            StandbyReport { written: now(), troubles, gap, ..found.report.clone() }
+            StandbyReport { written: now(), successor: self.successor.cluster.0, troubles, gap, ..found.report.clone() }
         };
         self.copy.write_report(&report).await
     }

@@ -7,20 +7,24 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use archive::{Error, Fence, Promotion, StandbyOrder, StandbyStage};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{Held, RETRY_INTERVAL, Standby, TICK, now, soon};
+use super::{Held, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon};
 use crate::restore::{AuditedBackup, Successor};
 
 /// A suspended cluster ships its last cut within seconds, unless a shard is down. Payments wait meanwhile.
 const LAST_CUT_TIMEOUT: Duration = Duration::from_secs(15);
 /// After so many failures with the fence in reach, the fault is this machine's, and the process ends.
-const MAX_FOUNDINGS: u32 = 3;
+const MAX_FOUNDINGS: u32 = 6;
+/// A backup is written afresh if the primary serves on, and the fence has not been closed within this time. That takes some seconds.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Why a promotion has not ended.
 enum Halt {
     /// The standby follows on.
     Refused(String),
+    /// It begins again, from a later cut.
+    Stale,
     Failed(anyhow::Error),
 }
 
@@ -41,6 +45,10 @@ impl Standby<'_> {
                 sleep(RETRY_INTERVAL).await;
                 (StandbyStage::Refused { order: order.map_or(0, |it| it.id), why }, Ok(false))
             }
+            Err(Halt::Stale) => {
+                self.found.borrow_mut().report.promotion = None;
+                (StandbyStage::Promoting("replaying the log again, since the primary has served on".into()), Ok(false))
+            }
             Err(Halt::Failed(error)) => return Err(error),
         };
         let report = &mut self.found.borrow_mut().report;
@@ -58,10 +66,14 @@ impl Standby<'_> {
     async fn take_over(&self, order: Option<StandbyOrder>, held: &mut Held) -> Result<(), Halt> {
         let drained_link = order.and_then(|it| it.drained_link);
         self.show("checking the fence".into());
-        self.await_places(order, held).await?;
+        let fence = self.await_places(order, held).await?;
+        let twin = self.found.borrow().troubles.get(TWIN).and_then(|it| it.first().cloned());
+        if let Some(trouble) = twin.filter(|_| !self.found.borrow().has_closed_fence) {
+            return Err(Halt::Refused(trouble));
+        }
         let is_lossless = drained_link.is_some() && !self.found.borrow().has_closed_fence;
         if is_lossless {
-            self.await_last_cut(held).await?;
+            self.await_last_cut(&fence, held).await?;
         }
         self.catch_up(held).await;
         // The command has judged by a report, which may be from before the fence was in reach.
@@ -76,7 +88,7 @@ impl Standby<'_> {
         };
         self.show("writing the ledger as a backup".into());
         let mut rolled = replay.finish(&self.copy, waybill).await?;
-        let (lost_from, totals, (outlines, links)) =
+        let (cut_began, totals, (outlines, links)) =
             (rolled.cut.began, rolled.ledger.totals().into(), rolled.outline());
         let name = rolled.write(&self.copy, &|_, _, _| ()).await?;
         let backup = AuditedBackup { manifest: self.copy.manifest(name).await?, outlines, totals, links };
@@ -84,25 +96,51 @@ impl Standby<'_> {
         let successor = Successor { drained_link, ..self.successor };
         let archive = successor.archive.address(Some(successor.cluster));
         let archive = archive.ok_or_else(|| Halt::Refused("the new archive has no address".into()))?;
-        let (cluster, lost_from) = (successor.cluster.0, Some(lost_from).filter(|_| !is_lossless));
+        let (cluster, lost_from) = (successor.cluster.0, Some(cut_began).filter(|_| !is_lossless));
         let promotion = Promotion { cluster, archive, backup: name.to_string(), lost_from };
         self.found.borrow_mut().report.promotion = Some(promotion);
         self.write_report().await?;
-        for attempt in 1.. {
+        let (written, mut failures) = (Instant::now(), 0);
+        let is_stale = || {
+            let found = self.found.borrow();
+            let has_served = found.sign.at.max(found.log_end.unwrap_or_default().1) > cut_began.plus(CLOSING_TIMEOUT);
+            !may_lose && !found.has_closed_fence && written.elapsed() > CLOSING_TIMEOUT && has_served
+        };
+        loop {
             self.await_places(order, &mut Held::default()).await?;
-            self.show("closing the fence".into());
-            match successor.found(&self.copy, backup.clone()).await {
-                Ok(_) => break,
-                Err(error) if attempt == MAX_FOUNDINGS => return Err(Halt::Failed(error)),
-                Err(error) => self.show(format!("trying again: {error:#}")),
+            if is_stale() {
+                return Err(Halt::Stale);
             }
-            sleep(RETRY_INTERVAL).await;
+            self.show("closing the fence".into());
+            // A restore may stop after any request. The next look at the fence shows how far it had got.
+            let doubt = async {
+                while !self.has_lapsed(order) && !is_stale() {
+                    sleep(TICK).await;
+                }
+            };
+            let error = tokio::select! {
+                founded = successor.found(&self.copy, backup.clone()) => match founded {
+                    Ok(_) => break,
+                    Err(error) => error,
+                },
+                () = doubt => continue,
+            };
+            failures += 1;
+            if failures == MAX_FOUNDINGS {
+                return Err(Halt::Failed(error));
+            }
+            self.show(format!("trying again: {error:#}"));
+            sleep(failures * RETRY_INTERVAL).await;
         }
         Ok(())
     }
 
+    fn has_lapsed(&self, order: Option<StandbyOrder>) -> bool {
+        !self.found.borrow().has_closed_fence && self.standing_order().map(|it| it.id) != order.map(|it| it.id)
+    }
+
     /// Waits until both of the fence's places answer, and the new cluster's. It replays on meanwhile, if it holds a ledger.
-    async fn await_places(&self, order: Option<StandbyOrder>, held: &mut Held) -> Result<(), Halt> {
+    async fn await_places(&self, order: Option<StandbyOrder>, held: &mut Held) -> Result<Fence, Halt> {
         loop {
             let old = async {
                 let fence = Fence::find_original(&self.copy).await?;
@@ -126,11 +164,11 @@ impl Standby<'_> {
                     None => {}
                 }
             }
-            if !self.found.borrow().has_closed_fence && self.standing_order().map(|it| it.id) != order.map(|it| it.id) {
+            if self.has_lapsed(order) {
                 return Err(Halt::Refused("the command that gave the order has ended".into()));
             }
             match (old, new) {
-                (Ok(_), Ok(())) => return Ok(()),
+                (Ok(fence), Ok(())) => return Ok(fence),
                 (Err(why), _) => self.show(format!("waiting for the fence: {why}")),
                 (_, Err(why)) => self.show(format!("waiting for the new cluster's archive and fence: {why}")),
             }
@@ -145,9 +183,11 @@ impl Standby<'_> {
     ///
     /// A round begins only once the waybill before its own has been written. So any number beyond one that is still absent will do, whatever
     /// the clocks say. The clocks must agree too, in case this standby was given a replica of the archive that lags.
-    async fn await_last_cut(&self, held: &mut Held) -> Result<(), Halt> {
+    async fn await_last_cut(&self, fence: &Fence, held: &mut Held) -> Result<(), Halt> {
         self.show("waiting for the primary's last cut".into());
-        let (asked, asked_at, mut absent) = (Instant::now(), now(), None);
+        // The primary's nodes check their clocks against that of the fence's store, and nothing checks this machine's.
+        let shown = timeout(RETRY_INTERVAL, fence.read_clock()).await.ok().flatten();
+        let (asked, asked_at, mut absent) = (Instant::now(), shown.map_or_else(now, |it| *it.start()), None);
         while asked.elapsed() < LAST_CUT_TIMEOUT {
             absent = absent.or(self.found.borrow().absent.filter(|(since, _)| *since >= asked));
             self.catch_up(held).await;
