@@ -4,6 +4,8 @@
 //!
 //! **Invariant:** once a move has succeeded, every earlier place of the archive has a lower generation than the fence's note.
 
+use std::time::Duration;
+
 use crate::{Archive, Error, Fence, HISTORY, Location, fence::Place, vacancy::is_same};
 
 /// Both are beside the links, which every node may read.
@@ -11,14 +13,25 @@ const OWN: &str = "leases/generation";
 const LATEST: &str = "leases/latest-generation";
 /// The place that the fence has come from, until its last revocations have been copied.
 const MOVING_FROM: &str = "leases/moving-from";
+/// The fence's first place has this long to say so, before the second is asked too.
+const HEAD_START: Duration = Duration::from_secs(2);
 /// Nodes give it to an archive that has none, which tells that from the copies that were made under an earlier version.
 const FIRST: u64 = 1;
 
 impl Archive {
     /// Whether the archive has been moved away from here. It fails while no place of the fence can say.
     pub async fn is_left(&self) -> Result<bool, Error> {
-        match self.is_left_by_first_place().await {
-            Err(error) => self.is_left_by_second_place().await.ok().flatten().ok_or(error),
+        let by_second = async |head_start| {
+            tokio::time::sleep(head_start).await;
+            self.is_left_by_second_place().await.ok().flatten()
+        };
+        let said = tokio::select! {
+            biased;
+            said = self.is_left_by_first_place() => said,
+            Some(said) = by_second(HEAD_START) => Ok(said),
+        };
+        match said {
+            Err(error) => by_second(Duration::ZERO).await.ok_or(error),
             said => said,
         }
     }

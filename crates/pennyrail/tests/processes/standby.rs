@@ -93,7 +93,7 @@ impl Region {
     }
 
     fn command(&self, args: &[&str]) -> Command {
-        let mut command = Command::new(PROGRAM);
+        let mut command = Command::new(&self.nodes[0].command[0]);
         command
             .arg("standby")
             .args(args)
