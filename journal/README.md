@@ -72,6 +72,7 @@ Older entries also use these words:
 - [history.md](decisions/history.md): how history leaves a shard and can still be paged.
 - [cheap-look-ups.md](decisions/cheap-look-ups.md): filters and a cache, so that late keys do not swamp the store.
 - [patching-a-spoiled-copy.md](decisions/patching-a-spoiled-copy.md): copying only the buckets that differ, after the seal.
+- [loads-and-batches.md](decisions/loads-and-batches.md): faster loads, why batches kept their format, and what payouts cost in a handoff.
 - [waiting-keys.md](decisions/waiting-keys.md): remembering for longer, and keeping fingerprints, while callers have a backlog.
 - [late-keys.md](decisions/late-keys.md): a first attempt of any age is applied, and only once.
 - [old-keys.md](decisions/old-keys.md): finding any key or page in a few reads, however old the ledger.

@@ -7,7 +7,7 @@
 **Partial fix.** Each account is read again just before it is paid, which costs one read for each. That was not timed.
 
 **Second fix.** From format 5, a leader proposes a load's payment as `Fund`, which rejects it in the step that would pay if the payee has an entry. The leader knows such a payment by its payer and its key's date, so released callers get the check too.
-These payments no longer travel in bundles, which was not timed.
+These payments no longer travel in bundles, which was not timed. [Both costs were later removed.](../decisions/loads-and-batches.md#loads)
 
 **Third fix.** A receipt cannot be refused, so `Fund` refuses a payee in another shard. The load then goes on with *couriers*, one for each bucket. In format 4 it funds nobody, and asks for the upgrade.
 
