@@ -35,7 +35,7 @@ A follower needs 2.0 µs for an account's three records, and two shards have 2.2
 | clients' frames | 4 | 0.4 |
 | the log | 4 | 0.4 |
 
-Paying is 39% of the leader's loop, and `Archived`, `Forget` and collecting are about 30%. Within paying, over half of the samples are at prefetch instructions: rows 27%, buckets 10%, the ends of tapes 9%, the two indexes 17%.
+Paying is 39% of the leader's loop, and `Archived`, `Forget` and collecting are about 30%. Within paying, over half of the samples are at prefetch instructions: rows 24%, buckets 10%, the ends of tapes 9%, the two indexes 16%.
 A payment touches eleven pages, and we take those waits to be page walks. This machine has no counters that could show it.
 
 | design | gain, by the profile | why not |
