@@ -66,6 +66,53 @@ A salvage drops a minority's last entries if a scribe has a later term, or none 
 
 A scribe's node does not leave, drain or get released until its groups have let it go. So it cannot while one of those has no leader.
 
+## Measured
+
+`scenarios/lost-replicas.toml` has six nodes in three zones 1 ms apart, one shard, and 1,000 payments a second over HTTPS, beside the slow store. All shared ten cores of a busy host, with the disks in memory.
+The build with scribes has no LTO. Cells have a median second's p50 and p99, in ms, from one run.
+
+| | crews alone, `eb752d7c` | scribes | target |
+| --- | --- | --- | --- |
+| all up | 3.7, 6.0 | 3.7, 5.4 | |
+| one node down | 4.1, 7.2 | 5.7, 7.9 | twice the first row |
+| a follower 20 ms late | 24.8, 27.1 | 5.6, 7.4 | the same |
+| the trouble moves every 2 s | 24.8, 27.4 | 5.6, 7.8 | the same |
+| a killed leader: the median and worst of 12 longest waits | 94, 171 | 41, 45 | 150 |
+| one node and the store away | nothing is paid | 5.8, 7.6 | serves |
+| a zone down | 3.9, 8.0 | 3.4, 5.3 | |
+| and then the store | 3.6, 6.5 | 3.5, 5.0 | serves |
+| the longest wait of the run | 8,392 | 157 | 1,000 |
+
+So a dead node costs more than it did with a crew, for the 10 s until its repair: a second round. A rolling restart was not measured.
+
+An earlier pair of runs had its disks on a device that compilers shared. With scribes, all up was then 4.9 and 12.3, **one node down 12.0 and 27.4, which misses the target,** a late follower 7.5 and 11.2, and the worst failover 78.
+The second round has a sync of its own, so a slow disk counts twice.
+
+## The rival: four of six
+
+`715d459e` lets six full replicas commit and elect with any four, which overstates what voters that keep only a log would cost. The next commit removes it.
+Six nodes played `production-rush` and `zone-out` at a quarter of their rates, with a million accounts or half of that, on seven cores that they filled. Each cell is one run.
+
+| | crews alone, with LTO | scribes | four of six |
+| --- | --- | --- | --- |
+| the rush: commit p50, p99, in ms | | 15.0, 61 | 17.9, 67 |
+| its CPU in s, and memory in GB | | 138, 1.9 | 153, 3.2 |
+| a zone loses power: p50, p99 | 11.4, 113 | 16.0, 93 | 16.3, 78 |
+| its missed taps a million, and longest wait | 1, 311 | 32, 376 | 15, 345 |
+| its CPU, and requests to the store | 91, 1,156 | 104, 1,189 | 112, 1,145 |
+| the same load with no fault: p50, p99, requests | 11.9, 29, 1,218 | 13.4, 36, 1,235 | |
+
+Four of six is a little better in the outage, and takes 8 to 11% more CPU. It still gives up a reverted zone, and no way round that was found: two quorums of four can share just one zone. So it lost.
+A zone's loss adds no requests to the store, meets the targets for missed taps and the longest wait, and **misses the p99 of 40 ms** in all three. The load's own lag had a p99 of 30 ms in those runs. Full size was not run.
+
+The first round of these runs had holds in its load, and every p99 was about 115 ms, with any rule. That is [bug 928](../../docs/reference/known-issues.md#clocks-and-the-archive).
+
+## Boots, holding out and head starts stay
+
+The plan was to delete them, and let a rebooted replica simply follow. The model's harmed voter is just such a replica, so within the fault model it agrees.
+But the unvouched state also exposes a shard whose disks are *all* old, and keeps a roster that was left behind from electing. The model has neither, format 5 needs all of it, and [bug 78](../bugs/78-a-roll-call-revives-a-roster.md) was such a simplification.
+So nothing was deleted, and bugs 1010 and 834, which that would end, are open.
+
 ## What is not covered
 
 - A replica and two scribes that are lost within a few seconds of each other stop a shard. One silent scribe is dismissed after 5 to 8 s, so that a restart changes nothing, and two after 1 to 4 s.
