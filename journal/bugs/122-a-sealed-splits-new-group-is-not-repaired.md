@@ -54,7 +54,7 @@ Once, with a group that had moved wholly down, status spoke of its former member
 **Cause.** After a power cut of its own nodes the group is in doubt, and could compare itself with the archive only once it had a marker. A leader in doubt replaced nobody, for two reasons. A replacement is vouched for outright,
 so two of them would end the doubt, and let old copies serve. And old copies would get a later roster than the latest folders, whose replicas their route would then delete.
 
-**Fix.** [Each reason has its own rule](../../docs/internals/vouching.md#the-doubt-of-a-new-group). The leader first asks the archive whether the moving keys have a mark from after the split, and changes no roster if they have.
+**Fix.** [Each reason has its own rule](../../docs/internals/vouching.md#doubt). The leader first asks the archive whether the moving keys have a mark from after the split, and changes no roster if they have.
 Otherwise it defers its doubt: its replicas are vouched for outright, and log that the group is still in doubt. Replacements and later leaders inherit that, so the group serves only after the same comparison as before, or on an operator's word.
 
 | what lost, on paper | why |
