@@ -509,7 +509,7 @@ fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Res
         let voters = Vec::from_iter(world.nodes().filter(|&node| !world.replicas(node).is_empty()));
         let node = if rng.random() { *voters.choose(rng).unwrap() } else { rng.random_range(0..6) };
         let (from, to) = (Parties::node(node), Parties::node(rng.random_range(0..6)));
-        match rng.random_range(0..20) {
+        match rng.random_range(0..22) {
             0 => faults.push(isolate(world, node)),
             1 => faults.push(crash(world, node)?),
             2 => faults.extend([node, (node + 3) % 6].map(|node| isolate(world, node))),
@@ -519,6 +519,11 @@ fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Res
             7 => faults.push(world.inject(Fault::Echo { from, to })?),
             8 => faults.push(world.inject(cut(Parties::NODES))?),
             9 => faults.push(world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing: 0.3 })?),
+            10 => {
+                // It reaches only one other node.
+                let to = Parties::NODES.without(from).without(Parties::node(*voters.choose(rng).unwrap()));
+                faults.push(world.inject(Fault::Cut { from, to, both_ways: true })?)
+            }
             _ if !faults.is_empty() => world.heal(faults.remove(rng.random_range(0..faults.len())))?,
             _ => {}
         }
