@@ -198,6 +198,8 @@ pub(crate) enum RpcTag {
     Checks(Vec<Check>, Wait),
     /// The same, for the bundles that wait under this number. It has the first account's key.
     Bundles(u64, ledger::Key, Wait),
+    /// The first attempt at one of those two lookups: at this replica in the node's own zone, about these accounts.
+    Nearby(Box<(Addr, Vec<AccountId>, RpcTag)>),
     /// A question about this reserve, to a node of some other shard.
     Reserve(AccountId),
     /// A look-up of the payment that this refund names.

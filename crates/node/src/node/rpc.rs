@@ -88,6 +88,8 @@ impl Node {
                 drop(wait);
                 self.conclude_bundles(question, answer)
             }
+            RpcTag::Nearby(asked) if matches!(answer, Answer::Currencies { .. }) => self.conclude(asked.2, answer),
+            RpcTag::Nearby(asked) => self.payees.nearby.ask_leader_instead(*asked, network!(self.cx)),
             RpcTag::Original(asked, wait) => {
                 drop(wait);
                 if let Some(request) = self.refunds.heard_of_original(*asked, answer, &mut self.cx.env) {
