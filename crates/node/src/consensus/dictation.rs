@@ -13,7 +13,7 @@ use super::{
     Consensus,
     state::Contact,
     timeouts::{
-        DICTATION_DELAYS, DICTATION_RETRY_INTERVAL, PROMISE_TIMEOUT, SCRIBE_CHECKS_PER_REPLACEMENT, SCRIBE_TIMEOUT,
+        DICTATION_DELAY, DICTATION_RETRY_INTERVAL, PROMISE_TIMEOUT, SCRIBE_CHECKS_PER_REPLACEMENT, SCRIBE_TIMEOUT,
     },
 };
 use crate::env::Env;
@@ -106,16 +106,12 @@ impl Consensus {
             return;
         }
         let since = self.backing.late_since.get_or_insert((index, env.now)).1;
-        let delay = self.backing.last_round.clamp(*DICTATION_DELAYS.start(), *DICTATION_DELAYS.end());
-        if !(self.backing.is_dictating || self.lacks_voter(env) || env.is_due(since + delay)) {
+        if !(self.backing.is_dictating || self.lacks_voter(env) || env.is_due(since + DICTATION_DELAY)) {
             return;
         }
         self.backing.is_dictating = true;
         self.backing.has_waited_for_scribes |= is_withheld && env.is_due(since + PROMISE_TIMEOUT);
         let (from, term, tip) = (self.id(), self.term(), (!is_withheld).then(|| self.offer_tip(index)));
-        if !is_withheld {
-            self.backing.timed_round.get_or_insert((index, env.now));
-        }
         for contact in &mut self.backing.contacts {
             let is_done = if is_withheld { contact.endorses.is_some() } else { contact.taken >= index };
             let is_new = tip.map_or(!contact.is_promise_asked, |tip| contact.sent.last() != Some(&tip));
@@ -189,10 +185,6 @@ impl Consensus {
         }
         if taken > contact.taken {
             (contact.taken, self.backing.is_dictating) = (taken, taken > shared);
-        }
-        let all_have = self.backing.contacts.iter().map(|it| it.taken).min().unwrap_or(0);
-        if let Some((_, began)) = self.backing.timed_round.take_if(|(index, _)| *index <= all_have) {
-            self.backing.last_round = env.now - began;
         }
         if page.writer == self.id() {
             self.hear_of_own_tip(page.tip);

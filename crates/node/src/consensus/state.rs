@@ -234,9 +234,6 @@ pub(super) struct Backing {
     pub late_since: Option<(u64, Duration)>,
     /// Whether the scribes have been quicker than the last voter, and so are asked at once.
     pub is_dictating: bool,
-    /// A dictation that is being timed, by its entry and its start, and how long all three scribes took over the last.
-    pub timed_round: Option<(u64, Duration)>,
-    pub last_round: Duration,
     /// The commit index as of its victory, or of the last check of its backing.
     pub granted: u64,
     /// The last entry that it has committed without backing.

@@ -36,10 +36,8 @@ pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// A shorter silence is not reported. A follower forgets an absence that its leader has not confirmed for this long.
 pub(super) const MIN_ABSENCE: Duration = Duration::from_secs(1);
 
-/// How long a leader waits for the last voter, before it asks the scribes. It waits as long as their last round took, within
-/// these bounds, since among busy nodes they would only add work. The second is the wait before the archive is asked.
-pub(super) const DICTATION_DELAYS: std::ops::RangeInclusive<Duration> =
-    Duration::from_millis(4)..=Duration::from_millis(12);
+/// How long a leader waits for the last voter, before it asks the scribes. Their round takes about as long.
+pub(super) const DICTATION_DELAY: Duration = Duration::from_millis(4);
 /// The least pause before a scribe is asked the same again.
 pub(super) const DICTATION_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A scribe or a voter that has been silent for this long is not waited for. It is four heartbeats.
