@@ -40,7 +40,7 @@ So the limit is the kernel's 24 µs, which only callers that [gather or go to th
 **Threads waited for a core for half as long as they ran, while a third of the cores idled.** So a queue at the edge is mostly a wait for the scheduler, and whatever adds wake-ups or threads loses.
 On idle cores longer rests [cost half a millisecond](handshake-ration.md#tried-in-vain). So a worker stretches its rests only as they end later, which is what a wake-up costs it.
 
-We had expected short passes to win, since a beat's answers come in one run of 2 ms. They only add passes.
+We had expected short passes to win, since a beat's answers come in one run of 2 ms. They only add passes. `cdba1818` has them.
 
 ## Links ahead of a handoff
 
