@@ -9,10 +9,12 @@ pub(crate) fn suit(description: &mut Value) {
     if description["info"]["license"]["name"] == "" {
         description["info"].as_object_mut().and_then(|info| info.remove("license"));
     }
-    // The query of a page may leave any optional value empty. A union with the empty string would become a type of its own.
+    // The query of a page may leave an optional value empty, unless that would list more accounts.
+    // A union with the empty string would become a type of its own.
     for path in ["/v1/accounts/{id}/entries", "/v1/accounts", "/v1/balances", "/v1/transfers/search"] {
         let parameters = description["paths"][path]["get"]["parameters"].as_array_mut().into_iter().flatten();
-        for parameter in parameters.filter(|it| it["in"] == "query" && it["required"] != true) {
+        let optional = parameters.filter(|it| it["in"] == "query" && it["required"] != true);
+        for parameter in optional.filter(|it| it["name"] != "currency" && it["name"] != "label") {
             parameter["allowEmptyValue"] = json!(true);
         }
     }
