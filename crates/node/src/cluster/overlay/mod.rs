@@ -79,6 +79,8 @@ pub(crate) struct Overlay {
     relayed: Vec<u64>,
     /// Those of them for which a payment of this node's waits.
     awaited: Vec<u64>,
+    /// The ids of this turn's calls that are not to wait for other envelopes.
+    direct: Vec<u64>,
     /// For each node, when it was sent its first request this way since the last answer that came this way.
     #[expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
     unanswered_since: rustc_hash::FxHashMap<Addr, Duration>,
@@ -163,6 +165,11 @@ impl Overlay {
         self.relayed.push(call);
     }
 
+    /// Marks a call whose first attempt is to go at once, and straight to its node.
+    pub fn pass_by(&mut self, call: u64) {
+        self.direct.push(call);
+    }
+
     /// The same, for a look-up that a payment waits for. It takes a [shortcut](shortcuts) if it can.
     pub fn hurry(&mut self, call: u64) {
         self.carry(call);
@@ -188,6 +195,7 @@ impl Overlay {
         self.latest_call = self.latest_call.max(request.number().unwrap_or(0));
         let is_large = self.is_large();
         let can_be_gathered = match &request.op {
+            _ if self.direct.binary_search(&request.id).is_ok() => false,
             // The policy comes in the same packet as the first shard's answer.
             Op::Peer(PeerOp::Copy { key: Key(0), .. }) => false,
             Op::Peer(PeerOp::Deliver(delivery)) => delivery.receipts.len() <= MAX_GATHERED_ITEMS,
@@ -245,6 +253,7 @@ impl Overlay {
     pub fn flush(&mut self, env: &mut Env) {
         self.relayed.clear();
         self.awaited.clear();
+        self.direct.clear();
         for (to, response) in env.output.take_overlay_responses() {
             if matches!(&response.answer, Answer::Cut { sums: Some(sums), .. } if sums.receipts.len() > MAX_GATHERED_AUDIT_RECEIPTS)
                 || matches!(&response.answer, Answer::FullCut(cut) if cut.sums.receipts.len() > MAX_GATHERED_AUDIT_RECEIPTS)

@@ -132,6 +132,9 @@ pub enum Command {
         /// Its keys are of every age up to this.
         #[arg(key)]
         oldest: Option<Duration>,
+        /// Its wait heals the faults, once no handoff is under way.
+        #[arg(key, optional)]
+        heals: bool,
     },
     /// Like `flood`, but with reads, and it does not wait for their answers.
     Poll {

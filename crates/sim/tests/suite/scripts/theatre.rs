@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use check::Time;
 use client::{Ask, Wait};
 use ledger::{AccountId, Currency, Instruction, Prefix, Query, Terms, Timestamp, Transfer, TransferId};
 use sim::{Fault, FaultId, Party, Path, World};
@@ -84,9 +85,10 @@ impl Theatre {
             Command::Read { account, client, wait } => {
                 self.call(account.clone(), *client, Ask::Read(self.accounts(account)?[0]), patience(wait))?;
             }
-            Command::Flood { from, to, rate, rising_to, length, wait, within, oldest } => {
+            Command::Flood { from, to, rate, rising_to, length, wait, within, oldest, heals } => {
                 let first = self.world.calls().len();
-                said = self.flood(from, to, gaps(*rate, *rising_to, **length), or_zero(oldest), patience(wait))?;
+                said =
+                    self.flood(from, to, gaps(*rate, *rising_to, **length), or_zero(oldest), patience(wait), *heals)?;
                 said.extend(within.map(|limit| story::slow_calls(&self.world.calls()[first..], limit)));
             }
             Command::Poll { accounts, rate, rising_to, length } => {
@@ -324,6 +326,7 @@ impl Theatre {
         gaps: Vec<Duration>,
         oldest: Duration,
         patience: Duration,
+        heals: bool,
     ) -> Result<String> {
         let pairs = self.accounts(from)?.into_iter().cycle().zip(self.accounts(to)?.into_iter().cycle());
         let count = gaps.len();
@@ -335,7 +338,12 @@ impl Theatre {
             self.world.ask(0, Ask::Pay(transfer, Wait::Committed))?;
             self.run_until(gap, |_| false)?;
         }
-        self.run_until(patience, |theatre| theatre.world.open_calls() <= open)?;
+        let deadline = self.world.now() + patience;
+        if heals {
+            self.run_until(patience, |theatre| theatre.world.handoffs().iter().all(|it| it.ended != Time::NEVER))?;
+            std::mem::take(&mut self.faults).into_iter().try_for_each(|(_, fault)| self.world.heal(fault))?;
+        }
+        self.run_until(deadline.saturating_sub(self.world.now()), |theatre| theatre.world.open_calls() <= open)?;
 
         let is_committed = |call: &&sim::Call| matches!(call.reply, Some((_, client::Reply::Paid(Ok(_)))));
         let committed = self.world.calls()[first..].iter().filter(is_committed).count();
