@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use types::{GroupId, Prefix};
+use types::{Epoch, GroupId, Marker, Prefix};
 use wire::{Addr, Incomplete, NodeStatus, RebuildProgress, ReplicaId, ReplicaStatus, Role};
 
 use crate::{
@@ -26,6 +26,8 @@ pub struct Wreck {
     pub group: GroupId,
     /// Its keys, or those that it waits for if a split is making it.
     pub prefix: Prefix,
+    /// The latest in which a running replica owns those keys.
+    pub epoch: Option<Epoch>,
     /// Its running replicas, with the one that is furthest on first.
     pub survivors: Vec<Survivor>,
 }
@@ -65,7 +67,8 @@ impl Wreck {
                 addr: node.addr.clone(),
                 replica: it.replica,
             };
-            Some(Wreck { group, prefix, survivors: replicas.iter().map(survivor).collect() })
+            let epoch = replicas.iter().filter_map(|(_, it)| Some(it.marker?.epoch)).max();
+            Some(Wreck { group, prefix, epoch, survivors: replicas.iter().map(survivor).collect() })
         };
         let mut wrecks = Vec::from_iter(groups.into_iter().filter_map(wreck));
         wrecks.sort_by_key(|wreck| wreck.prefix.first());
@@ -86,6 +89,14 @@ impl Rebuilt {
     /// Whether the shard has a majority again, or its group has ended.
     pub fn is_done(&self) -> bool {
         matches!(self.answers.last(), Some((_, Ok(RebuildProgress::Done | RebuildProgress::Gone))))
+    }
+
+    /// Whether it is only a replica that has missed its group's merge: the group went on without it, and its keys have a later owner.
+    fn has_merged_away(&self, mut markers: impl Iterator<Item = Marker>) -> bool {
+        let Wreck { group, prefix, epoch, .. } = self.wreck;
+        let is_later = |it: Marker| it.group != group && epoch.is_some_and(|own| it.epoch > own);
+        matches!(self.answers.last(), Some((_, Ok(RebuildProgress::Refused(Incomplete::Late)))))
+            && markers.any(|it| it.prefix.contains(prefix.first()) && is_later(it))
     }
 }
 
@@ -114,6 +125,8 @@ impl Client {
             rebuilds.spawn(async move { Rebuilt { answers: client.try_survivors(named).await, wreck } });
         }
         let mut rebuilt = rebuilds.join_all().await;
+        let markers = running.iter().flat_map(|node| &node.replicas).filter_map(|it| it.marker);
+        rebuilt.retain(|it| !it.has_merged_away(markers.clone()));
         rebuilt.sort_by_key(|it| it.wreck.prefix.first());
         Ok(rebuilt)
     }
@@ -143,5 +156,27 @@ impl Client {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_late_replica_whose_keys_have_a_later_owner_is_left_out() {
+        let [lower, upper] = Prefix::ROOT.halves().unwrap();
+        let is_left_out = |refusal, prefix, epoch, group| {
+            let survivor = Survivor { name: "n2".into(), addr: "n2:1".into(), replica: ReplicaId(1) };
+            let wreck = Wreck { group: GroupId(1), prefix: upper, epoch: Some(Epoch(5)), survivors: Vec::new() };
+            let rebuilt = Rebuilt { wreck, answers: vec![(survivor, Ok(RebuildProgress::Refused(refusal)))] };
+            rebuilt.has_merged_away([Marker { prefix, epoch: Epoch(epoch), group: GroupId(group) }].into_iter())
+        };
+        assert!(is_left_out(Incomplete::Late, Prefix::ROOT, 6, 2), "merged");
+        assert!(is_left_out(Incomplete::Late, upper, 7, 3), "merged and split off again");
+        assert!(!is_left_out(Incomplete::Late, Prefix::ROOT, 4, 2), "an earlier owner");
+        assert!(!is_left_out(Incomplete::Late, lower, 6, 2), "other keys");
+        assert!(!is_left_out(Incomplete::Late, upper, 6, 1), "the same group");
+        assert!(!is_left_out(Incomplete::BrokenLog, Prefix::ROOT, 6, 2), "the group may still be needed");
     }
 }
