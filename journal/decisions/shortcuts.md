@@ -48,6 +48,8 @@ Real processes on one machine decide nothing. These are 32 nodes on ten cores be
 
 At 20,000 a second the cores were full, and the p99 was 126 by the overlay and **195** by shortcuts, in one run each.
 
+With scouts and shortcuts, one drill of 24 nodes kept every promise: TLS, three zones, 5,000 payments a second, a fault every 3 s, a split and a merge.
+
 ```sh
 NODES=64 cargo test --release -p sim --test suite a_payment_to_a_stranger -- --ignored --nocapture
 ```
