@@ -8,5 +8,6 @@ These stories came to their point only by the luck of their seeds, which any cha
 | `restores::a_restored_shard_delivers_receipts_of_both_streams_*` | It needs a backup that holds 136 undelivered receipts. But the backup's coordinator may relay them first, and the test then failed before it had tested anything. | It takes the first seed from 1 whose backup ends with those receipts waiting, and fails if there is none. The restore and its assertions are the same. |
 | `overload/flood-meets-a-merge` | The merged shard has 128 places and disks of 200 ms, so it commits 440 payments a second whatever the code does. The flood therefore ended in its 30 s only if the merge was slow, and the giver's sound disks took 7,000 of it. A merge of 5.4 s passed, and one of 3.5 s failed. | The flood and the faults are the same until the merge has ended. Then the disks are healed, and all must end in 15 s where it had 30. It no longer tests a backlog that drains through slow disks. |
 | `known_bug_742_a_shard_elects_a_leader_*` | It expected seed 1889 to stall, which it no longer does. Nor does any other of the first 2,500. | It is gone, and the search of those seeds no longer leaves 1889 out. Bug 742 stays open. |
+| `known_bug_1320_*` | It expected seed 1 to be late. That seed is now in time, though the bug is not fixed. | It asserts the same promise under seeds 1 to 15. |
 
 The two tests of a seal on machines that become 400 and 1,000 times slower failed too. They are unchanged: [the system was mended](../../bugs/1670-a-seal-went-through-a-follower.md).

@@ -318,10 +318,11 @@ fn a_range_is_sealed_for_two_seconds_at_most_though_its_machines_become_a_thousa
     assert_seal_is_short(saturate(Crowd::of(shape, 1, &[])), 1000);
 }
 
+/// A seal may be lucky, so seeds are tried until one shows the bug.
 #[test]
 #[should_panic(expected = "still sealed")]
 fn known_bug_1320_so_it_is_with_the_default_settings() {
-    assert_seal_is_short(saturated(1), 1000);
+    (1..=15).for_each(|seed| assert_seal_is_short(saturated(seed), 1000));
 }
 
 #[test]
