@@ -20,7 +20,7 @@ Only the last was built. It changes no format and no interface, and proves a pay
 The overlay was built because [direct traffic doubled the p99](overlay.md#the-cause). But most of that was deliveries, which stay in it. Three rules keep the rest of its gain:
 
 - No payment waits for a connection. A node probes at most eight new leaders a second, and only if it has enough checks to keep those connections open.
-- At most 500 packets a second take shortcuts. A node with more cold payees sends the rest by the overlay, as before.
+- At most 500 packets a second take shortcuts. A node with more cold payees sends all by the overlay, as before. It first sent only the excess that way, which shortened no tail, and took the guard on busy callers' packets to its limit of 44.
 - A check does not wake a busy node before its beat.
 
 A refund's look-up and the read of a payee's pockets take the same shortcuts.
@@ -48,6 +48,8 @@ Real processes on one machine decide nothing. These are 32 nodes on ten cores be
 
 At 20,000 a second the cores were full, and the p99 was 126 by the overlay and **195** by shortcuts, in one run each.
 
+With scouts and shortcuts, one drill of 24 nodes kept every promise: TLS, three zones, 5,000 payments a second, a fault every 3 s, a split and a merge.
+
 ```sh
 NODES=64 cargo test --release -p sim --test suite a_payment_to_a_stranger -- --ignored --nocapture
 ```
@@ -56,3 +58,10 @@ NODES=64 cargo test --release -p sim --test suite a_payment_to_a_stranger -- --i
 
 Each such payment used to leave its bundle, and was then dispatched, proposed and answered by itself. Now a bundle is divided by its payees' owners, each owner is asked once, and each part goes on as a bundle.
 Only the first 64 accounts of a question count towards being popular, so that two payouts to the same riders do not fill every cache.
+
+It gains less than we guessed. This is `bench --nodes 12 --shards 4 --clients 8 --batch 2048 --accounts 4000000 --duration 8s` on ten cores, in turn. A little over half of its payees are cold.
+
+| | transfers a second | CPU-seconds a million |
+| --- | --- | --- |
+| singled out | 360,000 and 386,000 | 21.2 and 19.5 |
+| in their bundles | 374,000 and 436,000 | 21.1 and 18.4 |
