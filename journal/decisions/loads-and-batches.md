@@ -47,3 +47,7 @@ A payment touches eleven pages, and we take those waits to be page walks. This m
 | A bucket, its tape's end and its chunks' headers in one page | about 0.5 µs | It needs no format. An idle shard would take 64 MB. |
 
 All of those gains are estimates. None was built.
+
+## Payouts and the festival
+
+`scenarios/payouts.toml` misses its p99 of 50 ms, as [bug 1640](../bugs/1640-payouts-slow-down-while-their-range-moves.md) records. `festival` was not played, at any size, so its figure is still that of `158f405f`.

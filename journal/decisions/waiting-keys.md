@@ -55,4 +55,4 @@ All three miss the scenario's limit at that size, since the backlog is more than
 **The old build passed at that size too**, and was normal 12 s sooner. Its host was quicker, so it took 330,000 a second and had little backlog. It was also built with one unit of code generation, against 16. So that pair shows nothing,
 and the scenario tells the builds apart only where the load is well over what the nodes take. In each of the three runs with fingerprints, one shard's rate from the 5th to the 15th second was 10 to 25% under the old build's. We have not shown how much of that is theirs.
 
-**What is left.** While a split copies, the rate falls by a third, since here the copy takes the same four cores. Callers get uneven shares of an overloaded node, so a few keys wait for several times the median.
+**What is left.** In an overloaded shard with one payer, whose fingerprints are all in one set, adding them took 15% of a replica's loop. While a split copies, the rate falls by a third, since here the copy takes the same four cores. Callers get uneven shares of an overloaded node, so a few keys wait for several times the median.
