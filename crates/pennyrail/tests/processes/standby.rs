@@ -453,6 +453,11 @@ fn a_log_that_just_ends_while_the_primary_serves_is_a_gap_and_an_idle_one_is_non
     let (mut bench, [first, _]) = primary(1);
     let mut region = Region::follow(&bench, &archive(&bench), "b");
     region.await_all(&bench);
+    // A clock that is an hour ahead for a while must leave no lasting trust.
+    let (node, hour) = (bench.cluster.nodes[0].remote(), 3_600_000);
+    node.set_faults(&Faults { skew_ms: hour, ..Faults::default() }).unwrap();
+    thread::sleep(Duration::from_secs(8));
+    node.set_faults(&Faults::default()).unwrap();
     thread::sleep(Duration::from_secs(25));
     said(region.run(&["status"]));
 
@@ -468,6 +473,7 @@ fn a_log_that_just_ends_while_the_primary_serves_is_a_gap_and_an_idle_one_is_non
     });
     // The standby must know that after a restart too, when the primary has been lost.
     bench.cluster.nodes[0].kill();
+    region.await_report(|it| it.troubles.iter().any(|it| it.contains("leave no sign")));
     region.restart();
     assert_fails(&region.run(&["promote", "--yes"]), "give --despite-gap");
     said(region.run(&["promote", "--yes", "--despite-gap"]));

@@ -9,7 +9,7 @@ use archive::{Archive, Error, Fence, FenceChange, Mirror};
 use humantime::format_duration;
 use tokio::time::{sleep, timeout};
 
-use super::{ORDER_TIMEOUT, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon};
+use super::{MAX_UNCOVERED, ORDER_TIMEOUT, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon};
 
 /// Between looks for the primary's next waybill, and for an order. Each is one read.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -117,7 +117,11 @@ impl Standby<'_> {
             fence.change(&FenceChange::default()).await?;
         }
         let wait = wire::time_to_outlast(state.leases(0).into_values().max().unwrap_or_default());
+        let is_silent = self.found.borrow().signed.is_some_and(|at| at.elapsed() > MAX_UNCOVERED);
         let troubles = [
+            (is_silent && state.second_address().is_some()).then(|| {
+                "the primary's nodes leave no sign at the fence. They are down, or else cannot write, and then may serve unseen".into()
+            }),
             (fence.depends_on(&self.primary))
                 .then(|| "the fence is in the primary's archive, so no promotion can follow the loss of that; see `pennyrail fence`".into()),
             state.second_address().is_none().then(|| {
@@ -134,7 +138,12 @@ impl Standby<'_> {
 
     pub(super) async fn read_sign(&self, fence: &Fence) -> Result<(), Error> {
         // It replaces the last, so that one from a wrong clock is forgotten.
-        fence.sign_of_life().await.map(|sign| self.found.borrow_mut().sign = sign)
+        let sign = fence.sign_of_life().await?;
+        let found = &mut *self.found.borrow_mut();
+        if std::mem::replace(&mut found.sign, sign).at != sign.at || found.signed.is_none() {
+            found.signed = Some(Instant::now());
+        }
+        Ok(())
     }
 
     async fn watch_new_places(&self) -> Infallible {

@@ -54,7 +54,9 @@ struct Findings {
     log_end: Option<(u64, Timestamp)>,
     /// The latest that the primary's nodes have left at the fence.
     sign: SignOfLife,
-    /// The latest time up to which a sign has said that the ledger in memory had everything.
+    /// When that was last seen to change.
+    signed: Option<Instant>,
+    /// The time up to which a sign has last said that the ledger in memory had everything.
     covered: Timestamp,
     /// The newest in the copy.
     newest_cut: Option<WholeCut>,
@@ -180,7 +182,7 @@ impl<'a> Standby<'a> {
         let found = &mut *self.found.borrow_mut();
         let (held, SignOfLife { at, cover }) = (found.report.held?, found.sign);
         let said = cover.filter(|it| it.next_waybill <= held.waybill + 1).map(|it| it.until);
-        found.covered = found.covered.max(said.unwrap_or_default());
+        found.covered = said.unwrap_or(found.covered);
         let covered = found.covered.max(held.began);
         (at > covered.plus(MAX_UNCOVERED)).then_some((covered, at))
     }

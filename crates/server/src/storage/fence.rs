@@ -102,7 +102,7 @@ pub fn spawn(
     let (sender, looks) = channel();
     thread::Builder::new().name("fence".into()).spawn(move || {
         for look in looks {
-            let Look { since, clocks, .. } = look;
+            let Look { since, clocks, cut, .. } = look;
             let (found, bearings) = (watch.lookout.fence().map(Fence::for_task), watch.bearings(&look).ok());
             let refusals = async {
                 match (found, bearings) {
@@ -127,7 +127,14 @@ pub fn spawn(
             let link = watch.lookout.fence().filter(|_| has_read).map(Fence::state).or(watch.lookout.last_read());
             let found = link.filter(|_| has_lease).map(FenceState::rebuilds);
             tell(ArchiveResult::Rebuilds { since: since.elapsed, found });
-            tell(ArchiveResult::StoreTime { since, shown: runtime.block_on(watch.read_clock(since, has_read)) });
+            let shown = runtime.block_on(watch.read_clock(since, has_read));
+            if has_lease {
+                // One node's wrong clock must not vouch for the future.
+                let at = shown.as_ref().map_or(since.wall, |it| *it.start());
+                let cover = cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
+                runtime.block_on(async { watch.lookout.leave_sign(SignOfLife { at, cover }) });
+            }
+            tell(ArchiveResult::StoreTime { since, shown });
             let revoked = watch.lookout.take_revoked();
             if !revoked.is_empty() {
                 tell(ArchiveResult::Revoked(revoked));
@@ -199,9 +206,6 @@ impl Watch {
             Ok(Verdict::Halted) => return ArchiveResult::Halted,
             Ok(Verdict::Lease(length)) => {
                 self.lease = Lease::new(look.since, length);
-                let at = look.since.wall;
-                let cover = look.cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
-                self.lookout.leave_sign(SignOfLife { at, cover });
                 // A lease must not outlast a crash that the news of a rebuild does not.
                 if let Some((file, boot)) = self.witness.as_ref().filter(|_| rebuilds(self) == told) {
                     // Without it a restart only loses the lease.
