@@ -47,6 +47,8 @@ pub struct Heading {
 pub struct Watched {
     /// The shards at the start.
     pub markers: Vec<Marker>,
+    /// The reserve's at the start. A load that has had to begin again has drawn on it more than once.
+    pub reserve_sequence: Option<u64>,
     pub log: Vec<Entry>,
     pub occurrences: Vec<Occurrence>,
     pub audits: Audits,

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Result;
-use ledger::Marker;
+use ledger::AccountId;
 use server::drill::Remote;
 use wire::{Addr, Policy};
 
@@ -61,7 +61,7 @@ impl Play<'_> {
     pub fn run(&self, view: &mut dyn View) -> Result<Recording> {
         let Begun { mut fleet, clock, mut heading, picture } = self.begin()?;
         if let Some((watched, picture)) = heading.watched.take().zip(picture) {
-            heading.watched = Some(self.lead(clock, &fleet, watched.markers, picture, view, None)?);
+            heading.watched = Some(self.lead(clock, &fleet, watched, picture, view, None)?);
         }
         fleet.finish()?;
         Ok(Recording { heading, batches: fleet.take_batches(), is_finished: true })
@@ -80,7 +80,7 @@ impl Play<'_> {
                 file.add_batches(fleet.take_batches())
             });
             let led = heading.watched.zip(picture).map_or(Ok(()), |(watched, picture)| {
-                file.add_watched(self.lead(clock, &fleet, watched.markers, picture, view, Some(&file))?)
+                file.add_watched(self.lead(clock, &fleet, watched, picture, view, Some(&file))?)
             });
             (led, saved.join().expect("it does not panic"))
         });
@@ -98,17 +98,16 @@ impl Play<'_> {
             has_own_cores: self.site.is_some_and(Site::leaves_cores_to_clients),
         };
         let mut fleet = Fleet::muster(self.program, orders)?;
-        let (markers, picture) = (self.part.index == 0).then(|| self.survey()).transpose()?.unzip();
+        let (watched, picture) = (self.part.index == 0).then(|| self.survey()).transpose()?.unzip();
         let start = self.start.settle(self.source, self.part)?;
         let clock = Clock::starting(start);
         fleet.start(clock)?;
-        let watched = markers.map(|markers| Watched { markers, ..Watched::default() });
         let heading = Heading { source: self.source.clone(), part: self.part, start, nodes, watched };
         Ok(Begun { fleet, clock, heading, picture })
     }
 
     /// The shards and the nodes before the load. Zones are numbered in the order of their names, the shorter first.
-    fn survey(&self) -> Result<(Vec<Marker>, Picture)> {
+    fn survey(&self) -> Result<(Watched, Picture)> {
         let markers = operator::shards_at_rest(self.nodes)?;
         let mut picture = Picture::new(&Vec::from_iter(self.nodes.keys().cloned()), &markers);
         let (statuses, mut zones) = (operator::statuses(self.nodes), BTreeMap::<_, Vec<_>>::new());
@@ -118,14 +117,16 @@ impl Play<'_> {
         for (nodes, number) in zones.into_values().zip(1..) {
             nodes.into_iter().for_each(|it| picture.nodes.entry(it.clone()).or_default().zone = NonZero::new(number));
         }
-        Ok((markers, picture))
+        let reserve = AccountId::reserve(Book::new(&self.source.read()?).currency);
+        let reserve = self.operator.block_on(self.operator.client.account(reserve))?;
+        Ok((Watched { markers, reserve_sequence: reserve.map(|it| it.sequence), ..Watched::default() }, picture))
     }
 
     fn lead(
         &self,
         clock: Clock,
         fleet: &Fleet,
-        markers: Vec<Marker>,
+        before: Watched,
         picture: Picture,
         view: &mut dyn View,
         file: Option<&HistoryFile>,
@@ -195,6 +196,6 @@ impl Play<'_> {
             return Err(failure.context("the drill could not do one of its events"));
         }
         let occurrences = conductor.occurrences.into_inner().expect("a thread panicked while it held this lock");
-        Ok(Watched { markers, log, occurrences, audits, consumers, machines_off, usage: site.map(|_| usage) })
+        Ok(Watched { log, occurrences, audits, consumers, machines_off, usage: site.map(|_| usage), ..before })
     }
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use check::{History, Promise, Run, Slice, Time, TimedHandoff};
+use ledger::{Account, AccountId};
 use rayon::prelude::*;
 use sysinfo::System;
 use wire::{Addr, Stage};
@@ -82,8 +83,13 @@ pub fn judge(
     let mut tally = shares.map(tally).reduce_with(Tally::join).unwrap_or_else(|| tally(&[]));
     batches.extend(abandoned);
     let excuses = Excuses::new(&scenario, &watched.occurrences, &tally, clock::date(start));
+    let (planned, reserve_sequence) = (book.opening(), watched.reserve_sequence);
+    let opening = |id| {
+        let sequence = reserve_sequence.filter(|_| id == AccountId::reserve(book.currency));
+        planned(id).map(|it| Account { sequence: sequence.unwrap_or(it.sequence), ..it })
+    };
     let run = Run {
-        opening: &book.opening(),
+        opening: &opening,
         supplies: vec![(book.currency, SUPPLY.get())],
         clock_error,
         owes_lifetimes: has_true_clocks,

@@ -111,8 +111,10 @@ impl Rounds {
         let Some(interval) = net.env.config.limits.cut_interval.filter(|_| net.env.ships_log()) else { return };
         self.first_tick.get_or_insert(net.env.now);
         match &mut self.stage {
-            Stage::Reading | Stage::Due(_) | Stage::Polling(_) | Stage::Writing(_, true) => {}
+            Stage::Reading | Stage::Writing(_, true) => {}
+            // Two rounds at once would each have the nodes store their segments again, and wait for the other's.
             _ if !is_in_charge => (self.stage, self.head, self.tally) = Default::default(),
+            Stage::Due(_) | Stage::Polling(_) => {}
             _ if net.env.now < self.next || !reaches_archive => {}
             Stage::Writing(waybill, is_sent) => {
                 (*is_sent, self.next) = (true, net.env.now + interval);

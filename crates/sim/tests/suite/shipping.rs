@@ -196,3 +196,35 @@ fn every_cut_is_sound_though_segments_are_slow_or_fail_and_polls_are_late() {
     }
     assert!(world.waybills()[before..].iter().filter(|waybill| waybill.whole_cut().is_some()).count() >= 20);
 }
+
+/// Each round would have the nodes store their segments again for its own cut, and wait while they store the other's.
+#[test]
+fn a_deposed_leaders_round_does_not_keep_its_successors_from_ending() {
+    let mut world = cluster(3, Limits::default());
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 400 * MS, failing: 0.0 }).unwrap();
+    // Each node then has too much for the waybill itself.
+    let rush = |world: &mut World, tenths: u32| {
+        for _ in 0..tenths {
+            (0..400).for_each(|it| pay(world, it % ACCOUNTS + 1, (it + 1) % ACCOUNTS + 1));
+            pay_for(world, 100 * MS);
+        }
+    };
+    for turn in 0..3 {
+        rush(&mut world, 10);
+        let before = world.segments_shipped();
+        while world.segments_shipped() == before {
+            rush(&mut world, 1);
+        }
+        let pause = world.inject(Fault::Pause { node: leader_of(&world, Key(0)), suspended: false }).unwrap();
+        let before = world.segments_shipped();
+        rush(&mut world, 10);
+        while world.segments_shipped() < before + 6 {
+            rush(&mut world, 1);
+        }
+        world.heal(pause).unwrap();
+        let before = (world.waybills().len(), world.segments_shipped());
+        rush(&mut world, 80);
+        let (waybills, segments) = (world.waybills().len() - before.0, world.segments_shipped() - before.1);
+        assert!(segments as usize <= 6 * (waybills + 2), "{waybills} waybills and {segments} segments in turn {turn}");
+    }
+}
