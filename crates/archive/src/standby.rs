@@ -8,10 +8,12 @@
 //!
 //! **Invariant:** nothing is copied into a place unless it was empty when a standby of this cluster first took it.
 
+use std::time::Duration;
+
 use ledger::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Error, Fence, FencePlan, Location, environment, vacancy::is_same, variables};
+use crate::{Archive, Error, Fence, FencePlan, Location, environment, notes::encode_note, vacancy::is_same, variables};
 
 const REPORT: &str = "standby/status";
 const ORDER: &str = "standby/order";
@@ -24,7 +26,7 @@ pub struct StandbyReport {
     pub written: Timestamp,
     /// The cut that it holds in memory.
     pub held: Option<HeldCut>,
-    /// The times of the first and the last waybill that the primary was seen to have beyond that cut, if those are seconds apart.
+    /// From when until when the primary is known to have served beyond that cut, if that is more than seconds.
     pub gap: Option<(Timestamp, Timestamp)>,
     /// When the primary's archive last answered, by the standby's clock.
     pub primary_read: Option<Timestamp>,
@@ -76,8 +78,19 @@ pub struct Promotion {
 pub struct StandbyOrder {
     pub id: u64,
     pub beat: u64,
-    /// For a planned switch-over: the number of the fence's [drained](crate::FenceState::is_drained) link.
+    /// The operator's word that more than seconds may be lost.
+    #[serde(default)]
+    pub despite_gap: bool,
+    /// For a planned switch-over: the lease that the primary must get back if the order lapses.
+    pub resume_with: Option<Duration>,
+    /// The number of the fence's [drained](crate::FenceState::is_drained) link. A switch-over has none until then.
     pub drained_link: Option<u64>,
+}
+
+impl StandbyOrder {
+    pub fn is_due(&self) -> bool {
+        self.resume_with.is_none() || self.drained_link.is_some()
+    }
 }
 
 impl Archive {
@@ -137,7 +150,7 @@ impl Archive {
     }
 
     pub async fn write_report(&self, report: &StandbyReport) -> Result<(), Error> {
-        self.write_note(REPORT, report).await
+        self.store.replace_insistently(&REPORT.into(), encode_note(report)).await
     }
 
     pub async fn order(&self) -> Result<Option<StandbyOrder>, Error> {
@@ -145,7 +158,7 @@ impl Archive {
     }
 
     pub async fn write_order(&self, order: Option<StandbyOrder>) -> Result<(), Error> {
-        self.write_note(ORDER, &order).await
+        self.store.replace_insistently(&ORDER.into(), encode_note(&order)).await
     }
 
     /// Gives this copy the primary's way to its fence, and its revocations.
