@@ -91,8 +91,7 @@ fn judged_without(lost: usize, scale: f64, tamper: impl FnMut(Account) -> Accoun
     let finals = finals.chunks(4096).map(|finals| Packed::new(&Batch { finals: finals.into(), ..Batch::default() }));
     let reading = Reading { source: source.clone(), began: start + scenario.end(), unreadable: Vec::new() };
     let balances = Balances { reading, batches: finals.collect() };
-    let watched =
-        Some(Watched { markers: vec![ROOT], ..Watched::default() });
+    let watched = Some(Watched { markers: vec![ROOT], ..Watched::default() });
     let heading = Heading { source, part: Part::WHOLE, start, nodes: Vec::new(), watched };
     judge(vec![Recording { heading, batches, is_finished: lost == 0 }], &Outside::default(), Duration::ZERO, |_, _| {
         Ok(balances)

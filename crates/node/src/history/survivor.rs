@@ -75,7 +75,9 @@ pub(crate) fn check_archive_marks(group: &Group, marks: &[ArchiveMark]) -> Resul
     };
     let is_behind = marks.iter().any(|&mark| group.shard.is_behind(mark))
         && !group.consensus.iter_after(group.applied.index).map(|entry| Change::of(&entry)).any(may_catch_up);
-    if is_behind { Err(Incomplete::OldCopy) } else { Ok(()) }
+    // Scribes leave no log mark, so this is the first sign of a survivor that was only late.
+    let reason = if group.consensus.scribes().is_empty() { Incomplete::OldCopy } else { Incomplete::Late };
+    if is_behind { Err(reason) } else { Ok(()) }
 }
 
 /// A survivor leaves a joint roster, and so gets a majority without the lost voters, only once that roster's tip has been recorded.

@@ -20,7 +20,8 @@ const WALKS: [&str; 5] = ["operate", "restore", "recover", "pay", "regions"];
 const LANGUAGES: [&str; 4] = ["sh\n", "console\n", "python\n", "ts\n"];
 
 /// The examples that no walk runs: a page, some words of the example, and what runs it instead.
-const RUN_ELSEWHERE: [[&str; 3]; 7] = [
+const RUN_ELSEWHERE: [[&str; 3]; 8] = [
+    ["cloud", "helm install", "nothing, since it needs Kubernetes. `chart` runs the pods as processes"],
     ["lost-requests", "pennyrail pause", "processes::lost_requests"],
     ["rotate", "./keys", "processes::rotation"],
     ["analytics", "polars", "drills::analyst"],
