@@ -227,6 +227,6 @@ fn a_deposed_leaders_round_does_not_keep_its_successors_from_ending() {
         let before = (world.waybills().len(), world.segments_shipped());
         rush(&mut world, 80);
         let (waybills, segments) = (world.waybills().len() - before.0, world.segments_shipped() - before.1);
-        assert!(segments as usize <= 6 * (waybills + 2), "{waybills} waybills and {segments} segments in turn {turn}");
+        assert!(segments <= 6 * (waybills + 2), "{waybills} waybills and {segments} segments in turn {turn}");
     }
 }
