@@ -347,7 +347,7 @@ fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     }
 
     let alone = drill(dir, "judge 1 --clock-error 5ms").output().unwrap();
-    assert!(String::from_utf8_lossy(&alone.stderr).contains("the run had 2 parts"));
+    assert!(!alone.status.success() && String::from_utf8_lossy(&alone.stdout).contains("part 2 did not finish"));
     let report = report_of(dir, drill(dir, "judge 1 2 --clock-error 5ms"), true);
     assert!((2_500..3_100).contains(&report["offered"].as_u64().unwrap()), "{report}");
     assert!(!report["promises"].to_string().contains("stays_up"), "it did not watch the processes");
