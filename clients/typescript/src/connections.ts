@@ -61,11 +61,11 @@ export class Contact {
   pulses = false;
   /** When each request that has a connection left. It is null for one so long that its way may take a while. */
   readonly sent = new Map<unknown, number | null>();
-  /** What ends each request that is under way. */
+  /** What ends each caller's wait. */
   readonly requests = new Set<(error: unknown) => void>();
 
-  abort(error: Error): void {
-    for (const fail of this.requests) fail(error);
+  abandon(error: Error): void {
+    for (const abandon of this.requests) abandon(error);
   }
 }
 
@@ -152,13 +152,22 @@ export function exchange(address: string, { lane, method, headers, body, onLine 
     };
     // No caller waits for a greeting, so it must not keep the process from ending.
     const keepsAlive = lane !== "greetings";
-    const stopTimer = afterSilence(limits.timeoutMs, keepsAlive, () => fail(new Error(`no whole answer in ${limits.timeoutMs} ms`)));
+    const timeOut = (): void => fail(new Error(`no whole answer in ${limits.timeoutMs} ms`));
+    let stopTimer = afterSilence(limits.timeoutMs, keepsAlive, timeOut);
     const stop = (): void => {
       stopTimer();
-      contact.requests.delete(fail);
+      contact.requests.delete(abandon);
       contact.sent.delete(fail);
     };
-    contact.requests.add(fail);
+    // The answer is still read, and dropped. So a node that was only late costs no handshake, and is soon trusted again.
+    const abandon = (error: unknown): void => {
+      if (!request) return fail(error);
+      stop();
+      stopTimer = afterSilence(Math.max(0, began + limits.timeoutMs - performance.now()), false, timeOut);
+      request.socket?.unref();
+      reject(error);
+    };
+    contact.requests.add(abandon);
     // A request can close with neither an answer nor an error.
     const onEarlyClose = (): void => lose(new Error("the connection closed without an answer"));
     const use = (connection: Connection): void => {

@@ -98,8 +98,10 @@ export class Nodes implements Roll {
     return near.length > 0 ? near : this.order;
   }
 
+  /** It has failed lately, and not served since. */
   isResting(node: string): boolean {
-    return performance.now() < this.#of(node).restsUntil;
+    const { restsUntil, contact } = this.#of(node);
+    return performance.now() < restsUntil && contact.served < restsUntil - REST_MS;
   }
 
   promote(node: string): void {
@@ -148,7 +150,7 @@ export class Nodes implements Roll {
   giveUp(node: string, witness: string): void {
     this.order = [witness, ...this.#others(witness)];
     this.demote(node);
-    this.#of(node).contact.abort(new Error("it was silent while another node answered"));
+    this.#of(node).contact.abandon(new Error("it was silent while another node answered"));
   }
 
   /** A call has missed a better node, which is one of these. */

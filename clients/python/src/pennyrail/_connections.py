@@ -33,6 +33,13 @@ LINES = "application/x-ndjson"
 _PULSE = "pennyrail-pulse"
 _MAX_QUICK_BYTES = 10_000
 
+# A request learns within this many seconds that it has been abandoned, or later the longer it has waited.
+_MIN_READ_TIMEOUT = 0.02
+
+
+class _AbandonedError(ConnectionError):
+    pass
+
 
 class ConnectError(OSError):
     """A failure that came before any of the request was sent."""
@@ -71,8 +78,8 @@ class Contact:
 class _Connection:
     def __init__(self, stream: Stream, contact: Contact) -> None:
         self.stream = stream
-        # Why its request was given up.
-        self.abortion: Exception | None = None
+        # Why its request's caller is to wait no longer.
+        self.abandonment: str | None = None
         self._contact = contact
         self._http = h11.Connection(h11.CLIENT)
 
@@ -86,18 +93,21 @@ class _Connection:
         with suppress(OSError):
             await self.stream.write(data + self._http.send(h11.EndOfMessage()), deadline)
 
-        response = Response(0, {})
+        return await self.receive(request.on_line, deadline, may_abandon=True)
+
+    async def receive(self, on_line: Callable[[bytes], None] | None, deadline: float, *, may_abandon: bool) -> Response:
+        began, response = time.monotonic(), Response(0, {})
         while not isinstance(event := self._http.next_event(), h11.EndOfMessage):
             if event is h11.NEED_DATA:
-                if data := await self.stream.read(deadline):
+                if data := await (self._read_unless_abandoned(began, deadline) if may_abandon else self.stream.read(deadline)):
                     self._contact.heard = time.monotonic()
                 self._http.receive_data(data)
             elif isinstance(event, h11.Data):
                 response.content += event.data
-                if request.on_line and (response.status, response.headers.get("content-type")) == (200, LINES):
+                if on_line and (response.status, response.headers.get("content-type")) == (200, LINES):
                     *lines, response.content = response.content.split(b"\n")
                     for line in lines:
-                        request.on_line(line)
+                        on_line(line)
             elif isinstance(event, h11.Response):
                 fields = {name.decode("latin-1"): value.decode("latin-1") for name, value in event.headers}
                 response = Response(event.status_code, fields)
@@ -108,9 +118,21 @@ class _Connection:
                 raise ConnectionError("the connection closed without an answer")
         return response
 
+    async def _read_unless_abandoned(self, began: float, deadline: float) -> bytes:
+        """Only closing the connection could wake a thread that reads, so this looks up now and then."""
+        while not self.abandonment:
+            now = time.monotonic()
+            try:
+                return await self.stream.read(min(deadline, now + max(_MIN_READ_TIMEOUT, (now - began) / 8)))
+            except TimeoutError:
+                if time.monotonic() >= deadline:
+                    raise
+        raise _AbandonedError(self.abandonment)
+
     def prepare_for_next(self) -> bool:
         """Returns whether it can carry another request."""
-        if self.abortion or {self._http.their_state, self._http.our_state} != {h11.DONE} or any(self._http.trailing_data):
+        self.abandonment = None
+        if {self._http.their_state, self._http.our_state} != {h11.DONE} or any(self._http.trailing_data):
             return False
         self._http.start_next_cycle()
         return True
@@ -129,19 +151,33 @@ class Connections:
     async def request(self, node: str, request: Request, timeout: float) -> Response:
         """Returns the whole answer, or raises one of `ERRORS`."""
         began, url, pool = time.monotonic(), urlsplit(node), self._pools[node, request.lane]
-        deadline, connection = began + timeout, None
+        deadline, connection, is_abandoned = began + timeout, None, False
         try:
             connection = await pool.take(deadline)
             self.contacts[node].sent[connection] = time.monotonic() if len(request.content or b"") <= _MAX_QUICK_BYTES else None
             return await connection.exchange(url.netloc.rpartition("@")[2], url.path + request.path, request, deadline)
+        except _AbandonedError:
+            is_abandoned = True
+            raise
         except ERRORS as error:
             if connection is None:
                 raise ConnectError(error) from error
             pool.close_idle_since(began)
-            raise connection.abortion or error from None
+            raise
         finally:
             self.contacts[node].sent.pop(connection, None)
-            pool.give_back(connection, _Connection.prepare_for_next)
+            give_back = partial(pool.give_back, connection, _Connection.prepare_for_next)
+            if connection and is_abandoned:
+                self._runtime.spawn(self._hear_out(connection, pool, began, deadline), give_back, is_optional=True)
+            else:
+                give_back()
+
+    async def _hear_out(self, connection: _Connection, pool: Pool[_Connection], began: float, deadline: float) -> None:
+        """Drops an abandoned request's answer. So a node that was only late costs no handshake, and is soon trusted again."""
+        try:
+            await connection.receive(None, deadline, may_abandon=False)
+        except ERRORS:
+            pool.close_idle_since(began)
 
     def is_ready(self, node: str, lane: Lane) -> bool:
         return self._pools[node, lane].is_ready()
@@ -149,10 +185,10 @@ class Connections:
     def is_in_use(self, node: str) -> bool:
         return self._pools[node, "greetings"].has_users()
 
-    def abort(self, node: str, reason: str) -> None:
-        """Ends every request that waits for this node."""
+    def abandon(self, node: str, reason: str) -> None:
+        """Ends every caller's wait for this node."""
         for lane in get_args(Lane):
-            self._pools[node, lane].abort(reason)
+            self._pools[node, lane].abandon(reason)
 
     def close(self) -> None:
         for pool in self._pools.values():

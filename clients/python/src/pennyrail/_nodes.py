@@ -90,7 +90,9 @@ class Nodes:
         return near or self.order
 
     def is_resting(self, node: str) -> bool:
-        return time.monotonic() < self._rests_until.get(node, -math.inf)
+        """It has failed lately, and not served since."""
+        until = self._rests_until.get(node, -math.inf)
+        return time.monotonic() < until and self.connections.contacts[node].served < until - REST
 
     def promote(self, node: str) -> None:
         self._rests_until.pop(node, None)
@@ -127,7 +129,7 @@ class Nodes:
     def give_up(self, node: str, witness: str) -> None:
         self.order = [witness, *self._others(witness)]
         self.demote(node)
-        self.connections.abort(node, "it was silent while another node answered")
+        self.connections.abandon(node, "it was silent while another node answered")
 
     async def _greet(self, node: str, then: Callable[[], None] | None) -> None:
         with suppress(*ERRORS):

@@ -46,7 +46,7 @@ _MIN_LOAD = 0.25
 
 class _HasStream(Protocol):
     stream: Stream
-    abortion: Exception | None
+    abandonment: str | None
 
 
 C = TypeVar("C", bound=_HasStream)
@@ -127,14 +127,12 @@ class Pool(Generic[C]):
         """Whether any lane of the node has."""
         return any(lane._users for lane in self._lanes)
 
-    def abort(self, reason: str) -> None:
+    def abandon(self, reason: str) -> None:
         with self._lock:
             while self._waiters:
                 self._offer(ConnectionError(reason))
             for connection in self._in_use:
-                connection.abortion = ConnectionError(reason)
-                connection.stream.interrupt()
-        self.close_idle_since(time.monotonic())
+                connection.abandonment = reason
 
     def close_idle_since(self, began: float) -> None:
         """A request that began then has lost its connection. Those that have carried no answer since may be as dead."""

@@ -14,7 +14,6 @@ import threading
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from queue import Empty, SimpleQueue
 from typing import Any, Protocol, TypeVar, cast
 
@@ -38,9 +37,6 @@ class Stream(Protocol):
 
     def has_ended(self) -> bool:
         """Whether the node has closed it while it was idle."""
-
-    def interrupt(self) -> None:
-        """Ends a read or a write that another thread or task is waiting for."""
 
     def close(self) -> None: ...
 
@@ -103,11 +99,6 @@ class _BlockingStream:
         with _Selector() as selector:
             selector.register(self._socket, selectors.EVENT_READ)
             return bool(selector.select(0))
-
-    def interrupt(self) -> None:
-        # An `SSLSocket`'s own method would take its TLS away from under the reader.
-        with suppress(OSError):
-            socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
 
     def close(self) -> None:
         self._socket.close()
@@ -186,9 +177,6 @@ class _AsyncioStream:
 
     def has_ended(self) -> bool:
         return self._reader.at_eof() or self._writer.is_closing()
-
-    def interrupt(self) -> None:
-        self.close()
 
     def close(self) -> None:
         if not self._writer.is_closing():

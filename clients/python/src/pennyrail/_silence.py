@@ -117,7 +117,7 @@ class Watch:
             await self._wait(roll.patience, is_cleared)
             if not is_cleared():
                 roll.give_up(node, witness)
-                await self._runtime.sleep(roll.patience / _STEPS)
+                await self._runtime.sleep(roll.patience)
 
     async def _wait(self, seconds: float, is_over: Callable[[], bool]) -> None:
         for _ in range(_STEPS):

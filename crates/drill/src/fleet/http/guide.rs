@@ -110,7 +110,7 @@ impl Guide {
         let contact = &mut self.contacts[node];
         (contact.heard, contact.id) = (now, said.node.or(contact.id));
         if said.is_success {
-            contact.served = now;
+            (contact.served, contact.rests_until) = (now, Duration::ZERO);
         }
         let (id, prefix) = said.leader?;
         self.leaders.retain(|&(other, _)| !prefix.covers(other));

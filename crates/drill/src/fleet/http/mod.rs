@@ -311,7 +311,7 @@ impl HttpClients {
     fn take_connection(&mut self, now: Duration, id: usize) -> Option<usize> {
         let client = self.calls[id].client;
         let latest = || self.pools[client].idle.iter().rposition(|&(key, _)| self.suits(key, id));
-        let elsewhere = self.idle_at_leader(now, id).or_else(latest);
+        let elsewhere = self.idle_at_leader(now, id).or_else(|| self.idle_at_sound_node(now, id)).or_else(latest);
         let Pool { idle, open, .. } = &mut self.pools[client];
         let place = elsewhere.or((open.len() >= self.max_connections).then_some(0));
         place.and_then(|place| idle.remove(place)).map(|(key, _)| key).or_else(|| {

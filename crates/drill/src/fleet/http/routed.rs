@@ -7,7 +7,7 @@ use rand::Rng;
 use super::{
     HttpClients, Purpose, TIMEOUT, UnderWay,
     exchange::Exchange,
-    guide::{Doubt, MAX_GREETINGS, Step, WITNESSES},
+    guide::{Doubt, MAX_GREETINGS, PATIENCE, Step, WITNESSES},
     responses::Directions,
 };
 
@@ -18,6 +18,15 @@ impl HttpClients {
         let guide = pool.guide.as_ref()?;
         let leader = guide.leader(&call.ask).filter(|it| !call.asked.contains(it) && !guide.is_resting(now, *it))?;
         self.idle_at(call.client, leader)
+    }
+
+    /// The same for the latest to any node that suits the call, and has not failed.
+    pub(super) fn idle_at_sound_node(&self, now: Duration, id: usize) -> Option<usize> {
+        let pool = &self.pools[self.calls[id].client];
+        let guide = pool.guide.as_ref()?;
+        pool.idle
+            .iter()
+            .rposition(|&(key, _)| self.suits(key, id) && !guide.is_resting(now, self.sockets[key].purpose.node))
     }
 
     fn idle_at(&self, client: usize, node: usize) -> Option<usize> {
@@ -63,8 +72,24 @@ impl HttpClients {
             Step::GiveUp => {
                 guide.rest(now, node);
                 let there = self.pools[client].open.iter().copied().filter(|&it| self.sockets[it].purpose.node == node);
-                Vec::from_iter(there).into_iter().for_each(|key| self.close(now, key));
+                Vec::from_iter(there).into_iter().for_each(|key| self.abandon(now, key));
                 self.serve_queues(now, client);
+            }
+        }
+    }
+
+    /// Its call goes elsewhere, and its answer will be taken as a slow greeting's. So a node that was only late costs no handshake.
+    fn abandon(&mut self, now: Duration, key: usize) {
+        let Purpose { client, node, request, .. } = &mut self.sockets[key].purpose;
+        let (client, node) = (*client, *node);
+        match request.as_ref().map(|request| &request.exchange) {
+            None | Some(Exchange::Greeting) => {}
+            Some(Exchange::Batch { .. }) => self.close(now, key),
+            Some(&Exchange::Single(id)) => {
+                let greeting =
+                    UnderWay { kind: None, exchange: Exchange::Greeting, doubt: Doubt::new(now - 2 * PATIENCE) };
+                request.replace(greeting).into_iter().for_each(|ended| self.end_request(key, client, node, &ended));
+                self.retry(now, id, None);
             }
         }
     }
