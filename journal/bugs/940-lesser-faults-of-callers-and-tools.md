@@ -14,4 +14,4 @@
 
 - **942.** The conflict names the cashier, and the 400 says where to find its id. `cashier:EUR` alone cannot name a payer, since that depends on the payee. The test of top-ups in `cashiers.rs` follows the advice.
 - **944.** The package's `prepare` script installs its compiler and builds, so a folder can be installed. npm takes a git URL only for a package at the repository's root.
-- **945.** The three probes take `OPTIONS`, and `OPTIONS /` is `/servez`: see `a_probe_may_use_options_as_haproxy_does`. The other two messages now name their causes, and have no test.
+- **945.** The three probes take `OPTIONS`, and `OPTIONS /` is `/servez`: see `a_probe_may_use_options_as_haproxy_does`. The other two messages now name their causes, and have no test. That of hard links was seen with `strace` failing `linkat`.

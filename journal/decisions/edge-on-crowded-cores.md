@@ -45,4 +45,4 @@ We had expected short passes to win, since a beat's answers come in one run of 2
 ## Links ahead of a handoff
 
 A split's receiver often leads on a node to which no relay has a link. Its calls then waited for the seal, for a round, and for a handshake. On 9 nodes at light load, the longest wait exceeded the seal's gap by 11 to 22 ms over HTTP, and by 9 to 14 in the binary protocol, in each run's calm splits.
-So a busy relay now asks every node of a small cluster for its routes every 2 s, which opens the links, and a redirect ends the gathering.
+So a busy relay now asks every node of a small cluster for its routes every 2 s, which opens the links, and a redirect ends the gathering. What that gains was not measured.

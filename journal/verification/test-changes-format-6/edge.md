@@ -10,3 +10,5 @@ The packages now gather reads, greet other nodes when one is quiet, and size the
 | "a stall brings few dials" in `connections.mjs` | It demanded exactly three dials. | Two or three. |
 | "a field that is a getter", and the forged batches of `SPOILED` | They had the form of a batch of transfers. | They have that of a mixed batch. Two forgeries are new: a bare 201, and a rejection that names no key. |
 | `known_bug_367_*` | Its look-ups are now gathered if their keys are valid. | It uses statements, which still fail. A new test has 5,000 stuck look-ups and reads, with the same 1,024 files. |
+
+After a second reading, `a_gathered_change_that_may_have_been_made_is_not_refused` judges every call that the lossy node has seen, in every try. It had repeated until one try was right.

@@ -198,14 +198,19 @@ fn every_call_about_money_is_gathered(language: Language) {
     for_each(&|id, _| json!(["account", format!("{id}0000000")]), "", &|_| Value::Null);
 }
 
-/// Each call's first attempt reaches a node, which might yet act on it.
+/// An attempt that has reached the lossy node might yet be acted on.
 fn a_gathered_change_that_may_have_been_made_is_not_refused(language: Language) {
     let up = Up::with_accounts(1, 1);
-    let lossy = Counter::new(up.url(0), Reply::Lost);
-    let releases = Vec::from_iter((0..8).map(|_| json!(["release_hold", "1", new_key()])));
-    let errors = |nodes: &[&str]| at_once(&mut Driver::start(language, nodes, &up.token, LONG), &releases);
-    eventually("every call has met the lossy node first", || {
-        (errors(&[&lossy.url, up.url(1)]) == vec![json!({ "error": "no_answer" }); 8]).then_some(())
+    let lossy = Tap::new(&[&proxy(up.url(0), |_| Reply::Lost)], "");
+    let releases = || Vec::from_iter((0..8).map(|_| json!(["release_hold", "1", new_key()])));
+    let errors = |nodes: &[&str], calls: &[Value]| at_once(&mut Driver::start(language, nodes, &up.token, LONG), calls);
+    eventually("a batch of them has met the lossy node", || {
+        let releases = releases();
+        let (errors, seen) = (errors(&[&lossy.url, up.url(1)], &releases), lossy.take_all());
+        for (call, error) in releases.iter().zip(errors).filter(|(call, _)| seen.contains(call[2].as_str().unwrap())) {
+            assert_eq!(error, json!({ "error": "no_answer" }), "{call}");
+        }
+        seen.contains(r#""DELETE""#).then_some(())
     });
-    assert_eq!(errors(&[up.url(1)]), vec![json!({ "error": "hold_not_found" }); 8]);
+    assert_eq!(errors(&[up.url(1)], &releases()), vec![json!({ "error": "hold_not_found" }); 8]);
 }

@@ -34,7 +34,11 @@ impl Tap {
 
     /// How often this text has passed since the last time.
     pub fn take(&self, text: &str) -> usize {
-        std::mem::take(&mut *self.passed.lock().unwrap()).matches(text).count()
+        self.take_all().matches(text).count()
+    }
+
+    pub fn take_all(&self) -> String {
+        std::mem::take(&mut *self.passed.lock().unwrap())
     }
 }
 
