@@ -4,19 +4,64 @@
 //!
 //! **Invariant:** once a move has succeeded, every earlier place of the archive has a lower generation than the fence's note.
 
-use crate::{Archive, Error, Fence, HISTORY, Location, vacancy::is_same};
+use std::time::Duration;
+
+use crate::{Archive, Error, Fence, HISTORY, Location, fence::Place, vacancy::is_same};
 
 /// Both are beside the links, which every node may read.
 const OWN: &str = "leases/generation";
 const LATEST: &str = "leases/latest-generation";
 /// The place that the fence has come from, until its last revocations have been copied.
 const MOVING_FROM: &str = "leases/moving-from";
+/// The fence's first place has this long to say so, before the second is asked too.
+const HEAD_START: Duration = Duration::from_secs(2);
 /// Nodes give it to an archive that has none, which tells that from the copies that were made under an earlier version.
 const FIRST: u64 = 1;
 
 impl Archive {
-    /// Whether the archive has been moved away from here. It fails while the fence's place cannot be reached.
+    /// Whether the archive has been moved away from here. It fails while no place of the fence can say.
     pub async fn is_left(&self) -> Result<bool, Error> {
+        let by_second = async |head_start| {
+            tokio::time::sleep(head_start).await;
+            self.is_left_by_second_place().await.ok().flatten()
+        };
+        let said = tokio::select! {
+            biased;
+            said = self.is_left_by_first_place() => said,
+            Some(said) = by_second(HEAD_START) => Ok(said),
+        };
+        match said {
+            Err(error) => by_second(Duration::ZERO).await.ok_or(error),
+            said => said,
+        }
+    }
+
+    /// None unless there is one, and it has been the second place at every move.
+    async fn is_left_by_second_place(&self) -> Result<Option<bool>, Error> {
+        let Some(link) = self.latest_link().await? else { return Ok(None) };
+        let Some(named) = &link.second else { return Ok(None) };
+        let place = self.other(self.parse(&named.address)?).await?;
+        if place.generation(LATEST).await? > self.generation(OWN).await? {
+            return Ok(Some(true));
+        }
+        Ok(place.vouches_for(&link, named).await?.then_some(false))
+    }
+
+    /// Gives these second places the note that the `first` has.
+    pub(crate) async fn note_generation_at(
+        &self,
+        seconds: impl Iterator<Item = &Place>,
+        first: &Place,
+    ) -> Result<(), Error> {
+        for second in Vec::from_iter(seconds) {
+            let latest = self.other(self.parse(&first.address)?).await?.generation(LATEST).await?;
+            let note = async { self.second_place(second).await?.write_note(LATEST, &latest).await };
+            note.await.map_err(|why| Error::SecondPlaceUnreached(second.address.clone(), why.into()))?;
+        }
+        Ok(())
+    }
+
+    async fn is_left_by_first_place(&self) -> Result<bool, Error> {
         let fence = match Fence::find(self).await {
             Err(Error::CopiedFence(copy @ Location::Folder(_), _)) if is_same(&copy, &self.location) => {
                 return Ok(true);
