@@ -5,6 +5,7 @@ use std::time::Duration;
 use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Prefix, Transfer, TransferId};
 use node::Limits;
+use rayon::prelude::*;
 use sim::{Fault, Parties, Party, Shape, World};
 use wire::{Failpoint, ReplicaStatus, Role, Stage};
 
@@ -65,8 +66,15 @@ fn back_up(world: &mut World) {
 
 /// The nodes of the shard that has this account.
 fn nodes_of(world: &World, account: AccountId) -> Vec<usize> {
-    let has_it = |replica: &ReplicaStatus| replica.marker.is_some_and(|it| it.prefix.contains(account.key()));
-    world.nodes().filter(|&node| world.replicas(node).iter().any(has_it)).collect()
+    world.nodes().filter(|&node| world.replicas(node).iter().any(|it| has(it, account))).collect()
+}
+
+fn has(replica: &ReplicaStatus, account: AccountId) -> bool {
+    replica.marker.is_some_and(|it| it.prefix.contains(account.key()))
+}
+
+fn replicas_of(world: &World, account: AccountId) -> Vec<ReplicaStatus> {
+    world.nodes().flat_map(|node| world.replicas(node)).filter(|it| has(it, account)).collect()
 }
 
 fn exchange_folders(world: &mut World, loses_power: bool) {
@@ -314,43 +322,69 @@ fn so_is_one_whose_log_is_all_in_a_snapshot() {
     assert_diverged_copy_is_replaced(Limits { log_bytes: 0, ..Shape::plain(3).limits });
 }
 
-/// The limits are those of the node that keeps its old copy.
+/// The latest folders pay, and they and then the old copies answer this many reads. Two nodes get their latest folders back, and
+/// the third, whose limits these are, keeps its old copy. Gives how far each set had got, or none if they have led in different terms.
+fn meet_diverged_copy(seed: u64, limits: &Limits, reads: [usize; 2]) -> Option<(World, [AccountId; 2], [u64; 2])> {
+    let (mut world, [lower, _]) = two_shards(3, seed);
+    back_up(&mut world);
+    let restart = |world: &mut World, nodes: &[usize]| {
+        // Under odd seeds, a witness vouches for the folder that stays.
+        let loses_power = |node| nodes.contains(&node) || nodes.is_empty() || seed.is_multiple_of(2);
+        let stop = |node| world.inject(Fault::Crash { node, loses_power: loses_power(node), damage: None }).unwrap();
+        let stops = [0, 1, 2].map(stop);
+        world.exchange_folders(nodes);
+        for (node, stop) in stops.into_iter().enumerate() {
+            world.set_limits(if node == 2 { limits.clone() } else { Shape::plain(3).limits });
+            world.heal(stop).unwrap();
+        }
+        world.run_for(3 * SECOND).unwrap();
+        Vec::from_iter(world.replicas(0).iter().map(|it| it.term))
+    };
+    let hang = Fault::Archive { nodes: Parties::NODES, delay: 100_000 * SECOND, failing: 1.0 };
+    let [latest, old] = [(true, reads[0]), (false, reads[1])].map(|(is_latest, reads)| {
+        let terms = restart(&mut world, if is_latest { &[] } else { &[0, 1, 2] });
+        let outage = world.inject(hang).unwrap();
+        if is_latest {
+            pay(&mut world, lower);
+        }
+        (0..reads).for_each(|_| assert!(balance(&mut world, lower[0]).is_some()));
+        let applied = replicas_of(&world, lower[0]).iter().map(|it| it.applied).max().unwrap();
+        world.heal(outage).map(|()| (terms, applied)).unwrap()
+    });
+    (latest.0 == old.0).then(|| {
+        restart(&mut world, &[0, 1]);
+        (world, lower, [latest.1, old.1])
+    })
+}
+
+/// Reads make the old copies' log as long as the latest, or longer. Nothing then shows which is the latest, and the shard may
+/// stop, as in bug 615. Status must say so, and the third node's latest folder must cure it.
+#[test]
+fn diverged_logs_of_one_length_pay_nothing_twice_and_the_last_latest_folder_ends_their_stop() {
+    let play = |seed, reads| {
+        let (mut world, lower, lengths) = meet_diverged_copy(seed, &Shape::plain(3).limits, [1, reads])?;
+        let case = format!("with seed {seed} and logs of {lengths:?}");
+        let left = balance(&mut world, lower[0]);
+        assert!(matches!(left, None | Some(0)), "{case} a read misses a confirmed payment");
+        assert!(!is_paid(&mut world, lower), "{case} a balance was spent twice");
+        if left.is_none() {
+            assert!(replicas_of(&world, lower[0]).iter().any(|it| it.outdated), "{case} status hides the stop");
+            exchange_folders_of(&mut world, &[2], true);
+        }
+        assert_eq!(lower.map(|account| balance(&mut world, account)), [Some(0), Some(100)], "{case}");
+        Some(lengths)
+    };
+    let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..20).into_par_iter();
+    let lengths: Vec<_> = seeds.flat_map_iter(|seed| (1..=5).filter_map(move |reads| play(seed, reads))).collect();
+    assert!(lengths.iter().any(|[latest, old]| latest == old), "no seed has led to two logs of one length");
+}
+
 fn assert_diverged_copy_is_replaced(limits: Limits) {
     let mut has_matched = false;
     for seed in crate::fixtures::chosen_seeds().unwrap_or(0..20) {
-        let (mut world, [lower, _]) = two_shards(3, seed);
-        back_up(&mut world);
-        let restart = |world: &mut World, nodes: &[usize]| {
-            // Under odd seeds, a witness vouches for the folder that stays.
-            let loses_power = |node| nodes.contains(&node) || nodes.is_empty() || seed % 2 == 0;
-            let stop =
-                |node| world.inject(Fault::Crash { node, loses_power: loses_power(node), damage: None }).unwrap();
-            let stops = [0, 1, 2].map(stop);
-            world.exchange_folders(nodes);
-            for (node, stop) in stops.into_iter().enumerate() {
-                world.set_limits(if node == 2 { limits.clone() } else { Shape::plain(3).limits });
-                world.heal(stop).unwrap();
-            }
-            world.run_for(3 * SECOND).unwrap();
-            Vec::from_iter(world.replicas(0).iter().map(|it| it.term))
-        };
-        let hang = Fault::Archive { nodes: Parties::NODES, delay: 100_000 * SECOND, failing: 1.0 };
-        let terms = [true, false].map(|is_latest| {
-            let terms = restart(&mut world, if is_latest { &[] } else { &[0, 1, 2] });
-            let outage = world.inject(hang).unwrap();
-            if is_latest {
-                pay(&mut world, lower);
-                // The old copies may log a few shipped cuts. If that made their log as long, nothing would show which is the latest.
-                (0..4).for_each(|_| assert!(balance(&mut world, lower[0]).is_some()));
-            }
-            assert!(balance(&mut world, lower[0]).is_some());
-            world.heal(outage).map(|()| terms).unwrap()
-        });
-        if terms[0] != terms[1] {
-            continue;
-        }
+        // The reads keep the latest log the longer.
+        let Some((mut world, lower, _)) = meet_diverged_copy(seed, &limits, [5, 1]) else { continue };
         has_matched = true;
-        restart(&mut world, &[0, 1]);
         assert_eq!(balance(&mut world, lower[0]), Some(0));
         world.run_for(3 * SECOND).unwrap();
         for latest in world.replicas(0) {

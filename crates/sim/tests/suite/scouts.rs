@@ -54,7 +54,7 @@ fn a_large_cluster_seldom_looks_at_its_fence_however_short_the_lease_and_though_
 
 #[test]
 fn a_large_cluster_that_was_frozen_whole_dates_nothing_a_second_later_with_or_without_its_scouts() {
-    for (seed, scouts_wake) in (0..4).zip([true, false].into_iter().cycle()) {
+    for (seed, scouts_wake) in (0..6).zip([true, false].into_iter().cycle()) {
         let mut world = cluster(seed, None);
         let scouts = scouts(&mut world);
         if scouts.contains(&leader(&world)) {

@@ -216,6 +216,25 @@ fn a_payment_that_one_scribe_has_missed_needs_the_archive() {
     });
 }
 
+/// Its successor has been elected by the scribes alone, so the archive has nothing against it.
+#[test]
+fn a_leader_that_lacks_its_scribes_confirms_nothing_with_a_reverted_follower_and_the_archive() {
+    assert_spends_once(|seed| {
+        let (mut world, [first, followers @ ..], _) = cluster(seed)?;
+        let sleep = world.inject(Fault::Pause { node: first, suspended: true })?;
+        world.run_for(SECOND)?;
+        assert!(pays(&mut world)?);
+        world.allow_forks();
+        let reverted = followers[seed as usize % 2];
+        world.revert_machine(reverted, cluster(seed)?.0)?;
+        let pair = Parties::from_iter([first, reverted].map(Party::Node));
+        world.inject(Fault::Cut { from: pair, to: Parties::NODES.without(pair), both_ways: true })?;
+        world.heal(sleep)?;
+        assert!(!pays(&mut world)?, "with seed {seed} they have confirmed a payment");
+        Ok(world)
+    });
+}
+
 /// The scribes would know nothing of that mark, and elect the laggard and a reverted follower.
 #[test]
 fn a_leader_that_lacks_its_scribes_confirms_nothing_with_a_follower_and_the_archive() {
