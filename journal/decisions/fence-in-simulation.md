@@ -8,7 +8,7 @@
 | Keep the `async` functions, and take every other effect out of them | Chosen. The compiler makes the state machine. Its only inputs are a store's answers and Tokio's clock, and a test supplies both. |
 
 **What moved.** A node's looks left the server for `archive::Lookout`, and a restore's steps for `archive::Succession`. The server keeps the thread, the clocks, the witness and the log's messages.
-A look ends in a `Verdict`. A link that suspends a cluster would be one more of those, and leases from two places would be two lookouts.
+A look ends in a `Verdict`. [Suspensions and a second place](standby.md) came later.
 
 **The simulation** is `crates/archive/src/simulation`. Its buckets delay, refuse, hang and lose answers, and a request can take effect after its caller has crashed.
 Nodes look and revoke, while operators move the fence, change its lease, halt it, copy archives, and race restores from any archive or copy. A third of the processes crash.

@@ -53,9 +53,26 @@ The backup is written before the fence is closed, though closing first would sav
 
 `promote --yes` refuses a gap of over 10 s between the cut and the primary's log. While one shard is down that gap has no bound, and a script should not accept it unread.
 
+## What was measured
+
+`by_hand_a_promotion_of_a_large_ledger` ran on 10 cores, with TLS and a release build without LTO. It had 40 million accounts on 8 shards, and up to 2,000 payments a second. The primary was one node. The new cluster had six, with three replicas on a real disk. The buckets were simulated, and in memory: the primary's and the fence's 60 ms away, and the standby's with the delays and failures of S3. Each row is one run, in seconds from the command.
+
+| run | funded | backup written | fence closed | every shard serves | the command ends | lost or paused |
+| --- | --- | --- | --- | --- | --- | --- |
+| promotion, before [bug 1530](../bugs/1530-a-silent-connection-holds-a-promotion.md) was fixed | 2 million | 35.8 | 42.9 | **67.1** | 66.9 | 0.7 s lost |
+| promotion | 10 million | 6.0 | 12.1 | 36.6 | 55.4 | 0.9 s lost |
+| switch-over | 10 million | 31.8 | 38.7 | 45.1 | 55.2 | 24.3 s paused |
+
+The last two were built just after that fix, and before those of bugs 1780 to 1788. All processes together peaked at about 3.6 GB. Another switch-over failed because the test gave a newer command to an older standby.
+The command waits for the new cluster's first whole cut, which came 10 and 19 s after it served. That has not been traced.
+
+Closing the fence takes 6 to 7 s of requests in sequence, and is the largest part of a switch-over's pause besides the loading. Accounts that are all funded make a larger backup, so the 30 s have little to spare. The rush's load has not been tried.
+
+`scenarios/three-regions.toml` passed three times on the same cores, at 3,200 transfers a second. The median commit took 64 ms, and the p99 257 to 282 ms. A region that was cut off held payments for 760, 1,023 and 802 ms, and one that lost power for 448 to 456 ms. Its store was 25 ms away, which is nearer than a fourth region may be.
+
 ## The simulation
 
-The fence's simulation has a second storm, with second places, suspensions, switch-overs, and nodes or operators that are cut off from one place. Seeds 0 to 2,199 of both storms passed, the second with about 1,150 switch-overs and 22,000 leases from second places. They found no bug, so these were planted:
+The fence's simulation has a second storm, with second places, suspensions, switch-overs, and nodes or operators that are cut off from one place. When it was written, seeds 0 to 2,199 of both storms passed, the second with about 1,150 switch-overs and 22,000 leases from second places. They found no bug, so these were planted:
 
 | bug | seeds of 200 that catch it |
 | --- | --- |
@@ -68,7 +85,7 @@ The fence's simulation has a second storm, with second places, suspensions, swit
 | A fence that is given up does not shut its second place. | a script |
 | A look waits for a second place that hangs. | a script |
 
-It runs the fence's part of a promotion. The copying, the orders and the signs of life run only on real processes.
+It runs the fence's part of a promotion. The copying, the orders and the signs of life run only on real processes, where an attack found nine bugs, 1780 to 1788. None made two ledgers. Five lost payments of a primary that served on, without the warning.
 
 ## Not done
 
