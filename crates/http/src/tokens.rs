@@ -63,7 +63,7 @@ pub struct NewToken {
     #[schema(minimum = 1, maximum = 4294967295u32, default = 10000)]
     pub rate: Option<u32>,
     /// In RFC 3339. From then on, by the cluster's clocks, it is refused and its connections are closed. Not for an admin.
-    #[schema(example = "2099-01-01T00:00:00Z")]
+    #[schema(value_type = Option<crate::schema::Time>)]
     pub expires_at: Option<String>,
 }
 

@@ -149,7 +149,7 @@ impl Report {
         }
         let count = |count: usize, what: &str| (count > 0).then(|| format!("{count} {what}"));
         let broken = count(self.promises.iter().filter(|promise| !promise.held).count(), "promises broken");
-        let unmet = self.expectations_unmet.iter().map(|unmet| format!("only {unmet} expected"));
+        let unmet = self.expectations_unmet.iter().cloned();
         let reasons: Vec<_> =
             broken.into_iter().chain(count(self.events_missed.len(), "events missed")).chain(unmet).collect();
         if self.passed { write!(f, "\nPASSED") } else { write!(f, "\nFAILED: {}", reasons.join("; ")) }

@@ -74,7 +74,8 @@ def breaks_a_rule(case):
         or "cursor" in query  # only one that the ledger gave is good
         or times != sorted(times)
         or len(accounts) > 100
-        or ("admin" in body.get("scopes", []) and bool(accounts or body.get("max_amount")))
+        or ("admin" in body.get("scopes", []) and bool(accounts or body.get("max_amount") or body.get("expires_at")))
+        or (body.get("expires_at") and datetime.fromisoformat(body["expires_at"].upper()) <= datetime.now(timezone.utc))
         or ("feed" in body.get("scopes", []) and bool(accounts))
         or (needs_a_paying_scope and not {"pay", "reserve"} & set(body.get("scopes", [])))
         or ("from" in body and any(number(body["from"]) == number(leg["to"]) for leg in [body, *fees]))
