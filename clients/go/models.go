@@ -808,11 +808,10 @@ type TokenChange struct {
 
 type NewToken struct {
 	// Open at once, at each node.
-	Connections *int64 `json:"connections,omitzero"`
-	// In RFC 3339. From then on, by the cluster's clocks, it is refused and its connections are closed. Not for an admin.
-	ExpiresAt *string `json:"expires_at,omitzero"`
-	MaxAmount *Amount `json:"max_amount,omitzero"`
-	Name      string  `json:"name"`
+	Connections *int64  `json:"connections,omitzero"`
+	ExpiresAt   *Time   `json:"expires_at,omitzero"`
+	MaxAmount   *Amount `json:"max_amount,omitzero"`
+	Name        string  `json:"name"`
 	// The only accounts that it may pay, with a transfer or with a fee. Without this, any. Not for an admin.
 	// Payers and payees are 100 at most in all.
 	Payees []AccountId `json:"payees,omitzero"`

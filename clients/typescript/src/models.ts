@@ -563,11 +563,7 @@ export interface components {
              * @default 1000
              */
             connections?: number | null;
-            /**
-             * @description In RFC 3339. From then on, by the cluster's clocks, it is refused and its connections are closed. Not for an admin.
-             * @example 2099-01-01T00:00:00Z
-             */
-            expires_at?: string | null;
+            expires_at?: null | components["schemas"]["Time"];
             max_amount?: null | components["schemas"]["Amount"];
             /** @example gate-17 */
             name: string;

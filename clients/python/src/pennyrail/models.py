@@ -566,10 +566,7 @@ class NewToken(TypedDict):
     """
     Open at once, at each node.
     """
-    expires_at: NotRequired[str | None]
-    """
-    In RFC 3339. From then on, by the cluster's clocks, it is refused and its connections are closed. Not for an admin.
-    """
+    expires_at: NotRequired[Time | None]
     max_amount: NotRequired[Amount | None]
     name: str
     payees: NotRequired[list[AccountId] | None]
