@@ -31,7 +31,7 @@ pub struct FenceState {
     pub number: u64,
     /// Where the next link goes.
     pub(crate) place: Place,
-    /// The length of a lease that is taken now. It is zero while the cluster is [suspended](crate::suspension).
+    /// The length of a lease that is taken now. It is zero while the cluster is suspended.
     pub lease: Duration,
     /// The longest lease that one of the cluster's nodes may still hold. It is longer only after `lease` has been shortened.
     pub longest: Duration,

@@ -65,7 +65,7 @@ pub enum Verdict {
     Lease(Duration),
     /// The leases of a replaced cluster may run for so much longer.
     Wait(Duration),
-    /// An operator has [suspended](crate::suspension) the cluster. The leases that have been given run to their ends.
+    /// An operator has suspended the cluster. The leases that have been given run to their ends.
     Suspended,
     /// A salvage has ended the cluster.
     Halted,

@@ -142,7 +142,7 @@ impl Archive {
         }
     }
 
-    /// Opens the archive that a standby follows, which may need [other variables](variables::of_primary) than its own.
+    /// Opens the archive that a standby follows, which may need other variables than its own.
     pub async fn open_primary(location: Location) -> Result<Archive, Error> {
         Archive::open_with(location, &variables::of_primary(&environment())).await
     }

@@ -33,7 +33,7 @@ pub(crate) struct Copier {
     changes: usize,
 }
 
-/// One item of a batch. A [run](super::run)'s own bytes follow its piece.
+/// One item of a batch. A [run]'s own bytes follow its piece.
 #[derive(Serialize, Deserialize)]
 enum Piece {
     Change(Change),

@@ -1,5 +1,5 @@
 //! *Scribes* stand in for a voter that is late or away, as the archive does, but in one round between nodes. A group has three or none,
-//! and each keeps only a [`Page`]. This file has the rules by which they count, and `dictation` talks to them.
+//! and each keeps only a page. This file has the rules by which they count, and `dictation` talks to them.
 //!
 //! **Invariant:** while scribes *bind* a log, a commit or an election that lacks a voter has all three of them, or else two of them and
 //! the archive or a crew. So it shares two with any that has all three, and at most one of those has forgotten anything.
