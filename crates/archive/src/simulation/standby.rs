@@ -128,6 +128,9 @@ impl World {
                 _ => spawn_local(async { cloud(|it| it.cut_off.clear()) }),
             });
         }
+        // Every storm tries one, after whatever the other commands have left.
+        sleep(up_to(40_000)).await;
+        commands.push(spawn_local(self.clone().switch_over()));
         sleep(Duration::from_secs(60)).await;
         cloud(|it| it.faults = 0.0);
         futures_util::future::join_all(commands).await;

@@ -1,0 +1,9 @@
+# The standby's changes to tests
+
+**`second_places_and_switch_overs_leave_one_ledger_and_lose_nothing`.** It demands over 100 switch-overs of its 200 seeds, so that they are known to do something. That floor was too near the mean, which is about 110.
+The fixes of bugs 1783 and 1785 added requests, which changed every seed's course, and the count fell from 107 to 89. No invariant broke. On the same code, seeds 200 to 999 had 114 for each 200, so switch-overs had not become rarer.
+The floor and the seeds stay. Each storm now tries one more switch-over after its 16 commands, while its faults go on, and the count is 169. The planted bugs were tried only before this change.
+
+**`pockets_and_fares_meet_faults_restores_and_salvages`** has seeds 1049 and 1059 of `disaster` again, and `known_bug_1334_*` is gone.
+
+**The fence's first storm** is the same. Its runner is now shared with the second, and its store can cut one cluster off from a bucket.
