@@ -4,3 +4,5 @@
 | --- | --- | --- |
 | The drills' slow store | It has a thread for each core, where it had two. | Its delays, stalls and failures are drawn as before. With two threads among 300 busy nodes it took 5 to 20 s to answer, where its conditions say 25 ms, which no scenario asks for. The drill that showed this [still fails](../../bugs/1611-full-cores-after-a-power-cut.md). |
 | The planted bug `neighbours-payee` | It quotes the new line that pairs payments with their payees' currencies. | It makes the same mistake there. |
+
+c0feef32 cut `scouts::a_large_cluster_that_was_frozen_whole_*` from 6 seeds to 4, and gave no reason. It has 6 again, and passes. It keeps that commit's 35 s for a restarted scout's party to return, which come before the freeze.

@@ -12,3 +12,5 @@ A tester who did not write them has read the changes, and found that the longer 
 | a test of scribes on real processes | It asks a node that runs (5050a705). | It had asked one that it had stopped. |
 | the salvage test of a deposed leader | It crashes every other holder. | Scribes are holders too. |
 | the search of reverts in `scribes` | It has one more kind of fault, so its seeds tell other stories. | It had not found bug 1500. |
+
+1facddfd replaced `a_leader_that_lacks_its_scribes_confirms_nothing_with_a_reverted_follower_and_the_archive` with another story, which wakes no deposed leader. The old one is back beside it, word for word, and passes under its 20 seeds.
