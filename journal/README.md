@@ -212,6 +212,8 @@ That includes zeroing the log's segments before each use.
 - [independent-check-e31273d2.md](verification/independent-check-e31273d2.md): each promise as held, broken or not exercised, on up to 54 nodes.
 - [independent-check-8671ccd4.md](verification/independent-check-8671ccd4.md): the same, with changes of the number of replicas, on up to 150 nodes.
 - [independent-check-56818b3e.md](verification/independent-check-56818b3e.md): the same, with log marks.
+- [independent-check-scribes.md](verification/independent-check-scribes.md): scribes, mixed batches and tokens on real processes.
+- [independent-check-standby.md](verification/independent-check-standby.md): the standby, packs and the Go package, likewise.
 - [independent-check-crews-and-pockets.md](verification/independent-check-crews-and-pockets.md): crews, rolls, pockets and searches on real processes.
 - [what-format-6-has-left-open.md](verification/what-format-6-has-left-open.md): the work and the checks that remain.
 - [the-last-check.md](verification/the-last-check.md): every check on the final code of format 5, and what failed.

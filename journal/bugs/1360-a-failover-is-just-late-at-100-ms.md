@@ -30,5 +30,5 @@ Seed 398, which took 1.331 s, has another cause. Both followers campaigned and s
 
 **Open.** A follower could keep an append that comes early until the gap is filled. Or the winner's first mark could record a silent leader as out, which saves the later marks but [may shut out a straggler](../decisions/crews.md#what-is-not-covered). Neither was tried.
 
-**Test.** `known_bug_1360_*` is the same test, and is expected to fail. `the_other_99_failovers_over_round_trips_of_100_ms_take_a_second_at_most` keeps the limit for the other seeds.
+**Test.** The first hundred seeds pass again, by luck. `known_bug_1360_*` searches 900 more, and is expected to fail.
 Any change to the order of events deals the seeds afresh, so either may flip with no change in the odds. Compare some hundreds of seeds before calling that a fix or a regression.

@@ -7,3 +7,5 @@ The floor and the seeds stay. Each storm now tries one more switch-over after it
 **`pockets_and_fares_meet_faults_restores_and_salvages`** has seeds 1049 and 1059 of `disaster` again, and `known_bug_1334_*` is gone.
 
 **The fence's first storm** is the same. Its runner is now shared with the second, and its store can cut one cluster off from a bucket.
+
+[A second reading](second-reading-of-packs-and-standby.md) found the first change **weaker**: the added switch-over counts towards the same floor. The two kinds have yet to be counted apart.

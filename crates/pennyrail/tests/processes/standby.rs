@@ -479,6 +479,38 @@ fn a_log_that_just_ends_while_the_primary_serves_is_a_gap_and_an_idle_one_is_non
     said(region.run(&["promote", "--yes", "--despite-gap"]));
 }
 
+/// The nodes' writes are lost: they ship to another folder, and the fence gets its old signs of life back.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "a promotion has lost more than seconds")]
+fn known_bug_1788_a_promotion_needs_despite_gap_after_nodes_that_wrote_nowhere_have_served() {
+    let (mut bench, places) = primary(1);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    region.nodes[0].kill();
+    bench.cluster.nodes[0].kill();
+    let paths = places.iter().flat_map(|place| ["leases/shipping", "leases/serving"].map(|name| place.join(name)));
+    let signs = Vec::from_iter(paths.map(|path| (fs::read(&path).ok(), path)));
+    assert!(signs.iter().any(|(sign, _)| sign.is_some()));
+    let moved = crate::leases::copy(&archive(&bench));
+    said(fence(&moved, &["--move-to", text(&places[0])]));
+    crate::leases::give_archive(&mut bench, &moved);
+    for _ in 0..40 {
+        bench.pay(1);
+        thread::sleep(Duration::from_secs(1));
+    }
+    bench.cluster.nodes[0].kill();
+    for (sign, path) in signs {
+        match sign {
+            Some(sign) => fs::write(path, sign).unwrap(),
+            None => _ = fs::remove_file(path),
+        }
+    }
+    region.nodes[0].start().unwrap();
+    region.await_report(|it| it.held.is_some());
+    assert!(!region.run(&["promote", "--yes"]).status.success(), "a promotion has lost more than seconds");
+}
+
 #[test]
 #[ignore = "long"]
 fn the_standby_resumes_a_primary_whose_switch_over_has_been_killed() {

@@ -540,12 +540,21 @@ fn revert_twice_at_random<const N: usize>(seed: u64) -> Result<bool, Failure> {
     Ok(has_had_crew)
 }
 
+const SEED_OF_742: u64 = 655;
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "the shard does not serve again")]
+fn known_bug_742_a_shard_serves_after_its_leader_and_a_follower_were_reverted_twice() {
+    revert_twice_at_random::<5>(SEED_OF_742).unwrap();
+}
+
 #[test]
 #[ignore = "long"]
 fn a_minority_may_be_reverted_twice_while_crews_come_and_go() {
     let play =
         |seed: u64| if seed % 4 == 3 { revert_twice_at_random::<5>(seed) } else { revert_twice_at_random::<3>(seed) };
-    let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..1000).into_par_iter();
+    let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..1000).into_par_iter().filter(|&it| it != SEED_OF_742);
     let end = |seed| std::panic::catch_unwind(|| play(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"))).ok();
     let ends: Vec<_> = seeds.map(|seed| (seed, end(seed))).collect();
     let failed = Vec::from_iter(ends.iter().filter(|it| it.1.is_none()).map(|it| it.0));

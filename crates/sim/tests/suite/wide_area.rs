@@ -61,18 +61,17 @@ fn a_leader_is_replaced_within_a_second_over_round_trips_of_60_ms() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "took over a second")]
-fn known_bug_1360_a_leader_is_replaced_within_a_second_over_round_trips_of_100_ms() {
+fn a_leader_is_replaced_within_a_second_over_round_trips_of_100_ms() {
     assert_fast(100 * MS);
 }
 
-/// Under seed 81 the winner's first appends overtake each other, and the round trip that this costs makes it late.
+/// About one failover in a hundred is late, which the hundred seeds above may miss.
 #[test]
 #[ignore = "long"]
-fn the_other_99_failovers_over_round_trips_of_100_ms_take_a_second_at_most() {
-    for seed in (0..100).filter(|&seed| seed != 81) {
-        let wait = longest_wait(100 * MS, None, seed);
-        assert!(wait <= SECOND, "seed {seed}: the failover took {wait:?}");
+#[should_panic(expected = "took over a second")]
+fn known_bug_1360_so_it_is_in_900_more_failovers() {
+    for seed in 100..1000 {
+        assert!(longest_wait(100 * MS, None, seed) <= SECOND, "the failover of seed {seed} took over a second");
     }
 }
 
