@@ -1,49 +1,57 @@
 # What format 6 has left open
 
-[The known issues](../../docs/reference/known-issues.md) list the open bugs. This page lists the work, and the checks that were not made.
+[The known issues](../../docs/reference/known-issues.md) list the open bugs. This page lists the work, and the checks that were not made. Format 6 is closed.
 
 ## Before any more speed work
 
-Eight rows of lost data and wrong answers are open. The table was emptied for twenty minutes, in which two changes of speed landed. A second reading then put three remainders back, and five were found in new features.
+**Bug 1788 loses data.** A promotion loses all that nodes confirmed while they could write nowhere. [Its file](../bugs/1788-one-wrong-clock-blinds-the-standby.md) has a design that needs no new format.
 
-- 1452, 1454 and 1455 have one cause: an answer or a list that does not say what was drawn or kept. Their fixes change format 6, and so may those of 1450 and 1351.
-- 1104 ends if a check always waits for the store. That fails `right_clocks_do_not_wait_for_a_store_that_hangs_*`, so promise 30 or that test must give way.
+**One "not linearizable" is unexplained,** in [an overloaded run of 300 nodes](../decisions/quiet-nodes.md). It may be the check's fault, or a wrong answer.
+
+**Bug 1500 let a balance be spent twice** on the builds from the first scribes until `c92e3711`. No release had it. Loaded runs missed it, since it needs an idle shard.
 
 ## The main job
 
-It is the furthest behind, and [has got slower, with one run that collapsed](../measurements/the-rush-with-crews-and-shipping.md). Only [the ration of handshakes](../decisions/handshake-ration.md) and a cheaper relay link have been built.
+It is the furthest behind. [Performance](../../docs/reference/performance.md) has the figures.
 
-- **Try beats of 4 ms at full size first.** At a quarter of the size they [took 2.7 ms off the p99](../decisions/commit-path.md). Long beats are now on while cores are idle.
-- Followers that apply while their disk syncs save 0.4 ms. That is `6434d8f6`, which is in the history but not in force.
-- Each node of the rush has one thread for its callers, which may be 75 to 90% busy.
-- Not begun: callers that go to the leader, the packages' pools, gathering holds, reads and openings, batches, payouts, the log of segments, and the overload that never recovered.
-- The segments would change the format.
+- [The changes to the commit's path](../decisions/commit-path.md) gained nothing in whole runs. The nodes' cores are about 85% full, so the CPU of a call comes next.
+- [Routed callers](../decisions/routed-callers.md) have a p99 of 28 ms, for a target of 10. One of their runs collapsed. The mend is unproved, and the Go package lacks it.
+- [Batches](../decisions/loads-and-batches.md) take 9.9 µs for a target of 4.5, and a moving payer waits (1640).
+- The log of segments was not built, and would need a new format. `festival` and the comparisons with `2617bca` and PostgreSQL were not run.
 
 ## Asked for, and not done
 
 | what | state |
 | --- | --- |
-| Scribes, the rival of four of six, and deleting boots and head starts | Not begun. [Crews](../decisions/crews.md) are built. A killed leader's longest wait is 197 ms, where 150 is the aim, and `zone-out` has not run at full size. |
+| A lost zone costs no deadline | [Scribes](../decisions/scribes.md) meet the rows for one node. `zone-out` has a p99 of 93 ms at a quarter of its size, for a target of 40, and has not run at full size. |
+| Deleting boots and head starts | Not done. |
+| The stops 505, 742, 834, 1010, 1060, 1733 and 1763 | Open. 1733 and 1763 both await a crew, and may share a cause. |
+| 128 machines | [Failed](../measurements/128-machines.md), with a p99 of 445 ms for a target of 45. Every answer was right. So the attempt on 1,000 is not yet justified. Start with bug 1732. |
+| Quiet nodes | 0.027 of a core, for a target of 0.015. A power cut among 200 nodes or more on one machine misses its limit (1611). |
+| A fleet that is sized by its load | [The designs lost](../decisions/fleet-by-total-load.md). |
+| An archive of a year | An old key costs three times as much, for a target of two. Real nodes have not run on one. |
+| The standby | Its drills at full size had a primary of one node and light load, once each, before the fixes of 1780 to 1788. |
 | The fence as one pure state machine | Its shipped code runs in a seeded simulation of its own. The cluster's simulator still has a stand-in. |
-| A restore that takes no longer with age (929), a salvage from the shipped log, and the standby | Not begun. [Shipping](../decisions/shipping.md) has not run on S3, or with 1,000 shards. |
-| Tokens that expire, Go, containers, and transactions | Not begun. |
+| Transactions | Not begun. |
+| The container and the chart | [Never built, or run on Kubernetes](../decisions/helm-chart.md). |
 | A search among a billion payments | Timed up to 30 million. |
-| No hold waits for the store (928) | Built, and again [left out](../bugs/178-a-slow-answer-upholds-an-old-date.md) for up to seven nodes. |
-| A cheap look at the fence | Each node makes three reads a second, which is 3,000 at 1,000 nodes. |
+| No hold waits for the store (928) | [Left out](../bugs/178-a-slow-answer-upholds-an-old-date.md) for up to seven nodes. |
 | Fewer states in `time`, and named ones in `Consensus` | Only the backing has named states. |
-| The stops 341, 833, 834, 1010, 1060 and 1210 | Not begun. 505, 621 and 931 are shorter, but open. |
-| A first run in 8 and 20 minutes | [Missed](../decisions/first-run.md). |
+| A manual of 50,000 words, and a first run in 8 and 20 minutes | The manual has about 51,000. The first run is [missed](../decisions/first-run.md). |
 
 Promises 8, 9, 16, 19, 25 and 28 state a wait or a refusal that they did not at `7e23de0a`. These are new: a caller needs two seeds, orders and revocations wait as payments do,
-some holds end later, and two outages in turn can stop a shard. Only the last was asked for.
+some holds end later, a restart of all nodes waits for one look at the fence, and two outages in turn can stop a shard. Only the last was asked for.
 
 ## Not checked
 
-- [The independent checks](independent-check-crews-and-pockets.md) were short, and under light load.
-- These have had no second reader: the safety of `trust --lost` for a crew (1330), `long-seeds.md`, `wide.md` and the end of `crews.md` in `test-changes-format-6/`, and the changed tests of 1280 and 1451.
-- No sweep of 100,000 seeds, no run of `plant`, no whole run of `outside-check/`, and no `bench/rolling-upgrade`.
+- The independent checks of [scribes](independent-check-scribes.md) and [the standby](independent-check-standby.md) each had three busy cores, and the first had the right build for only about 45 minutes. They judged few limits of time.
+- No sweep of 100,000 seeds, no run of `plant`, no whole run of `outside-check/` or of the scripts of bugs 900 to 931, and no `bench/rolling-upgrade`.
+- [Four long simulations failed](test-changes-format-6/last-failures.md) late, and were made expected failures or split. That has had no second reader.
+- Neither have the check's bug 1731, the tests that `1612e24d` brought back, the safety of `trust --lost` for a crew (1330), and `long-seeds.md`, `wide.md`, `seeds.md` and the ends of `crews.md` and `formats.md` in `test-changes-format-6/`.
+- The floor of the standby's storm is [weaker than it was](test-changes-format-6/standby.md).
 - The planted bugs of pockets, searches and salvage have never been switched on.
-- Many new tests were never seen to fail, and those of crews, rebuilds, pockets and the fence on real processes were not looped.
+- Many new tests were never seen to fail, and most new ones of real processes were not looped. The fixes of 1762 and 1784 have no test.
+- The samples of format 3 become old enough to be packed on 14 January 2027. Their tests have not run with such a date.
 - The exact rewind has no test of real processes beyond the older ones, and `changes --rewind` on a file whose events lack their era has none.
 - The README's tests were not run on two cores.
-- `allow_lateness` has no ceiling, and `seeds.md` and the last rows of `formats.md` in `test-changes-format-6/` have had no second reading.
+- `allow_lateness` has no ceiling.
