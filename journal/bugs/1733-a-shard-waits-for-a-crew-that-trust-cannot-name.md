@@ -12,4 +12,6 @@ n2 wins, and awaits its crew. A rebuild from n1 is refused as late, and one from
 
 So the first guess, that only the shared client was to blame, was wrong. A salvage was not tried.
 
-**Test.** `known_bug_1733_*`.
+**Seed 129 of `replicas`** looks like the first cause alone: the winner never answers the operator's rebuild, and its follower is refused as late. In both seeds a waiting group is the receiver of a handoff, so the giver's imports may be what fills the node.
+
+**Tests.** `known_bug_1733_*`, one for each seed.
