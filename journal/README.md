@@ -206,6 +206,7 @@ That includes zeroing the log's segments before each use.
 - [seeds-that-still-fail.md](verification/seeds-that-still-fail.md): a sweep of all kinds of seeds, and the cause of each failure.
 - [test-changes-format-5.md](verification/test-changes-format-5.md): a second reading of the tests that changed with them.
 - [the-rush-in-format-6.md](measurements/the-rush-in-format-6.md): the production rush, in turn with `7e23de0a`.
+- [the-rush-after-the-commit-path.md](measurements/the-rush-after-the-commit-path.md): faster opening, more CPU, and no shorter wait.
 - [the-rush-with-crews-and-shipping.md](measurements/the-rush-with-crews-and-shipping.md): no gain, why one run collapsed, and what takes the memory.
 - [what-the-fixes-cost.md](measurements/what-the-fixes-cost.md): the short rush, in turn with `158f405f`.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.

@@ -86,7 +86,7 @@ Six ramps of `1dbbee3a`, with 10 million riders, then took turns on another such
 **The new build's moving p99 is worse in each pair.** It had the busier host each time, so this shows neither a gain nor a loss. The stages that it aims at did shrink in its quietest run: at the median, a follower's lingering from 0.7 ms to 0.4, applying from 0.8 to 0.6, and the check from 0.6 to 0.3.
 But the p99 belongs to the eight splits that come once the machine is full, and there every hop is long. **The limit is the CPU**: 86 µs a call takes 85% of the nodes' 21 cores.
 
-**Smaller steps lost.** They shorten each wait, but a split takes nearly twice as long, so more of it falls in the peak. With 40 million riders that would be tens of seconds. So we took them out again, and what remains has not run at full size.
+**Smaller steps lost.** They shorten each wait, but a split takes nearly twice as long, so more of it falls in the peak. With 40 million riders that would be tens of seconds. So we took them out again, and what remains [shows no gain in the rush](../measurements/the-rush-after-the-commit-path.md) either.
 
 The last 18 s of each run tried more switches. These are the means of the six runs' effects, whose errors are about 4 and 5.
 
