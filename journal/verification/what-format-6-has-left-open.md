@@ -14,7 +14,8 @@
 
 It is the furthest behind. [Performance](../../docs/reference/performance.md) has the figures.
 
-- [The changes to the commit's path](../decisions/commit-path.md) gained nothing in whole runs. The nodes' cores are about 85% full, so the CPU of a call comes next.
+- [The changes to the commit's path](../decisions/moving-payers.md) gained nothing in [whole runs](../measurements/the-rush-after-the-commit-path.md). The nodes' cores are about 85% full, so the CPU of a call comes next. It has grown by 5%, and the first two splits may have become slower.
+- On a starved host the rush still collapses, as `7e23de0a` does. `peak-stall` was not run.
 - [Routed callers](../decisions/routed-callers.md) have a p99 of 28 ms, for a target of 10. One of their runs collapsed. The mend is unproved, and the Go package lacks it.
 - [Batches](../decisions/loads-and-batches.md) take 9.9 µs for a target of 4.5, and a moving payer waits (1640).
 - The log of segments was not built, and would need a new format. `festival` and the comparisons with `2617bca` and PostgreSQL were not run.
