@@ -51,7 +51,7 @@ some holds end later, a restart of all nodes waits for one look at the fence, an
 - Neither have the check's bug 1731, the tests that `1612e24d` brought back, the safety of `trust --lost` for a crew (1330), and `long-seeds.md`, `wide.md`, `seeds.md` and the ends of `crews.md` and `formats.md` in `test-changes-format-6/`.
 - The floor of the standby's storm is [weaker than it was](test-changes-format-6/standby.md).
 - The planted bugs of pockets, searches and salvage have never been switched on.
-- The standby's tests and the drill's test of parts were looped only 15 or 16 times. `while_a_shard_is_down_a_switch_over_*` **failed once**: after the switch-over was called off, opening an account in the healthy shard gave "unreachable" for a minute. That was not traced, and the test is unchanged. It may have needed the dead shard for the currency.
+- The standby's tests and the drill's test of parts were looped only 15 or 16 times. One failed, and [its staging was mended](test-changes-format-6/standby.md).
 - Many new tests were never seen to fail, and most other new ones of real processes were not looped. The fixes of 1762 and 1784 have no test.
 - The samples of format 3 become old enough to be packed on 14 January 2027. Their tests have not run with such a date.
 - The exact rewind has no test of real processes beyond the older ones, and `changes --rewind` on a file whose events lack their era has none.

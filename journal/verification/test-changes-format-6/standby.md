@@ -9,3 +9,6 @@ The floor and the seeds stay. Each storm now tries one more switch-over after it
 **The fence's first storm** is the same. Its runner is now shared with the second, and its store can cut one cluster off from a bucket.
 
 [A second reading](second-reading-of-packs-and-standby.md) found the first change **weaker**: the added switch-over counts towards the same floor. The two kinds have yet to be counted apart.
+
+**`while_a_shard_is_down_a_switch_over_*`** failed in 2 runs of 17: opening an account in the living shard gave "unreachable". That shard had an account only by chance, and one with none must ask another whether the currency exists. The only other was dead, so nobody could know.
+The test now opens one account there before the kill. Its assertions and limits are the same. The cause was found by reading, and the failed runs kept no log of the primary.

@@ -430,10 +430,12 @@ fn while_a_shard_is_down_a_switch_over_is_called_off_and_a_promotion_says_what_i
     });
     let mut region = Region::follow(&bench, &archive(&bench), "b");
     region.await_all(&bench);
+    let mut lower = (5000..).map(AccountId::from).filter(|id: &AccountId| id.key().0 >> 63 == 0);
+    // A shard with no account must ask another whether the currency exists, and the only other is about to die.
+    bench.runtime.block_on(bench.client.open(lower.next().unwrap(), currency())).unwrap();
     bench.cluster.nodes.iter_mut().filter(|node| node.addr == upper).for_each(Process::kill);
 
     assert_fails(&region.run(&["switch"]), "called off, and the primary serves again");
-    let mut lower = (5000..).map(AccountId::from).filter(|id: &AccountId| id.key().0 >> 63 == 0);
     let (late, hasty) = (lower.next().unwrap(), bench.client.with_timeout(Duration::from_secs(1)));
     bench.runtime.block_on(bench.client.open(late, currency())).unwrap();
     eventually(|| {
