@@ -12,3 +12,4 @@ The floor and the seeds stay. Each storm now tries one more switch-over after it
 
 **`while_a_shard_is_down_a_switch_over_*`** failed in 2 runs of 17: opening an account in the living shard gave "unreachable". That shard had an account only by chance, and one with none must ask another whether the currency exists. The only other was dead, so nobody could know.
 The test now opens one account there before the kill. Its assertions and limits are the same. The cause was found by reading, and the failed runs kept no log of the primary.
+It then passed 40 runs of 40 on busy cores. A second reader agreed that the test was wrong, and that no bug is hidden.
