@@ -13,4 +13,4 @@ Build ee4f16ed, unchanged, lease 20 s. The primary is cut from the fence, and se
 The copy ends when the standby does. The reference says that the command "reads one archive", but no page says what to run after a promotion. A promoted cluster also cannot begin `--paused`, and the guide has callers follow by themselves, so step 7's "before you let callers in" cannot be kept.
 A cure: two sentences in regions.md, and a warning when `--from` is a standby's copy.
 
-**Found by** independent testing on real processes. **Open,** with no test.
+**Found by** independent testing on real processes. **Fixed:** the command prints what it has, and then fails with that advice. `a_promotion_needs_despite_gap_if_the_fence_cannot_show_*` ends with it.

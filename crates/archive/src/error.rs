@@ -120,6 +120,8 @@ pub enum Error {
          again, run `pennyrail fence --second-place-gone`"
     )]
     SecondPlaceUnreached(String, Box<Error>),
+    #[error("neither of the fence's places takes this node's sign of life, without which it gets no lease: {0}")]
+    NoSignOfLife(Box<Error>),
     #[error(
         "the archive at {0} has no shipped log. A cluster ships one from format 6 on, once it serves, so finish any upgrade first"
     )]
@@ -170,6 +172,7 @@ impl Error {
             | Error::UnnamedPlace(..)
             | Error::SecondPlaceUnreached(..)
             | Error::FenceIsFolder(_) => "the fence cannot be used",
+            Error::NoSignOfLife(_) => "the fence cannot be written",
             Error::RevocationsUnread(_) | Error::LateRevocationsUnread(..) => {
                 "the revocations of an earlier cluster cannot be read"
             }

@@ -129,13 +129,14 @@ impl Lookout {
         Some(self.second.place().or(self.fence().map(Fence::place))?.store.clone().read_clock())
     }
 
-    /// Comes after a look that has given a lease.
-    pub fn leave_sign(&mut self, sign: SignOfLife) {
-        if self.last_read().is_some_and(|link| link.second.is_some())
-            && let Some(place) = self.second.place().or(self.fence.as_ref().map(Fence::place))
-        {
-            self.signer.sign(place, sign);
-        }
+    /// Comes after a look that has given a lease. If it fails, the node must not take that lease.
+    pub async fn leave_sign(&mut self, sign: SignOfLife) -> Result<(), Error> {
+        let Some(second) = self.last_read().and_then(|link| link.second.clone()) else { return Ok(()) };
+        let (answered, other) = match self.second.place() {
+            Some(place) => (place, None),
+            None => (self.fence.as_ref().expect("a link was read and its fence not kept").place(), Some(&second)),
+        };
+        self.signer.sign(answered, other, sign).await
     }
 
     /// The node must take these in before it uses a lease.

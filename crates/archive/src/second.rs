@@ -1,6 +1,6 @@
 //! A fence's second place, which gives leases while the first is away.
 //!
-//! It holds no links, so the chain still has one order. It holds only *bars*, `leases/bars/N`. Whoever would write the link after
+//! It holds no links, so the chain still has one order. It holds [signs of life](crate::signs_of_life), and *bars*, `leases/bars/N`. Whoever would write the link after
 //! number N first bars N at the second place that N names.
 //!
 //! **Invariant:** while a link's second place is the cluster's, and has no bar for it, that link is the last. So a lease from there

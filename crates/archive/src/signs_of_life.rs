@@ -5,21 +5,29 @@
 //! | `leases/shipping` | knew that the log had all but the last seconds |
 //! | `leases/serving` | did not |
 //!
-//! Only a fence with a second place gets them. They decide nothing but whether a promotion needs the operator's word, so one that is
-//! missing or damaged counts as none.
+//! Only a fence with a second place gets them, at both. One that is missing or damaged counts as none.
+//!
+//! **Invariant:** such a fence gives a node a lease only if one place has taken its sign during that look, or within [`VALIDITY`]
+//! before it. So the cluster serves for no longer than that and a lease beyond its last sign.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use ledger::Timestamp;
 use serde::{Deserialize, Serialize};
-use tokio::{task::JoinHandle, time::Instant};
+use tokio::{
+    sync::OnceCell,
+    task::JoinSet,
+    time::{Instant, timeout},
+};
 
-use crate::{Archive, Error, Fence, store::Store};
+use crate::{Archive, Error, Fence, fence::Place, lookout::FIRST_LOOK_TIMEOUT, notes::encode_note};
 
 const SHIPPING: &str = "leases/shipping";
 const SERVING: &str = "leases/serving";
 /// Between a node's signs. A cut that is older than this is not kept up.
 const INTERVAL: Duration = Duration::from_secs(5);
+/// This leaves the next sign an interval in which no look waits for it.
+const VALIDITY: Duration = INTERVAL.saturating_mul(2);
 
 /// What a node has heard of the shipped log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,22 +50,68 @@ impl SignOfLife {
     }
 }
 
-/// Writes one node's signs. No look waits for that.
+/// Writes one node's signs.
 #[derive(Default)]
-pub(crate) struct Signer(Option<(Instant, &'static str, JoinHandle<()>)>);
+pub(crate) struct Signer {
+    /// When the last sign was begun, and its name.
+    last: Option<(Instant, &'static str)>,
+    /// Those of that sign, one for each place.
+    writes: JoinSet<Result<(), Error>>,
+    /// The end of the validity of the last sign that a place has taken.
+    valid_until: Option<Instant>,
+    /// Keeps the connection to the second place.
+    second: Option<(Place, Arc<OnceCell<Archive>>)>,
+}
 
 impl Signer {
-    pub fn sign(&mut self, place: &Archive, sign: SignOfLife) {
+    /// Writes a sign if one is due, at the place that has `answered` the look, and at the `second` if that is another. It waits only if
+    /// no earlier sign is valid, and then fails unless a place takes this one.
+    pub async fn sign(&mut self, answered: &Archive, second: Option<&Place>, sign: SignOfLife) -> Result<(), Error> {
+        while let Some(written) = self.writes.try_join_next() {
+            _ = self.note(written.expect("the write of a sign has panicked"));
+        }
         let cover = sign.cover.filter(|cover| sign.at < cover.until.plus(INTERVAL));
         let name = if cover.is_some() { SHIPPING } else { SERVING };
-        let is_due = |(at, last, task): &(Instant, _, JoinHandle<_>)| {
-            at.elapsed() >= INTERVAL || (*last, name) == (SERVING, SHIPPING) && task.is_finished()
+        let is_valid = self.valid_until.is_some_and(|until| Instant::now() < until);
+        let is_due = |(began, last): (Instant, _)| {
+            began.elapsed() >= INTERVAL || (last, name) == (SERVING, SHIPPING) && self.writes.is_empty()
         };
-        if self.0.as_ref().is_none_or(is_due) {
-            let place = place.through(Store::prompt);
-            let task = tokio::spawn(async move { _ = place.write_note(name, &SignOfLife { cover, ..sign }).await });
-            self.0.replace((Instant::now(), name, task)).into_iter().for_each(|(.., last)| last.abort());
+        if !is_valid || self.last.is_none_or(is_due) {
+            self.begin(answered, second, name, SignOfLife { cover, ..sign });
         }
+        if is_valid {
+            return Ok(());
+        }
+        let written = timeout(FIRST_LOOK_TIMEOUT, self.await_either()).await;
+        written.unwrap_or(Err(Error::TimedOut(FIRST_LOOK_TIMEOUT))).map_err(|why| Error::NoSignOfLife(why.into()))
+    }
+
+    fn begin(&mut self, answered: &Archive, second: Option<&Place>, name: &'static str, sign: SignOfLife) {
+        (self.last, self.writes) = (Some((Instant::now(), name)), JoinSet::new());
+        let place = answered.patient();
+        self.writes.spawn(async move { place.write_sign(name, sign).await });
+        if let Some(named) = second {
+            self.second.take_if(|(known, _)| known != named);
+            let (named, connection) = self.second.get_or_insert_with(|| (named.clone(), Arc::default())).clone();
+            let first = answered.patient();
+            self.writes.spawn(async move {
+                connection.get_or_try_init(|| first.second_place(&named)).await?.patient().write_sign(name, sign).await
+            });
+        }
+    }
+
+    async fn await_either(&mut self) -> Result<(), Error> {
+        loop {
+            let written = self.writes.join_next().await.expect("no sign is being written");
+            match self.note(written.expect("the write of a sign has panicked")) {
+                Err(_) if !self.writes.is_empty() => {}
+                last => return last,
+            }
+        }
+    }
+
+    fn note(&mut self, written: Result<(), Error>) -> Result<(), Error> {
+        written.map(|()| self.valid_until = self.last.map(|(began, _)| began + VALIDITY))
     }
 }
 
@@ -72,6 +126,10 @@ impl Fence {
 }
 
 impl Archive {
+    async fn write_sign(&self, name: &str, sign: SignOfLife) -> Result<(), Error> {
+        self.store.replace_insistently(&name.into(), encode_note(&sign)).await
+    }
+
     async fn sign_of_life(&self) -> Result<SignOfLife, Error> {
         let read = async |name| match self.read_note(name).await {
             Err(Error::DamagedNote(..)) => Ok(SignOfLife::default()),

@@ -105,7 +105,7 @@ impl Archive {
         if copy.is_standbys().await? { Ok(copy) } else { Err(Error::NoStandby(location)) }
     }
 
-    pub(crate) async fn is_standbys(&self) -> Result<bool, Error> {
+    pub async fn is_standbys(&self) -> Result<bool, Error> {
         Ok(self.store.size(&REPORT.into()).await?.is_some())
     }
 

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use archive::Archive;
 use ledger::{
     Absence, AccountId, Cap, Fact, HoldEnd, Outcome, Progress, Query, Record, Restored, Shard, Terms, Timestamp,
@@ -98,7 +98,13 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
             Row::of(&record, end).into_iter().try_for_each(|row| out.serialize(row))?;
         }
     }
-    Ok(stdout().write_all(&out.into_inner()?)?)
+    stdout().write_all(&out.into_inner()?)?;
+    ensure!(
+        !archive.is_standbys().await?,
+        "this list is incomplete, since a standby's copy lacks the primary's last requests. If the primary's archive has survived, run \
+         this there, with its newest backup"
+    );
+    Ok(())
 }
 
 struct Backup<'a> {

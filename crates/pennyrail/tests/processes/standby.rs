@@ -464,10 +464,7 @@ fn a_log_that_just_ends_while_the_primary_serves_is_a_gap_and_an_idle_one_is_non
     said(region.run(&["status"]));
 
     // The archive moves, and nobody tells the standby.
-    bench.cluster.nodes[0].kill();
-    let moved = crate::leases::copy(&archive(&bench));
-    said(fence(&moved, &["--move-to", text(&first)]));
-    crate::leases::give_archive(&mut bench, &moved);
+    ship_elsewhere(&mut bench, text(&first));
     eventually(|| {
         bench.pay(1);
         Some(region.run(&["status"]))
@@ -481,36 +478,101 @@ fn a_log_that_just_ends_while_the_primary_serves_is_a_gap_and_an_idle_one_is_non
     said(region.run(&["promote", "--yes", "--despite-gap"]));
 }
 
-/// The nodes' writes are lost: they ship to another folder, and the fence gets its old signs of life back.
+/// From now on the nodes ship their log to a folder that the standby does not follow.
+fn ship_elsewhere(bench: &mut Bench, first_place: &str) {
+    bench.cluster.nodes[0].kill();
+    let moved = crate::leases::copy(&archive(bench));
+    said(fence_in_buckets(&moved, &["--move-to", first_place]));
+    crate::leases::give_archive(bench, &moved);
+}
+
+fn fence_in_buckets(archive: &Path, args: &[&str]) -> Output {
+    let mut command = Command::new(PROGRAM);
+    command.args(["fence", "--archive", text(archive)]).args(args).envs(SlowStore::variables()).output().unwrap()
+}
+
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "a promotion has lost more than seconds")]
-fn known_bug_1788_a_promotion_needs_despite_gap_after_nodes_that_wrote_nowhere_have_served() {
-    let (mut bench, places) = primary(1);
-    let mut region = Region::follow(&bench, &archive(&bench), "b");
-    region.await_all(&bench);
-    region.nodes[0].kill();
-    bench.cluster.nodes[0].kill();
-    let paths = places.iter().flat_map(|place| ["leases/shipping", "leases/serving"].map(|name| place.join(name)));
-    let signs = Vec::from_iter(paths.map(|path| (fs::read(&path).ok(), path)));
-    assert!(signs.iter().any(|(sign, _)| sign.is_some()));
-    let moved = crate::leases::copy(&archive(&bench));
-    said(fence(&moved, &["--move-to", text(&places[0])]));
-    crate::leases::give_archive(&mut bench, &moved);
-    for _ in 0..40 {
-        bench.pay(1);
-        thread::sleep(Duration::from_secs(1));
-    }
-    bench.cluster.nodes[0].kill();
-    for (sign, path) in signs {
-        match sign {
-            Some(sign) => fs::write(path, sign).unwrap(),
-            None => _ = fs::remove_file(path),
+fn nodes_that_can_write_at_neither_place_stop_so_a_promotion_loses_only_seconds() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores =
+        ["first", "second"].map(|it| SlowStore::start(dir.path().join(it), StoreConditions::steady(0)).unwrap());
+    let [first, second] = stores.each_ref().map(|it| it.location().to_string());
+    let plan =
+        Plan { variables: SlowStore::variables(), lease: Some(LEASE), ..Plan::new(PROGRAM, dir.path().into(), 1) };
+    let mut bench = Bench::start_as(&plan, dir);
+    let args = ["--move-to", &first, "--second-place", &second];
+    eventually(|| fence_in_buckets(&archive(&bench), &args).status.success().then_some(()));
+    let region = Region::follow(&bench, &archive(&bench), "b");
+    let read_only = |line: &str| line.starts_with("PUT").then_some(403);
+
+    // One place that takes no writes ends no lease.
+    for store in &stores {
+        store.refuse(read_only);
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(16) {
+            bench.pay(1);
+            thread::sleep(Duration::from_millis(200));
         }
+        store.refuse(|_| None);
     }
-    region.nodes[0].start().unwrap();
+    region.await_all(&bench);
+
+    ship_elsewhere(&mut bench, &first);
+    bench.pay(1);
+    stores.iter().for_each(|store| store.refuse(read_only));
+    let (began, mut served) = (Instant::now(), Duration::ZERO);
+    while began.elapsed() < Duration::from_secs(40) {
+        let asked = began.elapsed();
+        served = if pays(&bench) { asked } else { served };
+        thread::sleep(Duration::from_millis(200));
+    }
+    assert!(served < Duration::from_secs(10) + LEASE, "nodes that wrote nowhere have served for {served:?}");
+    assert!(fs::read_to_string(&bench.cluster.nodes[0].log).unwrap().contains("takes this node's sign of life"));
+    stores[1].refuse(|_| None);
+    bench.pay(1);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_promotion_needs_despite_gap_if_the_fence_cannot_show_how_long_the_primary_has_served() {
+    let mut bench = Bench::start_with_a_short_lease(1, false);
+    let (from, [first, second]) = (archive(&bench), ["first", "second"].map(|it| bench.dir.path().join(it)));
+    said(fence(&from, &["--move-to", text(&first)]));
+    let region = Region::follow(&bench, &from, "b");
     region.await_report(|it| it.held.is_some());
-    assert!(!region.run(&["promote", "--yes"]).status.success(), "a promotion has lost more than seconds");
+    ship_elsewhere(&mut bench, text(&first));
+    bench.pay(1);
+    bench.cluster.nodes[0].kill();
+    assert_fails(&region.run(&["promote", "--yes"]), "only a fence with a second place would show that");
+    // One that comes too late shows nothing either.
+    said(fence(&from.with_extension("copy"), &["--second-place", text(&second)]));
+    assert_fails(&region.run(&["promote", "--yes"]), "give --despite-gap");
+    let promoted = said(region.run(&["promote", "--yes", "--despite-gap"]));
+    let backup = promoted.split("from backup ").nth(1).and_then(|it| it.split(".\n").next()).unwrap();
+    assert_fails(&run(["backups", "lost", backup, "--from", text(&region.copy)]), "this list is incomplete");
+}
+
+#[test]
+#[ignore = "long"]
+fn a_rehearsal_gets_no_standby() {
+    let live = Bench::start(1);
+    let rehearsal = crate::backups::rehearse(&live, &crate::backups::back_up(&live), 1);
+    let region = Region::follow(&rehearsal, &archive(&rehearsal), "b");
+    eventually(|| fs::read_to_string(&region.nodes[0].log).ok().filter(|it| it.contains("is a rehearsal")));
+    assert_fails(&region.run(&["switch"]), "the standby is not running");
+    rehearsal.pay(1);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_promotion_needs_despite_gap_if_a_primary_that_is_cut_off_could_serve_for_long() {
+    let (bench, _) = primary(1);
+    let region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    said(fence(&archive(&bench), &["--lease", "1h"]));
+    assert_fails(&region.run(&["promote", "--yes"]), "lease is so long");
+    bench.pay(1);
 }
 
 #[test]
@@ -582,17 +644,9 @@ fn a_promotion_that_cannot_close_the_fence_ends_with_its_order_and_takes_a_later
     let plan =
         Plan { variables: SlowStore::variables(), lease: Some(LEASE), ..Plan::new(PROGRAM, dir.path().into(), 1) };
     let mut bench = Bench::start_as(&plan, dir);
-    let (from, mut protect) = (archive(&bench), Command::new(PROGRAM));
-    protect.args([
-        "fence",
-        "--archive",
-        text(&from),
-        "--move-to",
-        text(&from.with_extension("first")),
-        "--second-place",
-    ]);
-    protect.arg(second.location().to_string()).envs(SlowStore::variables());
-    eventually(|| protect.output().unwrap().status.success().then_some(()));
+    let (from, first, bucket) = (archive(&bench), bench.dir.path().join("first"), second.location().to_string());
+    let args = ["--move-to", text(&first), "--second-place", &bucket];
+    eventually(|| fence_in_buckets(&from, &args).status.success().then_some(()));
     let mut region = Region::follow(&bench, &from, "b");
     region.await_all(&bench);
     let is_closing = |it: &StandbyReport| it.stage == archive::StandbyStage::Promoting("closing the fence".into());

@@ -9,7 +9,7 @@ use archive::{Archive, Error, Fence, FenceChange, Mirror};
 use humantime::format_duration;
 use tokio::time::{sleep, timeout};
 
-use super::{MAX_UNCOVERED, ORDER_TIMEOUT, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon};
+use super::{MAX_UNCOVERED, MAX_WAIT, ORDER_TIMEOUT, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon, wait_for_leases};
 
 /// Between looks for the primary's next waybill, and for an order. Each is one read.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -20,8 +20,6 @@ const NEW_PLACES_INTERVAL: Duration = Duration::from_secs(60);
 /// A bar that has no next link after so long is that of a command which has stopped.
 const BAR_TIMEOUT: Duration = Duration::from_secs(30);
 const TRIM_INTERVAL: Duration = Duration::from_hours(1);
-/// A longer wait for the old leases leaves too little of a minute.
-const MAX_WAIT: Duration = Duration::from_secs(35);
 
 impl Standby<'_> {
     pub(super) async fn do_chores(&self) -> Infallible {
@@ -116,20 +114,20 @@ impl Standby<'_> {
         if is_barred && barred.get_or_insert((state.number, Instant::now())).1.elapsed() >= BAR_TIMEOUT {
             fence.change(&FenceChange::default()).await?;
         }
-        let wait = wire::time_to_outlast(state.leases(0).into_values().max().unwrap_or_default());
+        let wait = wait_for_leases(&state);
         let is_silent = self.found.borrow().signed.is_some_and(|at| at.elapsed() > MAX_UNCOVERED);
         let troubles = [
             (is_silent && state.second_address().is_some()).then(|| {
-                "the primary's nodes leave no sign at the fence. They are down, or else cannot write, and then may serve unseen".into()
+                "the primary's nodes leave no sign at the fence. They are down, or cannot write there and get no lease".into()
             }),
             (fence.depends_on(&self.primary))
                 .then(|| "the fence is in the primary's archive, so no promotion can follow the loss of that; see `pennyrail fence`".into()),
             state.second_address().is_none().then(|| {
-                "the fence has no second place, so its outage stops payments, and a log that stops may pass for an idle one; see \
+                "the fence has no second place, so its outage stops payments, and a promotion needs --despite-gap; see \
                  `pennyrail fence --second-place`".into()
             }),
             (wait > MAX_WAIT)
-                .then(|| format!("a promotion would wait {} for the old leases; see `pennyrail fence --lease`", format_duration(wait))),
+                .then(|| format!("a promotion would wait {} for the old leases, and needs --despite-gap; see `pennyrail fence --lease`", format_duration(wait))),
             state.lease.is_zero().then(|| "the primary is suspended; `pennyrail fence --lease TIME` ends that".into()),
         ];
         *known = Some(fence);

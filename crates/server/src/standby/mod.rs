@@ -14,11 +14,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
-use archive::{Archive, Error, HeldCut, Location, SignOfLife, StandbyOrder, StandbyReport, StandbyStage};
+use anyhow::{Context, Result, ensure};
+use archive::{Archive, Error, FenceState, HeldCut, Location, SignOfLife, StandbyOrder, StandbyReport, StandbyStage};
 use ledger::Timestamp;
 use tokio::time::{sleep, timeout};
-use wire::{ClusterId, Waybill, WholeCut};
+use wire::{ClusterId, Origin, Waybill, WholeCut};
 
 use crate::{restore::Successor, roll::Replay};
 
@@ -33,6 +33,8 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_GAP: Duration = Duration::from_secs(10);
 /// Nodes leave a sign every 5 seconds, of a cut that may be as old.
 const MAX_UNCOVERED: Duration = Duration::from_secs(15);
+/// A longer wait for the old leases leaves too little of a minute. A primary that is cut off also serves for that long.
+const MAX_WAIT: Duration = Duration::from_secs(35);
 /// The task that has a trouble while two standbys use one copy.
 const TWIN: &str = "twin";
 
@@ -80,6 +82,10 @@ fn now() -> Timestamp {
     crate::clock::now(Duration::ZERO, 0).wall
 }
 
+fn wait_for_leases(link: &FenceState) -> Duration {
+    wire::time_to_outlast(link.leases(0).into_values().max().unwrap_or_default())
+}
+
 async fn soon<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     timeout(PLACE_TIMEOUT, work).await.unwrap_or(Err(Error::TimedOut(PLACE_TIMEOUT)))
 }
@@ -118,6 +124,11 @@ impl<'a> Standby<'a> {
         let mut held = Held::default();
         loop {
             let has_caught_up = self.catch_up(&mut held).await;
+            ensure!(
+                !held.at.as_ref().is_some_and(|it| matches!(it.cluster_config.origin, Origin::Rehearsal(_))),
+                "the cluster at {} is a rehearsal, whose money is only a copy, so no standby can replace it",
+                self.primary
+            );
             let order = self.standing_order();
             if (order.is_some() || self.found.borrow().has_closed_fence) && self.promote(order, &mut held).await? {
                 return Ok(());

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use archive::{Error, Fence, Promotion, StandbyOrder, StandbyStage};
+use ledger::Timestamp;
 use tokio::time::{sleep, timeout};
 
-use super::{Held, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon};
+use super::{Held, MAX_WAIT, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon, wait_for_leases};
 use crate::restore::{AuditedBackup, Successor};
 
 /// A suspended cluster ships its last cut within seconds, unless a shard is down. Payments wait meanwhile.
@@ -78,10 +79,10 @@ impl Standby<'_> {
         self.catch_up(held).await;
         // The command has judged by a report, which may be from before the fence was in reach.
         let may_lose = is_lossless || self.found.borrow().has_closed_fence || order.is_some_and(|it| it.despite_gap);
-        if !may_lose && self.gap().await?.is_some() {
-            let why = "the primary has served for more than seconds beyond its cut. See `pennyrail standby status`, and to lose that, \
-                       give --despite-gap";
-            return Err(Halt::Refused(why.into()));
+        if !may_lose && let Some(why) = self.may_lose_much(&fence).await? {
+            return Err(Halt::Refused(format!(
+                "{why}. See `pennyrail standby status`, and to lose that, give --despite-gap"
+            )));
         }
         let Held { replay, at: Some(waybill) } = std::mem::take(held) else {
             return Err(Halt::Refused("the standby has no whole cut yet".into()));
@@ -133,6 +134,21 @@ impl Standby<'_> {
             sleep(failures * RETRY_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// None if the fence shows that the primary serves for only seconds beyond the cut.
+    async fn may_lose_much(&self, fence: &Fence) -> Result<Option<&'static str>, Error> {
+        Ok(if self.gap().await?.is_some() {
+            Some("the primary has served for more than seconds beyond its cut")
+        } else if self.found.borrow().sign.at == Timestamp::default() {
+            Some(
+                "the primary may have served for any time beyond its cut, since only a fence with a second place would show that",
+            )
+        } else if wait_for_leases(fence.state()) > MAX_WAIT {
+            Some("the primary's lease is so long that it may serve for more than seconds beyond its cut")
+        } else {
+            None
+        })
     }
 
     fn has_lapsed(&self, order: Option<StandbyOrder>) -> bool {

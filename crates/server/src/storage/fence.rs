@@ -20,7 +20,7 @@ use tokio::{
     task::JoinHandle,
     time::{sleep, timeout},
 };
-use wire::ClusterId;
+use wire::{ClusterId, Rebuilt};
 
 use super::{revocations::RevocationKeeper, unfenced::Unfenced};
 use crate::{
@@ -111,14 +111,15 @@ pub fn spawn(
                     (None, None) => std::future::pending().await,
                 }
             };
-            let result = runtime.block_on(async {
+            let told = watch.rebuilds();
+            let mut verdict = runtime.block_on(async {
                 tokio::select! {
                     biased;
-                    result = watch.look(look) => result,
+                    verdict = watch.read(&look) => verdict,
                     never = refusals => match never {},
                 }
             });
-            let has_lease = matches!(result, ArchiveResult::Lease(Ok(_)));
+            let has_lease = matches!(verdict, Ok(Verdict::Lease(_)));
             let has_read = has_lease && !watch.lookout.is_at_second_place();
             watch.lookout.fence().into_iter().for_each(|fence| follower.follow(fence, has_read));
             if watch.lookout.is_at_second_place() {
@@ -128,18 +129,18 @@ pub fn spawn(
             let found = link.filter(|_| has_lease).map(FenceState::rebuilds);
             tell(ArchiveResult::Rebuilds { since: since.elapsed, found });
             let shown = runtime.block_on(watch.read_clock(since, has_read));
-            if has_lease {
-                // One node's wrong clock must not vouch for the future.
-                let at = shown.as_ref().map_or(since.wall, |it| *it.start());
-                let cover = cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
-                runtime.block_on(async { watch.lookout.leave_sign(SignOfLife { at, cover }) });
-            }
+            // One node's wrong clock must not vouch for the future.
+            let at = shown.as_ref().map_or(since.wall, |it| *it.start());
             tell(ArchiveResult::StoreTime { since, shown });
+            if has_lease {
+                let cover = cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
+                verdict = runtime.block_on(watch.lookout.leave_sign(SignOfLife { at, cover })).and(verdict);
+            }
             let revoked = watch.lookout.take_revoked();
             if !revoked.is_empty() {
                 tell(ArchiveResult::Revoked(revoked));
             }
-            tell(result);
+            tell(watch.conclude(&look, verdict, &told));
         }
     })?;
     Ok((sender, keeper))
@@ -199,15 +200,18 @@ impl Watch {
         verdict
     }
 
-    async fn look(&mut self, look: Look) -> ArchiveResult {
-        let rebuilds = |it: &Watch| it.lookout.last_read().map(FenceState::rebuilds).unwrap_or_default();
-        let told = rebuilds(self);
-        let trouble = match self.read(&look).await {
+    fn rebuilds(&self) -> Vec<Rebuilt> {
+        self.lookout.last_read().map(FenceState::rebuilds).unwrap_or_default()
+    }
+
+    /// `told` has the rebuilds that were known before the look.
+    fn conclude(&mut self, look: &Look, verdict: Result<Verdict, Error>, told: &[Rebuilt]) -> ArchiveResult {
+        let trouble = match verdict {
             Ok(Verdict::Halted) => return ArchiveResult::Halted,
             Ok(Verdict::Lease(length)) => {
                 self.lease = Lease::new(look.since, length);
                 // A lease must not outlast a crash that the news of a rebuild does not.
-                if let Some((file, boot)) = self.witness.as_ref().filter(|_| rebuilds(self) == told) {
+                if let Some((file, boot)) = self.witness.as_ref().filter(|_| self.rebuilds() == told) {
                     // Without it a restart only loses the lease.
                     _ = KeptLease::new(look.cluster, *boot).write(file, self.lease);
                 }
@@ -244,13 +248,15 @@ impl Watch {
                     tracing::warn!(
                         event = "lease_not_renewed",
                         left_s,
-                        "the fence cannot be read, so payments stop in {left_s} s unless another node reads it; see \
+                        "the fence cannot be used, so payments stop in {left_s} s unless another node reaches it; see \
                          `pennyrail fence`: {error}"
                     );
                 }
                 match error {
                     Error::CopiedFence(..) => "the node may reach only a copy of the fence".into(),
-                    Error::RevocationsUnread(_) | Error::LateRevocationsUnread(..) => error.summary().into(),
+                    Error::RevocationsUnread(_) | Error::LateRevocationsUnread(..) | Error::NoSignOfLife(_) => {
+                        error.summary().into()
+                    }
                     _ => "the fence cannot be read".into(),
                 }
             }
