@@ -51,3 +51,8 @@ So the median commit p99 rises by a tenth, and each of the 2.18 million events c
 ## What went wrong
 
 - A restored cluster sent every cursor that had not finished its first window back to the beginning, since era 0 may be filed differently there. That repeated events of era 1. Three of 200 seeds with restores found it.
+
+## Rewinding a cursor from `now`
+
+A cursor from `now` keeps its start. A rewind passes over what lies before that, as far as the records are known to be the old cluster's: up to the cut, or as far as the archive bears a salvage out.
+An account with an event that only a minority's tail has is read from that event on. A date alone cannot show whose a record is, since the old clocks may have been ahead.

@@ -160,3 +160,9 @@ and no lag has been reported. So in an overload each caller asks early at most u
 With three nodes and 10,000 clients on 8 cores that they shared with the load, a kill took about 260 ms with or without this. The generator itself then lagged by 45 ms, and the other payers waited nearly as long.
 
 **A mistake.** The first inquiry put off the next round. A caller that was cut from a sound leader then needed 167 ms to go round it, which `failover/cut-off-from-its-callers` caught.
+
+## Costs
+
+- A failover costs each waiting caller one or two inquiries, and so does any stall of over 40 ms. Nothing is broadcast.
+- A caller learns of a paused leader's successor only by calling, so its first call after the election waits 40 ms.
+- Linux frees a killed process's memory before it closes its sockets. If that takes over 110 ms, a kill costs what a pause does.

@@ -72,3 +72,8 @@ It took 19 s, and the restore 12 s, in one run of an unoptimized build on a crow
 - Salvage while the healthy shards go on serving, beyond [a model](salvage-beside-serving-shards.md).
 - A receiver's staged records as a source. They have no cursors until the closing parcel. If the giver has no replica left, the range falls back to the backup and the archive.
 - A narrower window for a shard with no replica. The archive does not say up to when it is complete.
+
+## A lost file that held a fork
+
+A lost file may hold a **fork**, the only list of some older files. The salvage remakes that from the intact files whose rows have the fork's times, and `remade-forks` says where it is kept. Unless the rows add up to the fork's count, it keeps a link to the lost file, so a key that is not found stays undecided.
+An ancestor's file counts only if it is proved to precede the restore's cut: by `origin-links`, by the shards' feed times, or by the accounts' chains of files and sequence numbers.

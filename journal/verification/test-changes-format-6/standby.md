@@ -8,7 +8,7 @@ The floor and the seeds stay. Each storm now tries one more switch-over after it
 
 **The fence's first storm** is the same. Its runner is now shared with the second, and its store can cut one cluster off from a bucket.
 
-[A second reading](second-reading-of-packs-and-standby.md) found the first change **weaker**: the added switch-over counts towards the same floor. The two kinds have yet to be counted apart.
+[A second reading](second-reading-of-packs-and-standby.md) found the first change **weaker**: the added switch-over counts towards the same floor. So it no longer counts. The floor is again one switch-over for every two seeds, and there are now 1,000 seeds, the first 200 among them, so that chance does not decide it.
 
 **`while_a_shard_is_down_a_switch_over_*`** failed in 2 runs of 17: opening an account in the living shard gave "unreachable". That shard had an account only by chance, and one with none must ask another whether the currency exists. The only other was dead, so nobody could know.
 The test now opens one account there before the kill. Its assertions and limits are the same. The cause was found by reading, and the failed runs kept no log of the primary.

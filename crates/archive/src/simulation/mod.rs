@@ -274,8 +274,8 @@ fn run(seed: u64) -> Result<History, u64> {
     run_as(seed, async |world| world.storm().await)
 }
 
-fn run_seeds(run: impl Fn(u64) -> Result<History, u64>) -> Vec<History> {
-    let seeds = std::env::var("FENCE_SEEDS").unwrap_or("0..200".into());
+fn run_seeds(usual: &str, run: impl Fn(u64) -> Result<History, u64>) -> Vec<History> {
+    let seeds = std::env::var("FENCE_SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("FENCE_SEEDS is not a range, such as 0..1000");
     let results = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).map(run));
     let failed = Vec::from_iter(results.iter().filter_map(|it| it.as_ref().err()));
@@ -290,7 +290,7 @@ fn figures(history: &History) -> [u64; 4] {
 
 #[test]
 fn rival_restores_and_moves_leave_one_ledger_and_revive_no_token() {
-    let results = run_seeds(run);
+    let results = run_seeds("0..200", run);
     let totals = [0, 1, 2, 3].map(|figure| results.iter().map(|it| figures(it)[figure]).sum::<u64>());
     println!("ledgers, changes, revocations and requests: {totals:?}");
     assert!(

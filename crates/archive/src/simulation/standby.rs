@@ -53,8 +53,8 @@ impl World {
         mortal(3_000, resume).await;
     }
 
-    /// As `pennyrail standby switch` and the standby do.
-    async fn switch_over(self) {
+    /// As `pennyrail standby switch` and the standby do. The storm's last one does not count towards the seeds' floor.
+    async fn switch_over(self, is_counted: bool) {
         let (cluster, plan) = (self.name(), self.any_plan());
         let switch = async {
             let source = Archive::open(at(&self.newest_source())).await?;
@@ -82,7 +82,7 @@ impl World {
                 let History { ledgers, broken, switches, .. } = &mut *self.0.borrow_mut();
                 *broken = broken
                     .or(ledgers.iter().any(|(_, end)| *end > drained).then_some("a switch-over has lost payments"));
-                *switches += 1;
+                *switches += u64::from(is_counted);
             }
             self.start_nodes(cluster, &plan, revoked);
         }
@@ -119,7 +119,7 @@ impl World {
             let world = self.clone();
             commands.push(match draw(0..17) {
                 0..2 => spawn_local(futures_util::FutureExt::map(world.restore(draw(1..6)), drop)),
-                2..5 => spawn_local(world.switch_over()),
+                2..5 => spawn_local(world.switch_over(true)),
                 5..7 => spawn_local(world.resume()),
                 7..10 => spawn_local(world.change_second()),
                 10..12 => spawn_local(world.change_fence()),
@@ -130,7 +130,7 @@ impl World {
         }
         // Every storm tries one, after whatever the other commands have left.
         sleep(up_to(40_000)).await;
-        commands.push(spawn_local(self.clone().switch_over()));
+        commands.push(spawn_local(self.clone().switch_over(false)));
         sleep(Duration::from_secs(60)).await;
         cloud(|it| it.faults = 0.0);
         futures_util::future::join_all(commands).await;
@@ -142,7 +142,7 @@ impl World {
 #[test]
 fn second_places_and_switch_overs_leave_one_ledger_and_lose_nothing() {
     let run = |seed| run_as(seed, async |world| world.regional_storm().await);
-    let histories = run_seeds(run);
+    let histories = run_seeds("0..1000", run);
     let [switches, from_second] =
         [0, 1].map(|at| histories.iter().map(|it| [it.switches, it.second_leases][at]).sum::<u64>());
     println!("{switches} switch-overs, and {from_second} leases from second places");
