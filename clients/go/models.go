@@ -416,7 +416,7 @@ type Hold struct {
 	Account string   `json:"account"`
 	Amount  int64    `json:"amount"`
 	Draw    []string `json:"draw,omitzero"`
-	// With `draw`: what it reserves in each pocket. Left out if the token is told no balances.
+	// With `draw`: what it reserves in each pocket. Not in a list, nor if the token is told no balances.
 	Drawn map[string]int64 `json:"drawn,omitzero"`
 	// By the cluster's clocks, in RFC 3339. It is closed soon after.
 	ExpiresAt string `json:"expires_at"`

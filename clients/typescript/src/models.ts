@@ -289,7 +289,7 @@ export interface components {
             account: string;
             amount: number;
             draw?: string[];
-            /** @description With `draw`: what it reserves in each pocket. Left out if the token is told no balances. */
+            /** @description With `draw`: what it reserves in each pocket. Not in a list, nor if the token is told no balances. */
             drawn?: {
                 [key: string]: number;
             };

@@ -418,7 +418,7 @@ pub struct Hold {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub draw: Option<Vec<String>>,
-    /// With `draw`: what it reserves in each pocket. Left out if the token is told no balances.
+    /// With `draw`: what it reserves in each pocket. Not in a list, nor if the token is told no balances.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = BTreeMap<String, u64>, required = false)]
     pub drawn: Option<Shares>,

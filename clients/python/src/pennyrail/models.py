@@ -293,7 +293,7 @@ class Hold(TypedDict):
     draw: NotRequired[list[str]]
     drawn: NotRequired[dict[str, int]]
     """
-    With `draw`: what it reserves in each pocket. Left out if the token is told no balances.
+    With `draw`: what it reserves in each pocket. Not in a list, nor if the token is told no balances.
     """
     expires_at: str
     """

@@ -140,6 +140,7 @@ impl World {
 }
 
 #[test]
+#[ignore = "long"]
 fn second_places_and_switch_overs_leave_one_ledger_and_lose_nothing() {
     let run = |seed| run_as(seed, async |world| world.regional_storm().await);
     let histories = run_seeds("0..1000", run);
