@@ -45,7 +45,7 @@ some holds end later, a restart of all nodes waits for one look at the fence, an
 
 ## Not checked
 
-- **No whole run of CI has passed on this code.** On `566a494d`, `a_damaged_folder_is_set_aside_and_its_node_joins_anew` failed, beside other load, after passing in three runs. Its last read got no answer once a second node was killed. That may have come before the new voter was in the crew, but it was not traced, and the test is unchanged.
+- **No whole run of CI has passed on this code.** On `566a494d`, `a_damaged_folder_is_set_aside_and_its_node_joins_anew` failed, beside other load, after passing in three runs. [That test was wrong](../bugs/1800-a-test-kills-a-node-before-the-new-voter-is-taken-back.md), and [has been replaced](test-changes-format-6/stops.md).
 - The independent checks of [scribes](independent-check-scribes.md) and [the standby](independent-check-standby.md) each had three busy cores, and the first had the right build for only about 45 minutes. They judged few limits of time.
 - No sweep of 100,000 seeds, no run of `plant`, no whole run of `outside-check/` or of the scripts of bugs 900 to 931, and no `bench/rolling-upgrade`.
 - [Five long simulations failed](test-changes-format-6/last-failures.md) late, and were made expected failures or split. A second reader found four of those changes weaker.

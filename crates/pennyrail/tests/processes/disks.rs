@@ -8,13 +8,14 @@ use wire::{DiskId, Role};
 
 use crate::harness::{Bench, assert_fails, eventually, run};
 
-/// Waits until the node votes again, on a disk that is not `old`.
+/// Waits until the node votes again, on a disk that is not `old`, and `/readyz` says that another may go.
 fn wait_for_new_voter(bench: &Bench, node: usize, old: DiskId) {
     eventually(|| {
         let status = bench.cluster.nodes[node].remote().status().ok().filter(|status| status.disk != old)?;
         let replica = status.replicas.iter().find(|replica| matches!(replica.role, Role::Follower | Role::Leader))?;
         replica.roster.voters.iter().all(|voter| voter.disk != old).then_some(())
     });
+    eventually(|| (bench.http(node, &bench.cluster.admin, "GET /readyz", "").0 == 200).then_some(()));
 }
 
 #[test]
