@@ -2,8 +2,10 @@ package pennyrail
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -41,22 +43,23 @@ type call struct {
 var errSilent = errors.New("it was silent while another node answered")
 
 // exchange makes one attempt at one node. Any error is a [*failure].
-func (ns *nodes) exchange(ctx context.Context, n *node, asked *call, timeout time.Duration, read func(*http.Response) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+func (ns *nodes) exchange(caller context.Context, n *node, asked *call, timeout time.Duration, read func(*http.Response) error) error {
 	ns.Lock()
 	trust, hasOthers := n.trust, len(ns.order) > 1
 	ns.Unlock()
-	defer context.AfterFunc(trust, func() { cancel(errSilent) })()
-	if err := n.gates[asked.lane].enter(ctx); err != nil {
+	wanted, abandon := context.WithCancelCause(caller)
+	defer abandon(nil)
+	defer context.AfterFunc(trust, func() { abandon(errSilent) })()
+	if err := n.gates[asked.lane].enter(wanted); err != nil {
 		return &failure{reason: err.Error(), wasNotSent: true}
 	}
-	defer n.gates[asked.lane].leave()
 
+	// The request has a context of its own, since it may outlive its call.
 	began := time.Now()
-	defer time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) }).Stop()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(caller), timeout)
+	end := func() { cancel(); n.gates[asked.lane].leave() }
 	var wasConnected atomic.Bool
-	watched, endWatch := context.WithCancel(ctx)
+	watched, endWatch := context.WithCancel(wanted)
 	defer endWatch()
 	if hasOthers && !asked.isPatient {
 		hasArrived := func() bool { return wasConnected.Load() && len(asked.body) <= maxQuickBytes }
@@ -70,23 +73,34 @@ func (ns *nodes) exchange(ctx context.Context, n *node, asked *call, timeout tim
 			return nil
 		},
 	}
-	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), asked.method, n.url+asked.path, bytes.NewReader(asked.body))
-	if err != nil {
-		return &failure{reason: err.Error(), wasNotSent: true}
+	var response *http.Response
+	var err error
+	hasHead := make(chan struct{})
+	go func() {
+		defer close(hasHead)
+		if response, err = ns.send(httptrace.WithClientTrace(ctx, trace), n, asked); err == nil {
+			ns.hear(n, response, time.Since(began))
+		}
+	}()
+	select {
+	case <-hasHead:
+	case <-wanted.Done():
+		if context.Cause(wanted) == errSilent && wasConnected.Load() {
+			// The answer is still read, and dropped. So a node that was only late costs no handshake, and is soon trusted again.
+			go func() {
+				defer end()
+				if <-hasHead; err == nil {
+					discard(response)
+					response.Body.Close()
+				}
+			}()
+			return &failure{reason: errSilent.Error()}
+		}
 	}
-	// With this the library would repeat a change by itself, and its refusal would pass for that of a first attempt.
-	request.GetBody, request.Header = nil, ns.header.Clone()
-	request.Header.Set("Connection", "keep-alive, "+pulse)
-	if asked.key != "" {
-		request.Header.Set("Idempotency-Key", asked.key)
-	}
-	if asked.path == batchPath {
-		request.Header.Set("Accept", "application/x-ndjson, application/json, application/problem+json")
-	}
-	response, err := n.connections.RoundTrip(request)
-	if err == nil {
+	defer end()
+	defer context.AfterFunc(wanted, cancel)()
+	if <-hasHead; err == nil {
 		defer response.Body.Close()
-		ns.hear(n, response, time.Since(began))
 		// A batch whose answer has begun gets no pulse that this would hear.
 		if response.Header.Get("Connection") == pulse {
 			endWatch()
@@ -100,7 +114,30 @@ func (ns *nodes) exchange(ctx context.Context, n *node, asked *call, timeout tim
 	if wasConnected.Load() && ctx.Err() == nil {
 		n.connections.CloseIdleConnections()
 	}
-	return &failure{reason: err.Error(), wasNotSent: !wasConnected.Load()}
+	return &failure{reason: cmp.Or(context.Cause(wanted), err).Error(), wasNotSent: !wasConnected.Load()}
+}
+
+// send returns once the head of the response has come.
+func (ns *nodes) send(ctx context.Context, n *node, asked *call) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, asked.method, n.url+asked.path, bytes.NewReader(asked.body))
+	if err != nil {
+		return nil, err
+	}
+	// With this the library would repeat a change by itself, and its refusal would pass for that of a first attempt.
+	request.GetBody, request.Header = nil, ns.header.Clone()
+	request.Header.Set("Connection", "keep-alive, "+pulse)
+	if asked.key != "" {
+		request.Header.Set("Idempotency-Key", asked.key)
+	}
+	if asked.path == batchPath {
+		request.Header.Set("Accept", "application/x-ndjson, application/json, application/problem+json")
+	}
+	return n.connections.RoundTrip(request)
+}
+
+func discard(response *http.Response) error {
+	_, err := io.Copy(io.Discard, response.Body)
+	return err
 }
 
 func sleep(ctx context.Context, span time.Duration) {

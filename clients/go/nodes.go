@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A node that has failed is not tried again for this long.
+	// A node that has failed is not tried again for this long, unless it serves.
 	restTime = 10 * time.Second
 	// A node that has answered within this time has a connection open.
 	warmTime = 20 * time.Second
@@ -38,13 +38,17 @@ type node struct {
 	isGreeted     bool
 	isDoubted     bool
 	givesPulses   bool
-	// It ends when the node is given up, and its requests with it.
+	// It ends when the node is given up, and its callers' waits with it.
 	trust  context.Context
 	giveUp context.CancelFunc
 }
 
-func (n *node) isResting() bool { return time.Now().Before(n.restsUntil) }
-func (n *node) isWarm() bool    { return time.Since(n.heard) < warmTime && n.id != "" && !n.isResting() }
+// isResting says whether it has failed lately, and not served since.
+func (n *node) isResting() bool {
+	return time.Now().Before(n.restsUntil) && n.served.Before(n.restsUntil.Add(-restTime))
+}
+
+func (n *node) isWarm() bool { return time.Since(n.heard) < warmTime && n.id != "" && !n.isResting() }
 
 type nodes struct {
 	sync.Mutex

@@ -7,7 +7,6 @@ package pennyrail
 import (
 	"cmp"
 	"context"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -49,10 +48,7 @@ func (ns *nodes) greet(n *node) {
 	n.isGreeted = true
 	go func() {
 		began, patience := time.Now(), ns.patience()
-		ns.exchange(context.Background(), n, greeting, greetingTimeout, func(response *http.Response) error {
-			_, err := io.Copy(io.Discard, response.Body)
-			return err
-		})
+		ns.exchange(context.Background(), n, greeting, greetingTimeout, discard)
 		ns.Lock()
 		defer ns.Unlock()
 		n.isGreeted = false

@@ -15,6 +15,7 @@ in_each_language![
     a_silent_node_is_left_with_no_timeout,
     a_slow_call_at_a_node_that_answers_others_is_not_repeated,
     a_pulse_spares_a_slow_call_any_other_request,
+    a_node_that_was_only_late_keeps_its_connection,
     lone_calls_come_to_go_to_their_leaders,
     balancers_do_no_harm,
     calls_keep_to_their_own_zone,
@@ -75,19 +76,15 @@ fn a_pulse_spares_a_slow_call_any_other_request(language: Language) {
     });
 }
 
-#[test]
-#[ignore = "needs Python and Node.js"]
-fn a_node_that_was_only_late_keeps_its_connection() {
+fn a_node_that_was_only_late_keeps_its_connection(language: Language) {
     let up = Up::with_accounts(1, 1);
-    for language in [Language::Python, Language::Asyncio, Language::TypeScript] {
-        let late = Tap::new(&[up.url(0)], "");
-        let mut package = patient(language, &[&late.url, up.url(1)], &up, LONG);
-        up.signal(0, Signal::STOP);
-        let outcome = package.call(json!(["transfer", new_key(), { "from": "reserve:PNY", "to": "1", "amount": 1 }]));
-        up.signal(0, Signal::CONT);
-        committed(outcome);
-        eventually("its answer is still taken", || (late.take("HTTP/1.1 201") > 0).then_some(()));
-    }
+    let late = Tap::new(&[up.url(0)], "");
+    let mut package = patient(language, &[&late.url, up.url(1)], &up, LONG);
+    up.signal(0, Signal::STOP);
+    let outcome = package.call(json!(["transfer", new_key(), { "from": "reserve:PNY", "to": "1", "amount": 1 }]));
+    up.signal(0, Signal::CONT);
+    committed(outcome);
+    eventually("its answer is still taken", || (late.take("HTTP/1.1 201") > 0).then_some(()));
 }
 
 fn read_each(package: &mut Driver, accounts: impl Iterator<Item = String>) -> Vec<Value> {
