@@ -4,6 +4,9 @@
 
 use serde_json::{Map, Value, json};
 
+/// The enums that requests take. A node refuses any other value, so these stay closed.
+const ASKED: [&str; 2] = ["Scope", "Wait"];
+
 pub(crate) fn suit(description: &mut Value) {
     // A licence without a name is invalid, and is what a crate without one is given.
     if description["info"]["license"]["name"] == "" {
@@ -51,6 +54,12 @@ fn widen(integer: &mut Map<String, Value>) {
 }
 
 fn adjust_named((name, mut schema): (String, Value)) -> (String, Value) {
+    // An upgrade may add a value to an answer, and a generated client fails a whole page or batch on one that `enum` lacks.
+    if !ASKED.contains(&&*name)
+        && let Some(values) = schema.as_object_mut().and_then(|it| it.remove("enum"))
+    {
+        (schema["examples"], schema["x-extensible-enum"]) = (values.clone(), values);
+    }
     // In Go the values of all enums share one namespace.
     if let Some(values) = schema["enum"].as_array() {
         let constant = |value| format!("{name}_{value}").to_uppercase();

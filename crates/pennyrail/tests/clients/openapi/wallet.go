@@ -40,5 +40,13 @@ func main() {
 	if err := json.Unmarshal([]byte(`{"to": "1", "amount": 1, "a_later_field": 1}`), &api.Fee{}); err != nil {
 		panic(err)
 	}
+	for text, answer := range map[string]any{
+		`{"id": "x", "type": "later", "reason": "later", "account": "1", "key": "0", "time": "2027-01-08T17:20:31Z"}`: &api.ChangeEvent{},
+		`{"status": 422, "code": "later", "title": "", "detail": ""}`:                                                 &api.Problem{},
+	} {
+		if err := json.Unmarshal([]byte(text), answer); err != nil {
+			panic(err)
+		}
+	}
 	fmt.Println(*paid.Balance, page.Entries[0].Amount)
 }

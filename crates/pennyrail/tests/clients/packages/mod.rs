@@ -164,6 +164,15 @@ fn the_generated_models_are_current() {
     assert!(generate.arg("--check").env("PENNYRAIL", PROGRAM).status().unwrap().success());
 }
 
+#[test]
+#[ignore = "needs Python, Node.js, Go and git"]
+fn each_package_installs_from_a_git_url() {
+    let mut install = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/install-from-git"));
+    let installed = install.output().unwrap();
+    let key = client::transfer_id_for("order", humantime::parse_rfc3339("2027-01-01T00:00:00Z").unwrap());
+    assert_eq!(String::from_utf8_lossy(&installed.stdout), format!("{key}\n").repeat(3), "{installed:?}");
+}
+
 fn pay(key: &str, from: u64, to: u64, amount: u64) -> Value {
     json!(["transfer", key, { "from": from.to_string(), "to": to.to_string(), "amount": amount }])
 }
