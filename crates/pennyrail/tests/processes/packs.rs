@@ -4,11 +4,13 @@ use std::{fs, path::Path};
 
 use archive::{Archive, Location};
 use ledger::{Contents, Day, FileId, PaymentSearch, Prefix, SearchTerm, Timestamp};
+use tokio::runtime::Runtime;
 
 use crate::{
     backups::{archive, back_up, backups, contents, forget_at_once, forgetful, rehearse, rehearse_with, said},
     harness::{Bench, eventually},
     salvage::{pay_in_files, report, words},
+    samples,
 };
 
 /// How many loose files and packs the folder has.
@@ -21,6 +23,15 @@ fn counts(folder: &Path) -> (usize, usize) {
 
 fn open(bench: &Bench) -> Archive {
     bench.runtime.block_on(Archive::open(Location::Folder(archive(bench)))).unwrap()
+}
+
+/// The first turn packs, and the second deletes the loose files.
+fn pack_all(runtime: &Runtime, folder: &Path) {
+    for _ in 0..2 {
+        let archive = runtime.block_on(Archive::open(Location::Folder(folder.into()))).unwrap();
+        runtime.block_on(archive.pack_history(Prefix::ROOT, Timestamp(u64::MAX / 2))).unwrap();
+    }
+    assert!(matches!(counts(&folder.join("history")), (0, 1..)));
 }
 
 #[test]
@@ -44,14 +55,25 @@ fn a_node_packs_an_old_day_by_itself_and_later_deletes_its_files() {
     assert_eq!(counts(&day), (0, 1));
 }
 
+/// A cluster does this to the history of earlier formats, once that is a week old.
+#[test]
+fn the_archive_of_every_format_gives_the_same_statements_once_it_is_packed() {
+    let runtime = Runtime::new().unwrap();
+    for sample in samples::formats().map(samples::sample) {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = dir.path().join("archive");
+        samples::copy(&sample.join("archive"), &folder);
+        pack_all(&runtime, &folder);
+        let ledger = samples::restore(&folder);
+        let expected = fs::read_to_string(sample.join("archive.txt")).unwrap();
+        assert_eq!(samples::statements(ledger.web(0, &ledger.cluster.admin)), expected, "{}", samples::ADVICE);
+    }
+}
+
 #[test]
 #[ignore = "long"]
 fn keys_searches_backups_restores_and_a_salvage_go_on_through_packs() {
-    let pack = |bench: &Bench| {
-        let turn = || bench.runtime.block_on(open(bench).pack_history(Prefix::ROOT, Timestamp(u64::MAX / 2))).unwrap();
-        (0..2).for_each(|_| turn());
-        assert!(matches!(counts(&archive(bench).join("history")), (0, 1..)));
-    };
+    let pack = |bench: &Bench| pack_all(&bench.runtime, &archive(bench));
     let assert_has = |bench: &Bench, payments: &[(ledger::Transfer, _)]| {
         for &(paid, _) in payments {
             assert!(bench.runtime.block_on(bench.client.transfer(paid, client::Wait::Settled)).unwrap().replayed);
