@@ -35,8 +35,6 @@ SCENE_CORES.update(lagging_merge=3, unreliable_s3=2, terms_in_batches=2, rival_o
 WEAKENED = {
     "power_cut_without_archive": "W10",
     "old_copy_and_an_absent_node": "W10",
-    "old_folders_that_nothing_outdates": "W11",
-    "trusted_old_copy": "W11",
     "holds_while_half_the_nodes_are_down": "W12",
 }
 

@@ -1,4 +1,4 @@
-"""The edges of the fault model, each once a known issue. A scene asserts the whole promise, so one that lies beyond the model fails."""
+"""The edges of the fault model, each once a known issue. Where the model shows a promise to be impossible, a scene asks for the most that is possible."""
 
 from asyncio import sleep
 
@@ -6,8 +6,8 @@ from ids import new_key
 from recorder.api import insist
 from recorder.opening import WALLET
 from scenes.holds import HOURS
-from scenes.rollbacks import copy, roll_back
-from scenes.stage import within
+from scenes.rollbacks import copy, roll_back, spending_again
+from scenes.stage import Stage, Unstaged, until, within
 
 
 async def restart_with_clocks(stage, nodes, error, off=0):
@@ -22,15 +22,33 @@ async def restart_with_clocks(stage, nodes, error, off=0):
 
 
 async def spend_unarchived(stage, payer, payee, door):
-    key = new_key(stage.rng)
-    await insist(lambda: stage.api.transfer(key, payer, payee, WALLET, node=door.name), (201,))
+    transfer = new_key(stage.rng), payer, payee, WALLET
+    await until("the payment was confirmed", lambda: insist(lambda: stage.api.transfer(*transfer, node=door.name), (201,)))
+    return transfer
 
 
-async def must_stay_spent(stage, promises, text, payer):
-    """To answer nothing is fair. The books are not read, since they may be another history's."""
-    account = await insist(lambda: stage.ask("GET", f"/v1/accounts/{payer}"), (200,), tries=10)
-    stage.claim(promises, text, not account or account["balance"] == 0, account)
+async def must_lose_no_more(stage: Stage, transfer: tuple) -> None:
+    """Nothing that can be reached has a trace of that payment, so the shard must serve as if it had never been made.
+
+    The books are not read, since they are another history's."""
+    _, payer, payee, _ = transfer
+
+    async def balances(*accounts: str) -> list:
+        replies = [await insist(lambda: stage.ask("GET", f"/v1/accounts/{account}"), (200,)) for account in accounts]
+        return [reply and reply["balance"] for reply in replies]
+
+    async def pay(key: str, *contents: object) -> str | None:
+        body, headers = dict(zip(("from", "to", "amount"), contents)), {"Idempotency-Key": key}
+        reply = await insist(lambda: stage.api.call("disaster", "POST", "/v1/transfers", body, headers, node=stage.door()))
+        return reply and reply.get("code", "paid")
+
     stage.is_closed = True
+    seen = await balances(*stage.world.wallets)
+    stage.claim("G24", "all that was paid before the copy is kept", set(seen) == {WALLET}, seen)
+    seen = await balances(payer, payee)
+    stage.claim("G5", "a payment is lost whole or not at all", seen in ([WALLET, WALLET], [0, 2 * WALLET]), seen)
+    seen = [await pay(*transfer), await pay(*transfer), await pay(new_key(stage.rng), payer, payee, 1), *await balances(payer, payee)]
+    stage.claim("G3", "its key then pays once", seen == ["paid", "paid", "insufficient_funds", 0, 2 * WALLET], seen)
 
 
 async def old_folders_that_nothing_outdates(stage):
@@ -41,28 +59,31 @@ async def old_folders_that_nothing_outdates(stage):
     await copy(stage, nodes)
     await stage.await_service()
     with stage.without_archive():
-        await spend_unarchived(stage, payer, payee, nodes[0])
+        transfer = await spend_unarchived(stage, payer, payee, nodes[0])
         await roll_back(stage, nodes)
     await stage.start(*nodes)
-    await must_stay_spent(stage, "B17 B18", "old folders do not undo a payment", payer)
+    await must_lose_no_more(stage, transfer)
 
 
 async def trusted_old_copy(stage):
-    """Bug 17. `trust` is given beside the node that missed the payment, while the other that has it is away."""
+    """Bug 17. `trust` is given on a false word, beside the node that missed the payment, while the other that has it is away."""
     restored, behind, away = nodes = await stage.found(3)
     payer, payee = await stage.accounts("", 2)
     await stage.await_archive()
-    await stage.kill(restored, behind)
-    restored.back_up()
-    with stage.without_archive():
-        await stage.start(restored)
-        await spend_unarchived(stage, payer, payee, away)
+    with stage.with_log_marks_only():
+        await stage.kill(behind)
+        await stage.accounts("", 1)  # so that the others have begun to commit without it, and without marks
+        with stage.pausing(restored):
+            restored.back_up()
+        transfer = await spend_unarchived(stage, payer, payee, away)
         await stage.kill(*nodes, reboot=True)
     restored.roll_back()
     await stage.start(restored, behind)
-    await sleep(3)
-    await stage.trust(away)
-    await must_stay_spent(stage, "B17 B18", "one old folder does not undo a payment", payer)
+    async with spending_again(stage, "B17 B18", "without the operator's word, one old folder undoes no payment", payer, payee):
+        await sleep(3)
+    if (await stage.trust(away))[0]:
+        raise Unstaged("`trust` was refused")
+    await must_lose_no_more(stage, transfer)
 
 
 async def clocks_behind_by_less_than_the_outage(stage):

@@ -132,25 +132,30 @@ async def rolled_back_to_an_uncommitted_entry(stage):
     nodes = await stage.found(3)
     payer, payee, thief = await stage.accounts("", 3)
     await stage.await_archive()
-    first, *others = await stage.holders("")
+    first, *_ = await stage.holders("")
 
     async def elected():
         for _ in range(1000):
-            for node in others:
+            for node in nodes:
                 if Path(node.log).read_text().count("this node leads") > elections[node]:
                     return node
             await sleep(0.001)
 
-    elections = {node: Path(node.log).read_text().count("this node leads") for node in others}
-    for node in others:
+    elections = {node: Path(node.log).read_text().count("this node leads") for node in nodes}
+    for node in nodes:
         node.flag("drag").touch()
     await stage.pay(thief, payee, 1)
-    await stage.kill(first)
-    leader = await until("a new leader was elected", elected)
-    followers = [first, *(node for node in others if node is not leader)]
-    followers[1].pause()
-    await sleep(0.2)
-    await stage.kill(*others)
+    # With the archive, `first` would be recorded as out, and could not serve beside one follower afterwards.
+    with stage.without_archive():
+        await stage.kill(first)
+        starting = asyncio.create_task(stage.start(first))
+        leader = await until("a new leader was elected", elected)
+        followers = [node for node in nodes if node is not leader]
+        for node in followers:
+            node.pause()
+        starting.cancel()
+        await sleep(0.2)
+        await stage.kill(*nodes)
     for node in nodes:
         node.flag("drag").unlink(missing_ok=True)
         node.back_up()

@@ -308,6 +308,16 @@ class Stage(Episodes):
             node.flag("drag").unlink()
 
     @contextmanager
+    def hanging(self, *nodes: Node) -> Iterator[None]:
+        """Their syncs wait meanwhile."""
+        with self.fault("hang", "all", nodes):
+            for node in nodes:
+                node.flag("hang").touch()
+            yield
+            for node in nodes:
+                node.flag("hang").unlink()
+
+    @contextmanager
     def without_archive(self):
         with self.fault("lose_archive", "all", []):
             self.archive.chmod(0)

@@ -21,6 +21,7 @@ STORM = 40  # seconds
 ROWS = """SELECT DISTINCT kind, account, transfer, sequence, amount, balance, counterparty, epoch_ms(time), date = make_timestamp(epoch_us(time))::DATE
 FROM read_parquet('history/*/*.parquet')"""
 FREEZES, ENDS = ("thawed", "frozen"), ("hold_captured", "hold_released", "hold_expired")
+BROKEN_DOWN = ("fees", "refund_of", "hold")  # the terms that give a credit a row of the kind `breakdown`
 NO_OUTCOMES = ("issue", "credit", "breakdown", "refund_mark", "opened", *FREEZES, *ENDS)
 CODES = {"funds_held": "insufficient_funds", **dict.fromkeys(("unknown_payer", "unknown_payee", "unknown_fee_payee"), "unknown_account")}
 
@@ -82,9 +83,9 @@ async def compare_with_archive(stage):
     outcomes = [(t.code or ("hold" if t.opens_hold else "debit"), t.payer, t.key) for t in history.transfers if t.code != CONFLICT]
     archived = [(CODES.get(kind, kind), payer, key) for kind, payer, key, *_ in rows if kind not in NO_OUTCOMES]
     claim_same("the archive has each key's outcome, and no other", archived, outcomes)
-    legs = {(payee, t.key) for t in history.transfers if t.commit and t.terms.get("fees") for payee, _ in t.legs}
+    legs = {(payee, t.key) for t in history.transfers if t.commit and any(map(t.terms.get, BROKEN_DOWN)) for payee, _ in t.legs}
     breakdowns = {(account, key) for kind, account, key, *_ in rows if kind == "breakdown"}
-    claim_same("each payee of a payment with fees has its breakdown, and no other", breakdowns, legs)
+    claim_same("each payee of a payment with fees, a refund or a capture has its breakdown, and no other", breakdowns, legs)
     opened = [(name,) for name, account in history.accounts.items() if any(line["status"] == 200 for line in account.reads)]
     claim_same("the archive has each account's one opening", [(account,) for kind, account, *_ in rows if kind == "opened"], opened)
     holds = {(name, key): hold for name, account in history.accounts.items() for key, hold in account.holds.items()}

@@ -59,7 +59,8 @@ async def interrupted_pay(stage):
     for account, interruption in enumerate((signal.SIGINT, signal.SIGTERM), 1):
         await stage.must("open", account, "IDLE")
         leader, *followers = await stage.holders("")
-        with stage.pausing(*followers):
+        # Beside paused followers the command would learn no routes, and send nothing.
+        with stage.hanging(*followers):
             paying = stage.launch("pay", "reserve:IDLE", account, 250, nodes=[leader])
             await sleep(2)
             paying.send_signal(interruption)

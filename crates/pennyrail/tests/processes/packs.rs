@@ -63,6 +63,8 @@ fn the_archive_of_every_format_gives_the_same_statements_once_it_is_packed() {
         let dir = tempfile::tempdir().unwrap();
         let folder = dir.path().join("archive");
         samples::copy(&sample.join("archive"), &folder);
+        // That declares the copy to be the archive, which may then be written.
+        fs::write(folder.join("original"), "").unwrap();
         pack_all(&runtime, &folder);
         let ledger = samples::restore(&folder);
         let expected = fs::read_to_string(sample.join("archive.txt")).unwrap();

@@ -42,7 +42,7 @@ func main() {
 	}
 	for text, answer := range map[string]any{
 		`{"id": "x", "type": "later", "reason": "later", "account": "1", "key": "0", "time": "2027-01-08T17:20:31Z"}`: &api.ChangeEvent{},
-		`{"status": 422, "code": "later", "title": "", "detail": ""}`:                                                 &api.Problem{},
+		`{"type": "", "title": "", "status": 422, "code": "later", "detail": ""}`:                                     &api.Problem{},
 	} {
 		if err := json.Unmarshal([]byte(text), answer); err != nil {
 			panic(err)
