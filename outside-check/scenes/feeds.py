@@ -66,6 +66,7 @@ async def feed_through_handoffs(stage: Stage) -> None:
                 node.wipe()
             await sleep(1)
             await stage.start(node)
+        await stage.rebuild_if_advised()
         code, said = await day
     await read_to_the_end(stage, chains)
     stage.claim("N25", "`changes --until` ends once the day is closed", code == 0, said[-500:])

@@ -247,6 +247,18 @@ class Stage(Episodes):
     async def trust(self, lost: Node, *words: str) -> tuple[int, str]:
         return await self.command("trust", *words, "--lost", lost.name, token=self.secret)
 
+    async def rebuild_if_advised(self) -> None:
+        """A disk that is lost while another replica is on record as out stops its shard. This is the guide's cure for two outages in turn."""
+
+        async def advice() -> re.Match | bool | None:
+            findings = await self.listing("findings", outage=True)
+            survivors = re.search(r"pennyrail rebuild --from ([\w,]+)", findings.get("awaits_crew", {}).get("advice", ""))
+            return survivors or (await self.ask("GET", "/v1/audit"))[0] == 200
+
+        if isinstance(survivors := await within(WAIT / 2, advice), re.Match):
+            code, said = await self.command("rebuild", "--from", survivors[1], token=self.secret)
+            self.claim("G11", "a shard that two outages in turn have stopped is freed as status says", not code, said)
+
     async def has_stopped(self, node: Node, seconds: float) -> bool:
         """Whether the node stops by itself within that time. If so, it is not counted as having died."""
 
