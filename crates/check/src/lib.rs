@@ -65,7 +65,7 @@ pub fn check_in_slices<H: AsRef<[History]>, E>(
         let fates = judge_ids(parts, slice, run, &mut verdict);
         gains.absorb(judge_accounts(parts, &fates, slice, run, &mut verdict));
     }
-    if run.unreadable.is_empty() {
+    if run.is_at_rest() {
         gains.judge(&mut verdict);
     }
     totals::judge_audits(audits, run, &mut verdict);

@@ -30,6 +30,8 @@ pub struct Run<'a> {
     pub excuse: &'a (dyn Fn(&Payment, Time) -> Duration + Sync),
     /// The ranges that could not be read in the end. Their accounts are judged only by what was seen of them before.
     pub unreadable: Vec<Prefix>,
+    /// The ranges whose shards still held receipts when the final reads began, or may have. The tester reports that by itself.
+    pub unsettled: Vec<Prefix>,
     /// The debits that a salvage has made again from their credits.
     pub rebuilt: Vec<Rebuilt>,
 }
@@ -58,6 +60,16 @@ pub struct Retry {
 impl Run<'_> {
     pub fn is_readable(&self, account: AccountId) -> bool {
         !self.unreadable.iter().any(|prefix| prefix.contains(account.key()))
+    }
+
+    /// Whether the final reads must show every credit that this account has paid.
+    pub(crate) fn has_settled(&self, payer: AccountId) -> bool {
+        self.is_readable(payer) && !self.unsettled.iter().any(|prefix| prefix.contains(payer.key()))
+    }
+
+    /// Whether the final reads hold all of the money, so that it can be added up.
+    pub fn is_at_rest(&self) -> bool {
+        self.unreadable.is_empty() && self.unsettled.is_empty()
     }
 }
 

@@ -89,9 +89,9 @@ impl<'a> Timeline<'a> {
                     amount: if matches!(by, Mention::Payer(_)) { -(amount as i64) } else { amount as i64 },
                     start,
                     end: fate.settled.plus(clock_error),
-                    // Its receipt may still be in a shard that is gone.
+                    // Its receipt may still be in a shard that is gone, or far behind.
                     certain: outcome.is_some()
-                        && (fate.settled < Time::NEVER || run.is_readable(fate.payment.transfer.from)),
+                        && (fate.settled < Time::NEVER || run.has_settled(fate.payment.transfer.from)),
                     may_be_less: outcome.is_none() && fate.payment.terms().may_pay_less(),
                     by,
                 }),

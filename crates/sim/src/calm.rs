@@ -108,6 +108,7 @@ impl World {
             owes_isolation: true,
             excuse: &excuse,
             unreadable: Vec::new(),
+            unsettled: Vec::new(),
         };
         if let Some(violation) = check::check(&history, &run).violations.into_iter().next() {
             return Err(Failure::History(violation));

@@ -106,6 +106,30 @@ fn an_account_that_cannot_be_read_is_not_lost() {
     }
 }
 
+/// Account 0's shard still holds a receipt for account 1 when that is read in the end.
+#[test]
+fn a_credit_that_is_on_its_way_is_not_lost_unless_its_payer_was_told_that_it_had_settled() {
+    let opening = |id| Shape::SMALL.opening(id);
+    let owing = Run { unsettled: vec![types::Prefix::of(AccountId::from(0).key(), 32)], ..model::run(&opening) };
+    let broken = |history: &History, run: &Run| Vec::from_iter(model::check_both_ways(history, run).broken.into_keys());
+    for seed in 0..200 {
+        let mut history = generate(Shape::SMALL, seed);
+        pay_late(&mut history);
+        let answer = history.payments.last_mut().and_then(|it| it.answer.as_mut()).unwrap();
+        let Outcome::Committed { receipt, .. } = &mut answer.outcome else { unreachable!() };
+        *receipt = Some(types::ReceiptId { stream: types::Stream(types::Key(0)), number: u64::MAX });
+        shift(&mut history, 1.into(), -1, 7);
+        assert_eq!(broken(&history, &owing), [], "seed {seed}");
+        assert!(broken(&history, &model::run(&opening)).contains(&Promise::Conserved), "seed {seed}");
+
+        let mut doubled = history.clone();
+        shift(&mut doubled, 1.into(), 2, 7);
+        assert_eq!(broken(&doubled, &owing), [Promise::AtMostOnce], "seed {seed}");
+        history.payments.last_mut().unwrap().settlement = Settlement::Known(Time(LATE.0 + 20));
+        assert_ne!(broken(&history, &owing), [], "seed {seed}");
+    }
+}
+
 #[test]
 fn a_lost_account() {
     caught(Promise::Durable, |history| history.finals.retain(|account| account.id != 3.into()));

@@ -55,6 +55,7 @@ pub fn check_both_ways(history: &History, run: &Run) -> Verdict {
         handoffs: run.handoffs.clone(),
         outages: run.outages.clone(),
         unreadable: run.unreadable.clone(),
+        unsettled: run.unsettled.clone(),
         rebuilt: run.rebuilt.clone(),
         ..*run
     };
@@ -92,6 +93,7 @@ pub fn run(opening: &(dyn Fn(AccountId) -> Option<Account> + Sync)) -> Run<'_> {
         owes_isolation: false,
         excuse: &|_, _| Duration::ZERO,
         unreadable: Vec::new(),
+        unsettled: Vec::new(),
     }
 }
 

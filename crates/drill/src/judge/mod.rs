@@ -102,6 +102,7 @@ pub fn judge(
         owes_isolation: scenario.expect.isolation,
         excuse: &|payment, end| excuses.of(payment, end),
         unreadable: reading.unreadable,
+        unsettled: picture.unsettled(),
     };
     let [operations, accounts] =
         [&batches, &finals].map(|batches| batches.iter().map(|batch| u64::from(batch.operations)).sum::<u64>());
@@ -114,11 +115,13 @@ pub fn judge(
     let history = || batches.iter().chain(&finals).flat_map(Packed::unpack).map(|it| share(it, Slice::WHOLE, &run));
     let circumstances = feed::Circumstances { start, clock_error, has_true_clocks };
     let feed_lags = feed::judge(&watched.consumers, circumstances, history, &mut verdict)?;
-    if run.unreadable.is_empty() {
+    if run.is_at_rest() {
         tally.exercised.note_final_sum();
-    } else {
-        let (promise, ranges) = (Promise::Answered, &run.unreadable);
-        let what = format!("the accounts under {ranges:?} could not be read in the end, so the money was not added up");
+    }
+    let shortfalls = [(&run.unsettled, "had receipts on their way"), (&run.unreadable, "could not be read")];
+    for (ranges, trouble) in shortfalls.into_iter().filter(|(ranges, _)| !ranges.is_empty()) {
+        let promise = Promise::Answered;
+        let what = format!("the accounts under {ranges:?} {trouble} in the end, so the money was not added up");
         verdict.violations.insert(0, check::Violation { promise, what, operations: Vec::new() });
         *verdict.broken.entry(promise).or_default() += 1;
     }

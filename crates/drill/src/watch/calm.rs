@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ledger::{GroupId, Prefix};
 use wire::Role;
 
 use super::Picture;
@@ -37,5 +38,15 @@ impl Picture {
         let leaderless = self.shards.iter().filter(|(_, group)| !led.contains(group));
         leftovers.extend(leaderless.map(|(prefix, _)| format!("shard {prefix:?} has no leader")));
         leftovers
+    }
+
+    /// The ranges of the shards that have been heard of, and that have receipts outstanding or no leader to say so.
+    pub fn unsettled(&self) -> Vec<Prefix> {
+        let replicas = self.nodes.values().flat_map(|node| &node.status).flat_map(|status| &status.replicas);
+        let leaders = replicas.filter(|it| it.role == Role::Leader);
+        let most_receipts =
+            |group: &GroupId| leaders.clone().filter(|it| it.group == *group).map(|it| it.receipts).max();
+        let owes = |group: &GroupId| self.groups.contains_key(group) && most_receipts(group) != Some(0);
+        self.shards.iter().filter(|(_, id)| owes(id)).map(|(&prefix, _)| prefix).collect()
     }
 }

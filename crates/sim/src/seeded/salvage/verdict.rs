@@ -212,6 +212,7 @@ fn check(
         owes_isolation: false,
         excuse: &|_, _| Duration::ZERO,
         unreadable: Vec::new(),
+        unsettled: Vec::new(),
         rebuilt,
     };
     // The old cluster has left calls unanswered, and the new one has settled.
