@@ -212,7 +212,7 @@ impl Rounds {
             let shipper = reports.shipper(trail).filter(|_| round.cut.is_some());
             let duty = Duty {
                 trail: trail.map(|trail| (trail.tip, trail.since)),
-                shipper: shipper.map(|(id, _)| id),
+                shipper: shipper.map(|(id, _)| id).filter(|_| !reports.is_shipped()),
                 must_log: round.cut.is_some() && !reports.is_unanimous(),
                 must_copy: renewed == Some(group) || shipper.is_some_and(|(_, it)| it.can_continue == Some(false)),
             };
@@ -265,10 +265,13 @@ impl Rounds {
         if round.awaited.is_empty()
             && let Stage::Polling(mut round) = std::mem::take(&mut self.stage)
         {
-            let before = std::mem::replace(&mut self.tally, std::mem::take(&mut round.tally));
+            let mut before = std::mem::replace(&mut self.tally, std::mem::take(&mut round.tally));
             match round.cut {
                 None => self.end_look(*round, around),
-                Some(cut) => self.end_poll(*round, cut, &before, around, net),
+                Some(cut) => {
+                    self.tally.keep_legs(&mut before);
+                    self.end_poll(*round, cut, &before, around, net)
+                }
             }
         }
     }

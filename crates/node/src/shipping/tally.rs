@@ -57,11 +57,28 @@ impl Reports {
     pub fn leg(&self) -> Option<&Leg> {
         self.all().find_map(|report| report.leg.as_ref())
     }
+
+    /// Whether its leg reaches its stand, so that the round has nothing more to fetch.
+    pub fn is_shipped(&self) -> bool {
+        self.leg().zip(self.stand()).is_some_and(|(leg, stand)| leg.end == stand.tip)
+    }
 }
 
 impl Tally {
     pub fn reports(&self) -> impl Iterator<Item = &LogReport> {
         self.0.values().flat_map(Reports::all)
+    }
+
+    /// Takes over the legs that `before`, the same round's last poll, has fetched whole. Each may cross several nodes, so it is
+    /// asked for only once. One whose stand has moved is dropped, and the next poll asks again.
+    pub fn keep_legs(&mut self, before: &mut Tally) {
+        for (group, reports) in &mut self.0 {
+            if let Some(old) = before.0.get_mut(group).filter(|old| old.is_shipped() && old.stand() == reports.stand())
+                && let Some((_, report)) = reports.0.values_mut().next()
+            {
+                report.leg = old.0.values_mut().find_map(|(_, report)| report.leg.take());
+            }
+        }
     }
 
     pub fn stands(&self) -> impl Iterator<Item = &Stand> {
