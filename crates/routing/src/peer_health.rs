@@ -1,4 +1,4 @@
-//! What a caller has heard from each node. It remembers no failures, so a past fault is never held against a node.
+//! What a caller has heard from each node. A past fault is never held against a node that has spoken since.
 
 #![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
 
@@ -43,8 +43,14 @@ pub(crate) struct Contact {
     pub is_connected: bool,
     /// How many other nodes were connected when it was.
     pub connected_after: usize,
-    /// Whether it has also spoken since it last left a relayed call in silence.
-    pub may_carry: bool,
+    /// When it last left a relayed call or a question for any replica unanswered, unless it has spoken since.
+    pub silent: Option<Duration>,
+}
+
+impl Contact {
+    fn has_spoken(&self) -> bool {
+        self.silent.is_none() || !self.heard.is_zero()
+    }
 }
 
 impl PeerHealth {
@@ -59,7 +65,7 @@ impl PeerHealth {
             self.connections += 1;
             self.dialled.remove(node);
         }
-        (contact.heard, contact.is_connected, contact.may_carry) = (now, true, true);
+        (contact.heard, contact.is_connected, contact.silent) = (now, true, None);
         is_first
     }
 
@@ -68,8 +74,8 @@ impl PeerHealth {
         self.connections -= usize::from(was_connected);
     }
 
-    pub fn note_silence(&mut self, node: &Addr) {
-        self.nodes.get_mut(node).into_iter().for_each(|contact| contact.may_carry = false);
+    pub fn note_silence(&mut self, now: Duration, node: &Addr) {
+        self.nodes.entry(node.clone()).or_default().silent = Some(now);
     }
 
     pub fn connections(&self) -> usize {
@@ -87,7 +93,7 @@ impl PeerHealth {
 
     /// Whether `node` has ever spoken, or been dialled aside.
     pub fn has_met(&self, node: &Addr) -> bool {
-        self.nodes.contains_key(node) || self.dialled.contains_key(node)
+        self.nodes.get(node).is_some_and(Contact::has_spoken) || self.dialled.contains_key(node)
     }
 
     pub fn of(&self, node: &Addr) -> Contact {
@@ -95,7 +101,7 @@ impl PeerHealth {
     }
 
     pub fn last_heard(&self, is_wanted: impl Fn(&&Addr) -> bool) -> Option<&Addr> {
-        let wanted = self.nodes.iter().filter(|(node, _)| is_wanted(node));
+        let wanted = self.nodes.iter().filter(|(node, contact)| contact.has_spoken() && is_wanted(node));
         wanted.max_by_key(|&(node, contact)| (contact.heard, node)).map(|(node, _)| node)
     }
 

@@ -241,13 +241,6 @@ impl Op {
     }
 }
 
-impl Request {
-    /// The caller's own number for the call, unless [`Op::request_id`] has overwritten a part of it.
-    pub fn number(&self) -> Option<u64> {
-        (!is_tagged(self.id)).then_some(self.id)
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Request")]
 struct FlatRequest<O> {

@@ -13,6 +13,8 @@ pub(super) type RouteId = (Prefix, RouteVersion);
 /// Out of `Calls::open` and without a timer while it is being worked on, until `park` puts it back.
 pub(super) struct Call<T> {
     pub id: u64,
+    /// Later calls have higher numbers. Their ids are in no order.
+    pub number: u64,
     pub op: Op,
     pub token: TokenId,
     pub tag: T,
@@ -50,6 +52,7 @@ impl<T> Call<T> {
     pub fn new(id: u64, Work { op, token }: Work, target: Target, deadline: Duration, tag: T) -> Self {
         Call {
             id,
+            number: 0,
             key: op.key().filter(|_| target == Target::Owner),
             route: None,
             turn: 0,
@@ -115,13 +118,13 @@ impl<T> Call<T> {
         self.may_relay && self.op.is_routine()
     }
 
-    pub fn suits_any_replica(&self) -> bool {
+    fn suits_any_replica(&self) -> bool {
         matches!(self.op, Op::Peer(PeerOp::CurrencyOf(_) | PeerOp::CurrenciesOf(_)))
     }
 
-    /// Whether it suits any replica, and no longer goes to the leader as such.
-    pub fn is_asking_any_replica(&self) -> bool {
-        self.suits_any_replica() && self.attempt.as_ref().is_some_and(|attempt| attempt.relay == Relay::Detour)
+    /// Whether it is for whichever of a known shard's replicas answers first.
+    pub fn may_hedge(&self) -> bool {
+        self.suits_any_replica() && self.may_relay && self.leader().is_some()
     }
 
     /// Whether this refusal goes to the caller. A delivery's sender makes a smaller one, where a retry would be as large.

@@ -91,7 +91,7 @@ impl<T> Calls<T> {
             return None;
         }
         let is_uncongested = |node: &Addr| !self.throttles.contains_key(&(node.clone(), call.queue_at(node)));
-        self.health.last_heard(|node| self.health.of(node).may_carry && is_uncongested(node)).cloned()
+        self.health.last_heard(|node| self.health.of(node).silent.is_none() && is_uncongested(node)).cloned()
     }
 
     /// To the carrier it is a detour, which it passes on at once. Here it counts as a call that is with a gateway.

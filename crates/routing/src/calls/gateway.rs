@@ -91,7 +91,7 @@ impl<T> Calls<T> {
     /// Its whole zone may have failed, so the next is in another.
     pub(super) fn leave_gateway(&mut self, now: Duration, routes: &Routes, node: &Addr) {
         self.end_pacing(node, now);
-        self.health.note_silence(node);
+        self.health.note_silence(now, node);
         if !self.gathering.is_on() || owner(routes, self.gateway_key) == Some(node) {
             let failed = leader(routes, self.gateway_key).filter(|gateway| gateway.addr == *node);
             for _ in 0..MAX_GATEWAY_DRAWS {

@@ -5,8 +5,8 @@
 //!
 //! It holds because a call has one owner. It is in `open`, under its timer, or else a step has taken it out, and each
 //! step either ends it or hands it to `park`. `send` chooses a node, `retry` deals with all that is not an answer,
-//! `throttled` with an overloaded node, `gateway` with a way round it, `suspicion` with a leader that may have failed, and
-//! `outage` with a shard that keeps failing. A payment or a read comes to `open` only if its first attempt meets with
+//! `throttled` with an overloaded node, `gateway` with a way round it, `suspicion` with a leader that may have failed,
+//! `hedging` with a question that another replica could answer, and `outage` with a shard that keeps failing. A payment or a read comes to `open` only if its first attempt meets with
 //! any of those. Until then it is in `first_attempts`, and its request leaves by way of `frames`.
 
 mod call;
@@ -15,6 +15,7 @@ mod first_attempts;
 mod frames;
 mod gateway;
 mod gathering;
+mod hedging;
 mod outage;
 mod refresh;
 mod retry;
@@ -102,6 +103,8 @@ pub struct Calls<T> {
     /// It goes after the rest, since no call waits for it.
     route_fetch: Option<(Addr, Request)>,
     last_id: u64,
+    /// What that was at the last marked drain.
+    drained: u64,
     binds_ids: bool,
     rng: SmallRng,
 }
@@ -134,6 +137,7 @@ impl<T> Calls<T> {
             outgoing: Vec::new(),
             route_fetch: None,
             last_id,
+            drained: last_id,
             binds_ids: false,
             gateway_key: Key(last_id.rotate_left(1)),
             gathering: Gathering::new(),
@@ -380,6 +384,16 @@ impl<T> Calls<T> {
         self.outgoing.drain(..).chain(first).chain(self.route_fetch.take())
     }
 
+    /// Like `drain`, for a node. With each request comes whether it is the first attempt of a call that began since the last drain.
+    pub fn drain_marked(&mut self) -> impl Iterator<Item = (Addr, Request, bool)> {
+        let (requests, drained) = (Vec::from_iter(self.drain()), std::mem::replace(&mut self.drained, self.last_id));
+        let open = &self.open;
+        requests.into_iter().map(move |(node, request)| {
+            let is_first = open.get(request.id).is_some_and(|call| call.number > drained && call.attempts == 1);
+            (node, request, is_first)
+        })
+    }
+
     /// Takes the frames that are to be sent now, at most one for each node. Others may linger until `next_tick`.
     pub fn frames(&mut self, now: Duration) -> Vec<(Addr, Vec<Request>)> {
         for (node, request) in self.outgoing.drain(..).chain(self.route_fetch.take()) {
@@ -416,7 +430,7 @@ impl<T> Calls<T> {
             number = (number << 33 | hasher.hash_one(contents) >> 31) >> 1;
         }
         let id = if self.binds_ids { work.op.request_id(number) } else { work.op.clients_request_id(number) };
-        Box::new(Call::new(id, work, target, deadline, tag))
+        Box::new(Call { number: self.last_id, ..Call::new(id, work, target, deadline, tag) })
     }
 
     fn begin(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {

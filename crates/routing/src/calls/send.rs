@@ -1,6 +1,6 @@
 //! Where a call's next attempt goes, and whether a throttle lets it.
 
-use std::{cmp::Reverse, time::Duration};
+use std::time::Duration;
 
 use wire::{Addr, Relay};
 
@@ -10,10 +10,7 @@ use super::{
     suspicion::Path,
     timeouts::{BACKOFF, SILENCE},
 };
-use crate::{
-    Routes, Target,
-    target::{Contacts, voters},
-};
+use crate::{Routes, Target, target::Contacts};
 
 impl<T> Calls<T> {
     pub(super) fn send(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
@@ -64,16 +61,9 @@ impl<T> Calls<T> {
             }
             (Target::Owner, Some(leader)) => match call.route_id().and_then(|which| self.suspicions.get(&which)) {
                 Some(suspicion) if call.may_relay && suspicion.next_hop() != leader => (suspicion.next_hop(), true),
-                // It need not wait for an election, and must not wait for a majority.
-                Some(suspicion) if call.may_relay && call.suits_any_replica() => {
-                    // Each is asked in turn, the last heard first. The leader may be the only one that is left, but
-                    // what it said before it was suspected is no sign of that.
-                    let heard = |voter: &Addr| {
-                        Some(self.health.of(voter).heard).filter(|&heard| voter != leader || heard >= suspicion.began)
-                    };
-                    let mut replicas = Vec::from_iter(voters(call.route.as_ref()));
-                    replicas.sort_by_key(|voter| Reverse(heard(voter)));
-                    (turn.checked_rem(replicas.len()).map_or(leader, |place| replicas[place]), true)
+                suspicion if call.may_hedge() => {
+                    let replica = self.likeliest_replica(call)?;
+                    (replica, replica != leader || suspicion.is_some())
                 }
                 _ => (leader, false),
             },
@@ -101,6 +91,7 @@ impl<T> Calls<T> {
     pub(super) fn wait_for(&mut self, now: Duration, node: Addr, relay: Relay, mut call: Box<Call<T>>) {
         call.attempt = Some(Attempt { node, sent: now, relay });
         call.attempts = call.attempts.saturating_add(1);
-        self.park(now + SILENCE, call);
+        let first_look = if call.may_hedge() { self.hedging_delay(now).min(SILENCE) } else { SILENCE };
+        self.park(now + first_look, call);
     }
 }

@@ -18,6 +18,13 @@ pub(super) const MAX_ROUND: Duration = Duration::from_millis(20);
 /// take longer than `SILENCE` to close its callers' sockets, though its followers have replaced it by now.
 pub(super) const FIRST_INQUIRY_TIMEOUT: Duration = Duration::from_millis(40);
 
+/// A node's calls last a second. One that it bore with for longer than this would end before anything was learned from its silence,
+/// and so would the next.
+pub(super) const MAX_NODES_PATIENCE: Duration = Duration::from_millis(500);
+
+/// No question is taken to another replica sooner. A busy node answers only on its beat.
+pub(super) const MIN_HEDGING_DELAY: Duration = Duration::from_millis(30);
+
 /// The first and the longest pause after "try again".
 pub(super) const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 

@@ -4,6 +4,7 @@ mod crowd;
 mod dialling;
 mod frames;
 mod isolation;
+mod of_a_node;
 mod refresh;
 mod storm;
 mod world;

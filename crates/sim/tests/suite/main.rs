@@ -3,6 +3,7 @@
 mod archive_access;
 mod audit_in_a_flood;
 mod backups;
+mod bad_machine;
 mod beats;
 mod bundles;
 mod capacity;

@@ -26,7 +26,7 @@ fn setting(name: &str, default: usize) -> usize {
 }
 
 /// Small machines, on which a commit takes about 4 ms.
-fn small_machines(nodes: usize, shards: usize) -> Shape {
+pub fn small_machines(nodes: usize, shards: usize) -> Shape {
     Shape {
         max_depth: shards.ilog2() as u8,
         network_latency: MS / 2,
@@ -38,18 +38,18 @@ fn small_machines(nodes: usize, shards: usize) -> Shape {
 }
 
 /// It has as many shards as its shape allows.
-struct Cluster {
-    world: World,
-    rng: SmallRng,
-    payers: Vec<AccountId>,
+pub struct Cluster {
+    pub world: World,
+    pub rng: SmallRng,
+    pub payers: Vec<AccountId>,
     merchants: Vec<AccountId>,
-    friends: Vec<AccountId>,
+    pub friends: Vec<AccountId>,
     /// So many clients take turns to pay.
-    callers: usize,
+    pub callers: usize,
 }
 
 impl Cluster {
-    fn new(shape: Shape, friends: usize) -> Cluster {
+    pub fn new(shape: Shape, friends: usize) -> Cluster {
         Cluster::with_merchants(shape, MERCHANTS, friends)
     }
 
@@ -87,7 +87,7 @@ impl Cluster {
         self.world.settle().unwrap();
     }
 
-    fn pay(&mut self, from: AccountId, to: AccountId, amount: u64, wait: Wait) {
+    pub fn pay(&mut self, from: AccountId, to: AccountId, amount: u64, wait: Wait) {
         let id = TransferId::new(self.world.date(), self.world.calls().len() as u128);
         let client = self.world.calls().len() % self.callers;
         self.world.ask(client, Ask::Pay(Transfer { id, from, to, amount: amount.try_into().unwrap() }, wait)).unwrap();
@@ -120,7 +120,7 @@ impl Cluster {
     }
 
     /// What an average node has done of one kind since `count_traffic`.
-    fn mean(&self, kind: &str, of: fn(&Sent) -> u64) -> u64 {
+    pub fn mean(&self, kind: &str, of: fn(&Sent) -> u64) -> u64 {
         let counts = self.world.nodes().filter_map(|node| self.world.traffic(node)?.get(kind));
         counts.map(of).sum::<u64>() / self.world.shape().nodes as u64
     }
@@ -265,8 +265,7 @@ fn quiet_work(nodes: usize) -> [u64; 3] {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "too many bytes")]
-fn known_bug_1734_a_quiet_node_among_256_sends_at_most_a_quarter_more_than_one_among_32() {
+fn a_quiet_node_among_256_sends_at_most_a_quarter_more_than_one_among_32() {
     let (small, large) = (quiet_work(32), quiet_work(setting("NODES", 256)));
     for ((what, small), large) in ["turns", "packets", "bytes"].into_iter().zip(small).zip(large) {
         assert!(large <= small + small / 4, "too many {what}: {large} against {small}");

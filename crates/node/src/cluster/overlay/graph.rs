@@ -25,6 +25,8 @@ pub(super) struct Graph {
     nodes: Vec<Addr>,
     places: FxHashMap<Addr, usize>,
     neighbours: Vec<Vec<usize>>,
+    /// How many of each node's first neighbours are its partners in replication.
+    partner_counts: Vec<usize>,
     /// Each node's position on the first ring, in that order.
     first_ring: Vec<(u64, usize)>,
     /// How many of the nodes hold replicas.
@@ -59,6 +61,7 @@ impl Graph {
         graph.holders = graph.nodes.len();
         graph.partners = graph.neighbours(own).cloned().collect();
         graph.add(own);
+        graph.partner_counts = graph.neighbours.iter().map(Vec::len).collect();
         for ring in 0..RINGS {
             let mut order = Vec::from_iter(graph.nodes.iter().map(|node| ring_position(ring, node)).zip(0..));
             order.sort_unstable();
@@ -99,18 +102,24 @@ impl Graph {
         places.iter().map(|&place| &self.nodes[place])
     }
 
-    /// A breadth-first search from `own`, which passes through no node that it must `avoid`.
+    /// A breadth-first search from `own`, which passes through no node that it must `avoid`. It reaches such a node only from one of
+    /// its other partners, since a node that those cannot reach leads nothing.
     pub fn paths(&self, own: &Addr, avoid: &[Addr]) -> Paths {
         let mut steps = vec![None; self.nodes.len()];
         let Some(&own) = self.places.get(own) else { return Paths(steps) };
         let mut frontier = VecDeque::from([own]);
         while let Some(previous) = frontier.pop_front() {
             for &node in &self.neighbours[previous] {
-                if node != own && steps[node].is_none() && !avoid.contains(&self.nodes[node]) {
-                    let first_hop = steps[previous].map_or(node, |step: Step| step.first_hop);
-                    steps[node] = Some(Step { first_hop, previous });
-                    frontier.push_back(node);
+                if node == own || steps[node].is_some() {
+                    continue;
                 }
+                if !avoid.contains(&self.nodes[node]) {
+                    frontier.push_back(node);
+                } else if previous == own || !self.neighbours[node][..self.partner_counts[node]].contains(&previous) {
+                    continue;
+                }
+                let first_hop = steps[previous].map_or(node, |step: Step| step.first_hop);
+                steps[node] = Some(Step { first_hop, previous });
             }
         }
         Paths(steps)

@@ -73,8 +73,6 @@ pub(crate) struct Overlay {
     graph_life: Duration,
     /// The envelopes that it has carried since then.
     carried_by_graph: usize,
-    /// The id of the latest call. Ids rise, so a request with no higher id is a retry.
-    latest_call: u64,
     /// The ids of the calls that this node has begun in this turn as a client's gateway or for a refund, in order.
     relayed: Vec<u64>,
     /// Those of them for which a payment of this node's waits.
@@ -190,9 +188,7 @@ impl Overlay {
     }
 
     /// Sends one of this node's own requests, through the overlay if it can be gathered.
-    pub fn send_request(&mut self, to: Addr, request: Request, env: &mut Env) {
-        let is_first_attempt = request.id > self.latest_call;
-        self.latest_call = self.latest_call.max(request.number().unwrap_or(0));
+    pub fn send_request(&mut self, to: Addr, request: Request, is_first_attempt: bool, env: &mut Env) {
         let is_large = self.is_large();
         let can_be_gathered = match &request.op {
             _ if self.direct.binary_search(&request.id).is_ok() => false,
@@ -207,7 +203,7 @@ impl Overlay {
             op => op.is_routine(),
         };
         let is_awaited = is_payee_check(&request.op) || self.awaited.binary_search(&request.id).is_ok();
-        let may_cut = is_large && is_first_attempt && is_awaited && to != env.config.addr;
+        let may_cut = is_large && is_awaited && to != env.config.addr;
         let can_be_gathered = can_be_gathered && !(may_cut && self.shortcuts.take(&to, env));
         let mut answers = || {
             self.unanswered_since.get(&to).is_none_or(|&sent| env.now < sent + ANSWER_TIMEOUT)
@@ -303,10 +299,13 @@ impl Overlay {
         }
         // A neighbour whose graph differs would pass it straight back, unless it is given the whole way.
         let first_hop = || self.graph.first_hop(&self.paths, &envelope.to).filter(|&hop| Some(hop) != came_from);
+        // The link to its destination may be cut too. Only one node goes round that, since the destination may as well be dead.
+        let is_cut = |link: &OverlayLink| envelope.detour.is_empty() && !link.forwards(env.now);
+        let mut is_last_hop_cut = self.links.get(&envelope.to).is_some_and(is_cut);
         let known = envelope.detour.pop().or_else(|| first_hop().cloned());
         let mut hop = known.unwrap_or_else(|| follow(self.graph.path_back_from(&self.paths, &envelope.to), envelope));
         // Other nodes may not know of the failure, so the envelope carries the whole way round it (source routing).
-        while hop != envelope.to && !self.forwards(&hop, env) {
+        while if hop == envelope.to { std::mem::take(&mut is_last_hop_cut) } else { !self.forwards(&hop, env) } {
             if !self.avoided.contains(&hop) {
                 self.avoided.push(hop);
                 self.detours = self.graph.paths(&env.config.addr, &self.avoided);
@@ -348,11 +347,15 @@ mod tests {
     fn in_a_large_cluster_a_retry_goes_direct_only_once_the_overlay_has_long_brought_no_answer() {
         let mut env = Env::new(testing::config("a"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
         let graph = Graph::new(&routing::Routes::default(), &env.config.addr);
-        let mut overlay =
-            Overlay { paths: graph.paths(&env.config.addr, &[]), graph, latest_call: 1, ..Overlay::default() };
+        let mut overlay = Overlay { paths: graph.paths(&env.config.addr, &[]), graph, ..Overlay::default() };
         let carried = [Duration::ZERO, ANSWER_TIMEOUT / 2, ANSWER_TIMEOUT].map(|now| {
             env.now = now;
-            overlay.send_request("b".into(), Request::new(1, false, Op::Peer(PeerOp::CurrencyOf(1.into()))), &mut env);
+            overlay.send_request(
+                "b".into(),
+                Request::new(1, false, Op::Peer(PeerOp::CurrencyOf(1.into()))),
+                false,
+                &mut env,
+            );
             std::mem::take(&mut overlay.carried)
         });
         assert_eq!(carried, [1, 1, 0]);
