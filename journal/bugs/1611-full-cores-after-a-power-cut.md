@@ -32,5 +32,4 @@ The drill's store shares those cores, and no shard serves until it has answered.
 **Open.** To keep the promise on such a machine, a start would have to cost about a tenth as much. The profile is flat. The largest parts are the wide checks of the clocks, which ask up to 62 nodes each second until the store has answered,
 the TLS library's seeding, at a tenth of the first seconds, and the requests that each node makes of the store as it starts. With a core for each node, all that takes under a second.
 
-**Not explained.** The second run also reported one merchant whose four credits no payments explained. It read the final balances for 13 s while the cluster still worked through its backlog, and some ranges could not be read at all.
-So a payer was probably read before a payment, and its payee after. That history was not kept, and no other run showed it.
+The second run also reported one merchant whose four credits no payments explained. That was [the check's mistake](1870-a-credit-on-its-way-is-called-lost.md).

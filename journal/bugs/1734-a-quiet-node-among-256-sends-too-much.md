@@ -1,14 +1,18 @@
-# 1734. A quiet node among 256 sends over a quarter more than one among 32
+# 1734. A quiet node among 256 sent over a quarter more than one among 32
 
-**Found by** a long simulation. **Open.** It costs only traffic.
+**Found by** a long simulation. **Fixed.** It cost only traffic.
 
-| each second | among 32 | among 256 |
-| --- | --- | --- |
-| turns | 389 | 382 |
-| packets | 261 | 251 |
-| bytes, with headers | 59,779 | 75,241 |
-| of those, logs on their way to be shipped | 9,697 | 22,130 |
+**Cause.** A quiet node sends its entries with its answer to a poll, across the overlay. A round takes two or three polls, and more among more shards, and **every answer had the same entries again.**
 
-The limit is 74,723. The shipped log is four fifths of the growth. Which change took it over the limit was not traced.
+**Fix.** The round keeps a leg that reaches its shard's stand, and names no shipper for that shard in later polls. If the stand moves, it drops the leg and asks again. No message has changed.
 
-**Test.** `known_bug_1734_*`. It misses by 0.7%, so it may pass by chance. Compare the logs' bytes before calling that a fix.
+| bytes each second | among 32 | among 256 | ratio |
+| --- | --- | --- | --- |
+| logs on their way to be shipped, before | 9,697 | 22,130 | 2.28 |
+| after | 5,440 | 7,699 | 1.42 |
+| all, with headers, before | 59,779 | 75,241 | 1.26 |
+| after | 55,449 | 59,906 | **1.08** |
+
+What is left grows with the length of a path. Straight answers would end that, but every node would then need a connection to one.
+
+**Test.** `a_quiet_node_among_256_sends_at_most_a_quarter_more_than_one_among_32` is an ordinary test again, with its first limits.

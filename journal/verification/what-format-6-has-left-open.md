@@ -6,8 +6,6 @@
 
 **Bug 1788 loses data.** A promotion loses all that nodes confirmed while they could write nowhere. [Its file](../bugs/1788-one-wrong-clock-blinds-the-standby.md) has a design that needs no new format.
 
-**Four credits that no payment explained** were reported once, in [an overloaded run of 300 nodes](../bugs/1611-full-cores-after-a-power-cut.md). The check probably read its balances too early, but that was not shown.
-
 **Bug 1500 let a balance be spent twice** on the builds from the first scribes until `c92e3711`. No release had it. Loaded runs missed it, since it needs an idle shard.
 
 ## The main job
