@@ -5,3 +5,4 @@
 | The check of a drill | A credit whose payer's shard still held receipts at the end need not be in the final balances, and the total is then not added up. [Bug 1870](../../bugs/1870-a-credit-on-its-way-is-called-lost.md) has the reason. | Every such run already failed `tidy`, and now fails `answered` too. No run that failed can pass. A credit that a caller saw settled is still required, and one too many is still found. The simulator names no such shard. |
 | `known_bug_1734_*` | It is `a_quiet_node_among_256_*` again. | It has its first limits, and passes. |
 | `in_a_large_cluster_a_retry_goes_direct_*` | It says that its request is a retry, where it had set the overlay's latest id. | The request, the times and the assertion are the same. |
+| The script `sleeping-leader` | Twice, a payment is now printed before the release of its split, and not after. | Its commands and every outcome are the same. Its payee check no longer waits for the sleeper. |
