@@ -31,6 +31,12 @@ impl Shard {
         is_paused(&self.cursors, payer) && manner.told.is_none() && !is_new_closing()
     }
 
+    /// Whether a new request would be [reinstated](crate::reinstate). It is then not judged, so no hold's date bears on it.
+    #[inline]
+    pub fn reinstates(&self, payer: AccountId, manner: Manner) -> bool {
+        manner.told.is_some() && is_paused(&self.cursors, payer.key())
+    }
+
     /// Whether the retry of a rebuilt capture must wait, unless the archive has its hold's opening. Only that retry ends the hold, so
     /// one that was reinstated later would stay open, and could be captured again.
     pub fn pause_defers_capture(&self, payer: AccountId, hold: TransferId) -> bool {

@@ -1,13 +1,17 @@
 //! `backups lost` lists enough to send each lost request again, as it first was.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 
 use client::new_transfer_id;
 use serde_json::Value;
+use server::drill::Faults;
 
 use crate::{
     backups::{archive, back_up, backups, rehearse, said},
-    harness::{Bench, assert_fails},
+    harness::{Bench, assert_fails, eventually},
     rollback::wait_until_archived,
 };
 
@@ -181,4 +185,31 @@ fn a_restore_that_begins_paused_judges_no_lost_key_before_it_is_listed() {
     said(run(&bench, "resume"));
     said(run(&bench, "pay reserve:PNY 12 1"));
     assert_eq!(balance(&bench), Some(16));
+}
+
+/// A salvage leaves such a hold, if its date passes before the new cluster serves. Here a step of every clock does.
+#[test]
+fn a_listed_capture_is_reinstated_though_its_hold_is_overdue() {
+    let bench = Bench::start(1);
+    let [hold, capture] = [(); 2].map(|()| new_transfer_id());
+    for line in ["open 11 PNY", "pay reserve:PNY 11 1000", &format!("hold 11 900 --expires-in 30m --key {hold}")] {
+        said(bench.run(line.split(' ')));
+    }
+    let ahead = Faults { skew_ms: 3_600_000, store_skew_ms: 3_600_000, ..Faults::default() };
+    bench.cluster.nodes[0].remote().set_faults(&ahead).unwrap();
+    let fare = format!("pay 11 1001 250 --hold {hold} --key {capture}");
+    eventually(|| bench.run(["balance", "11", "--at", &in_45_minutes()]).status.success().then_some(()));
+    assert_fails(&bench.run(fare.split(' ').chain(["--timeout=1s"])), "overdue");
+
+    let list = bench.dir.path().join("confirmed");
+    std::fs::write(&list, format!("payer,key\n11,{capture}\n")).unwrap();
+    said(bench.run(["pause"]));
+    said(bench.run(["resume", "--only", list.to_str().unwrap()]));
+    said(bench.run(fare.split(' ')));
+    let payer: Value = said(bench.run(["balance", "11", "--json"])).parse().unwrap();
+    assert_eq!([&payer["balance"], &payer["available"]], [750, 750]);
+}
+
+fn in_45_minutes() -> String {
+    humantime::format_rfc3339(SystemTime::now() + Duration::from_mins(45)).to_string()
 }

@@ -190,7 +190,9 @@ impl Leader {
         } else if Some(date) > cx.clock.latest().or_else(|| cx.clock.kept()) {
             // Only this key must wait. `NoOwner` would make its caller take the whole shard for down.
             Unavailable::Crowded
-        } else if awaits_expiry(transfer, terms, &mut self.proposals, shard, &cx.clock) {
+        } else if !shard.reinstates(transfer.from, manner)
+            && awaits_expiry(transfer, terms, &mut self.proposals, shard, &cx.clock)
+        {
             Unavailable::Crowded
         } else if takes_memory(transfer.from, terms, shard) && !has_memory(group, cx) {
             Unavailable::OutOfMemory
