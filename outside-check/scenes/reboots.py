@@ -19,6 +19,7 @@ async def hand_everything_to(stage: Stage, heir: Node) -> int:
     await stage.kill(wiped, reboot=True)
     wiped.wipe()
     await stage.start(lagging, wiped)
+    await stage.rebuild_if_advised()
 
     async def leads() -> int:
         return sum(shard["leader"] == heir.name for shard in (await stage.listing("shards", at=heir)).values())

@@ -27,7 +27,7 @@ def doors(stage: Stage, nodes: list[Node] | None = None) -> list[Api]:
 
 
 @asynccontextmanager
-async def commuting(stage: Stage, kind: type[Commuters]) -> AsyncIterator[None]:
+async def commuting(stage: Stage, kind: type[Commuters] = Commuters) -> AsyncIterator[None]:
     """Commuters and a consumer, beside the other callers and an operator who splits and merges. All books are read afterwards."""
     commuters = kind(doors(stage), stage.rng, rivals=True)
     await commuters.open()
