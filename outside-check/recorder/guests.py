@@ -29,7 +29,7 @@ class Guests:
 
     async def run(self, stop):
         path = f"/v1/currencies/{self.world.currency}"
-        currency = await insist(lambda: self.api.call("reserve", "PUT", path, {"supply": SUPPLY}), (200,))
+        currency = await insist(lambda: self.api.call("reserve", "PUT", path, {"supply": SUPPLY}), (200,), tries=480)  # the faults may have begun
         self.reserve = currency["reserve"]
         loops = {self.visit: 2, self.come_back: 20, self.crowd: 0.1}
         if self.cluster.get("ca"):

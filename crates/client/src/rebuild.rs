@@ -95,7 +95,7 @@ impl Rebuilt {
     fn has_merged_away(&self, mut markers: impl Iterator<Item = Marker>) -> bool {
         let Wreck { group, prefix, epoch, .. } = self.wreck;
         let is_later = |it: Marker| it.group != group && epoch.is_some_and(|own| it.epoch > own);
-        matches!(self.answers.last(), Some((_, Ok(RebuildProgress::Refused(Incomplete::Late)))))
+        matches!(self.answers.last(), Some((_, Ok(RebuildProgress::Refused(Incomplete::Late | Incomplete::Out)))))
             && markers.any(|it| it.prefix.contains(prefix.first()) && is_later(it))
     }
 }
@@ -164,7 +164,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_late_replica_whose_keys_have_a_later_owner_is_left_out() {
+    fn only_a_replica_that_was_late_or_out_and_whose_keys_have_a_later_owner_is_left_out() {
         let [lower, upper] = Prefix::ROOT.halves().unwrap();
         let is_left_out = |refusal, prefix, epoch, group| {
             let survivor = Survivor { name: "n2".into(), addr: "n2:1".into(), replica: ReplicaId(1) };
@@ -173,6 +173,8 @@ mod tests {
             rebuilt.has_merged_away([Marker { prefix, epoch: Epoch(epoch), group: GroupId(group) }].into_iter())
         };
         assert!(is_left_out(Incomplete::Late, Prefix::ROOT, 6, 2), "merged");
+        assert!(is_left_out(Incomplete::Out, Prefix::ROOT, 6, 2), "merged by a crew");
+        assert!(!is_left_out(Incomplete::Out, upper, 5, 1), "out of a group that is still needed");
         assert!(is_left_out(Incomplete::Late, upper, 7, 3), "merged and split off again");
         assert!(!is_left_out(Incomplete::Late, Prefix::ROOT, 4, 2), "an earlier owner");
         assert!(!is_left_out(Incomplete::Late, lower, 6, 2), "other keys");
