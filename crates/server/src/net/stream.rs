@@ -20,9 +20,6 @@ pub struct Stream {
     is_fresh: bool,
     unread: Unread,
     unsent: Unsent,
-    fetched: Vec<u8>,
-    opened: Vec<u8>,
-    corked: Option<Vec<u8>>,
 }
 
 /// What one read brings, before and after it is decrypted.
@@ -40,7 +37,7 @@ impl ReadBuffers {
 impl Stream {
     pub fn new(socket: TcpStream, tls: Option<Tls>) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
-        Ok(Stream { socket, tls, is_fresh: true, unread: Unread::default(), unsent: Unsent::default(), fetched: Vec::new(), opened: Vec::new(), corked: None })
+        Ok(Stream { socket, tls, is_fresh: true, unread: Unread::default(), unsent: Unsent::default() })
     }
 
     /// The poller then announces whatever has come already.
@@ -54,44 +51,12 @@ impl Stream {
     }
 
     pub fn has_input(&self) -> bool {
-        self.unread.may_exist() || self.has_ended() || !self.fetched.is_empty() || !self.opened.is_empty()
+        self.unread.may_exist() || self.has_ended()
     }
 
     /// Whether the next read begins a TLS handshake. That is its costly step, and can bring no plain bytes.
     pub fn awaits_hello(&self) -> bool {
         self.is_fresh && self.tls.is_some()
-    }
-
-    pub fn fetch(&mut self, buffers: &mut ReadBuffers) -> usize {
-        if self.fetched.is_empty() && self.opened.is_empty() && self.unread.may_exist() {
-            self.fetched = self.unread.read(&self.socket, &mut buffers.sealed).unwrap_or_default().to_vec();
-        }
-        self.fetched.len()
-    }
-
-    pub fn open(&mut self) {
-        if let Some(tls) = &mut self.tls {
-            _ = tls.open(&std::mem::take(&mut self.fetched), &mut self.opened);
-        }
-    }
-
-    pub fn cork(&mut self) {
-        self.corked = Some(Vec::new());
-    }
-
-    pub fn seal_corked(&mut self) {
-        if let Some(mut bytes) = self.corked.take() {
-            _ = self.tls.as_mut().map(|tls| tls.seal(&mut bytes, 0));
-            self.unsent.bytes = bytes;
-        }
-    }
-
-    pub fn uncork(&mut self) -> io::Result<()> {
-        self.unsent.flush(&self.socket)?;
-        if self.unsent.len() == 0 {
-            self.unsent.bytes = Vec::new();
-        }
-        Ok(())
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -106,16 +71,10 @@ impl Stream {
 
     /// Gives what has come, which may be nothing. The end of the stream is an error.
     pub fn read<'a>(&mut self, ReadBuffers { sealed, plain }: &'a mut ReadBuffers) -> io::Result<&'a [u8]> {
-        if !self.opened.is_empty() {
-            *plain = std::mem::take(&mut self.opened);
-            return Ok(plain);
-        }
         if self.has_ended() {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        let fetched = std::mem::take(&mut self.fetched);
-        sealed[..fetched.len()].copy_from_slice(&fetched);
-        let bytes = if fetched.is_empty() { self.unread.read(&self.socket, sealed)? } else { &sealed[..fetched.len()] };
+        let bytes = self.unread.read(&self.socket, sealed)?;
         self.is_fresh &= bytes.is_empty();
         let Some(tls) = &mut self.tls else { return Ok(bytes) };
         plain.clear();
@@ -128,11 +87,6 @@ impl Stream {
 
     /// Leaves `bytes` empty.
     pub fn send(&mut self, bytes: &mut Vec<u8>) -> io::Result<()> {
-        if let Some(corked) = &mut self.corked {
-            corked.reserve(bytes.len() + 32);
-            corked.append(bytes);
-            return Ok(());
-        }
         let sealed = self.tls.as_mut().map_or(Ok(()), |tls| tls.seal(bytes, 0));
         let sent = sealed.and_then(|()| self.unsent.send(&self.socket, bytes));
         bytes.clear();
