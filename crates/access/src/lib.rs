@@ -30,6 +30,6 @@ pub use credentials::{Credentials, Stream};
 pub use keyring::{ConnectionPermit, Keyring, Refusal, TokenState};
 pub use membership::{Membership, ServerConfigs};
 pub use rotation::{Rotation, RotationProbes, RotationStep};
-pub use secret::{fingerprint, new_secret};
+pub use secret::{are_equal_in_constant_time, fingerprint, new_secret};
 pub use text::read_text;
 pub use tls::{Tls, node_name};

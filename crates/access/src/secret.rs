@@ -13,10 +13,15 @@ pub fn new_secret() -> Secret {
     format!("pny_{}", hex::encode(bits)).as_str().into()
 }
 
-/// A secret is too long to guess, so the hash need be neither slow nor salted. And since only hashes are ever
-/// compared, the time that a comparison takes says nothing about the secret.
+/// A secret is too long to guess, so the hash need be neither slow nor salted. And since a token is looked up
+/// only by its hash, the time that this takes says nothing about the secret.
 pub fn fingerprint(secret: &Secret) -> Fingerprint {
     Fingerprint(digest(&SHA256, secret.reveal().as_bytes()).as_ref().try_into().expect("a SHA-256 is not 32 bytes"))
+}
+
+/// The time that it takes says nothing of where they differ, unless their lengths do.
+pub fn are_equal_in_constant_time(one: &[u8], other: &[u8]) -> bool {
+    aws_lc_rs::constant_time::verify_slices_are_equal(one, other).is_ok()
 }
 
 /// The first 64 bits of an HMAC under the secret. Without the secret, nobody can choose bytes for their hash.

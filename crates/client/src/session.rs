@@ -635,6 +635,16 @@ impl<T: Clone> Session<T> {
         self.calls.frames(now)
     }
 
+    /// In place of [`Session::frames`], for a caller that chooses when each leaves. `take` must empty a frame, or leave it to grow.
+    pub fn offer_frames(&mut self, now: Duration, take: impl FnMut(&Addr, &mut Vec<Request>)) {
+        self.calls.offer_frames(now, take);
+    }
+
+    /// Whether the last [`Session::offer_frames`] has left any.
+    pub fn has_frames(&self) -> bool {
+        self.calls.has_frames()
+    }
+
     /// In place of [`Session::frames`]: all that is to be sent, one request at a time, with none held back.
     pub fn requests(&mut self) -> impl Iterator<Item = (Addr, Request)> {
         self.calls.drain()

@@ -75,7 +75,7 @@ fn take_request(input: &mut &[u8], piece: usize) -> Option<(Whole, bool)> {
     }
     *input = &all[used..];
     let headers = head.headers.iter().map(|it| (it.name.parse().unwrap(), it.value.try_into().unwrap())).collect();
-    Some((whole(head.method, &head.uri, headers, &body), head.keeps_alive))
+    Some((whole(head.method, &head.target.to_uri(), headers, &body), head.keeps_alive))
 }
 
 fn hypers(input: &[u8]) -> Vec<Whole> {

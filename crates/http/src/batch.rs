@@ -15,7 +15,7 @@ use crate::{
     Answer, Load, Problem,
     framing::Head,
     limits::{MAX_BATCH_BYTES, MAX_TRANSFER_BYTES},
-    money::Payment,
+    money::{self, Payment},
     output::{Calls, LINES},
     parse,
     problem::MEDIA_TYPE,
@@ -131,7 +131,7 @@ pub(crate) fn post_batch(
     let (transfers, wait) = parse::batch(body?)?;
     let payees: usize = transfers.iter().map(|transfer| 1 + transfer.terms.fees.len()).sum();
     let has_room = prepayment.settle(caller, payees);
-    Problem::of_any(transfers.iter().map(|transfer| Ok(caller.permit(&Op::pay(transfer.clone()))?)))?;
+    Problem::of_any(transfers.iter().map(|transfer| money::permit_payment(caller, transfer)))?;
     if !has_room {
         return Err(PayError::Unknown(load.refuse(transfers.len())).into());
     }

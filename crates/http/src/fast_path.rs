@@ -126,7 +126,7 @@ impl FastPath {
         let headers = head.headers.iter().map(|header| header.name);
         let admitted = |caller| {
             let request = match self {
-                _ if let Err(problem) = input::check_head(head.method, route, head.uri.query(), headers) => {
+                _ if let Err(problem) = input::check_head(head.method, route, head.target.query(), headers) => {
                     Request::Refused(match self {
                         FastPath::Pay | FastPath::Hold => problem.of_transfer(),
                         FastPath::Batch | FastPath::Mixed => problem.of_batch("the request"),
@@ -137,7 +137,7 @@ impl FastPath {
                 FastPath::Mixed => Request::Mixed { is_streamed: batch::wants_lines(head) },
                 FastPath::Openings => Request::Openings,
                 FastPath::Statement(account) => {
-                    Request::Statement(account, parse::page(head.uri.query().unwrap_or_default()))
+                    Request::Statement(account, parse::page(head.target.query().unwrap_or_default()))
                 }
                 _ => self.single(head.values("idempotency-key")).expect("a request that needs its head has no arm"),
             };

@@ -5,8 +5,10 @@
 
 use std::{io::Write, mem::MaybeUninit};
 
-use axum::http::{StatusCode, Uri};
+use axum::http::StatusCode;
 use httparse::{Header, Status};
+
+use crate::target::Target;
 
 pub const MAX_HEAD_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 100;
@@ -26,7 +28,7 @@ impl Default for HeaderRoom<'_> {
 
 pub struct Head<'a> {
     pub method: &'a str,
-    pub uri: Uri,
+    pub target: Target<'a>,
     pub headers: &'a [Header<'a>],
     pub is_http_10: bool,
     /// Whether the caller would send another request on this connection.
@@ -74,7 +76,7 @@ impl<'a> Head<'a> {
         }
         Some(Head {
             method: request.method?,
-            uri: request.path?.parse().ok()?,
+            target: Target::parse(request.path?)?,
             headers: request.headers,
             is_http_10,
             keeps_alive: !asks_to_close && (asks_to_keep || !is_http_10),
@@ -85,12 +87,14 @@ impl<'a> Head<'a> {
     }
 
     /// Whether a header with this name has this item in its list, in any case.
+    #[inline]
     pub fn lists(&self, name: &'static str, item: &str) -> bool {
         let mut items = self.values(name).flat_map(|list| list.split(|&byte| byte == b','));
         items.any(|given| given.trim_ascii().eq_ignore_ascii_case(item.as_bytes()))
     }
 
     /// The values of all the headers with this name.
+    #[inline]
     pub fn values(&self, name: &'static str) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         self.headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name)).map(|header| header.value)
     }
@@ -203,13 +207,21 @@ pub struct ResponseWriter<'a>(&'a mut Vec<u8>);
 
 impl ResponseWriter<'_> {
     pub fn new(out: &mut Vec<u8>, status: StatusCode) -> ResponseWriter<'_> {
-        let words = ["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default(), "\r\n"];
-        words.into_iter().for_each(|word| out.extend_from_slice(word.as_bytes()));
+        out.extend_from_slice(b"HTTP/1.1 ");
+        out.extend_from_slice(status.as_str().as_bytes());
+        out.push(b' ');
+        out.extend_from_slice(status.canonical_reason().unwrap_or_default().as_bytes());
+        out.extend_from_slice(b"\r\n");
         ResponseWriter(out)
     }
 
+    /// Inlined, so that the parts whose lengths are known need no call to be copied.
+    #[inline(always)]
     pub fn header(&mut self, name: &str, value: impl AsRef<[u8]>) {
-        [name.as_bytes(), b": ", value.as_ref(), b"\r\n"].into_iter().for_each(|part| self.0.extend_from_slice(part));
+        self.0.extend_from_slice(name.as_bytes());
+        self.0.extend_from_slice(b": ");
+        self.0.extend_from_slice(value.as_ref());
+        self.0.extend_from_slice(b"\r\n");
     }
 
     pub fn length(&mut self, bytes: usize) {

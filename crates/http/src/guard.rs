@@ -29,10 +29,10 @@ use utoipa::openapi::{
     Content, OpenApi, Ref, ResponseBuilder,
     security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
 };
-use wire::{Denial, Fingerprint, Op, Scope, Secret, TokenId};
+use wire::{Denial, Fingerprint, Op, Scope, TokenId};
 
 use crate::{
-    Arrival, Problem,
+    Arrival, Problem, bearer,
     framing::Head,
     input::{self, operations},
     problem::MEDIA_TYPE,
@@ -231,9 +231,9 @@ async fn authorize(
     if let Need::Nothing = need {
         return connection.caller().map_or(Ok(None), |token| charge(token, &need, route).map(|_| None));
     }
-    let (secret, began) = (bearer(headers.get(AUTHORIZATION).map(|value| value.as_bytes())), Instant::now());
+    let (authorization, began) = (headers.get(AUTHORIZATION).map(|value| value.as_bytes()), Instant::now());
     loop {
-        match connection.admit(&secret, route, began.elapsed()) {
+        match connection.admit(authorization, route, began.elapsed()) {
             Some(token) => return charge(token?, &need, route).map(Some),
             None => tokio::time::sleep(TOKENS_POLL).await,
         }
@@ -261,11 +261,6 @@ fn check_need(token: &TokenState, need: &Need) -> Result<(), Problem> {
 /// Charges a read that has been answered with so many bytes.
 pub(crate) fn charge_for_answer(token: &TokenState, bytes: u64) {
     token.spend_more(((bytes / ANSWER_BYTES_PER_REQUEST) as u32).saturating_sub(Op::HEAVY));
-}
-
-fn bearer(authorization: Option<&[u8]>) -> Secret {
-    let words = authorization.and_then(|value| str::from_utf8(value).ok().filter(|it| it.is_ascii())?.split_once(' '));
-    words.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map_or("", |(_, token)| token).into()
 }
 
 /// One connection, which counts against the last valid token that it showed.
@@ -339,8 +334,8 @@ impl ConnectionAuth {
     /// Takes note of the token in a request, ahead of its body. It is judged with the request. Only one to the API makes a
     /// connection known.
     pub fn glance_at(&self, head: &Head) {
-        if head.uri.path().starts_with("/v1/") || self.is_known() {
-            _ = self.show(&bearer(head.values("authorization").next()));
+        if head.target.path().starts_with("/v1/") || self.is_known() {
+            _ = self.show(head.values("authorization").next());
         }
     }
 
@@ -360,12 +355,17 @@ impl ConnectionAuth {
         route: &str,
         waited: Duration,
     ) -> Option<Result<Arc<TokenState>, Problem>> {
-        let token = self.admit(&bearer(head.values("authorization").next()), route, waited)?;
+        let token = self.admit(head.values("authorization").next(), route, waited)?;
         Some(token.and_then(|token| charge(token, &need(head.method, route), route)))
     }
 
-    fn admit(&self, secret: &Secret, route: &str, waited: Duration) -> Option<Result<Arc<TokenState>, Problem>> {
-        let shown = self.show(secret);
+    fn admit(
+        &self,
+        authorization: Option<&[u8]>,
+        route: &str,
+        waited: Duration,
+    ) -> Option<Result<Arc<TokenState>, Problem>> {
+        let shown = self.show(authorization);
         let is_unjudged = shown.as_ref().is_ok_and(|token| self.keyring.cannot_judge(token));
         Some(match shown {
             Ok(token) if let Some(end) = token.end() => Err(end.into()),
@@ -377,15 +377,16 @@ impl ConnectionAuth {
         })
     }
 
-    fn show(&self, secret: &Secret) -> Result<Arc<TokenState>, Refusal> {
-        let (mut last, fingerprint) = (self.permit(), access::fingerprint(secret));
-        let token = match last
-            .as_ref()
-            .filter(|(shown, permit)| *shown == fingerprint && permit.token().end().is_none())
-        {
-            Some((_, permit)) => permit.token().clone(),
-            None => last.insert((fingerprint, self.keyring.admit(secret, self.free_connections)?)).1.token().clone(),
-        };
+    fn show(&self, authorization: Option<&[u8]>) -> Result<Arc<TokenState>, Refusal> {
+        let (mut last, fingerprint) = (self.permit(), bearer::fingerprint(authorization));
+        let token =
+            match last.as_ref().filter(|(shown, permit)| *shown == fingerprint && permit.token().end().is_none()) {
+                Some((_, permit)) => permit.token().clone(),
+                None => {
+                    let permit = self.keyring.admit(&bearer::secret(authorization), self.free_connections)?;
+                    last.insert((fingerprint, permit)).1.token().clone()
+                }
+            };
         self.serves_stranger.store(false, Relaxed);
         Ok(token)
     }

@@ -209,7 +209,7 @@ pub(crate) fn post_transfer(
     call: impl Calls,
 ) -> Result<Payment, Problem> {
     let (transfer, wait) = parse::keyed_transfer(key, body)?;
-    caller.permit(&Op::pay(transfer.clone()))?;
+    permit_payment(caller, &transfer)?;
     if !transfer.terms.fees.is_empty() {
         caller.spend_more(transfer.terms.fees.len() as u32);
     }
@@ -217,6 +217,16 @@ pub(crate) fn post_transfer(
         Ok(()) => Payment::start(0, transfer, wait, call),
         Err(why) => Payment { instruction: transfer, wait, outcome: Err(PayError::Unknown(why)), calls: 0, credits: 0 },
     })
+}
+
+/// A transfer that has no terms is not copied for this.
+pub(crate) fn permit_payment(caller: &TokenState, instruction: &Instruction) -> Result<(), Problem> {
+    let is_plain = instruction.terms.is_empty();
+    Ok(caller.permit(&if is_plain {
+        Op::Data(DataOp::Pay(instruction.transfer))
+    } else {
+        Op::pay(instruction.clone())
+    })?)
 }
 
 /// One transfer, alone or in a batch, on its way to an outcome.
@@ -232,7 +242,10 @@ pub(crate) struct Payment {
 
 impl Payment {
     pub fn start(place: u16, instruction: Instruction, wait: Wait, mut call: impl Calls) -> Payment {
-        call(place, Ask::pay(instruction.clone(), Wait::Committed));
+        match instruction.terms.is_empty() {
+            true => call(place, Ask::Pay(instruction.transfer, Wait::Committed)),
+            false => call(place, Ask::pay(instruction.clone(), Wait::Committed)),
+        }
         Payment { instruction, wait, outcome: Err(PayError::Unknown(Unknown::Silence)), calls: 1, credits: 0 }
     }
 
@@ -266,14 +279,15 @@ impl Payment {
     }
 
     pub fn view(&self) -> Result<view::Transfer, Problem> {
-        match (self.outcome.clone(), self.instruction.transfer.from) {
+        match (&self.outcome, self.instruction.transfer.from) {
             // Its caller may know the payer only as `cashier:CODE`.
             (Err(PayError::Conflict), payer) if payer.is_cashier() => {
                 let mut problem = Problem::from(PayError::Conflict);
                 problem.detail += &format!(". Its payer is the cashier {payer}");
                 Err(problem)
             }
-            (outcome, _) => Ok(view::Transfer::new(self.instruction.clone(), self.wait, outcome?)),
+            (Err(error), _) => Err(error.clone().into()),
+            (Ok(commit), _) => Ok(view::Transfer::new(&self.instruction, self.wait, commit)),
         }
     }
 

@@ -267,8 +267,8 @@ pub(crate) fn key<'a>(mut headers: impl Iterator<Item = &'a [u8]>) -> Result<Tra
         .of_transfer());
     };
     // The IETF draft writes the key in quotes, and most callers do not. Either is taken wherever a key is.
-    let header = String::from_utf8_lossy(header);
-    text("Idempotency-Key", &header).map_err(|problem| match header.parse::<UsedKey>() {
+    let header = str::from_utf8(header).unwrap_or_default();
+    text("Idempotency-Key", header).map_err(|problem| match header.parse::<UsedKey>() {
         // It may be a key that has paid, and was damaged on its way.
         Err(_) => problem.of_transfer(),
         Ok(_) => Problem::invalid(format!(
@@ -400,16 +400,19 @@ pub fn text<T: FromStr<Err = Invalid>>(name: &str, text: &str) -> Result<T, Prob
 
 pub(crate) fn object<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> Result<T, Problem> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let text = str::from_utf8(body);
     let refusal = |error: String| {
-        let is_text = str::from_utf8(body).is_ok_and(|text| !text.contains('\0'));
+        let is_text = text.is_ok_and(|text| !text.contains('\0'));
         let cause = if is_text { &error } else { "the body must be in UTF-8, and not compressed; " };
         Problem::invalid(format!("{cause}send a JSON object like {example}"))
     };
     // Serde would take an array for a struct, and so pay by position.
-    if !body.trim_ascii_start().starts_with(b"{") {
-        return Err(refusal(String::new()));
+    match text {
+        Ok(text) if text.trim_ascii_start().starts_with('{') => {
+            serde_json::from_str(text).map_err(|error| refusal(format!("{error}; ")))
+        }
+        _ => Err(refusal(String::new())),
     }
-    serde_json::from_slice(body).map_err(|error| refusal(format!("{error}; ")))
 }
 
 fn contents(id: TransferId, from: &Field, to: &Field, units: &Field) -> Result<Transfer, Problem> {

@@ -33,8 +33,12 @@ impl Currency {
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Account {
-    pub id: String,
-    pub currency: String,
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    pub id: AccountId,
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    pub currency: types::Currency,
     /// Left out, with all that follows but `key`, when a token without the `read` scope opens the account.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -68,16 +72,17 @@ pub struct Account {
     #[schema(nullable = false)]
     pub available_in: Option<BTreeMap<String, u64>>,
     /// The hash of the id, in 16 hex digits. The shard whose prefix it starts with owns the account.
-    pub key: String,
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    pub key: types::Key,
 }
 
 impl Account {
     /// Only what its opener already knows.
     pub fn without_balance(id: types::AccountId, currency: types::Currency) -> Account {
-        let (id, key) = (id.to_string(), id.key().to_string());
         Account {
             id,
-            currency: currency.to_string(),
+            currency,
             balance: None,
             sequence: None,
             available: None,
@@ -86,7 +91,7 @@ impl Account {
             closed: None,
             pockets: None,
             available_in: None,
-            key,
+            key: id.key(),
         }
     }
 }
@@ -363,14 +368,14 @@ impl Terms {
 }
 
 impl Transfer {
-    pub fn new(Instruction { transfer, terms }: Instruction, wait: Wait, commit: Commit) -> Transfer {
+    pub fn new(Instruction { transfer, terms }: &Instruction, wait: Wait, commit: &Commit) -> Transfer {
         Transfer {
             id: transfer.id,
             status: if wait == Wait::Settled && commit.settled { "settled" } else { "committed" },
             from: transfer.from,
             to: transfer.to,
             amount: commit.paid(transfer.amount),
-            terms: Terms::new(&terms, commit.effects(), transfer.amount.get(), Some(commit.refundable)),
+            terms: Terms::new(terms, commit.effects(), transfer.amount.get(), Some(commit.refundable)),
             balance: commit.balance,
             sequence: commit.sequence,
         }

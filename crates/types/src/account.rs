@@ -173,7 +173,8 @@ impl FromStr for AccountId {
             return code.parse().map(AccountId::loss);
         }
         let id = if text.len() <= MAX_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit()) {
-            text.parse().ok()
+            // Most ids fit 64 bits, which are read several times as fast.
+            text.parse::<u64>().map(u128::from).or_else(|_| text.parse()).ok()
         } else {
             // Without its hyphens, a UUID that happened to have no letters would be read as another account's number.
             text.parse::<Hyphenated>().ok().map(|uuid| uuid.as_uuid().as_u128())

@@ -57,8 +57,9 @@ impl FromStr for Currency {
 
 impl fmt::Display for Currency {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let backwards: Vec<char> = self.characters().collect();
-        f.pad(&backwards.into_iter().rev().collect::<String>())
+        let mut code = [0; 6];
+        let length = code.iter_mut().rev().zip(self.characters()).map(|(place, it)| *place = it as u8).count();
+        f.pad(str::from_utf8(&code[code.len() - length..]).map_err(|_| fmt::Error)?)
     }
 }
 

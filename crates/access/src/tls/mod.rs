@@ -71,6 +71,7 @@ pub struct Tls {
     outgoing: Vec<u8>,
     /// This end is to say that it will send no more, after what it sends next.
     is_ending: bool,
+    keeps_keys_expanded: bool,
 }
 
 enum Stage {
@@ -92,7 +93,12 @@ impl Tls {
 
     fn new(end: End) -> Tls {
         let stage = Stage::Handshake(Box::new(Handshake::new(end)));
-        Tls { stage, incoming: Vec::new(), outgoing: Vec::new(), is_ending: false }
+        Tls { stage, incoming: Vec::new(), outgoing: Vec::new(), is_ending: false, keeps_keys_expanded: false }
+    }
+
+    /// For one of a few busy connections. It then holds about a kilobyte more, and a short record takes half the time.
+    pub fn keep_keys_expanded(&mut self) {
+        self.keeps_keys_expanded = true;
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -134,6 +140,9 @@ impl Tls {
     pub fn seal(&mut self, bytes: &mut Vec<u8>, from: usize) -> io::Result<()> {
         match &mut self.stage {
             Stage::Traffic(traffic) => {
+                if self.keeps_keys_expanded {
+                    traffic.keep_keys_expanded();
+                }
                 let sealed = traffic.seal(bytes, from, mem::take(&mut self.is_ending));
                 sealed.map_err(invalid).inspect_err(|_| self.stage = Stage::Failed)?;
             }
@@ -167,6 +176,9 @@ impl Tls {
             rest = &joined;
         }
         let Stage::Traffic(traffic) = &mut self.stage else { return Err(ErrorKind::BrokenPipe.into()) };
+        if self.keeps_keys_expanded {
+            traffic.keep_keys_expanded();
+        }
         traffic.open(&mut rest, plain, &mut self.outgoing).map_err(invalid)?;
         self.incoming = if rest.len() == joined.len() && !rest.is_empty() { joined } else { rest.to_vec() };
         Ok(())

@@ -1,9 +1,9 @@
 //! The records of one direction of a connection, as section 5 of RFC 8446 defines them.
 //!
-//! **Invariant:** a sequence number is used once with a key, since only [`Keys::next_nonce`] reads it.
+//! **Invariant:** a sequence number is used once with a key, since only [`Keys::next_record`] reads it.
 //!
 //! A key is kept as its few bytes, and expanded for each record. Among thousands of connections that takes less
-//! time than to fetch an expanded key from memory.
+//! time than to fetch an expanded key from memory. A node's few busy links [keep theirs](Keys::keep_expanded).
 
 use aws_lc_rs::aead::{self, Aad, Algorithm, LessSafeKey, UnboundKey};
 use rustls::{
@@ -38,6 +38,7 @@ pub struct Keys {
     algorithm: &'static Algorithm,
     key: AeadKey,
     iv: Iv,
+    expanded: Option<Box<LessSafeKey>>,
     /// The number of the next record.
     sequence: u64,
 }
@@ -50,7 +51,13 @@ impl Keys {
             ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => (&aead::CHACHA20_POLY1305, key, iv),
             _ => return Err(Error::General("the cipher is none of TLS 1.3's three".into())),
         };
-        Ok(Keys { algorithm, key, iv, sequence })
+        Ok(Keys { algorithm, key, iv, expanded: None, sequence })
+    }
+
+    pub fn keep_expanded(&mut self) {
+        if self.expanded.is_none() {
+            self.expanded = Some(Box::new(self.expand()));
+        }
     }
 
     /// How many records the key has been used for.
@@ -68,7 +75,7 @@ impl Keys {
         bytes.push(kind.into());
         let (room, body) = bytes[from..].split_at_mut(HEADER_BYTES);
         room.copy_from_slice(&header);
-        let tag = self.expand().seal_in_place_separate_tag(self.next_nonce(), Aad::from(header), body);
+        let tag = self.next_record(|key, nonce| key.seal_in_place_separate_tag(nonce, Aad::from(header), body));
         bytes.extend_from_slice(tag.map_err(|_| Error::EncryptError)?.as_ref());
         Ok(())
     }
@@ -84,7 +91,7 @@ impl Keys {
 
     /// Gives the kind and the length of the content, which is left at the start of `body`.
     fn decrypt(&mut self, header: &[u8], body: &mut [u8]) -> Result<(ContentType, usize), Error> {
-        let padded = self.expand().open_in_place(self.next_nonce(), Aad::from(header), body);
+        let padded = self.next_record(|key, nonce| key.open_in_place(nonce, Aad::from(header), body));
         let padded = padded.map_err(|_| Error::DecryptError)?;
         if padded.len() > MAX_CONTENT_BYTES + 1 {
             return Err(Error::PeerSentOversizedRecord);
@@ -97,9 +104,13 @@ impl Keys {
         LessSafeKey::new(UnboundKey::new(self.algorithm, self.key.as_ref()).expect("a key does not fit its cipher"))
     }
 
-    fn next_nonce(&mut self) -> aead::Nonce {
+    fn next_record<T>(&mut self, cipher: impl FnOnce(&LessSafeKey, aead::Nonce) -> T) -> T {
         let Nonce(nonce) = Nonce::new(&self.iv, self.sequence);
         self.sequence += 1;
-        aead::Nonce::assume_unique_for_key(nonce)
+        let nonce = aead::Nonce::assume_unique_for_key(nonce);
+        match &self.expanded {
+            Some(key) => cipher(key, nonce),
+            None => cipher(&self.expand(), nonce),
+        }
     }
 }

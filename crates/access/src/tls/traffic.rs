@@ -58,6 +58,12 @@ impl Traffic {
         })
     }
 
+    /// It lasts until a key changes.
+    pub fn keep_keys_expanded(&mut self) {
+        self.sending.keep_expanded();
+        self.receiving.keep_expanded();
+    }
+
     /// Replaces `bytes[from..]` with records, or with nothing after an error.
     pub fn seal(&mut self, bytes: &mut Vec<u8>, from: usize, is_last: bool) -> Result<(), Error> {
         let sealed = if (1..=MAX_CONTENT_BYTES).contains(&(bytes.len() - from)) && !self.must_update_key() {

@@ -106,7 +106,7 @@ impl Action for Pay {
             .map_err(|error| with_next_step(error, from, transfer.id))?;
         // Under a new key, only this command's own attempt can have paid.
         let paid = if commit.replayed && key.is_some() { "already paid" } else { "paid" };
-        let view = view::Transfer::new(instruction, wait, commit);
+        let view = view::Transfer::new(&instruction, wait, &commit);
         let text = format!(
             "{paid} {} from {from} to {to}{}{} ({}, key {})",
             view.amount,

@@ -120,6 +120,23 @@ impl Frames {
         self.begun.drain(..).map(|(place, _)| (self.frames[place].0.clone(), self.frames[place].1.take()))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.begun.is_empty()
+    }
+
+    /// Shows `take` each frame that holds something. It must take all of its requests or none.
+    pub fn offer(&mut self, mut take: impl FnMut(&Addr, &mut Vec<Request>)) {
+        self.begun.retain(|&(place, _)| {
+            let (node, frame) = &mut self.frames[place];
+            take(node, &mut frame.requests);
+            if frame.requests.is_empty() {
+                frame.is_urgent = false;
+                frame.requests.shrink_to(FULL_FRAME);
+            }
+            !frame.requests.is_empty()
+        });
+    }
+
     /// Takes the frames that should not wait beyond `now`.
     pub fn take_due(&mut self, now: Duration) -> Vec<(Addr, Vec<Request>)> {
         let (mut frames, mut begun) = (Vec::new(), std::mem::take(&mut self.begun));

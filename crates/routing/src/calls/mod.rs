@@ -382,10 +382,25 @@ impl<T> Calls<T> {
 
     /// Takes the frames that are to be sent now, at most one for each node. Others may linger until `next_tick`.
     pub fn frames(&mut self, now: Duration) -> Vec<(Addr, Vec<Request>)> {
+        self.frame_outgoing(now);
+        self.frames.take_due(now)
+    }
+
+    /// In place of `frames`, for a caller that chooses when each leaves. `take` must empty a frame, or leave it to grow.
+    pub fn offer_frames(&mut self, now: Duration, take: impl FnMut(&Addr, &mut Vec<Request>)) {
+        self.frame_outgoing(now);
+        self.frames.offer(take);
+    }
+
+    /// Whether the last `offer_frames` has left any.
+    pub fn has_frames(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
+    fn frame_outgoing(&mut self, now: Duration) {
         for (node, request) in self.outgoing.drain(..).chain(self.route_fetch.take()) {
             self.frames.push_urgent(now, &node, request);
         }
-        self.frames.take_due(now)
     }
 
     /// The furthest that any leader has lately been said to run behind.

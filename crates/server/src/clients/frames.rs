@@ -34,8 +34,8 @@ const SHARE_REQUESTS: usize = 4096;
 /// so that a token at the default rate can have a node decode only a few long ones a second.
 const USUAL_REQUEST_BYTES: usize = 512;
 const EXCESS_BYTES_PER_REQUEST: usize = 8;
-/// A refused request counts as one refusal for each of these, which is about the size of a plain payment.
-const BYTES_PER_REFUSAL: usize = 32;
+/// About the size of a plain payment. A refused request counts as one refusal for each of these.
+const PAYMENT_BYTES: usize = 32;
 
 /// A client has this many reviews, a second apart, to finish a frame that it has begun.
 const REVIEWS_PER_FRAME: u8 = 10;
@@ -147,11 +147,11 @@ impl Frames {
         desk: &mut Desk,
     ) -> io::Result<usize> {
         let (auth, bytes) = (&desk.edge.auth, if self.has_backlog { &[][..] } else { stream.read(buffers)? });
-        let mut requests = Vec::new();
+        let mut requests = Vec::with_capacity((bytes.len() / PAYMENT_BYTES).min(SHARE_REQUESTS));
         if let Err(CloseReason(response)) = self.absorb((auth, stream), bytes, &mut requests) {
             if let Some(token) = self.token() {
                 let decoded = requests.iter().map(|(_, bytes)| bytes).sum::<usize>() + wire::MAX_REQUEST_BYTES;
-                token.count_refusal((decoded / BYTES_PER_REFUSAL) as u32);
+                token.count_refusal((decoded / PAYMENT_BYTES) as u32);
             }
             self.responses.push(response);
             return self.send(stream, &mut desk.output).and(Err(ErrorKind::InvalidData.into()));
@@ -160,6 +160,7 @@ impl Frames {
         let (token, mut decoded, mut refusals) = (permit.token(), 0, 0);
         let is_unjudged = !requests.is_empty() && auth.keyring.cannot_judge(token);
         self.request_counts[0] += requests.len();
+        stream.tls.iter_mut().filter(|_| self.is_relay).for_each(Tls::keep_keys_expanded);
         let mut allowed = Vec::with_capacity(requests.len());
         for (request, bytes) in requests {
             decoded += bytes;
@@ -180,7 +181,7 @@ impl Frames {
                     Err(denial) => Answer::Denied(denial),
                 };
             self.responses.push(Response::new(request.id, answer));
-            refusals += (bytes / BYTES_PER_REFUSAL).max(1) + excess;
+            refusals += (bytes / PAYMENT_BYTES).max(1) + excess;
         }
         desk.deliver(serial, allowed);
         if refusals > 0 {

@@ -104,7 +104,7 @@ impl Lane {
 
 /// None if the head holds something that is not HTTP.
 pub fn request(head: &Head, auth: &Arc<ConnectionAuth>, arrived: Instant) -> Option<Parts> {
-    let request = Request::builder().method(head.method).uri(head.uri.clone());
+    let request = Request::builder().method(head.method).uri(head.target.to_uri());
     let request = head.headers.iter().fold(request, |request, header| request.header(header.name, header.value));
     Some(request.extension(auth.clone()).extension(Arrival(arrived)).body(()).ok()?.into_parts().0)
 }

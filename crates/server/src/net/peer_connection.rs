@@ -97,7 +97,8 @@ impl PeerConnection {
         }
     }
 
-    fn new(to: Addr, origin: Origin, socket: TcpStream, tls: Option<Tls>) -> PeerConnection {
+    fn new(to: Addr, origin: Origin, socket: TcpStream, mut tls: Option<Tls>) -> PeerConnection {
+        tls.iter_mut().for_each(Tls::keep_keys_expanded);
         PeerConnection {
             to,
             origin,

@@ -1,12 +1,18 @@
 //! Reading and writing a socket that never blocks, and the options that every socket gets.
+//!
+//! The system calls are made directly. The C library would prepare each for a cancellation of the thread.
 
 use std::{
-    io::{self, ErrorKind, Read, Write},
+    io::{self, ErrorKind},
     ops::Range,
     time::Duration,
 };
 
 use mio::{event::Event, net::TcpStream};
+use rustix::{
+    io::Errno,
+    net::{RecvFlags, SendFlags},
+};
 
 /// Whether a socket may hold bytes that have not been read yet. It announces them only once.
 #[derive(Default)]
@@ -30,13 +36,13 @@ impl Unread {
     }
 
     /// Gives what has come, which may be nothing. The end of the stream is an error.
-    pub fn read<'a>(&mut self, mut socket: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        let count = match socket.read(buffer) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(count) => count,
-            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(&[]),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            Err(error) => return Err(error),
+    pub fn read<'a>(&mut self, socket: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let count = match rustix::net::recv(socket, &mut *buffer, RecvFlags::empty()) {
+            Ok((0, _)) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok((count, _)) => count,
+            Err(Errno::INTR) => return Ok(&[]),
+            Err(Errno::AGAIN) => 0,
+            Err(error) => return Err(error.into()),
         };
         // A short read has emptied the socket. Reading again to hear so would add a system call to every request.
         self.may_exist = count == buffer.len() || (self.is_ending && count > 0);
@@ -93,14 +99,14 @@ impl Unsent {
 }
 
 /// Writes until the socket is full, after which it will say when it has room.
-fn write(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+fn write(socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
     let mut taken = 0;
     while taken < bytes.len() {
-        match socket.write(&bytes[taken..]) {
+        match rustix::net::send(socket, &bytes[taken..], SendFlags::NOSIGNAL) {
             Ok(count) => taken += count,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
+            Err(Errno::AGAIN) => break,
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
         }
     }
     Ok(taken)
