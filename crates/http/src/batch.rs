@@ -9,7 +9,7 @@ use client::{PayError, Reply, Unknown};
 use serde::Serialize;
 use types::TransferId;
 use utoipa::ToSchema;
-use wire::{Claim, Op};
+use wire::Claim;
 
 use crate::{
     Answer, Load, Problem,
