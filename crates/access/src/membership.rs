@@ -76,6 +76,12 @@ impl Membership {
         Some(move |bytes: &[u8]| hashes.each_ref().map(|hash| hash(bytes)))
     }
 
+    /// Tells two steps of a rotation apart if they differ in their secrets. It is too short to test a guess of one.
+    pub fn secrets_tag(&self) -> u32 {
+        let [shown, other] = self.keyed_hash().map_or([0; 2], |hash| hash(b"a standby's secrets"));
+        u32::from(shown as u16) << 16 | u32::from(other as u16)
+    }
+
     fn certified(self, dir: &Path) -> Result<Membership> {
         let ca = read_text(&dir.join(CA))?;
         let roots = tls::roots(&ca).with_context(unusable(dir, CA))?;

@@ -41,12 +41,14 @@ pub struct LogCover {
 pub struct SignOfLife {
     pub at: Timestamp,
     pub cover: Option<LogCover>,
+    /// The tag of the node's secrets, which a standby compares with its own.
+    pub secrets: Option<u32>,
 }
 
 impl SignOfLife {
     /// The latest that either says.
     pub fn with(self, other: SignOfLife) -> SignOfLife {
-        SignOfLife { at: self.at.max(other.at), cover: self.cover.max(other.cover) }
+        SignOfLife { cover: self.cover.max(other.cover), ..std::cmp::max_by_key(self, other, |it| it.at) }
     }
 }
 

@@ -164,10 +164,12 @@ impl Args {
     }
 
     /// For a standby, which runs its node only after the old cluster has been fenced. A mistake must show before that.
-    pub fn rehearse(&self) -> Result<()> {
+    /// Gives the credentials that the node would have.
+    pub fn rehearse(&self) -> Result<Membership> {
         self.heed_stdin();
         ensure!(self.cluster.is_none(), "a standby founds a cluster with a new id, so leave out --cluster");
-        server::check_ports(&self.settings()?.1)
+        let (_, options) = self.settings()?;
+        server::check_ports(&options).map(|()| options.membership)
     }
 
     fn heed_stdin(&self) {

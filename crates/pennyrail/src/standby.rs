@@ -107,7 +107,7 @@ impl Follow {
             crate::heap::keep_warm();
             return self.node.run();
         }
-        self.node.rehearse()?;
+        let secrets_tag = self.node.rehearse()?.secrets_tag();
         let archive = &place.archive();
         let fence = &FencePlan { place: place.fence.clone(), lease: self.lease.or(Some(wire::DEFAULT_LEASE)) };
         let wishes = format!("standby {:?}", (archive, &fence.place, &self.copy.copy));
@@ -129,7 +129,7 @@ impl Follow {
                 drained_link: None,
             };
             runtime.block_on(async {
-                match Standby::start(self.from.clone(), self.copy.copy.clone(), successor).await? {
+                match Standby::start(self.from.clone(), self.copy.copy.clone(), successor, secrets_tag).await? {
                     Some(standby) => standby.run().await.map(|()| true),
                     None => Ok(false),
                 }

@@ -555,6 +555,26 @@ fn a_promotion_needs_despite_gap_if_the_fence_cannot_show_how_long_the_primary_h
 
 #[test]
 #[ignore = "long"]
+fn a_standby_is_not_ready_while_it_accepts_a_secret_that_the_primary_has_retired() {
+    let (mut bench, _) = primary(1);
+    let other = bench.dir.path().join("credentials/node/other-secret");
+    fs::write(&other, access::new_secret().reveal()).unwrap();
+    bench.cluster.nodes[0].kill();
+    bench.cluster.nodes[0].start().unwrap();
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+
+    fs::remove_file(other).unwrap();
+    bench.cluster.nodes[0].kill();
+    bench.cluster.nodes[0].start().unwrap();
+    region.await_report(|it| it.troubles.iter().any(|it| it.contains("other credentials")));
+    assert_fails(&region.run(&["status"]), "not ready");
+    region.restart();
+    region.await_all(&bench);
+}
+
+#[test]
+#[ignore = "long"]
 fn a_rehearsal_gets_no_standby() {
     let live = Bench::start(1);
     let rehearsal = crate::backups::rehearse(&live, &crate::backups::back_up(&live), 1);

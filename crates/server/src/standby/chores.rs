@@ -120,6 +120,10 @@ impl Standby<'_> {
             (is_silent && state.second_address().is_some()).then(|| {
                 "the primary's nodes leave no sign at the fence. They are down, or cannot write there and get no lease".into()
             }),
+            (self.found.borrow().sign.secrets.is_some_and(|tag| tag != self.secrets_tag)).then(|| {
+                "the primary's nodes have other credentials, so a promotion could shut callers out and revive a retired secret. Give the \
+                 standby's machines the latest `node/`, and restart them".into()
+            }),
             (fence.depends_on(&self.primary))
                 .then(|| "the fence is in the primary's archive, so no promotion can follow the loss of that; see `pennyrail fence`".into()),
             state.second_address().is_none().then(|| {

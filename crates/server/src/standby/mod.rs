@@ -43,6 +43,8 @@ pub struct Standby<'a> {
     copy: Archive,
     /// The cluster that a promotion founds.
     successor: Successor<'a>,
+    /// That of the credentials with which its node would run.
+    secrets_tag: u32,
     found: RefCell<Findings>,
 }
 
@@ -92,13 +94,18 @@ async fn soon<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Erro
 
 impl<'a> Standby<'a> {
     /// Only its first start needs the primary. None if the promotion is over, and this machine has only to join the new cluster.
-    pub async fn start(primary: Location, copy: Location, successor: Successor<'a>) -> Result<Option<Standby<'a>>> {
+    pub async fn start(
+        primary: Location,
+        copy: Location,
+        successor: Successor<'a>,
+        secrets_tag: u32,
+    ) -> Result<Option<Standby<'a>>> {
         let copy = Archive::open_or_begin_copy(copy, &primary).await?;
         let newest = copy.newest_waybill().await?.1;
         let log_end = newest.as_ref().map(|it| (it.number, it.time));
         let found = Findings { log_end, newest_cut: newest.and_then(|it| it.newest_cut), ..Findings::default() }.into();
         let successor = Successor { replaces: Some(ClusterId(copy.cluster())), ..successor };
-        let standby = Standby { primary, copy, successor, found };
+        let standby = Standby { primary, copy, successor, secrets_tag, found };
         let new_archive = successor.archive.location(successor.cluster)?;
         match soon(standby.check_new_places()).await {
             Err(Error::Foreign(_)) if standby.copy.is_replaced_by(new_archive).await.unwrap_or(false) => Ok(None),
@@ -191,7 +198,7 @@ impl<'a> Standby<'a> {
     /// primary has served on.
     fn gap_by_signs(&self) -> Option<(Timestamp, Timestamp)> {
         let found = &mut *self.found.borrow_mut();
-        let (held, SignOfLife { at, cover }) = (found.report.held?, found.sign);
+        let (held, SignOfLife { at, cover, .. }) = (found.report.held?, found.sign);
         let said = cover.filter(|it| it.next_waybill <= held.waybill + 1).map(|it| it.until);
         found.covered = said.unwrap_or(found.covered);
         let covered = found.covered.max(held.began);

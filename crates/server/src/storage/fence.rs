@@ -73,6 +73,7 @@ pub fn spawn(
     archive: ArchivePlace,
     (witness, cluster): (Option<LocalFile>, Option<ClusterId>),
     unfenced: Unfenced,
+    secrets_tag: u32,
     to_loop: InboxSender,
 ) -> io::Result<(Sender<Look>, RevocationKeeper)> {
     let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("fence").enable_all().build()?;
@@ -134,7 +135,9 @@ pub fn spawn(
             tell(ArchiveResult::StoreTime { since, shown });
             if has_lease {
                 let cover = cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
-                verdict = runtime.block_on(watch.lookout.leave_sign(SignOfLife { at, cover })).and(verdict);
+                verdict = runtime
+                    .block_on(watch.lookout.leave_sign(SignOfLife { at, cover, secrets: Some(secrets_tag) }))
+                    .and(verdict);
             }
             let revoked = watch.lookout.take_revoked();
             if !revoked.is_empty() {
