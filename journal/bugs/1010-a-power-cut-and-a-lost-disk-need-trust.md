@@ -4,9 +4,16 @@
 
 **How it shows.** The power goes, and one of a shard's three nodes comes back empty. The shard waits for the operator, and is not repaired meanwhile. Nothing is lost.
 
-**Cause.** An election among unvouched replicas must be unanimous. That rule is older than log marks. Of two disks at most one is an old copy, so the longer log that holds the newest mark's entry is complete, as in [a rebuild](../decisions/rebuild.md).
+**Cause.** An election among unvouched replicas must be unanimous. That rule is older than log marks. Of two disks at most one is an old copy, so the longer log that holds the newest mark's entry seemed to be complete, as in [a rebuild](../decisions/rebuild.md).
 
-**Open.** No fix was tried. Unvouched replicas could vote beside the archive, like a machine that was restored with its memory. That needs new arguments for a roster that was left behind
-([bug 78](78-a-roll-call-revives-a-roster.md) was such a fix, and was unsafe), for an overruling that one of the two has missed, and for the first entry of a winner that only reads the mark.
+**Open, since a fix would lose safety.** Unvouched replicas could vote beside the archive, like a machine that was restored with its memory. But these two histories leave the same two disks, the same empty folder and the same archive:
+
+1. The power goes, and C's disk is wiped.
+2. The archive is away, and B is cut off. An operator gives `trust --without-archive`, and A and C confirm a payment. The power goes, and the archive returns. A is put on a copy from before all that, and C's volume is mounted late.
+
+The second is inside the fault model: one disk is harmed, and the operator's word was true. A rule that serves the first spends a balance twice in the second, where today the shard waits until C is mounted.
+The script `disks/late-mount-hides-an-overruled-payment` has it. With `trust` given there in place of such a rule, the check reports two debits at one sequence number.
+
+To tell them apart, an overruling would have to be recorded outside its own replicas before it serves. It exists for the time when no store answers, and a cluster of three has no other node.
 
 **Test.** `known_bug_1010_*` is expected to fail.

@@ -1,18 +1,32 @@
-# 1733. A shard waits for its crew, and neither `rebuild` nor `trust` frees it
+# 1733. A shard waited for its crew, and neither `rebuild` nor `trust` freed it
 
-**Found by** seed 71 of `zones`, after scribes had dealt the seeds afresh. **Open.** No invariant broke, and no answer was wrong.
+**Found by** seed 71 of `zones` and seed 129 of `replicas`. No invariant broke, and no answer was wrong. There were two causes, and **both are fixed.**
 
-**How it shows.** Four nodes are in three zones, so there are no scribes. The leader n3 records n2 as out. It then comes back on a disk from before its replica was made, and n1 reboots.
-n2 wins, and awaits its crew. A rebuild from n1 is refused as late, and one from n2 as out. The shard has no leader 30 s after all faults have healed.
+## Parcels filled the node
 
-**Two things stand in the way.**
+In both seeds the waiting group was the receiver of a handoff. Its giver sent it 148 imports a second, each of which waited 100 ms for a leader.
+All other requests that wait for one shard may take half of a node's room, but these had no such bound. So they kept the node full, with the simulator's room for 8.
+It refused every caller as overloaded, and the operator's command waited behind their calls in the client's throttle, for good.
 
-1. n2 refuses nearly every request as overloaded, with room for 8. The simulator's operator shares a client with callers, and its command waits in that client's throttle behind their calls, for good.
-2. With the operator on the other client, the commands arrive, and `trust` trusts nothing. It names no lost disk, since n3 is up. Whether the product or the simulator's operator is at fault there was not traced.
+The first guess was that the simulator's operator should have a client of its own. But callers of the node's other shards were refused too, which breaks the isolation of failures.
 
-So the first guess, that only the shared client was to blame, was wrong. A salvage was not tried.
+**Fix.** A parcel waits under the same bound as any other request. To refuse it at once while a crew is awaited would have left out every other way of having no leader.
 
-**Seed 129 of `replicas`** looks like the first cause alone: the winner never answers the operator's rebuild, and its follower is refused as late. In both seeds a waiting group is the receiver of a handoff. In this one the giver sends it 148 imports a second, which wait and are then refused. They may take four times the callers' room, so they keep the node full.
-A real node has far more room than 8, so this half probably needs the simulator's small limit. A winner that awaits its crew could refuse imports at once, and the operator could have a client of its own.
+**Test.** The script `rebuild/receiver-is-sent-more-parcels-than-it-has-room-for` failed under 20 seeds of 20.
 
-**Tests.** `known_bug_1733_*`, one for each seed.
+## The member was gone, and its disk was not
+
+In seed 71 the leader n3 records n2 as out, and comes back on a copy from before its replica was made. A rebuild from n1 is refused as late, and one from n2 as out.
+`trust` could only give up disks that no node has, so it did nothing. Status said to bring back n3, which was up.
+
+| design | verdict |
+| --- | --- |
+| Go on with no operator, since such a disk has been harmed, and so the other member has not | Unsafe, on paper. The crew merges the shard away, and one member deletes its replica. The other is reverted to before the merge, and meets the voter that was out. Only one machine is harmed. |
+| `trust --lost` gives up that disk too | On paper. It stops a node that may have been given other shards since, and there is nothing on it to protect. |
+| **`trust` excuses that one replica, for the winner's term** | **Built.** The winner knows of it, since the node refuses its invitation and no replica asks for votes. It counts as a disk that was given up does, with the same record at the fence. |
+
+The operator declares what a plain `trust` always has. Status now says that the folder is an old copy, and advises that command. After a power cut it takes two: the first only lets the others elect a winner.
+
+If the winner fails between its first entry and the fence's record, its successor does not make that record. The record keeps a member that was only cut off from committing with a reverted survivor, and this member no longer exists.
+
+**Tests.** `lost_members::trust_frees_a_shard_*` failed under 20 seeds of 20. Both seeds are back among the others, but these fixes and that of [bug 1801](1801-a-snapshot-has-no-digest.md) have dealt them afresh, so they show nothing.

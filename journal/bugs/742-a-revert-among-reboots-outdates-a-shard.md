@@ -7,6 +7,6 @@ That seed fails with the fixes of bugs 621 and 717 turned off too.
 
 **Cause.** It has not been traced. It is probably the rival log that [log marks do not cover](../decisions/log-marks.md#what-is-not-covered). A written story with those three faults does not show it. No fix has been tried.
 
-**Test.** `known_bug_742_*`. One is that search, which fails for any other stop, and for a balance that is spent twice. The other is seed 655 of the search with crews, which may have another cause. Of five replicas, the leader and a follower go back to before a confirmed payment. The archive goes away, and a third node restarts. The leader takes a snapshot from another, four replicas end up outdated, and no balance is spent twice. Why they count as outdated was not traced.
+**Test.** `known_bug_742_*` is that search, which fails for any other stop, and for a balance that is spent twice. Seed 655 of the search with crews was filed here too. That was [bug 1801](1801-a-snapshot-has-no-digest.md), and is fixed.
 
 **Another stop.** At `d3747eb1`, seed 1889 of that search ends with three followers in term 22, one of them unvouched and none outdated, and a payment fails 5 s after the last fault. It has not been traced, so it may have another cause, and may or may not end by itself. [Later changes of timing](../decisions/moving-payers.md) left none of the search's 2,500 seeds that shows it. They are no fix. The search now runs that seed too, and fails for any such stop.

@@ -49,7 +49,8 @@ impl Revival {
             }
             let newest = replicas().max_by_key(|it| it.roster.version)?;
             let missing = Vec::from_iter(newest.roster.voters.iter().filter(|it| !disks.contains(&it.disk)).cloned());
-            if awaits_crew && missing.is_empty() {
+            if awaits_crew && newest.roster.voters.iter().all(|voter| replicas().any(|it| it.replica == voter.replica))
+            {
                 return None;
             }
             let lost = missing.iter().map(|voter| voter.disk).collect();

@@ -66,7 +66,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         unformed,
         outdated(status),
         rebuilding(status),
-        awaits_crew(status),
+        awaits_crew(status, survey),
         awaits_scribes(status),
         disks_lost(status).map(with_moves),
         no_majority(status, survey).map(with_moves),
@@ -190,16 +190,25 @@ fn rebuilding(status: &Status) -> Option<Finding> {
     finding(Severity::Critical, "rebuilding", summary, advice)
 }
 
-fn awaits_crew(status: &Status) -> Option<Finding> {
+fn awaits_crew(status: &Status, survey: &Survey) -> Option<Finding> {
     let waits = |shard: &Shard| !shard.awaited_crew.is_empty() && !lacks_scribes(shard);
     let (waiting, awaited) = (shards(status, waits)?, names(status, waits, |shard| shard.awaited_crew.clone())?);
     let summary = format!(
         "No payments for {waiting} without {awaited}, which served while another replica was out, and failed before that was taken back."
     );
-    let advice = format!(
-        "Bring back {awaited}, with the same data folder. {} Before a salvage, try `pennyrail trust --lost`, which is enough if the survivor was only late.",
-        if_destroyed(&status.shards, waits)
-    );
+    let waiters = survey.replicas().filter(|it| it.role == Role::AwaitsCrew);
+    let members = waiters.flat_map(|it| it.missing.iter().filter_map(|&voter| it.roster.member(voter)));
+    let forgetful = members.filter(|it| survey.forgotten.contains(&it.replica)).map(|it| it.name.to_string());
+    let advice = match list(BTreeSet::from_iter(forgetful).into_iter().collect()) {
+        Some(nodes) => format!(
+            "The folder of {nodes} is an old copy, which lacks the replica. Put the latest one back. If it is gone, and no other \
+             folder or machine has been restored, run `pennyrail trust` with the nodes' secret as its token."
+        ),
+        None => format!(
+            "Bring back {awaited}, with the same data folder. {} Before a salvage, try `pennyrail trust --lost`, which is enough if the survivor was only late.",
+            if_destroyed(&status.shards, waits)
+        ),
+    };
     finding(Severity::Critical, "awaits_crew", summary, advice)
 }
 

@@ -43,6 +43,7 @@ impl Consensus {
     /// A follower would never hear that another is back, so it leaves all of them to its leader.
     pub(super) fn note_sign_of_life(&mut self, member: ReplicaId) {
         let is_leader = self.leader() == Some(member);
+        self.backing.refusers.retain(|&other| other != member);
         self.absences.cut_off.retain(|&other| other != member && !is_leader);
     }
 

@@ -9,7 +9,7 @@
 //! A recall is an entry that no leader writes while it uses the crew. Once a sound member has that, even a leader that is reverted
 //! to before it can commit nothing more with the crew. So a mark whose tip includes the recall may drop the record.
 //!
-//! One member will do where an operator has declared that it has forgotten nothing, or has given up the other's disk. The crew is then
+//! One member will do where an operator has declared that it has forgotten nothing, or has given up the other. The crew is then
 //! *bypassed*. If that member were reverted later, it could commit with the others again, and would ask no archive. So the fence records
 //! that as it does a rebuild, before the survivor gets a majority, the overruling ends, or the disk is replaced.
 //! Until then each mark carries the crew forward.
@@ -102,10 +102,34 @@ impl Consensus {
         self.absences.given_up = voters.map(|voter| voter.replica).collect();
     }
 
-    /// Such a disk is one of the minority that may be harmed, so it leaves one less among the others. A majority of them shows nothing.
+    /// Such a voter is one of the minority that may be harmed, so it leaves one less among the others. A majority of them shows nothing.
     pub(super) fn is_given_up(&self, voter: ReplicaId) -> bool {
-        let given_up = &self.absences.given_up;
-        given_up.contains(&voter) && 2 * given_up.len() < self.roster.old_voters().len()
+        let (lost, excused) = (&self.absences.given_up, self.backing().map_or(&[][..], |it| &it.excused));
+        let given_up = || lost.iter().chain(excused.iter().filter(|it| !lost.contains(it)));
+        given_up().any(|&it| it == voter) && 2 * given_up().count() < self.roster.old_voters().len()
+    }
+
+    /// This voter's node says that it will not follow, or cannot make that replica.
+    pub fn hear_refusal(&mut self, voter: ReplicaId) {
+        if self.is_victory_withheld() && self.roster.member(voter).is_some() && !self.backing.refusers.contains(&voter)
+        {
+            self.backing.refusers.push(voter);
+        }
+    }
+
+    /// Whether this voter's node runs without it. A replica that is only unvouched refuses too, but asks for votes.
+    pub fn has_vanished(&self, voter: ReplicaId) -> bool {
+        self.backing().is_some_and(|it| it.refusers.contains(&voter))
+            && self.holdout.unvouched.iter().all(|it| it.0 != voter)
+    }
+
+    /// An operator lets this winner do without a voter that has vanished from a disk that is still in use. It holds for this term.
+    ///
+    /// The refusal alone would not do. A group that has merged away or moved on leaves such nodes too, with no harm to any disk.
+    pub fn excuse(&mut self, voter: ReplicaId) {
+        if self.has_vanished(voter) && !self.backing.excused.contains(&voter) {
+            self.backing.excused.push(voter);
+        }
     }
 
     pub fn review_bypass(&mut self, crews: &[Crew]) {

@@ -4,12 +4,13 @@
 //! **Invariant:** two logs with one digest have the same commands. Each entry that is not empty ends with the digest
 //! before it, which makes a hash chain.
 //!
-//! It travels in `reject_hint`, which Raft uses only to reject an append. There 0 means unknown.
+//! It travels in `reject_hint`, which Raft uses only to reject an append. There 0 means unknown, which agrees with any log.
+//! So a snapshot must not leave it unknown: its sender follows the last slice with an append that names where it ends.
 
 use raft::eraftpb::{Entry, Message, MessageType};
-use wire::Tip;
+use wire::{ReplicaId, Tip};
 
-use super::{Consensus, assurance::Assurance, digest::Digest};
+use super::{Consensus, assurance::Assurance, codec, digest::Digest};
 use crate::env::{Env, wal::Record};
 
 /// The place that an append follows, that a heartbeat commits, or at which a voter's log ends.
@@ -80,9 +81,36 @@ impl Consensus {
         self.keep_snapshot_tip(self.snapshot_tips.saving, env);
     }
 
-    /// A snapshot from the leader has no digest, but the next append or heartbeat has. A leader in doubt may have another log.
+    /// Tells a member the digest of the snapshot that it is being sent, in the packet of the last slice. Its Raft rejects that append.
+    pub fn name_snapshot_end(&self, to: ReplicaId, end: Tip, env: &mut Env) {
+        let Some(reject_hint) = end.digest else { return };
+        let (msg_type, from, term) = (MessageType::MsgAppend, self.id().0, self.term());
+        let (log_term, index, commit) = (end.term, end.index, end.index);
+        let append =
+            Message { msg_type, from, to: to.0, term, log_term, index, commit, reject_hint, ..Message::default() };
+        let mut envelope = codec::encode(&append);
+        self.vouching.stamp(&append, self.caveat, &mut envelope);
+        self.send((to, self.with_boots(msg_type, envelope)), env);
+    }
+
+    /// Gives the snapshot that it has just restarted from the digest that its sender has named, in that term.
+    pub(super) fn adopt_named_end(&mut self, (term, end): (u64, Tip), env: &mut Env) {
+        if term == self.term() && self.raw.raft.raft_log.match_term(end.index, end.term) {
+            self.keep_snapshot_tip(end, env);
+        }
+    }
+
+    /// Notes where a snapshot on its way may end. The version before names no such end, and the digest then comes with the next
+    /// append or heartbeat, unless that is from a leader in doubt, which may have another log.
     pub(super) fn learn_digest(&mut self, message: &Message, assurance: Assurance, env: &mut Env) {
         let (log, tip) = (&self.raw.raft.raft_log, tip_in(message));
+        let (term, named) = self.snapshot_tips.named;
+        if message.msg_type == MessageType::MsgAppend
+            && tip.index <= message.commit
+            && (message.term, tip.index) > (term, named.index)
+        {
+            self.snapshot_tips.named = (message.term, tip);
+        }
         let base = log.first_index() - 1;
         if self.digest(base).is_none()
             && matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat)

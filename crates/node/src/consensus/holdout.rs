@@ -23,10 +23,10 @@ impl Consensus {
         }
     }
 
-    /// An old copy sends its pre-votes to the roster that it has. So it sends one to a leader that it refuses and does not know, who
-    /// would otherwise never hold out for it. That is in the leader's own term, and so is never granted.
+    /// An old copy campaigns only in the roster that it has, which may lack the leader, or have the copy as a learner. So it sends a
+    /// pre-vote to each leader that it refuses, who would otherwise never hold out for it. That is in the leader's own term, and so is never granted.
     pub(super) fn show_itself_to(&mut self, leader: ReplicaId, term: u64) {
-        if !self.is_vouched() && self.roster.member(leader).is_none() {
+        if !self.is_vouched() {
             let (from, to, end) = (self.id().0, leader.0, self.log_end());
             let (msg_type, index, log_term) = (MessageType::MsgRequestPreVote, end.index, end.term);
             self.raw.raft.msgs.push(Message { msg_type, from, to, term, index, log_term, ..Message::default() });

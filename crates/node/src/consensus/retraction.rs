@@ -67,6 +67,9 @@ impl Consensus {
             // Raft would learn of a commit from this ballot.
             message.commit_term = 0;
             self.yield_to_crews_commit(message.commit);
+        } else if tip_in(message).digest.is_none() {
+            // It does not say which entry is committed there.
+            message.commit_term = 0;
         }
         let is_blind = message.msg_type == MessageType::MsgHeartbeat && message.log_term == 0;
         if is_blind && message.commit <= self.last_index() && self.log_end().term != message.term {

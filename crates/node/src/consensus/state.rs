@@ -202,6 +202,9 @@ pub(super) struct Backing {
     pub mandate: Mandate,
     pub duty: Duty,
     pub bypass: Bypass,
+    /// The voters whose nodes have refused it since they last spoke, and those of them that an operator lets it do without.
+    pub refusers: Vec<ReplicaId>,
+    pub excused: Vec<ReplicaId>,
     /// The members of any crew of this term that may be on the archive's record.
     pub recorded: Vec<ReplicaId>,
     pub tenure: Tenure,
@@ -245,4 +248,6 @@ pub(super) struct Backing {
 pub(super) struct SnapshotTips {
     pub saving: Tip,
     pub saved: Tip,
+    /// The last committed entry that an append has followed, and that append's term.
+    pub named: (u64, Tip),
 }

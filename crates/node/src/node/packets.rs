@@ -79,10 +79,9 @@ impl Node {
                 }
             }
             PeerMessage::Unvouched { from, to } => {
-                let Some(leader) = self.replicas.get_mut(&to).and_then(|replica| replica.leader.as_mut()) else {
-                    return;
-                };
-                leader.refused_by(from, &cx.env);
+                let Some(Replica { leader, group, .. }) = self.replicas.get_mut(&to) else { return };
+                group.consensus.hear_refusal(from);
+                leader.iter_mut().for_each(|leader| leader.refused_by(from, &cx.env));
             }
             PeerMessage::ReceiverMoved(handoff, roster) => {
                 let givers = self.replicas.values_mut().filter(|replica| replica.group.id == handoff.giver.group);

@@ -483,6 +483,36 @@ fn a_shard_that_is_made_while_a_zone_is_out_does_without_it_and_then_takes_it_ba
     }
 }
 
+/// Bug 1801. The reverted leader gives a reverted follower a rival entry. It then takes a snapshot that ends in the true one, from a
+/// winner that cannot reach the archive, and leads at once.
+#[test]
+fn a_leader_that_has_just_taken_a_snapshot_tells_a_rival_entry_from_the_one_that_it_ends_in() {
+    assert_spends_once(|seed| {
+        let (mut world, [first, holder, ref sound @ ..]) = cluster::<5>(seed)?;
+        assert!(pays(&mut world)?);
+        // The payment's entry leaves memory once it has been shipped.
+        world.run_for(5 * SECOND)?;
+        let others = Parties::NODES.without(Parties::node(first)).without(Parties::node(holder));
+        let outage = world.inject(cut(others))?;
+        let parting = world.inject(Fault::Cut { from: others, to: Parties::NODES.without(others), both_ways: true })?;
+        [first, holder].into_iter().try_for_each(|node| world.revert_machine(node, cluster::<5>(seed)?.0))?;
+        for _ in 0..10 {
+            world.ask(0, Ask::Read(1.into())).and_then(|_| world.run_for(20 * MS))?;
+        }
+        let absence = isolate(&mut world, holder);
+        world.run_for(SECOND).and_then(|()| world.heal(parting)).and_then(|()| world.run_for(3 * SECOND))?;
+        assert_eq!(leader(&world), first, "with seed {seed}");
+        world.heal(absence).and_then(|()| world.heal(outage)).and_then(|()| world.run_for(SECOND))?;
+        // Each is away in turn, so that the others show what they hold.
+        for &node in [first].iter().chain(sound) {
+            let absence = isolate(&mut world, node);
+            assert!(pays(&mut world)?, "with seed {seed} the shard does not serve");
+            world.heal(absence).and_then(|()| world.run_for(SECOND))?;
+        }
+        Ok(world)
+    });
+}
+
 /// Pays among faults that last long enough to be recorded, and that end at any moment of a recall.
 fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Result<(), Failure> {
     for _ in 0..rng.random_range(1..8) {
@@ -540,21 +570,12 @@ fn revert_twice_at_random<const N: usize>(seed: u64) -> Result<bool, Failure> {
     Ok(has_had_crew)
 }
 
-const SEED_OF_742: u64 = 655;
-
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "the shard does not serve again")]
-fn known_bug_742_a_shard_serves_after_its_leader_and_a_follower_were_reverted_twice() {
-    revert_twice_at_random::<5>(SEED_OF_742).unwrap();
-}
-
 #[test]
 #[ignore = "long"]
 fn a_minority_may_be_reverted_twice_while_crews_come_and_go() {
     let play =
         |seed: u64| if seed % 4 == 3 { revert_twice_at_random::<5>(seed) } else { revert_twice_at_random::<3>(seed) };
-    let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..1000).into_par_iter().filter(|&it| it != SEED_OF_742);
+    let seeds = crate::fixtures::chosen_seeds().unwrap_or(0..1000).into_par_iter();
     let end = |seed| std::panic::catch_unwind(|| play(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"))).ok();
     let ends: Vec<_> = seeds.map(|seed| (seed, end(seed))).collect();
     let failed = Vec::from_iter(ends.iter().filter(|it| it.1.is_none()).map(|it| it.0));

@@ -34,6 +34,7 @@ mod logged_time;
 mod long_outage;
 mod long_pause;
 mod lost_disks;
+mod lost_members;
 mod many_refunds;
 mod memory;
 mod missing_stand_in;

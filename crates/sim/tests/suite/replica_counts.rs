@@ -49,17 +49,8 @@ impl Cluster {
 #[test]
 #[ignore = "long"]
 fn seeds_in_which_the_number_of_replicas_changes_pass() {
-    (0..200).into_par_iter().filter(|&seed| seed != SEED_OF_1733).for_each(assert_seed_passes);
+    (0..200).into_par_iter().for_each(assert_seed_passes);
 }
-
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "has no leader")]
-fn known_bug_1733_a_shard_that_awaits_a_wiped_member_of_its_crew_is_rebuilt() {
-    assert_seed_passes(SEED_OF_1733);
-}
-
-const SEED_OF_1733: u64 = 129;
 
 fn assert_seed_passes(seed: u64) {
     let hint = "to see why: cargo run --release -p sim -- trace --faults replicas";

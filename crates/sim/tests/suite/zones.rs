@@ -66,17 +66,8 @@ impl Cluster {
 #[test]
 #[ignore = "long"]
 fn seeds_in_which_zones_fail_pass() {
-    (0..200).into_par_iter().filter(|&seed| seed != SEED_OF_1733).for_each(assert_seed_passes);
+    (0..200).into_par_iter().for_each(assert_seed_passes);
 }
-
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "has no leader")]
-fn known_bug_1733_a_shard_outlives_its_leaders_old_disk_with_one_follower_late_and_the_other_out() {
-    assert_seed_passes(SEED_OF_1733);
-}
-
-const SEED_OF_1733: u64 = 71;
 
 fn assert_seed_passes(seed: u64) {
     let hint = "to see why: cargo run --release -p sim -- trace --faults zones";

@@ -5,7 +5,10 @@ use placement::params::HOME_TIMEOUT;
 use routing::Target;
 use wire::{Answer, Denial, Op, PeerOp, Relay, Unavailable};
 
-use super::{admission::Sender, dispatch::local_owner};
+use super::{
+    admission::Sender,
+    dispatch::{Diversion, local_owner},
+};
 use crate::{
     Node,
     context::{PENDING_TIMEOUT, PendingRequest, network},
@@ -79,9 +82,8 @@ impl Node {
         if let Some(route) = self.cx.hints.ending(handoff) {
             return self.cx.env.output.answer(request.caller, Answer::Routes(vec![route.clone()]));
         }
-        let Some(replica) = self.replicas.of(handoff.receiving_group()) else {
-            return self.waiting.requests.push((request, None));
-        };
+        let wait = Diversion::Await(Some(handoff.receiving_group()));
+        let Some(replica) = self.replicas.of(handoff.receiving_group()) else { return self.divert(request, wait) };
         let consensus = &replica.group.consensus;
         // Do not forward to a silent leader. The call would outlast the election, and the range may be sealed all that
         // time.
@@ -90,7 +92,7 @@ impl Node {
         match leader.filter(|&addr| request.relay != Relay::No && *addr != self.cx.env.config.addr) {
             _ if replica.leader.is_some() => self.hand_to_leader(handoff.receiving_group(), request),
             Some(addr) => self.relay(with_checksum(request), Target::Node(addr.clone()), None),
-            None => self.waiting.requests.push((request, None)),
+            None => self.divert(request, wait),
         }
     }
 }

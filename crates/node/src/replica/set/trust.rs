@@ -9,7 +9,8 @@
 //! passed over once a later roster shows that it no longer votes. The node may have lost power before it learned of that
 //! roster, so it asks the group's other nodes. Their answers can only keep a replica from being trusted.
 //!
-//! A winner that waits for a member of a crew needs no vouching, but only the word that this member's disk is lost.
+//! A winner that waits for a member of a crew needs no vouching, but only the word that this member is lost: with its disk, or from a
+//! disk that has gone back to a copy from before it.
 
 use std::collections::BTreeSet;
 
@@ -27,24 +28,26 @@ use crate::{
 };
 
 impl Replica {
-    /// Whether it waits for members of a crew, and each is on one of these disks.
-    fn awaits_only(&self, disks: &[DiskId], env: &Env) -> bool {
-        let (awaited, roster) = (self.stand_in.awaited_crew(&self.group, env), self.group.consensus.roster());
-        !awaited.is_empty() && awaited.iter().all(|&it| roster.member(it).is_some_and(|it| disks.contains(&it.disk)))
+    /// Lets it do without the members of a crew that it waits for, if each is on one of the `lost` disks or has vanished from its own.
+    /// Returns whether it did.
+    fn stop_waiting(&mut self, lost: &[DiskId], env: &Env) -> bool {
+        let (awaited, consensus) = (self.stand_in.awaited_crew(&self.group, env), &mut self.group.consensus);
+        let has_disk = |it: &ReplicaId| consensus.roster().member(*it).is_none_or(|it| !lost.contains(&it.disk));
+        let others = Vec::from_iter(awaited.iter().copied().filter(has_disk));
+        let is_freed =
+            !awaited.is_empty() && consensus.is_vouched() && others.iter().all(|&it| consensus.has_vanished(it));
+        others.into_iter().filter(|_| is_freed).for_each(|it| consensus.excuse(it));
+        is_freed
     }
 }
 
 impl Replicas {
-    /// Vouches for the stranded replicas that are meant, and frees the winners that wait for a crew's lost disks. Says how many of
+    /// Vouches for the stranded replicas that are meant, and frees the winners that wait for a crew's lost members. Says how many of
     /// both there were.
     pub fn trust(&mut self, trust: &Trust, lost_disks: &mut LostDisks, env: &mut Env) -> u32 {
         let trusted = self.trustable(trust.prefix, trust.broken_logs, env);
-        let is_freed = |it: &&Replica| {
-            trust.prefix.contains(it.group.shard.anchor().0)
-                && it.group.consensus.is_vouched()
-                && it.awaits_only(&trust.lost, env)
-        };
-        let count = trusted.len() + self.values().filter(is_freed).count();
+        let meant = self.values_mut().filter(|it| trust.prefix.contains(it.group.shard.anchor().0));
+        let count = trusted.len() + meant.map(|it| usize::from(it.stop_waiting(&trust.lost, env))).sum::<usize>();
         if count > 0 {
             // Writes are synced in order, so this is durable before any vote that the replicas give.
             trust.lost.iter().for_each(|&disk| lost_disks.give_up(disk, env));

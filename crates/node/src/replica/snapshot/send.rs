@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use ledger::{CopyId, Slice};
 use rand::Rng;
-use wire::{Member, PeerMessage, ReplicaId, SnapshotSlice};
+use wire::{Member, PeerMessage, ReplicaId, SnapshotSlice, Tip};
 
 use super::{file::WINDOW, head_start::Missing, kind::SliceKind};
 use crate::{
@@ -66,8 +66,8 @@ pub(crate) struct Sending {
     to: Member,
     term: u64,
     source: Source,
-    /// The log index that the snapshot stands for. It is known once the last slice is taken.
-    index: Option<u64>,
+    /// The last entry that the snapshot stands for. It is known once the last slice is taken.
+    end: Option<Tip>,
     /// A random id, by which the member tells this copy's slices from an earlier copy's.
     nonce: u64,
     /// How many messages have been sent, not counting repeats.
@@ -156,7 +156,7 @@ impl Sending {
             to,
             term: group.consensus.term(),
             source: Source::Shard(group.shard.start_copy()),
-            index: None,
+            end: None,
             nonce: env.rng.random(),
             sent: 0,
             unacknowledged: VecDeque::new(),
@@ -190,7 +190,7 @@ impl Sending {
         if env.now >= self.resend_at {
             if link.has_room(has_begun) && link.has_carried(self.marker) {
                 self.resend_at = resend_time(env);
-                self.unacknowledged.clone().into_iter().for_each(|fragment| self.send(fragment, link, env));
+                self.unacknowledged.clone().into_iter().for_each(|fragment| self.send(fragment, link, group, env));
             } else {
                 self.wait_for_link(link, group.consensus.id(), env);
             }
@@ -212,7 +212,7 @@ impl Sending {
         }
         let Some(fragment) = self.unsent.pop_front() else { return };
         self.sent += 1;
-        self.send(fragment.clone(), links.to(&self.to.addr, env.now), env);
+        self.send(fragment.clone(), links.to(&self.to.addr, env.now), group, env);
         self.unacknowledged.push_back(fragment);
     }
 
@@ -226,7 +226,7 @@ impl Sending {
         slots: &mut Slots,
         env: &mut Env,
     ) {
-        if self.index.is_some() || self.lacks_entries(group) {
+        if self.end.is_some() || self.lacks_entries(group) {
             return;
         }
         let Some(records) = slots.next_step(&mut self.job, priority, group.inflow(), env) else { return };
@@ -245,7 +245,7 @@ impl Sending {
                 (contents, last.then(|| missing.end.clone()), SliceKind::Entries)
             }
         };
-        self.index = end.as_ref().map(|end| end.index);
+        self.end = end.as_ref().map(|end| group.consensus.tip_at(end.index));
 
         let max_bytes = link.max_message_bytes(added == 0);
         for (left, number) in (1..=contents.len().div_ceil(max_bytes)).rev().zip(self.sent..) {
@@ -262,9 +262,9 @@ impl Sending {
         }
     }
 
-    fn send(&mut self, Fragment { mut slice, kind }: Fragment, link: &mut CopyLink, env: &mut Env) {
+    fn send(&mut self, Fragment { mut slice, kind }: Fragment, link: &mut CopyLink, group: &Group, env: &mut Env) {
         link.count(slice.contents.len(), env.now);
-        let from = slice.from;
+        let (from, end) = (slice.from, self.end.filter(|_| slice.end.is_some()));
         let scribes = slice.end.as_mut().map_or_else(Vec::new, |end| std::mem::take(&mut end.scribes));
         let (slice, holds_entries) = (Box::new(slice), kind == SliceKind::Entries);
         let message = match kind {
@@ -274,6 +274,7 @@ impl Sending {
             SliceKind::Fragment => PeerMessage::SnapshotFragment(slice),
         };
         env.output.send(&self.to.addr, message);
+        end.into_iter().for_each(|end| group.consensus.name_snapshot_end(self.to.replica, end, env));
         (self.marker, self.resend_at) = (link.marker(), resend_time(env));
         self.ask(self.marker, from, env);
     }
@@ -300,7 +301,7 @@ impl Sending {
     pub fn take_head_start(&mut self, nonce: u64, index: u64, terms: &[u64], group: &mut Group) {
         if let Source::Shard(copy) = self.source
             && nonce == self.nonce
-            && self.index.is_none()
+            && self.end.is_none()
             && let Some(missing) = Missing::after(index, terms, group)
         {
             group.shard.cancel_copy(copy);
@@ -310,12 +311,12 @@ impl Sending {
 
     /// Whether the log has dropped entries that this copy has yet to send. The next copy then sends the shard.
     fn lacks_entries(&self, group: &Group) -> bool {
-        self.index.is_none() && matches!(&self.source, Source::Log(missing) if missing.is_trimmed(group))
+        self.end.is_none() && matches!(&self.source, Source::Log(missing) if missing.is_trimmed(group))
     }
 
     /// The shard's copy, until its last slice is taken.
     fn running_copy(&self) -> Option<CopyId> {
-        if let (&Source::Shard(copy), None) = (&self.source, self.index) { Some(copy) } else { None }
+        if let (&Source::Shard(copy), None) = (&self.source, self.end) { Some(copy) } else { None }
     }
 
     pub fn acknowledged(&mut self, nonce: u64, next: u64, env: &Env) {
@@ -347,7 +348,7 @@ impl Sending {
 
     fn has_arrived(&self, group: &Group) -> bool {
         let is_member = group.consensus.roster().member(self.to.replica).is_some();
-        is_member && self.index.is_some_and(|index| group.consensus.progress(self.to.replica).next > index)
+        is_member && self.end.is_some_and(|end| group.consensus.progress(self.to.replica).next > end.index)
     }
 
     /// Whether to abandon this copy and start another. While a copy gets nowhere, its unsent changes pile up in memory.
@@ -363,7 +364,7 @@ impl Sending {
     /// How many times over the shard has been given what there was to copy. It is 0 again once the last slice is taken.
     fn times_outgrown(&self, group: &Group) -> u64 {
         let added = group.inflow().saturating_sub(self.first_inflow);
-        if self.index.is_none() { added / self.max_inflow.max(1) } else { 0 }
+        if self.end.is_none() { added / self.max_inflow.max(1) } else { 0 }
     }
 
     pub(super) fn end(self, group: &mut Group) {
@@ -392,7 +393,7 @@ mod tests {
             to: Member { replica, name, addr, domain, disk: DiskId(0), boot: Boot(0) },
             term: 1,
             source: Source::Shard(Shard::root(GroupId(1), 8, HashSecret::new(0)).start_copy()),
-            index: None,
+            end: None,
             nonce: NONCE,
             sent: 3,
             unacknowledged: [Fragment { slice, kind: SliceKind::Records }].into(),

@@ -1,0 +1,200 @@
+//! A member of a crew comes back without its replica, or with an old copy of it.
+
+use std::time::Duration;
+
+use client::Ask;
+use ledger::Prefix;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use rayon::prelude::*;
+use sim::{Damage, Failure, Fault, Parties, Party, Shape, World};
+use wire::{Intent, ReplicaStatus, Role};
+
+use crate::{
+    archive_access::{leader, open_account},
+    crews::{is_ready, pay_for},
+    fixtures::{chosen_seeds, trace_level},
+    forks::pays_within,
+    reverted_machines::{assert_spends_once, crash, has_spent_twice, pays},
+};
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn holders(world: &World) -> Vec<usize> {
+    world.nodes().filter(|&node| !world.replicas(node).is_empty()).collect()
+}
+
+fn roll_back(node: usize) -> Fault {
+    Fault::Crash { node, loses_power: true, damage: Some(Damage::Rollback) }
+}
+
+/// Bug 1800. The new voter knows of its place some time before the crew that did without it is off the record.
+#[test]
+fn a_replaced_voter_is_shown_as_missing_until_the_shard_can_do_without_another() {
+    assert_spends_once(|seed| {
+        let mut world = open_account(World::new(Shape::plain(3), seed, trace_level())?);
+        let first = leader(&world);
+        let (wiped, old) = ((first + 1) % 3, world.replicas(first)[0].roster.clone());
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: SECOND, failing: 0.0 })?;
+        let wipe = world.inject(Fault::Crash { node: wiped, loses_power: true, damage: Some(Damage::Wipe) })?;
+        pay_for(3 * SECOND, &mut world).and_then(|()| world.heal(wipe))?;
+        let deadline = world.now() + 30 * SECOND;
+        let votes = |it: &ReplicaStatus| it.roster.version > old.version && !it.roster.is_changing();
+        while !world.replicas(wiped).iter().any(votes) {
+            assert!(world.step(deadline)?, "with seed {seed} it is not replaced");
+        }
+        // The first is what `status` goes by.
+        if seed < 10 {
+            while !world.replicas(first)[0].missing.is_empty() {
+                assert!(world.step(deadline)?, "with seed {seed} it is not taken back");
+            }
+        } else {
+            while !is_ready(&mut world)? {
+                assert!(world.now() < deadline, "with seed {seed} it is not taken back");
+            }
+        }
+        crash(&mut world, (first + seed as usize % 2 * 2) % 3)?;
+        assert!(pays_within(10 * SECOND, &mut world), "with seed {seed} the shard waits for its old crew");
+        Ok(world)
+    });
+}
+
+/// Bug 1733. Its disk is there, so there is none to give up, and its node goes on running.
+#[test]
+fn trust_frees_a_shard_whose_crew_has_a_member_on_a_copy_from_before_its_replica() {
+    assert_spends_once(|seed| {
+        let mut world = open_account(World::new(Shape::plain(4), seed, trace_level())?);
+        let [drained, survivor, out] = holders(&world)[..] else { panic!() };
+        let member = world.nodes().find(|&node| world.replicas(node).is_empty()).unwrap();
+        world.back_up(member);
+        world.keep_lost_disk(member);
+        world.ask(0, Ask::Assign(Party::Node(drained).addr(), Intent::Drain)).and_then(|_| world.settle())?;
+        let absence = crash(&mut world, out)?;
+        pay_for(2 * SECOND, &mut world)?;
+        let restore = world.inject(roll_back(member))?;
+        if seed % 2 == 1 {
+            let power_cut = Fault::Crash { node: survivor, loses_power: true, damage: None };
+            world.inject(power_cut).and_then(|it| world.heal(it))?;
+        }
+        world.heal(restore).and_then(|()| world.heal(absence))?;
+        assert!(!pays(&mut world)?, "with seed {seed} the crew was bypassed on nobody's word");
+        // A replica that has rebooted needs the first, and only then is there a winner to be told.
+        for _ in 0..=seed % 2 {
+            for node in [survivor, out] {
+                world.ask(0, world.trust(node, Prefix::ROOT, false))?;
+            }
+            world.run_for(3 * SECOND)?;
+        }
+        assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard waits for its crew");
+        world.settle()?;
+        assert!(world.status(member).is_some(), "with seed {seed} its disk was given up");
+        Ok(world)
+    });
+}
+
+/// Bug 1763. The copy is from before its promotion, so it never campaigns. It comes back after the others' election.
+#[test]
+fn a_member_of_a_crew_that_returns_as_a_learner_is_taken_back_by_a_unanimous_election() {
+    assert_spends_once(|seed| {
+        let mut world = open_account(World::new(Shape::plain(4), seed, trace_level())?);
+        let [drained, _, out] = holders(&world)[..] else { panic!() };
+        let member = world.nodes().find(|&node| world.replicas(node).is_empty()).unwrap();
+        world.ask(0, Ask::Assign(Party::Node(drained).addr(), Intent::Drain))?;
+        while world.replicas(member).iter().all(|it| it.applied == 0) && world.step(Duration::MAX)? {}
+        world.run_for(2 * MS)?;
+        assert_eq!(world.replicas(member)[0].role, Role::Learner, "with seed {seed}");
+        world.back_up(member);
+        world.settle()?;
+        let absence = crash(&mut world, out)?;
+        pay_for(2 * SECOND, &mut world)?;
+        let restore = world.inject(roll_back(member))?;
+        world.heal(absence).and_then(|()| world.run_for(5 * SECOND)).and_then(|()| world.heal(restore))?;
+        assert!(pays_within(10 * SECOND, &mut world), "with seed {seed} the shard waits for its crew");
+        Ok(world)
+    });
+}
+
+/// One zone is copied at any moment of a split or a repair, and goes back to that twice: through a reboot, and then with its witnesses.
+/// In between a node of another zone is recorded as out.
+fn go_back_twice(seed: u64) -> Result<(), Failure> {
+    let shape = Shape { zones: 3, ..Shape::plain(3 + seed as usize % 4) };
+    let (mut world, mut rng) = (open_account(World::new(shape, seed, trace_level())?), SmallRng::seed_from_u64(seed));
+    let waits =
+        [20.0, 3000.0, 3000.0, 3000.0, 3000.0].map(|most: f64| MS.mul_f64(most.powf(rng.random::<f64>().sqrt())));
+    let (zone, paused) = (world.nodes_in(0), *world.nodes_in(1).choose(&mut rng).unwrap());
+    let crash_all = |world: &mut World, nodes: &[usize], loses_power, damage| {
+        Result::<Vec<_>, _>::from_iter(
+            nodes.iter().map(|&node| world.inject(Fault::Crash { node, loses_power, damage })),
+        )
+    };
+    world.ask(0, Ask::Split(Prefix::ROOT))?;
+    if rng.random() {
+        world.settle()?;
+        if rng.random() {
+            world.ask(0, Ask::Merge(Prefix::ROOT.halves().unwrap()[1]))?;
+        }
+        crash_all(&mut world, &zone, true, None)?.into_iter().try_for_each(|it| world.heal(it))?;
+    }
+    world.take_notes();
+    let (mut notes, deadline) = (rng.random_range(0..16), world.now() + 2 * SECOND);
+    while notes > 0 && world.step(deadline)? {
+        notes -= world.take_notes().len().min(notes);
+    }
+    world.run_for(waits[0])?;
+    world.allow_forks();
+    for &node in &zone {
+        world.back_up_with_memory(node);
+        world.hide_moves(node);
+    }
+    pay_for(waits[1], &mut world)?;
+    let others = Vec::from_iter(world.nodes().filter(|node| !zone.contains(node)));
+    if rng.random() {
+        let mut outage = crash_all(&mut world, &zone, true, rng.random::<bool>().then_some(Damage::Rollback))?;
+        outage.extend(crash_all(&mut world, if rng.random_ratio(3, 4) { &others } else { &[] }, true, None)?);
+        outage.into_iter().try_for_each(|it| world.heal(it))?;
+    }
+    pay_for(3 * SECOND, &mut world)?;
+    let pause = world.inject(Fault::Pause { node: paused, suspended: false })?;
+    pay_for(SECOND + waits[2], &mut world)?;
+    let mut faults = [crash_all(&mut world, &zone, rng.random(), Some(Damage::Rollback))?, vec![pause]];
+    faults.rotate_left(rng.random_range(0..2));
+    for (faults, wait) in faults.into_iter().zip(&waits[3..]) {
+        world.run_for(*wait)?;
+        faults.into_iter().try_for_each(|it| world.heal(it))?;
+    }
+    pay_for(SECOND, &mut world).and_then(|()| world.run_for(30 * SECOND))?;
+    let stopped = stopped_groups(&world, false);
+    assert!(stopped.is_empty(), "seed {seed}: a shard with all of its voters has no leader: {stopped:?}");
+    for _ in 0..2 {
+        for &node in &others {
+            world.ask(0, world.trust(node, Prefix::ROOT, false))?;
+        }
+        world.run_for(3 * SECOND)?;
+    }
+    let stopped = stopped_groups(&world, true);
+    assert!(stopped.is_empty() && pays(&mut world)?, "seed {seed}: `trust` does not free a shard: {stopped:?}");
+    assert!(!has_spent_twice(&world), "seed {seed}: a balance was spent twice");
+    Ok(())
+}
+
+/// The replicas of groups that have no working leader, though every voter of their latest roster is up, or all but one.
+fn stopped_groups(world: &World, may_lack_one: bool) -> Vec<ReplicaStatus> {
+    let replicas = Vec::from_iter(world.nodes().flat_map(|node| world.replicas(node)));
+    let is_stopped = |of: &&ReplicaStatus| {
+        let fellows = || replicas.iter().filter(|it| it.group == of.group);
+        let latest = &fellows().max_by_key(|it| it.roster.version).unwrap().roster;
+        let lacking = latest.voters.iter().filter(|voter| fellows().all(|it| it.replica != voter.replica));
+        lacking.count() <= may_lack_one.into() && !fellows().any(|it| it.role == Role::Leader && it.vouched)
+    };
+    replicas.iter().filter(is_stopped).cloned().collect()
+}
+
+/// Bugs 1733 and 1763.
+#[test]
+#[ignore = "long"]
+fn after_a_zone_has_gone_back_twice_a_shard_serves_by_itself_or_lacks_a_replica_and_is_freed_by_trust() {
+    let play = |seed| go_back_twice(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    let seeds = chosen_seeds().unwrap_or(0..200).into_par_iter();
+    let failed: Vec<u64> = seeds.filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err()).collect();
+    assert!(failed.is_empty(), "it failed under the seeds {failed:?}");
+}
