@@ -196,7 +196,7 @@ fn awaits_crew(status: &Status, survey: &Survey) -> Option<Finding> {
     let summary = format!(
         "No payments for {waiting} without {awaited}, which served while another replica was out, and failed before that was taken back."
     );
-    let waiters = survey.replicas().filter(|it| it.role == Role::AwaitsCrew);
+    let waiters = survey.replicas().filter(|it| it.role == wire::Role::AwaitsCrew);
     let members = waiters.flat_map(|it| it.missing.iter().filter_map(|&voter| it.roster.member(voter)));
     let forgetful = members.filter(|it| survey.forgotten.contains(&it.replica)).map(|it| it.name.to_string());
     let advice = match list(BTreeSet::from_iter(forgetful).into_iter().collect()) {
