@@ -53,7 +53,7 @@ With those two mended, what was left had a period: every 10.24 s, all the thread
 the period of `khugepaged`, which copies small pages into fresh huge ones, and on this kind of machine a fresh huge page takes 8 ms. The longest passes that were
 spent on a handoff were the same 8 ms, two or three times over: an import had outrun the heap's reserve.
 
-So huge pages are now allowed only while the heap's thread touches that reserve (`crates/pennyrail/src/heap.rs`).
+So huge pages are now allowed only while the heap's thread touches that reserve (`crates/pennyrail/src/heap/mod.rs`).
 
 ## The runs
 

@@ -71,6 +71,14 @@ impl Store {
         }
     }
 
+    /// For finding out whether the accounts at these keys have any restrictions.
+    pub fn prefetch_restrictions(&self, keys: impl Iterator<Item = Key> + Clone) {
+        if self.counts.restrictions > 0 {
+            keys.clone().for_each(|key| fetch_all(&self.shelves[self.number(key)].bucket));
+            keys.filter_map(|key| self.bucket(key)).for_each(|bucket| fetch_all(&bucket.restricted.filter));
+        }
+    }
+
     /// For opening up to [`PREFETCHED`] accounts.
     pub fn prefetch_openings(&self, accounts: &mut [Sought]) {
         let mut batch = Batch::new();

@@ -16,7 +16,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{Caps, Change, Found, Pockets, Store, StoredAccount, accounts::MAX_NUMBER, cache::fetch};
-use crate::{Account, AccountId, Amount, Hold, Lifetime, Millis, Moment, Prefix, TimedHold, Timestamp, TransferId};
+use crate::{Account, AccountId, Amount, Hold, Key, Lifetime, Millis, Moment, Prefix, TimedHold, Timestamp, TransferId};
 
 /// The default restricts nothing, and is not stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -217,11 +217,16 @@ impl Restrictions {
     }
 }
 
+/// With more accounts than this, a bucket's filter would pass a third of the others, and each change would take long to rebuild it.
+const MAX_FILTERED: usize = 48;
+
 /// One bucket's accounts that have restrictions.
 #[derive(Default)]
 pub(super) struct Restricted {
     /// A bit for each slot, up to the last that has ever been restricted.
     pub bitmap: Vec<u64>,
+    /// A Bloom filter of the keys of `accounts`, for whoever knows no slot.
+    pub filter: u128,
     /// Boxed, since the nodes of a tree are only part full.
     accounts: BTreeMap<AccountId, Box<Restrictions>>,
     expiries: BTreeSet<(Due, AccountId)>,
@@ -266,12 +271,22 @@ impl Restricted {
         old.iter().flat_map(Restrictions::firsts_due).for_each(|due| _ = self.expiries.remove(&(due, id)));
         self.expiries.extend(new.iter().flat_map(Restrictions::firsts_due).map(|due| (due, id)));
         self.accounts.extend(new.map(|new| (id, Box::new(new))));
+        self.filter = match self.accounts.len() {
+            0..=MAX_FILTERED => self.accounts.keys().fold(0, |filter, id| filter | filter_bit(id.key())),
+            _ => u128::MAX,
+        };
         old
     }
 
     pub fn shed(&mut self) -> bool {
         self.accounts.pop_last().is_some() || self.expiries.pop_last().is_some()
     }
+}
+
+/// The low bits of a key say nothing of its bucket.
+#[inline(always)]
+fn filter_bit(key: Key) -> u128 {
+    1 << (key.0 % u64::from(u128::BITS))
 }
 
 /// Where a slot is in the bitmap: the number of its word, and its bit in that.
@@ -290,6 +305,7 @@ impl Store {
     #[inline]
     pub fn restrictions_of(&self, account: AccountId) -> &Restrictions {
         let bucket = (self.counts.restrictions > 0).then(|| self.bucket(account.key())).flatten();
+        let bucket = bucket.filter(|bucket| bucket.restricted.filter & filter_bit(account.key()) != 0);
         bucket.and_then(|bucket| bucket.restricted.accounts.get(&account)).map_or(&NONE, |restrictions| restrictions)
     }
 

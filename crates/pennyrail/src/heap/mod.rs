@@ -6,7 +6,9 @@
 //! So huge pages are allowed only while that thread touches its reserve. Another thread that strays beyond the reserve
 //! then waits for one small page. And the kernel does not merge small pages into huge ones under a serving node, which
 //! stopped all of its threads for 20 to 36 ms.
-#![expect(unsafe_code, reason = "neither the allocator's options nor madvise have a safe binding")]
+#![expect(unsafe_code, reason = "an allocator is unsafe, and neither its options nor madvise have a safe binding")]
+
+mod recycler;
 
 use std::{
     hint::black_box,
@@ -22,7 +24,7 @@ use rustix::{
 };
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: recycler::Recycler = recycler::Recycler;
 
 /// The number of `mi_option_purge_delay`, which the binding does not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
