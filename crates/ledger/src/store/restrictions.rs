@@ -16,7 +16,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{Caps, Change, Found, Pockets, Store, StoredAccount, accounts::MAX_NUMBER, cache::fetch};
-use crate::{Account, AccountId, Amount, Hold, Key, Lifetime, Millis, Moment, Prefix, TimedHold, Timestamp, TransferId};
+use crate::{
+    Account, AccountId, Amount, Hold, Key, Lifetime, Millis, Moment, Prefix, TimedHold, Timestamp, TransferId,
+};
 
 /// The default restricts nothing, and is not stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

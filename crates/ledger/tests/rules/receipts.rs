@@ -138,3 +138,40 @@ fn a_pipelined_delivery_is_refused_until_every_key_under_it_has_the_one_before()
     high.run(Command::Deliver(second.into())).unwrap();
     assert_eq!((high.balance(b), high.balance(c)), (102, 101));
 }
+
+/// A replica of an earlier version applies each delivery by itself, and must pack the same bytes. The deliveries here repeat their terms.
+#[test]
+fn deliveries_among_payments_leave_a_handoff_as_they_would_one_by_one() {
+    let (payer, payees) = (under("0", 0), [0, 1, 2].map(|nth| under("11", nth)));
+    let giver = || {
+        let mut high = split(&mut funded(&[payer, payees[0], payees[1], payees[2]]), 2);
+        begin_split(&mut high, 3);
+        high.pack(u32::MAX);
+        high
+    };
+    let own = Fee { to: payees[0], amount: Amount::MIN };
+    let breakdown = Breakdown { own, fees: vec![own], refund_of: None, traces: Default::default() };
+    let terms = Terms { breakdown: Some(breakdown.into()), ..Terms::default() };
+    let (mut commands, mut through) = (Vec::new(), 0);
+    for (receipts, payments) in [(1, 0), (2, 3), (0, 40), (64, 1), (65, 31), (3, 0), (3, 2)] {
+        let receipt = |number: u64| {
+            let Transfer { id, from, to, amount } = transfer(number, payer, payees[number as usize % 3], 1);
+            Receipt { number, transfer: id, from, to, amount, currency: pny() }
+        };
+        let (after, numbers) = (through, through + 1..=through + receipts);
+        through += receipts;
+        let terms = numbers.clone().map(|number| (number, terms.clone())).collect();
+        let (stream, receipts) = (Stream(Key(0)), numbers.map(receipt).collect());
+        commands
+            .push(Command::Deliver(Delivery { stream, prefix: prefix("1"), after, through, receipts, terms }.into()));
+        for nth in 0..payments {
+            let transfer = transfer(commands.len() as u64, payees[nth % 3], payees[(nth + 1) % 3], 60);
+            commands.push(Command::pay(transfer, Payee::Unchecked, Absence::default()));
+        }
+    }
+    let (mut singly, mut together, mut results) = (giver(), giver(), Vec::new());
+    together.apply_all(NOW, commands.clone(), |result| results.push(result));
+    assert_eq!(results, Vec::from_iter(commands.into_iter().map(|command| singly.run(command))));
+    assert_eq!(payees.map(|payee| together.balance(payee)).iter().sum::<u64>(), 300 + through);
+    assert_eq!(together.digest(), singly.digest());
+}
