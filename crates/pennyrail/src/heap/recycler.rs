@@ -168,8 +168,10 @@ mod tests {
     #[test]
     fn the_block_that_was_freed_last_is_used_next_and_a_thread_keeps_few() {
         let mut blocks = Vec::from_iter((0..1_000).map(|_| black_box(Vec::<u8>::with_capacity(100))));
-        let address = blocks.pop().unwrap().as_ptr();
-        assert_eq!(black_box(Vec::<u8>::with_capacity(112)).as_ptr(), address);
+        let address = blocks[999].as_ptr().addr();
+        blocks.pop();
+        let next = black_box(Vec::<u8>::with_capacity(112));
+        assert_eq!(next.as_ptr().addr(), address);
         blocks.clear();
         let kept = FREE.with(|free| free.0[class_of(100, 1).unwrap()].bytes.get());
         assert_eq!(kept, MAX_KEPT_BYTES / 112 * 112);
