@@ -6,8 +6,6 @@
 
 **Bug 1788 loses data.** A promotion loses all that nodes confirmed while they could write nowhere. [Its file](../bugs/1788-one-wrong-clock-blinds-the-standby.md) has a design that needs no new format.
 
-**Four credits that no payment explained** were reported once, in [an overloaded run of 300 nodes](../bugs/1611-full-cores-after-a-power-cut.md). The check probably read its balances too early, but that was not shown.
-
 **Bug 1500 let a balance be spent twice** on the builds from the first scribes until `c92e3711`. No release had it. Loaded runs missed it, since it needs an idle shard.
 
 ## The main job
@@ -26,7 +24,7 @@ It is the furthest behind. [Performance](../../docs/reference/performance.md) ha
 | --- | --- |
 | A lost zone costs no deadline | [Scribes](../decisions/scribes.md) meet the rows for one node. `zone-out` has a p99 of 93 ms at a quarter of its size, for a target of 40, and has not run at full size. |
 | Deleting boots and head starts | Not done. |
-| The stops 505, 742, 834, 1010, 1060, 1733 and 1763 | Open. 1733 and 1763 both await a crew, and may share a cause. |
+| The stops 505, 742, 834, 1010 and 1060 | Open. The files of 834 and 1010 say what safety a fix would cost. |
 | 128 machines | [Failed](../measurements/128-machines.md), with a p99 of 445 ms for a target of 45. Every answer was right. So the attempt on 1,000 is not yet justified. Start with bug 1732. |
 | Quiet nodes | 0.027 of a core, for a target of 0.015. A power cut among 200 nodes or more on one machine misses its limit (1611). |
 | A fleet that is sized by its load | [The designs lost](../decisions/fleet-by-total-load.md). |

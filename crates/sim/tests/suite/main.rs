@@ -3,6 +3,7 @@
 mod archive_access;
 mod audit_in_a_flood;
 mod backups;
+mod bad_machine;
 mod beats;
 mod bundles;
 mod capacity;
@@ -34,6 +35,7 @@ mod logged_time;
 mod long_outage;
 mod long_pause;
 mod lost_disks;
+mod lost_members;
 mod many_refunds;
 mod memory;
 mod missing_stand_in;
