@@ -50,10 +50,7 @@ impl Exchange {
     pub fn hear(&mut self, unread: &mut Vec<u8>, calls: &Slab<Call>) -> Result<Heard> {
         let mut heard = Heard::default();
         if !matches!(self, Exchange::Batch { line: Some(_), .. }) {
-            if unread.starts_with(PULSE) {
-                unread.drain(..PULSE.len());
-                heard.has_pulse = true;
-            }
+            heard.has_pulse = take_pulse(unread);
             let Some(response) = Response::parse(unread)? else { return Ok(heard) };
             (heard.is_over, heard.is_last) = (!response.is_chunked, response.is_last);
             heard.directions = response.directions;
@@ -81,6 +78,11 @@ impl Exchange {
         }
         Ok(heard)
     }
+}
+
+/// Returns whether a pulse had come before the response.
+pub fn take_pulse(unread: &mut Vec<u8>) -> bool {
+    unread.starts_with(PULSE).then(|| drop(unread.drain(..PULSE.len()))).is_some()
 }
 
 /// Moves the contents of each whole chunk to `body`, and returns whether the last has come.

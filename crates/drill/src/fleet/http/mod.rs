@@ -34,7 +34,7 @@ use wire::Addr;
 
 use self::{
     call::Call,
-    exchange::{Exchange, Heard},
+    exchange::{Exchange, Heard, take_pulse},
     guide::{Doubt, Guide, PATIENCE},
     requests::Writer,
     responses::{Answer, Response},
@@ -211,7 +211,10 @@ impl HttpClients {
             keys.push((key, node));
         }
         for (key, node) in keys {
-            let answered = self.sockets.await_ready(key, |it| Ok(Response::parse(&it.unread)?.is_some()));
+            let answered = self.sockets.await_ready(key, |it| {
+                take_pulse(&mut it.unread);
+                Ok(Response::parse(&it.unread)?.is_some())
+            });
             answered.with_context(|| turned_away(&self.nodes[node]))?;
             self.sockets[key].unread.clear();
         }

@@ -1,6 +1,6 @@
 //! Where a retry goes. The nodes are listeners that answer nothing, and the tests play their answers.
 
-use std::net::TcpListener;
+use std::{io::Write, net::TcpListener};
 
 use access::Credentials;
 
@@ -71,4 +71,18 @@ fn a_retry_takes_a_connection_that_is_free_before_a_new_one_is_open() {
     clients.enqueue(Duration::ZERO, 0);
     let freed = clients.refuse(1);
     assert_eq!((clients.connection_of(0), clients.pools[0].spares), (Some(freed), 1));
+}
+
+#[test]
+fn a_client_warms_up_at_a_node_that_is_slow_enough_to_give_a_pulse() {
+    let (mut clients, [listener, ..]) = client(0);
+    let node = std::thread::spawn(move || {
+        let (mut socket, _) = listener.accept().unwrap();
+        socket
+            .write_all(b"HTTP/1.1 102 Processing\r\n\r\nHTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n")
+            .unwrap();
+        socket
+    });
+    clients.warm_up(&[0]).unwrap();
+    node.join().unwrap();
 }
