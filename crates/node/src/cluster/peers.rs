@@ -42,6 +42,10 @@ impl Peers {
         self.nodes.get(node).map(|node| node.report.heard)
     }
 
+    pub fn has_heard_after(&self, time: Duration, counts: impl Fn(&Addr) -> bool) -> bool {
+        self.nodes.iter().any(|(addr, node)| node.report.heard > time && counts(addr))
+    }
+
     pub fn reaches_archive(&self, node: &Addr) -> bool {
         self.nodes.get(node).is_some_and(|node| node.report.reaches_archive)
     }
