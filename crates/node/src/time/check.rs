@@ -53,6 +53,8 @@ pub(super) struct Witnesses {
 pub(super) struct Check {
     pub began: Duration,
     pub is_wide: bool,
+    /// The size of the cluster, as this node knew it when the panel was chosen.
+    among: usize,
     /// Each node's machine, if that is known. This node is among them.
     panel: BTreeMap<Addr, Option<Arc<str>>>,
     /// When each node was last asked. One that is not on the panel counts only where the panel has no majority.
@@ -96,7 +98,8 @@ impl Check {
     fn begin(others: BTreeSet<Addr>, is_wide: bool, members: &Members, env: &mut Env) -> Check {
         let mut panel = BTreeMap::from_iter(others.iter().map(|node| (node.clone(), members.machine_of(node))));
         panel.insert(env.config.addr.clone(), Some(env.config.domain.machine().into()));
-        let mut check = Check { began: env.now, is_wide, panel, asked: BTreeMap::new(), answers: BTreeMap::new() };
+        let (among, (asked, answers)) = (members.nodes.len(), Default::default());
+        let mut check = Check { began: env.now, is_wide, among, panel, asked, answers };
         others.iter().for_each(|node| check.ask(node, env));
         check
     }
@@ -142,9 +145,12 @@ impl Check {
     }
 
     /// An even choice among those that show this time. None if too few do, or a wide panel would be no larger.
+    /// They become the timekeepers of holds, of which two must outlast any zone. So each zone gets its share.
     pub fn witnesses(&self, time: Bounds, own: Timestamp, members: &Members, env: &Env) -> Option<Witnesses> {
-        let (count, size, among) = (self.showing(time, own).count(), narrow_size(env) - 1, members.nodes.len());
-        let chosen = self.showing(time, own).enumerate().filter(|(place, _)| place * size % count < size);
+        let mut showing = Vec::from_iter(self.showing(time, own));
+        showing.sort_by_key(|&node| members.records.get(node).and_then(|record| record.domain.zone()));
+        let (count, size, among) = (showing.len(), narrow_size(env) - 1, self.among);
+        let chosen = showing.into_iter().enumerate().filter(|(place, _)| place * size % count < size);
         let nodes = chosen.map(|(_, node)| node.clone()).collect();
         (among > size + 1 && count >= self.panel.len() / 2).then_some(Witnesses { nodes, among })
     }
@@ -255,5 +261,42 @@ mod tests {
             check.is_unanimous(Bounds::exactly(own), own)
         });
         assert_eq!(verdicts, [false, false, true]);
+    }
+
+    /// Begins a wide check among the first `known` of 30 nodes, of which those that `answer` do.
+    fn witnesses(known: usize, answers: impl Fn(usize) -> bool) -> Option<Vec<usize>> {
+        let name = |number: usize| format!("n{number:02}");
+        let mut env = Env::new(testing::config("n00"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
+        let (addr, own) = (|number| Addr::from(name(number).as_str()), Timestamp(1_000_000));
+        let record = |number: usize| NodeRecord {
+            addr: addr(number),
+            version: 0,
+            intent: wire::Intent::Serve,
+            name: name(number).into(),
+            domain: wire::FailureDomain::new(&name(number), Some(["a", "b", "c"][number % 3])),
+            formats: wire::Formats::OF_THIS_BUILD,
+        };
+        let records = &BTreeMap::from_iter((0..30).map(|number| (addr(number), record(number))));
+        let mut check = Check::wide(&Members { nodes: &(0..known).map(addr).collect(), records }, &mut env);
+        let answer = Answer { wall: Running { origin: own, own }, kept: None, round_trip: Duration::ZERO };
+        check.answers.extend((1..30).filter(|&number| answers(number)).map(|number| (addr(number), answer)));
+        let members = Members { nodes: &(0..30).map(addr).collect(), records };
+        let chosen = check.witnesses(Bounds::exactly(own), own, &members, &env)?.nodes;
+        Some((0..30).filter(|&number| chosen.contains(&addr(number))).collect())
+    }
+
+    #[test]
+    fn a_check_from_before_the_node_knew_its_cluster_gives_no_witnesses() {
+        assert_eq!(witnesses(2, |_| true), None);
+        assert_eq!(witnesses(30, |_| true).unwrap().len(), 6);
+    }
+
+    /// A check ends with its first majority, which has all of the node's own zone.
+    #[test]
+    fn two_witnesses_are_in_other_zones() {
+        for first in 1..20 {
+            let chosen = witnesses(30, |number| number % 3 == 0 || (first..first + 9).contains(&number)).unwrap();
+            assert!(chosen.iter().filter(|&number| number % 3 != 0).count() >= 2, "{chosen:?}");
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use client::{Ask, Reply};
+use ledger::{AccountId, Hold, Key, Prefix, TransferId};
 use rayon::prelude::*;
 use sim::{
     Damage, Fault, FaultId, Parties, Party, Shape,
@@ -11,7 +12,7 @@ use sim::{
 use wire::{Condition, Formats, Intent, Policy, RebuildProgress};
 
 use crate::{
-    hold_clocks::OLDER_BUILD,
+    hold_clocks::{OLDER_BUILD, held_of},
     placement::{Cluster, shape},
 };
 
@@ -61,6 +62,34 @@ impl Cluster {
         assert_eq!(self.shards().len(), 2 * before.len(), "{splits:?}");
         self.flood_until(100, SECOND, |_| false);
     }
+}
+
+/// Opens a hold of five seconds on each of eight shards, and cuts a zone off. Gives how many are open after seven.
+fn holds_left_without_a_zone(seed: u64, nodes: usize, zone: usize) -> usize {
+    let mut world = in_three_zones(nodes, 8, seed).world;
+    let first_of = |prefix: Prefix| (1..).find(|&id| prefix.contains(AccountId::from(id).key())).unwrap();
+    let accounts = Vec::from_iter((0..8).map(|bits| first_of(Prefix::of(Key(bits << 61), 7))));
+    for &account in &accounts {
+        let (id, amount) = (TransferId::new(world.date(), account), 1.try_into().unwrap());
+        let hold = Hold { id, account: account.into(), amount, expires_in: 5.try_into().unwrap() };
+        world.ask(0, Ask::Hold(hold)).unwrap();
+    }
+    world.run_for(3 * SECOND).unwrap();
+    assert!(accounts.iter().all(|&account| held_of(&mut world, account) == 1));
+    let from = world.parties_in(zone);
+    world.inject(Fault::Cut { from, to: Parties::NODES.without(from), both_ways: true }).unwrap();
+    world.run_for(4 * SECOND).unwrap();
+    accounts.into_iter().filter(|&account| held_of(&mut world, account) > 0).count()
+}
+
+/// Bug 1890.
+#[test]
+#[ignore = "long"]
+fn holds_end_on_time_though_a_zone_is_cut_off() {
+    let cases =
+        Vec::from_iter([12, 30].into_iter().flat_map(|nodes| (0..24).map(move |turn| (turn / 3, nodes, turn % 3))));
+    let fails = |&(seed, nodes, zone): &(u64, usize, u64)| holds_left_without_a_zone(seed, nodes, zone as usize) > 0;
+    assert_eq!(Vec::from_par_iter(cases.into_par_iter().filter(fails)), []);
 }
 
 /// A tap may take 300 ms, and its caller must still ask another node.

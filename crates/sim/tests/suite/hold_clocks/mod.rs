@@ -279,7 +279,7 @@ pub(crate) fn held(world: &mut World) -> u64 {
     held_of(world, RIDER)
 }
 
-fn held_of(world: &mut World, account: u128) -> u64 {
+pub(crate) fn held_of(world: &mut World, account: u128) -> u64 {
     let call = world.ask(0, Ask::Read(account.into())).unwrap();
     await_answers(world);
     let Some((_, Reply::Read(Ok(Some(account))))) = &world.calls()[call].reply else { panic!("no account was read") };
