@@ -209,6 +209,7 @@ That includes zeroing the log's segments before each use.
 - [the-rush-in-format-6.md](measurements/the-rush-in-format-6.md): the production rush, in turn with `7e23de0a`.
 - [the-rush-after-the-commit-path.md](measurements/the-rush-after-the-commit-path.md): faster opening, more CPU, and no shorter wait.
 - [the-rush-with-crews-and-shipping.md](measurements/the-rush-with-crews-and-shipping.md): no gain, why one run collapsed, and what takes the memory.
+- [faults-at-full-size.md](measurements/faults-at-full-size.md): lost zones, a stall, and faults in handoffs.
 - [what-the-fixes-cost.md](measurements/what-the-fixes-cost.md): the short rush, in turn with `158f405f`.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [independent-check-e31273d2.md](verification/independent-check-e31273d2.md): each promise as held, broken or not exercised, on up to 54 nodes.

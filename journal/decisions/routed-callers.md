@@ -32,7 +32,7 @@ A greeting that is answered slowly shows a stall of all nodes, and puts doubts o
 
 With 60, it took 174 to 274 ms in 18 such trials, and over 250 in four.
 
-**A second wrong guess** was that a node which is given up should lose its connections. One late moment then cost a handshake for each caller, and 10 s of relayed calls. So its answers are now read and dropped, and the first success ends its rest. The Go package still closes them.
+**A second wrong guess** was that a node which is given up should lose its connections. One late moment then cost a handshake for each caller, and 10 s of relayed calls. So its answers are now read and dropped, and the first success ends its rest. The Go package does so too, unless the answer has begun.
 The drill's callers also put their doubts off after such an answer, which the packages do not.
 
 A node that only seems silent costs a retry with the same key. A call without a key can then end in `NoAnswer` where it would have been refused, as after any retry.
