@@ -42,8 +42,11 @@ impl Peers {
         self.nodes.get(node).map(|node| node.report.heard)
     }
 
-    pub fn has_heard_after(&self, time: Duration, counts: impl Fn(&Addr) -> bool) -> bool {
-        self.nodes.iter().any(|(addr, node)| node.report.heard > time && counts(addr))
+    /// When any node that `counts` was last heard.
+    pub fn last_heard_of(&self, counts: impl Fn(&Addr) -> bool) -> Option<Duration> {
+        self.nodes.iter().fold(None, |last, (addr, node)| {
+            Some(node.report.heard).filter(|&heard| Some(heard) > last && counts(addr)).or(last)
+        })
     }
 
     pub fn reaches_archive(&self, node: &Addr) -> bool {

@@ -20,7 +20,7 @@ const MAX_SILENT_ROUNDS: u32 = 2;
 /// Three heartbeats. A caller that is sent away after this can still be answered within a tap's 300 ms.
 const MAX_QUIET: Duration = Duration::from_millis(150);
 /// A longer span between two ticks was a pause of this node, in which the others may have been paused too.
-const MAX_TICK_SPAN: Duration = Duration::from_millis(50);
+const MAX_TICK_SPAN: Duration = Duration::from_millis(70);
 
 #[derive(Default)]
 pub(super) struct OtherZones {
@@ -45,11 +45,13 @@ impl OtherZones {
         self.are_lost() || self.quiet >= MAX_QUIET + 2 * self.round_trip
     }
 
-    fn listen(&mut self, replicas: &Replicas, cx: &Context) {
-        let since = std::mem::replace(&mut self.ticked, cx.env.now);
-        let has_partners = || replicas.values().any(|it| it.group.consensus.roster().voters.len() >= Spread::MIN_ZONES);
-        let is_quiet = cx.hints.zones.count() >= Spread::MIN_ZONES && !is_heard_since(since, cx) && has_partners();
-        self.quiet = if is_quiet { self.quiet + MAX_TICK_SPAN.min(cx.env.now - since) } else { Duration::ZERO };
+    fn listen(&mut self, heard: Option<Duration>, replicas: &Replicas, cx: &Context) {
+        let now = cx.env.now;
+        let ran = MAX_TICK_SPAN.min(now - std::mem::replace(&mut self.ticked, now));
+        let has_partners = replicas.values().any(|it| it.group.consensus.roster().voters.len() >= Spread::MIN_ZONES);
+        let expects_word = has_partners && cx.hints.zones.count() >= Spread::MIN_ZONES;
+        self.quiet =
+            if expects_word { (self.quiet + ran).min(now - heard.unwrap_or_default()) } else { Duration::ZERO };
     }
 
     /// Calls a node that votes beside this one in each of two other zones, or in one while that is near. A node that holds
@@ -59,11 +61,13 @@ impl OtherZones {
         if own.is_none() {
             return;
         }
-        self.listen(replicas, cx);
+        let is_elsewhere = |peer: &Addr| cx.hints.node_records().get(peer).is_none_or(|it| it.domain.zone() != own);
+        let heard = cx.peers.last_heard_of(is_elsewhere);
+        self.listen(heard, replicas, cx);
         if !cx.load.health.begin_round_trips(now) {
             return;
         }
-        let is_silent = self.called.take().is_some_and(|called| !is_heard_since(called, cx));
+        let is_silent = self.called.take().is_some_and(|called| heard <= Some(called));
         self.silent_rounds = if is_silent { self.silent_rounds.saturating_add(1) } else { 0 };
         if cx.hints.zones.count() < Spread::MIN_ZONES {
             return;
@@ -98,9 +102,4 @@ impl OtherZones {
             cx.load.health.note_round_trip(node.addr, took, cx.env.now);
         }
     }
-}
-
-fn is_heard_since(time: Duration, cx: &Context) -> bool {
-    let own = cx.env.config.domain.zone();
-    cx.peers.has_heard_after(time, |peer| cx.hints.node_records().get(peer).is_none_or(|it| it.domain.zone() != own))
 }
