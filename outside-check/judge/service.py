@@ -3,19 +3,24 @@
 A call that fails soon after a flood counts against promise 12, which is that this service comes back.
 """
 
-from judge.stalls import HANDOFF, POWER, RECOVERY, hit
+from judge.stalls import HANDOFF, POWER, RECOVERY, double_outages, hit
 
 
 def judge(history, verdicts):
     lines = history.lines
     probes = [line for line in lines["transfer"] if "probe" in line]
     reads = [line for line in lines["read"] if not line.get("last")]
+    outages = double_outages(lines["fault"])
+
+    def meets_an_outage(line):
+        return any(since <= line["end"] and line["start"] < until + HANDOFF for since, until in outages)
+
     for line in probes + reads:
-        if is_owed(line, lines):
+        if is_owed(line, lines) and not meets_an_outage(line):
             after_load = any(f["scope"] == "load" and 0 < line["start"] - f["until"] < 15 for f in lines["fault"])
             served = line["status"] in (200, 201, 404) and line["end"] - line["start"] <= HANDOFF
             verdicts.expect("overload" if after_load else "service", served, "a healthy node failed a call", line)
-    for line in lines["audit"]:
+    for line in (line for line in lines["audit"] if not meets_an_outage(line)):
         if not any(disturbs(fault, line) or hit(line, {**fault, "nodes": [line["node"]]}) for fault in lines["fault"]):
             verdicts.expect("constant", line["status"] == 200 or is_absent(line, lines), "no audit in the calm", line)
 

@@ -89,6 +89,12 @@ def lost_majority(prefix, fault):
     return 2 * len(set(replicas) - set(fault["nodes"])) <= len(replicas)
 
 
+def double_outages(faults):
+    """When one node and the archive were both away. Without scribes, a shard that lacks both serves nothing."""
+    kills, outages = ([fault for fault in faults if fault["do"] == do] for do in ("kill", "lose_archive"))
+    return [(kill["at"], min(kill["until"], outage["until"])) for kill in kills for outage in outages if outage["at"] <= kill["at"] < outage["until"]]
+
+
 def rule(prefix, start, faults, in_handoff):
     """Which promise limits a stall, from when, and to how long.
 
@@ -101,6 +107,9 @@ def rule(prefix, start, faults, in_handoff):
             return "overload", max(start, fault["until"]), min(RECOVERY, max(HANDOFF, wake(fault) - start))
         if fault["scope"] == "two" and start < fault["until"]:
             return ("majority", fault["until"], POWER) if lost_majority(prefix, fault) else ("majority", start, LEADER)
+    for _, until in double_outages(faults):
+        if start < until:
+            return "archive", until, HANDOFF
     if in_handoff:
         return "handoff", start, HANDOFF
     if faults and all(fault["do"] == "lose_archive" for fault in faults):

@@ -23,6 +23,20 @@ class Service(Case):
         self.fail_a_probe(after=0)
         self.holds()
 
+    def lose_a_node_and_the_archive(self):
+        self.ledger.fault("one", [], 10, "lose_archive")
+        self.ledger.fault("one", ["n2"], 4, "kill")
+
+    def test_a_call_may_fail_while_a_node_and_the_archive_are_both_away(self):
+        self.lose_a_node_and_the_archive()
+        self.fail_a_probe(after=3.9)
+        self.holds()
+
+    def test_but_not_once_the_node_is_back(self):
+        self.lose_a_node_and_the_archive()
+        self.fail_a_probe(after=6.1)
+        self.breaks("service")
+
     def test_an_audit_that_fails_in_the_calm(self):
         self.ledger.note("audit", 0, None)
         self.breaks("constant")
