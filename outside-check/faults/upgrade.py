@@ -1,6 +1,8 @@
 """A rolling upgrade that goes back half way and then through, as docs/guides/upgrade.md has it. It may fail no payment."""
 
+import time
 from asyncio import sleep
+from pathlib import Path
 
 from faults.disasters import command
 from faults.episodes import REST
@@ -13,7 +15,9 @@ class Upgrade(Upkeep):
     async def install(self, program, nodes):
         for node in nodes:
             node.command[0] = program
+            self.writer.write("program", node=node.name, is_newer=False, at=time.time())
             await self.restart(node)
+            self.writer.write("program", node=node.name, is_newer=Path(program).name == NEWER, at=time.time())
 
     async def finish(self, program):
         return await command(program, "upgrade", "--node", self.rng.choice(self.nodes).addr)

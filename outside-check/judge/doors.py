@@ -44,6 +44,8 @@ def judge(history, verdicts):
             verdicts.expect(scopes, status != 403, "a token was denied what it allows", line)
             if (status == 422 or line["action"].startswith("open")) and {"read", "admin"}.isdisjoint(line["bearer"]["scopes"]):
                 verdicts.expect("narrow", "balance" not in (line["reply"] or {}), "a token without `read` was told a balance", line)
+        elif is_read_at_an_older_node(line, lines["program"]):
+            continue
         elif not (line["action"].startswith("batch") and is_shed(line, lines["fault"])):
             verdicts.expect(scopes, status == 403, "a token did more than it allows", line)
     for line in lines["hang_up"]:
@@ -66,6 +68,14 @@ def died_with_its_machine(line, faults):
     """A power cut closes nothing. It must have come since the connection was used, and the node must prove to lack it."""
     cuts = [fault for fault in faults if fault["do"].startswith(POWER_LOST) and line["node"] in fault["nodes"]]
     return line.get("dead") and any(line["used"] < cut["until"] and cut["at"] < line["start"] for cut in cuts)
+
+
+def is_read_at_an_older_node(line, programs):
+    """During an upgrade a node keeps its own version's promises, and in the release before, a token's payers did not limit its reads."""
+    if not programs or rights.NEEDS.get(line["action"]) != "read" or "read" not in line["bearer"]["scopes"]:
+        return False
+    own = [it for it in programs if it["node"] == line["node"] and it["at"] < line["end"]]
+    return not (own and own[-1]["is_newer"] and own[-1]["at"] < line["start"])
 
 
 def judge_unconfirmed(change, lines, verdicts):
