@@ -218,6 +218,7 @@ That includes zeroing the log's segments before each use.
 - [independent-check-standby.md](verification/independent-check-standby.md): the standby, packs and the Go package, likewise.
 - [independent-check-crews-and-pockets.md](verification/independent-check-crews-and-pockets.md): crews, rolls, pockets and searches on real processes.
 - [what-format-6-has-left-open.md](verification/what-format-6-has-left-open.md): the work and the checks that remain.
+- [outside-check-format-6.md](verification/outside-check-format-6.md): the upgrade, the scenes, some runs, the scripts of earlier bugs and later dates, on format 6.
 - [the-last-check.md](verification/the-last-check.md): every check on the final code of format 5, and what failed.
 - [what-no-design-can-cover.md](verification/what-no-design-can-cover.md): an attempt to refute each case of the fault model.
 - [test-changes-format-6/](verification/test-changes-format-6): the tests that changed with format 6, and [a second reading](verification/test-changes-format-6/second-reading.md) of them.

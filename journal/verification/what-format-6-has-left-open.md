@@ -52,7 +52,6 @@ some holds end later, a restart of all nodes waits for one look at the fence, an
 - The planted bugs of pockets, searches and salvage have never been switched on.
 - The standby's tests and the drill's test of parts were looped only 15 or 16 times. One failed, and [its staging was mended](test-changes-format-6/standby.md).
 - Many new tests were never seen to fail, and most other new ones of real processes were not looped. The fixes of 1762 and 1784 have no test.
-- The samples of format 3 become old enough to be packed on 14 January 2027. Their tests have not run with such a date.
 - The exact rewind has no test of real processes beyond the older ones, and `changes --rewind` on a file whose events lack their era has none.
 - The README's tests were not run on two cores.
 - `allow_lateness` has no ceiling.
