@@ -57,6 +57,6 @@ fn judge_call(
     if answered.is_none_or(|at| at > due) {
         let what =
             format!("a call that needed only healthy shards waited over a second while {:?} was out", beside.prefix);
-        verdict.report(Violation::new(Promise::Isolated, what, [call]));
+        verdict.report_late(answered.unwrap_or(run.end).since(due), Violation::new(Promise::Isolated, what, [call]));
     }
 }

@@ -126,10 +126,11 @@ impl<'a> Write<'a> {
         let Write { key, start, end, payment, .. } = *self;
         let needed = outages.iter().filter(|it| it.prefix.contains(key) || hides_a_payee(it, payment, run));
         if end.since(start) > LIMIT
-            && end > deadline(start.plus((run.excuse)(payment, end)), needed).plus(run.clock_error)
+            && let due = deadline(start.plus((run.excuse)(payment, end)), needed).plus(run.clock_error)
+            && end > due
         {
             let what = format!("a write waited for {:?}", end.since(start));
-            verdict.report(Violation::new(Promise::Progress, what, [payment]));
+            verdict.report_late(end.since(due), Violation::new(Promise::Progress, what, [payment]));
         }
     }
 }
@@ -184,11 +185,12 @@ impl Followed {
         let stall = last_answer.max(*due)..*end;
         let outages = outages.iter().filter(|outage| outage.prefix.overlaps(prefix));
         if stall.end.since(stall.start) > LIMIT
-            && stall.end > deadline(stall.start, outages).plus(run.clock_error)
+            && let due = deadline(stall.start, outages).plus(run.clock_error)
+            && stall.end > due
             && self.lives.iter().any(|life| overlap(life, &stall))
         {
             let what = format!("range {prefix:?} had writes waiting and answered none in {stall:?}");
-            verdict.report(Violation::new(Promise::Progress, what, [longest, answered]));
+            verdict.report_late(stall.end.since(due), Violation::new(Promise::Progress, what, [longest, answered]));
         }
     }
 }

@@ -128,6 +128,8 @@ pub struct Verdict {
     pub transfers: Transfers,
     /// The longest that a moving range had writes waiting and gave none an answer, excused or not.
     pub longest_gap: Duration,
+    /// The most by which a limit of time was missed, after every excuse.
+    pub longest_overrun: Duration,
     /// Stretches of credits between two sightings of an account that were matched to transfers one by one...
     pub exact_windows: u64,
     /// ...and those too crowded for that, whose count was checked exactly and whose sum only against bounds.
@@ -155,6 +157,11 @@ impl Verdict {
         self.keep(violation);
     }
 
+    pub(crate) fn report_late(&mut self, overrun: Duration, violation: Violation) {
+        self.longest_overrun = self.longest_overrun.max(overrun);
+        self.report(violation);
+    }
+
     fn keep(&mut self, violation: Violation) {
         if self.violations.iter().filter(|kept| kept.promise == violation.promise).count() < KEPT {
             self.violations.push(violation);
@@ -169,6 +176,7 @@ impl Verdict {
         self.transfers.rejected += other.transfers.rejected;
         self.transfers.unanswered += other.transfers.unanswered;
         self.longest_gap = self.longest_gap.max(other.longest_gap);
+        self.longest_overrun = self.longest_overrun.max(other.longest_overrun);
         self.exact_windows += other.exact_windows;
         self.bounded_windows += other.bounded_windows;
         self.calls_beside_outages += other.calls_beside_outages;

@@ -102,13 +102,18 @@ impl World {
     /// Runs until every record is in the archive.
     pub(crate) fn await_archive(&mut self, within: Duration) -> Result<(), Failure> {
         let deadline = self.now() + within;
-        while self.nodes().any(|node| self.replicas(node).iter().any(|replica| replica.unarchived > 0)) {
+        while self.may_have_unarchived() {
             if self.now() > deadline {
                 return Err(Failure::Stuck("some records never reach the archive".into()));
             }
             self.run_for(Duration::from_millis(100))?;
         }
         Ok(())
+    }
+
+    /// A replica counts only the records that it serves, and nobody serves those of a half that is sealed.
+    fn may_have_unarchived(&self) -> bool {
+        self.groups().values().any(|group| group.is_sealed) || self.census().iter().any(|(_, it)| it.unarchived > 0)
     }
 }
 
@@ -327,4 +332,41 @@ fn sequence_known(account: AccountId, time: Duration, calls: &[Call]) -> u64 {
 fn newest(page: &Page) -> u64 {
     let listed = page.entries.first().and_then(Record::entry).map(|entry| entry.sequence);
     listed.or(page.next.map(|next| next.sequence)).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use client::Wait;
+    use ledger::Prefix;
+
+    use super::*;
+    use crate::{Fault, Shape};
+
+    const PATIENCE: Duration = Duration::from_secs(30);
+
+    #[test]
+    fn the_archive_is_awaited_for_the_records_of_a_half_that_is_sealed() -> Result<(), Failure> {
+        let (mut world, currency) = (World::new(Shape::plain(6), 0, 0)?, "PNY".parse().unwrap());
+        let moving = Prefix::ROOT.halves().unwrap()[1];
+        let mut accounts = (1..).map(AccountId::from).filter(|it| moving.contains(it.key()));
+        let [from, to] = [(); 2].map(|()| accounts.next().unwrap());
+        for ask in [Ask::Issue(currency, 1.try_into().unwrap()), Ask::Open(from, currency), Ask::Open(to, currency)] {
+            world.ask(0, ask).and_then(|_| world.settle())?;
+        }
+        world.await_archive(PATIENCE)?;
+        let transfer = Transfer { id: TransferId::new(world.date(), 0), from, to, amount: 1.try_into().unwrap() };
+        world.ask(0, Ask::Pay(transfer, Wait::Committed)).and_then(|_| world.settle())?;
+        let spares = Vec::from_iter(world.nodes().filter(|&node| world.replicas(node).is_empty()));
+
+        world.ask(0, Ask::Split(Prefix::ROOT))?;
+        while !world.groups().values().any(|group| group.is_sealed) {
+            world.step(Duration::MAX)?;
+        }
+        for node in spares {
+            world.inject(Fault::Pause { node, suspended: false })?;
+        }
+        assert!(world.await_archive(PATIENCE).is_err(), "the wait ended while the payment was frozen");
+        assert!(world.archived_rows().all(|row| row.record.transfer != transfer));
+        world.heal_all().and_then(|()| world.check_records(PATIENCE))
+    }
 }

@@ -47,6 +47,7 @@ fn read(prefix: &str, start: u64, wait: u64) -> Verdict {
 fn one_slow_call_among_healthy_shards_breaks_isolation() {
     assert!(pay("01", 50_000, 1000).holds() && read("10", 50_000, 1000).holds());
     assert!(!pay("01", 50_000, 1001).holds() && !read("10", 50_000, 1001).holds());
+    assert_eq!(read("10", 50_000, 4000).longest_overrun, Duration::from_secs(3));
 }
 
 #[test]

@@ -71,7 +71,7 @@ pub fn check_both_ways(history: &History, run: &Run) -> Verdict {
         // Of two commits of one id either may be taken for the true one, and what else that breaks is chance.
         let is_twice = |it: &Verdict| it.violations.iter().any(|it| it.what == "one id was committed in two ways");
         let broken = |it: &Verdict| (!is_twice(it)).then(|| Vec::from_iter(it.broken.keys().copied()));
-        let summary = |it: &Verdict| (broken(it), it.transfers, it.longest_gap);
+        let summary = |it: &Verdict| (broken(it), it.transfers, it.longest_gap, it.longest_overrun);
         assert_eq!(summary(&sliced.unwrap()), summary(&whole), "in {count} slices");
     }
     whole

@@ -111,6 +111,15 @@ fn a_majority_that_comes_back_gets_five_seconds() {
 }
 
 #[test]
+fn an_overrun_is_what_no_outage_excuses() {
+    let lost = [outage("1", 15_000..18_000, false)];
+    assert_eq!(judge(15_000..22_900, &lost).longest_overrun, Duration::ZERO);
+    assert_eq!(judge(15_000..27_000, &lost).longest_overrun, Duration::from_secs(4));
+    let one_waits = judge_answers(|start| start + if start == 15_000 { 2_500 } else { 5 }, &[], Duration::ZERO);
+    assert_eq!(one_waits.longest_overrun, Duration::from_millis(500));
+}
+
+#[test]
 fn another_shard_is_an_excuse_only_if_the_payee_cannot_be_looked_up() {
     assert!(stalled(judge(15_000..20_000, &[outage("0", 15_000..18_000, false)])));
     assert!(!stalled(judge(15_000..22_900, &[outage("0", 15_000..18_000, true)])));

@@ -85,6 +85,7 @@ pub struct Report {
     pub missed_taps_per_million: f64,
     pub longest_wait_ms: f64,
     pub longest_gap_ms: f64,
+    pub longest_overrun_ms: f64,
     pub splits: usize,
     pub merges: usize,
     pub shards_peak: usize,
@@ -274,6 +275,7 @@ impl Report {
             missed_taps_per_million: tally.missed_taps_per_million(),
             longest_wait_ms: tally.longest_wait.as_micros() as f64 / 1e3,
             longest_gap_ms: verdict.longest_gap.as_micros() as f64 / 1e3,
+            longest_overrun_ms: verdict.longest_overrun.as_micros() as f64 / 1e3,
             splits,
             merges,
             shards_peak: picture

@@ -393,5 +393,6 @@ fn by_hand_known_bug_1060_no_call_waits_for_the_start_or_the_end_of_another_shar
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("dead.toml"), include_str!("../../../../scenarios/two-dead-shards.toml")).unwrap();
     let report = slow_store::assert_safe(dir.path(), "dead.toml --scale 0.17 --store folder");
-    slow_store::allow_lateness(&report);
+    // The known issues give 11 s for this bug.
+    slow_store::allow_lateness(&report, 11_000.0);
 }

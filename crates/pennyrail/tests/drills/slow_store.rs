@@ -1,7 +1,7 @@
 //! Fault drills beside a store with real delays, which is what `pennyrail drill` gives them by default.
 //!
 //! While a replica is away, each commit and each election still waits for that store. So these runs may miss a time limit that the
-//! same drill keeps beside a folder. Nothing else is excused.
+//! same drill keeps beside a folder, by a few seconds. Nothing else is excused.
 
 use std::{fs, path::Path};
 
@@ -10,6 +10,8 @@ use serde_json::{Value, json};
 use crate::{SHORT, drill, known_bugs::may_fail_with};
 
 const LATE: &str = "a time limit was missed";
+/// As much as the known issues give for bug 505.
+const MAX_OVERRUN_MS: f64 = 3_000.0;
 
 /// Fails unless every answer was right and every event landed. Gives the report.
 pub fn assert_safe(dir: &Path, arguments: &str) -> Value {
@@ -24,8 +26,10 @@ pub fn assert_safe(dir: &Path, arguments: &str) -> Value {
     report
 }
 
-/// Asserts the time limits too, as those of an open bug.
-pub fn allow_lateness(report: &Value) {
+/// Asserts the time limits too, as those of an open bug, which may miss them by `max_overrun_ms` at most.
+pub fn allow_lateness(report: &Value, max_overrun_ms: f64) {
+    let overrun = report["longest_overrun_ms"].as_f64().unwrap();
+    assert!(overrun <= max_overrun_ms, "a call was {overrun} ms over its limit: {}", report["violations"]);
     may_fail_with(LATE, || assert!(report["passed"] == true, "{LATE}: {}", report["violations"]));
 }
 
@@ -34,7 +38,7 @@ fn assert_safe_and_perhaps_timely(scenario: &str, flags: &str) {
     fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
     let report = assert_safe(dir.path(), &format!("scenario.toml{flags}"));
     assert!(report["store_requests"].as_u64() > Some(100), "the drill had no slow store");
-    allow_lateness(&report);
+    allow_lateness(&report, MAX_OVERRUN_MS);
 }
 
 #[test]

@@ -65,6 +65,7 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
         check_backup(&old, name, began(name), &old.read_backup(name, rng)?)?;
     }
     let name = old.backups().choose(rng).expect("a backup was reported and has no manifest");
+    old.sync_manifest(name);
     let mut strays = match faults {
         Faults::Fence => fence::replace(&mut old, &mut load, rng)?,
         _ => Strays::default(),

@@ -259,9 +259,9 @@ impl World {
             ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(result.map(|()| Default::default())),
             ArchiveTask::FindBackup(until) => {
                 let newest = self.backups.manifests.range(..=BackupName(until)).next_back();
-                // A reader syncs the manifest that it has found.
-                newest.filter(|_| result.is_ok()).inspect(|(name, _)| _ = self.unsynced.manifests.remove(name));
-                ArchiveResult::BackupFound(result.map(|()| newest.map(|(&name, it)| (name, it.format))))
+                let newest = newest.map(|(&name, it)| (name, it.format));
+                newest.filter(|_| result.is_ok()).inspect(|&(name, _)| self.sync_manifest(name));
+                ArchiveResult::BackupFound(result.map(|()| newest))
             }
             ArchiveTask::Replay { query, mut replay } => {
                 let answer = loop {

@@ -28,6 +28,11 @@ impl Unsynced {
 }
 
 impl World {
+    /// Whoever reads a manifest syncs it, so no later fault takes that backup away.
+    pub(crate) fn sync_manifest(&mut self, name: BackupName) {
+        self.unsynced.manifests.remove(&name);
+    }
+
     /// Every other fault of the archive ends in a power cut.
     pub(super) fn end_archive_fault(&mut self) {
         let Unsynced { files, parts, manifests, synced_marks, rng } = &mut self.unsynced;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use client::Ask;
 use ledger::AccountId;
+use rayon::prelude::*;
 use sim::{Fault, Parties, Shape, World};
 use wire::{Note, Role};
 
@@ -70,9 +71,12 @@ fn a_leader_is_replaced_within_a_second_over_round_trips_of_100_ms() {
 #[ignore = "long"]
 #[should_panic(expected = "took over a second")]
 fn known_bug_1360_so_it_is_in_900_more_failovers() {
-    for seed in 100..1000 {
-        assert!(longest_wait(100 * MS, None, seed) <= SECOND, "the failover of seed {seed} took over a second");
-    }
+    let (wait, seed) = (100..1000).into_par_iter().map(|it| (longest_wait(100 * MS, None, it), it)).max().unwrap();
+    assert!(
+        wait <= 1400 * MS,
+        "the failover of seed {seed} took {wait:?}, which is more than the bug is known to cost"
+    );
+    assert!(wait <= SECOND, "the failover of seed {seed} took over a second");
 }
 
 /// An election, the new leader's first entry, the caller's discovery and its read take about seven round trips.
