@@ -11,6 +11,7 @@ use ledger::{
     AccountId, Bookmark, Fact, Instruction, Outcome, Page, Period, PocketName, Query, Record, Rejection, Transfer,
     TransferId, Wallet,
 };
+use wire::Stage;
 
 use crate::{Call, Failure, World};
 
@@ -113,7 +114,7 @@ impl World {
 
     /// A replica counts only the records that it serves, and nobody serves those of a half that is sealed.
     fn may_have_unarchived(&self) -> bool {
-        self.groups().values().any(|group| group.is_sealed) || self.census().iter().any(|(_, it)| it.unarchived > 0)
+        self.census().iter().any(|(_, it)| it.unarchived > 0 || matches!(it.handoff, Some((_, Stage::Sealed))))
     }
 }
 
