@@ -16,3 +16,6 @@ Marks carry the crew forward, and the roster stays joint, until the fence has th
 
 - The command is sent only to the winner, but the word that counts is about the *endorser*. The declaration's "that it reaches" does not name that one. The fault model covers it, since the lost disk is already the minority.
 - A disk is given up for every shard. So any other winner that waits for a crew's member on it goes on too, with no command of its own, on the same argument.
+
+**A third reading,** by a model that wrote none of it, took the code as it stands with scribes, and found no hole in meeting a crew. `is_given_up` counts no disk once half of the voters are given up, so an operator who names too many frees nobody.
+The command then still says that it has freed the winner, since `awaits_only` does not apply that bound. One given-up disk lets a winner do without silent scribes, which is sound only because scribes serve rosters of three, where that disk is the whole minority. The reader ran nothing.

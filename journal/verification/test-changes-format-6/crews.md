@@ -27,5 +27,8 @@ Two tests passed by the luck of their seed, and failed once a founder's extra re
 | `assert_no_late_capture` | If the leader is in a tie, the clocks are set before the hold is read. | All three clocks had leapt by 30 s, and one node was left in a tie, in which the promises let it wait. The capture must still not be paid. |
 
 `clones::a_roster_that_was_left_behind_*` restarted one node and killed another at once, which is two outages in turn. It hung in its setting up, in 3 runs of 6 on busy cores. It now waits for every replica between the two, and passed 20 of 20.
-What it asserts is unchanged. That change has had no second reader.
+What it asserts is unchanged.
 `upgrades::an_old_folder_is_left_untouched_*` failed in two whole runs, and has the same order of faults. With the same wait it passed 20 of 20. That cause is read from the test, and was not traced. Other tests may have the same race.
+
+**A second reader** of those two waits, a model that did not write them, found them as strict. Each adds one bounded wait to the setting up, and no assertion or fault changes. The case that they now avoid is the stated price of crews, which `crews.rs` plays.
+The wait asks only the leaders that answer, so it would not do for a test with several shards of which one has no leader.

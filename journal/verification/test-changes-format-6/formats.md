@@ -15,3 +15,6 @@
 | The drill's reader of the feed | It takes an event's `key`, and compares it with the account's. | It still refuses any unknown field. |
 | `salvage::an_exposed_account_pays_nothing_new_until_it_is_resumed` | It looks for the finding's new words. | The finding now names `pennyrail pause` too. |
 | The walk `recover.sh` | Before each next fault it also waits until the roster has three members. | It twice cut the power and lost a second disk while the first one's voter was still in the roster, and then waited for ever for advice that does not fit that. Its faults and checks are the same. Status and the guide's wait call a shard well in those milliseconds, which is not mended. |
+
+**A second reader** of the last row, a model that did not write it, found its faults and checks unchanged. It is looser in one way: the walk now waits for something that the guide does not tell an operator to wait for.
+The known issues list that moment only for a power cut. The rows before it [had been read](second-reading.md).

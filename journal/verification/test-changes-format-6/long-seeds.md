@@ -12,3 +12,6 @@ Three sweeps failed at `7854e632`, and passed once other changes had landed. So 
 | --- | --- | --- |
 | `notices` | 160 | [A bug](../../bugs/1333-a-winner-gives-way-to-a-learner.md) that the new draws had only hidden. |
 | `unarchived-salvage`, and `salvage` | 16 and 40; 222, in a run that was stopped early | A rebuilt hold had a later date than its caller was told. That is the symptom which `3552530c` has since fixed. |
+
+**A second reader,** a model that wrote none of this, found the operator's new step a little looser, for a good reason. No judge of losses is eased, and the step gives up only disks that are gone.
+But a rebuild that is refused wrongly used to end a seed as stuck, and now `trust --lost` gets past it. `shards_are_rebuilt_*` still wants half of its runs to rebuild, so only a rare wrong refusal can hide. The same goes for a living scribe that does not answer.

@@ -27,4 +27,6 @@ The flood does end nearly 4 s later, mostly since the merge ends 2 s sooner and 
 
 **`rollback::diverged_logs_of_one_length_*`** has the case that four more reads took away. The old story no longer stops the shard under any of 60 seeds, so the old copies answer one to five reads, and end one entry short of the latest folders, level with them, or up to three ahead. No read misses the payment, and nothing is paid twice. With level logs the shard serves. With a longer old one it stops, which is [bug 615](../../bugs/615-status-hides-an-old-copy-that-wins.md): status says so, and the third latest folder cures it. The test measures applied entries, so it does not show that it meets level logs of which the old one has committed more.
 
-The two older tests share its story, and are otherwise unchanged. These additions have had no second reader.
+The two older tests share its story, and are otherwise unchanged.
+
+**A second reader,** a model that wrote none of it, compared `flood-outlasts-a-merge` with the script of `7e23de0a`. Only its comment differs.

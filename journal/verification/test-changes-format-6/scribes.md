@@ -14,3 +14,5 @@ A tester who did not write them has read the changes, and found that the longer 
 | the search of reverts in `scribes` | It has one more kind of fault, so its seeds tell other stories. | It had not found bug 1500. |
 
 1facddfd replaced `a_leader_that_lacks_its_scribes_confirms_nothing_with_a_reverted_follower_and_the_archive` with another story, which wakes no deposed leader. The old one is back beside it, word for word, and passes under its 20 seeds.
+
+A second reader, a model that did not write it, compared the two and found no difference.
