@@ -50,17 +50,6 @@ impl Suspects {
         self.all.extend(nodes);
         self.avoided = self.all.iter().filter(|_| is_first || rng.random()).cloned().collect();
     }
-
-    /// The answers, with each avoided node as one that is chosen last.
-    pub fn mark(&self, answers: &[NodeCapacity]) -> Vec<NodeCapacity> {
-        let mut answers = answers.to_vec();
-        for node in
-            answers.iter_mut().filter(|it| it.condition != Condition::Leaving && self.avoided.contains(&it.addr))
-        {
-            node.condition = Condition::ShortOfDisk;
-        }
-        answers
-    }
 }
 
 /// The candidates for the new group of a split.
@@ -158,11 +147,13 @@ impl NewGroup {
         &self,
         accounts: u64,
         answers: &[NodeCapacity],
+        suspects: &Suspects,
         is_acceptable: impl Fn(&[NodeCapacity]) -> bool,
     ) -> Result<Vec<NodeCapacity>, String> {
-        let need = Need { accounts, spread: self.spread, avoid: Vec::new(), preferred: Vec::new() };
+        let suspects = suspects.avoided.clone();
+        let need = Need { accounts, spread: self.spread, avoid: Vec::new(), preferred: Vec::new(), suspects };
         let wanted = self.spread.replicas - self.placeholders(answers).len();
-        let is_fit = |node: &NodeCapacity| node.condition == Condition::Fit && need.fits(node);
+        let is_fit = |node: &NodeCapacity| node.condition == Condition::Fit && need.fits(node) && !need.suspects(node);
         let home: Vec<NodeCapacity> = answers_of(&self.home, answers).filter(is_fit).collect();
         // The machines of the home are known by hearsay, so they are checked against the nodes' own word.
         let is_whole = need.clone().fill(Vec::new(), wanted, &home).len() == wanted;
@@ -199,7 +190,14 @@ impl NewGroup {
             let works = chosen.iter().enumerate().map(|(index, node)| u64::from(work(node, index == 0)));
             let unfit = chosen.iter().any(|node| !need.fits(node) || node.condition.is_slow());
             let work = works.sum::<u64>() + *outsiders as u64 * u64::from(REPLICAS_PER_OUTSIDER);
-            (chosen.iter().any(is_short_of_disk), unfit, *outsiders == wanted || !is_acceptable(chosen), work)
+            let has_suspect = chosen.iter().any(|node| need.suspects(node));
+            (
+                chosen.iter().any(is_short_of_disk),
+                has_suspect,
+                unfit,
+                *outsiders == wanted || !is_acceptable(chosen),
+                work,
+            )
         };
         let answered = anywhere.0.len();
         let whole = offers.chain([anywhere]).filter(|(chosen, _)| chosen.len() == wanted);
@@ -218,6 +216,8 @@ pub struct Need {
     pub(crate) avoid: Vec<FailureDomain>,
     /// Tiers of nodes, best first. A node in an earlier tier is chosen however much work it has.
     preferred: Vec<Vec<Addr>>,
+    /// Nodes that may fail it. They come after all others, but those that say themselves that they are short of disk.
+    suspects: Vec<Addr>,
 }
 
 impl Need {
@@ -229,7 +229,7 @@ impl Need {
     pub fn replacement(staying: &[&Member], accounts: u64, view: &View) -> Need {
         let (spread, avoid) = (view.spread, Vec::from_iter(staying.iter().map(|voter| view.domain_of(voter).clone())));
         let Some(anchor) = staying.iter().map(|voter| &voter.addr).min() else {
-            return Need { accounts, spread, avoid, preferred: Vec::new() };
+            return Need { accounts, spread, avoid, preferred: Vec::new(), suspects: Vec::new() };
         };
         let copysets = Copysets::of(view);
         let [own, backup] = copysets.own_and_backup(anchor).unwrap_or_default();
@@ -255,7 +255,7 @@ impl Need {
         }
         let spares = spares.into_iter().take(SURVEYED_SPARES).map(|node| vec![node.clone()]);
         let preferred = [near].into_iter().chain(spares).chain([[own, backup].concat()]).collect();
-        Need { accounts, spread, avoid, preferred }
+        Need { accounts, spread, avoid, preferred, suspects: Vec::new() }
     }
 
     /// Puts these nodes before all others.
@@ -293,7 +293,7 @@ impl Need {
         answers.iter().filter(|node| self.allows(node)).min_by_key(|node| {
             let tier = self.preferred.iter().position(|tier| tier.contains(&node.addr)).unwrap_or(usize::MAX);
             let spare = node.accounts_that_fit.saturating_sub(node.accounts);
-            let unfitness = (is_short_of_disk(node), !self.fits(node), node.condition.is_slow());
+            let unfitness = (is_short_of_disk(node), self.suspects(node), !self.fits(node), node.condition.is_slow());
             (unfitness, tier, work(node, will_lead), node.replicas, Reverse(spare))
         })
     }
@@ -304,6 +304,10 @@ impl Need {
 
     pub fn fits(&self, node: &NodeCapacity) -> bool {
         node.accounts.saturating_add(self.accounts) <= node.accounts_that_fit && !is_short_of_disk(node)
+    }
+
+    fn suspects(&self, node: &NodeCapacity) -> bool {
+        self.suspects.contains(&node.addr)
     }
 
     /// Adds to `chosen` until it has `count` nodes, or no other is allowed.
@@ -348,6 +352,16 @@ mod tests {
 
     /// Where "11" goes when "1" splits, among nine nodes of which the lettered ones answer.
     fn split(answering: &str, change: impl Fn(&mut NodeCapacity)) -> Result<String, String> {
+        split_after_failing_on("", answering, change)
+    }
+
+    fn split_after_failing_on(
+        failed: &str,
+        answering: &str,
+        change: impl Fn(&mut NodeCapacity),
+    ) -> Result<String, String> {
+        let mut suspects = Suspects::default();
+        suspects.add(failed.chars().map(|name| capacity(&name.to_string()).addr).collect(), &mut rng());
         let mut it = Fixture::new();
         it.world.join("ghi");
         it.world.place("1", "def");
@@ -355,7 +369,7 @@ mod tests {
         answers.iter_mut().filter(|node| &*node.name < "g").for_each(|node| node.replicas = 1);
         answers.iter_mut().for_each(change);
         let new_group = NewGroup::new("11".parse().unwrap(), &it.view(), &mut rng());
-        let chosen = new_group.choose(100, &answers, |nodes| nodes[0].heat < 0.5)?;
+        let chosen = new_group.choose(100, &answers, &suspects, |nodes| nodes[0].heat < 0.5)?;
         Ok(chosen.iter().map(|node| &*node.name).collect())
     }
 
@@ -371,6 +385,14 @@ mod tests {
         assert_eq!(split("abcdefghi", only("b", |node| node.heat = 0.6)).unwrap(), "ghi");
         assert_eq!(split("abcdefghi", only("c", |node| node.condition = Condition::Slow)).unwrap(), "ghi");
         assert_eq!(split("abcdefghi", only("c", |node| node.accounts_that_fit = 99)).unwrap(), "ghi");
+    }
+
+    /// A split onto such a node is refused, so it never fails, and the same nodes would stay suspect for good.
+    #[test]
+    fn a_suspect_is_chosen_last_but_before_a_node_that_is_short_of_disk() {
+        assert_eq!(split_after_failing_on("c", "abcdefghi", |_| ()).unwrap(), "ghi");
+        let is_short = only("g", |node| node.condition = Condition::ShortOfDisk);
+        assert_eq!(split_after_failing_on("abc", "abcg", is_short).unwrap(), "abc");
     }
 
     #[test]

@@ -194,7 +194,7 @@ impl Planner {
                         new_group.set_silent(
                             silent.map(|it| Member { domain: cx.net.hints.domain_of(it).clone(), ..it.clone() }),
                         );
-                        new_group.choose(accounts / 2, &self.suspects.mark(answers), |nodes| check(nodes).is_ok())
+                        new_group.choose(accounts / 2, answers, &self.suspects, |nodes| check(nodes).is_ok())
                     }
                     None => Ok(answers.iter().filter(|node| !is_member(node, group)).cloned().collect()),
                 };
@@ -205,9 +205,6 @@ impl Planner {
                     return None;
                 }
                 let receivers = survey.conclude(choice)?;
-                // A suspicion only ranks the nodes. The split is judged by their own word.
-                let as_answered = |it: &NodeCapacity| answers.iter().find(|node| node.addr == it.addr).cloned();
-                let receivers = receivers.map(|nodes| Vec::from_iter(nodes.iter().filter_map(as_answered)));
                 let checked = receivers.and_then(|nodes| check(&nodes).map(|()| nodes).map_err(String::from));
                 match checked {
                     Ok(receivers) => {
