@@ -47,7 +47,7 @@ fn a_salvage_replays_the_archive_and_rebuilds_debits() {
     assert!(reports.into_iter().chain(later).flat_map(|it| it.rebuilt).any(|payment| !payment.terms.fees.is_empty()));
 }
 
-/// In these a retry closed an account or counted against a cap, a refund outlived its payment, or a consumer needed thousands of pages.
+/// In these a retry closed an account or counted against a cap, a refund outlived its payment, a fare was rebuilt, or a consumer needed thousands of pages.
 #[test]
 #[ignore = "long"]
 fn the_seeds_that_once_failed_pass() {
@@ -57,4 +57,5 @@ fn the_seeds_that_once_failed_pass() {
     for seed in [9_000_385, 9_003_032, 9_003_569] {
         reports(Faults::MisdatedSalvage, seed..seed + 1);
     }
+    reports(Faults::UnarchivedSalvage, 60_000_087..60_000_088);
 }

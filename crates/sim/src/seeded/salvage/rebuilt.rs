@@ -17,6 +17,11 @@ pub fn describe(old: &History, new: &History, report: &SalvageReport) -> Result<
             return Err(Failure::Misrecorded(format!("a salvage has made up the rules of {debit:?}")));
         }
         let mut replays = Vec::from_iter(attempts(new, transfer).filter(|it| is_committed(it)));
+        let owed = terms.effects().owed;
+        let is_repeated = replays.iter().all(|it| it.terms().effects().owed == owed);
+        if owed > 0 && !(is_repeated && attempts(old, transfer).any(|it| may_owe(it, transfer, owed))) {
+            return Err(Failure::Misrecorded(format!("a salvage has made up what is owed for {debit:?}")));
+        }
         replays.sort_by_key(|it| it.answered());
         let span = |of: &dyn Fn(&Terms) -> bool| {
             let retries = replays.iter().filter(|it| of(it.terms()));
@@ -41,6 +46,13 @@ pub fn describe(old: &History, new: &History, report: &SalvageReport) -> Result<
 
 fn attempts(history: &History, Transfer { from, id, .. }: Transfer) -> impl Iterator<Item = &Payment> {
     history.payments.iter().filter(move |it| (it.transfer.from, it.transfer.id) == (from, id))
+}
+
+/// Whether this attempt, if it `paid` so much, was or may have been told that it owed the rest of a fare.
+fn may_owe(attempt: &Payment, paid: Transfer, owed: u64) -> bool {
+    let Instruction { transfer: asked, terms } = attempt.terms().request(attempt.transfer);
+    let is_fare = terms.rules().up_to && !terms.caps().is_empty() && asked.amount.get() >= paid.amount.get() + owed;
+    is_fare && (!is_committed(attempt) || attempt.terms().effects().owed == owed)
 }
 
 fn is_committed(payment: &Payment) -> bool {

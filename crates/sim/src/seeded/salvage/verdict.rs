@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 use check::{History, Open, Outage, Payment, Promise, Release, Run, Settlement, Time, Violation};
 use client::{Ask, Reply, Wait};
 use ledger::{
-    Account, AccountId, Exposure, Fact, Instruction, Outcome, Period, Prefix, Query, ReceiptId, Record, Rejection,
-    Rules, Ruling, SalvageReport, Terms, Transfer,
+    Account, AccountId, Effects, Exposure, Fact, Instruction, Outcome, Period, Prefix, Query, ReceiptId, Record,
+    Rejection, Rules, Ruling, SalvageReport, Terms, Transfer,
 };
 use rand::rngs::SmallRng;
 
@@ -178,6 +178,8 @@ fn as_rebuilt(mut history: History, rebuilt: &[Instruction]) -> History {
                     history.releases.push(release(None));
                     history.releases.extend(paid.map(|it| release(Some((it.at, false)))));
                 }
+                // A rebuilt fare has lost the rules that explain what is owed, so `rebuilt::describe` judges that.
+                let terms = terms.clone().with_effects(Effects { owed: 0, ..terms.effects().clone() });
                 (payment.transfer, payment.terms) = (*transfer, terms.boxed());
             }
         }
