@@ -56,6 +56,8 @@ impl Replica {
             let shipped = if group.consensus.term_at(tip).is_some() { tip } else { tip.max(group.applied.index) };
             let copy_end = leader.as_ref().and_then(|leader| leader.shipping.copy_end());
             group.consensus.note_shipped(copy_end.map_or(shipped, |end| end.min(shipped)));
+            // The cut comes next, and a leader on this node needs room to keep it.
+            group.consensus.trim_log(&cx.env);
         }
         Some(Berth { group, birth: origin.birth, leading })
     }

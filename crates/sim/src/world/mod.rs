@@ -311,6 +311,11 @@ impl World {
         clock::DAWN.plus(self.now + self.skipped)
     }
 
+    /// The true date, and every leap that the store's clock has shared with the nodes'.
+    pub(crate) fn leapt_date(&self) -> Timestamp {
+        Timestamp(self.date().0.saturating_add_signed(self.leases.leapt_ms))
+    }
+
     /// What a caller's clock says.
     pub fn callers_date(&self) -> Timestamp {
         let skew_ms = self.time_server().filter(|&(_, callers)| callers).map_or(0, |(skew_ms, _)| skew_ms);

@@ -43,7 +43,8 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
     // The salvage has made these on the old cluster's behalf.
     let unanswered = |it: Payment| Payment { start: Time(0), answer: None, ..it };
     let remainders = new.calls()[made.clone()].iter().map(|call| call.remainders().1);
-    let rebuilt = Vec::from_iter(report.rebuilt.iter().zip(remainders).map(|(it, left)| as_partial(it, left)));
+    let rebuilt =
+        Vec::from_iter(report.rebuilt.iter().zip(remainders).map(|(it, left)| owing_nothing(as_partial(it, left))));
     history.payments.extend(new.history_of(&new.calls()[made]).payments.into_iter().map(unanswered));
     let supplies = Vec::from_iter(old.calls().iter().filter_map(|call| match call.ask {
         Ask::Issue(currency, supply) => Some((currency, supply.get())),
@@ -178,8 +179,6 @@ fn as_rebuilt(mut history: History, rebuilt: &[Instruction]) -> History {
                     history.releases.push(release(None));
                     history.releases.extend(paid.map(|it| release(Some((it.at, false)))));
                 }
-                // A rebuilt fare has lost the rules that explain what is owed, so `rebuilt::describe` judges that.
-                let terms = terms.clone().with_effects(Effects { owed: 0, ..terms.effects().clone() });
                 (payment.transfer, payment.terms) = (*transfer, terms.boxed());
             }
         }
@@ -192,6 +191,12 @@ fn as_partial(Instruction { transfer, terms }: &Instruction, refundable: u64) ->
     let ruling = Ruling { refundable, ..terms.rules().ruling };
     let rules = Rules { partial: terms.refund_of.is_some(), ruling, ..terms.rules().clone() };
     Instruction { transfer: *transfer, terms: terms.clone().with(rules) }
+}
+
+/// A rebuilt fare has lost the rules that explain what is owed, so [`rebuilt::describe`] judges that.
+fn owing_nothing(Instruction { transfer, terms }: Instruction) -> Instruction {
+    let effects = Effects { owed: 0, ..terms.effects().clone() };
+    Instruction { transfer, terms: terms.with_effects(effects) }
 }
 
 fn check(
