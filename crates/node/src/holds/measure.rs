@@ -1,7 +1,7 @@
 //! What a [poll](Poll) of the stopwatches proves about a timeline, and which anchor should follow from it.
 //!
 //! **Invariant:** a timeline gains no more than the time that has passed, as long as most of its timekeepers are right, and the
-//! store's clock does not jump ahead together with most of theirs while their nodes are down. Each stopwatch is compared only with
+//! store's clock does not jump ahead together with most of theirs while no node watches. Each stopwatch is compared only with
 //! its own logged reading, so no date, and nothing that one node has taken from another, can end a hold.
 //!
 //! A timeline whose holds have not been [followed by a look](super::counting) at the store gains no outage but what uptimes show.
@@ -142,17 +142,18 @@ impl<'a> Evidence<'a> {
         Measure { count: Interval { low: count.low.max(anchor.count), high: count.high.max(anchor.count) }, is_settled }
     }
 
-    /// The count, if the timekeepers' outage is what they say. Nothing but their wall clocks has measured a reboot, and any node
-    /// whose clocks have jumped may have seen what misled those. So a reboot counts only once most of the cluster has been heard.
+    /// The count, if the timekeepers' outage is what they say. Any node whose clocks have jumped may have seen what misled theirs.
+    /// Nothing but their wall clocks has measured a reboot, so that counts only once most of the cluster has been heard.
     fn claimed(self, anchor: &Anchor, pairs: &[Pair], majority: usize) -> Option<Millis> {
         let by_uptimes = reached_by(majority.min(pairs.len()), pairs, |it| it.seen().low + it.stopped());
         let claim = |it: Pair| it.seen().low + it.outage();
         let by_walls = reached_by(majority, pairs, claim).min(median(pairs, claim));
-        let by_walls = by_walls.filter(|_| anchor.has_read_store && self.hears_most()).map(|claimed| {
+        let by_walls = by_walls.filter(|_| anchor.has_read_store && self.hears_most());
+        let unrefuted = by_uptimes.max(by_walls).map(|claimed| {
             let vetoes = pairs.iter().filter(|it| it.jumped() > 0).map(|&it| claim(it));
             vetoes.fold(claimed - self.jumps_of_others(anchor, pairs), Millis::min)
         });
-        by_uptimes.max(by_walls).max(self.witnessed_pause(anchor, pairs))
+        unrefuted.max(self.witnessed_pause(anchor, pairs))
     }
 
     /// The count, if the timekeepers were truly paused. Another node must have run all that time without a jump, and its wall
