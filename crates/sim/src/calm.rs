@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use check::{Outage, Payment, Run, Time};
 use client::{Ask, Reply};
-use ledger::{Account, AccountId, GroupId, Handoff, Marker, Outcome, Prefix};
+use ledger::{Account, AccountId, GroupId, Handoff, Marker, Prefix};
 use rustc_hash::FxHashMap;
 use wire::{Member, ReplicaId, ReplicaStatus, Role};
 
-use crate::{Call, Failure, Party, World};
+use crate::{Failure, Party, World};
 
 /// For all that is left to do: to elect, replace, deliver, release and drop.
 const BOUND: Duration = Duration::from_secs(30);
@@ -44,10 +44,10 @@ impl World {
             let merges = self.handoffs().iter().filter(|it| !it.handoff.is_split() && !it.aborted);
             let last_merge = merges.map(|it| it.begun.since(Time(0))).fold(start, Duration::max).min(start + 3 * BOUND);
             let deadline = |work| deadlines.get(work).copied().unwrap_or(last_merge + BOUND);
-            let is_overdue = |work: &Work| self.now() > self.excused_until(*work, start);
+            let is_excused = |work: &Work| matches!(*work, Work::Call(call) if self.may_await_hold(call, start));
             deadlines = unfinished.iter().map(|(work, _)| (*work, deadline(work))).collect();
             if let Some((_, overdue)) =
-                unfinished.iter().find(|(work, _)| self.now() > deadlines[work] && is_overdue(work))
+                unfinished.iter().find(|(work, _)| self.now() > deadlines[work] && !is_excused(work))
             {
                 self.census().iter().for_each(|(node, replica)| self.trace(|| format!("n{node} holds {replica:?}")));
                 return Err(Failure::Stuck(overdue.clone()));
@@ -61,24 +61,6 @@ impl World {
         }
         self.enforce_zones();
         trusts.into_iter().try_for_each(|trust| self.check_count(trust))
-    }
-
-    /// A hold seems overdue once every clock has leapt past its end, the store's too. No node can then tell that from a pause, so its
-    /// account's payments may wait for its whole lifetime, counted from the `calm`.
-    fn excused_until(&self, work: Work, calm: Duration) -> Duration {
-        let Work::Call(call) = work else { return calm };
-        let payer = |call: &Call| Some(call.ask.payment()?.0.from);
-        let payer =
-            payer(&self.calls()[call]).or_else(|| Some(self.calls()[call].ask.opening_of_hold()?.transfer.from));
-        let ends = self.calls().iter().filter_map(|it| {
-            let (opening, Outcome::Held { expires }) = (it.ask.opening_of_hold()?, it.paid()?.outcome) else {
-                return None;
-            };
-            let seems_overdue = self.date() < self.leapt_date() && expires <= self.leapt_date();
-            let lifetime = Duration::from_secs(opening.terms.opens_hold()?.seconds());
-            (Some(opening.transfer.from) == payer && seems_overdue).then(|| calm + lifetime + OPERATOR_WAITS)
-        });
-        ends.fold(calm, Duration::max)
     }
 
     /// Settles, has every account pay, reads them all, and checks the history. Progress is owed except during the

@@ -688,7 +688,7 @@ mod tests {
 
     use wire::{Packet, PeerMessage};
 
-    use crate::{Effect, Event, Now, Recovery, testing};
+    use crate::{Effect, Event, Node, Now, Recovery, testing};
 
     #[test]
     fn a_node_that_is_sent_its_own_packet_does_not_count_its_clock_twice() {
@@ -708,22 +708,22 @@ mod tests {
         }
     }
 
-    /// The check is begun again after the first slow answer, and then takes one that holds the date behind the node's right clock.
-    #[test]
-    fn an_answer_that_takes_most_of_a_second_dates_nothing_before_its_call() {
+    fn at(ms: u64) -> Now {
+        let elapsed = Duration::from_millis(ms);
+        Now { elapsed, uptime: elapsed, wall: ledger::Timestamp(1 << 40).plus(elapsed), boot: None }
+    }
+
+    /// A node whose only peer is heard at these times. Each packet answers the first question since the one before, by its clock then.
+    fn after_packets_at(times_ms: &[u64]) -> Node {
         let mut joined = Recovery { cluster_config: Some(testing::CLUSTER), ..Recovery::default() };
         joined.nodes.extend(["n2".into()]);
         let mut node = testing::start(testing::config("n1"), joined).unwrap();
-        let at = |ms| {
-            let elapsed = Duration::from_millis(ms);
-            Now { elapsed, uptime: elapsed, wall: ledger::Timestamp(1 << 40).plus(elapsed), boot: None }
-        };
         let sent = |effect| if let Effect::Send(_, packet) = effect { packet.messages } else { Vec::new() };
         let answer = |it| if let PeerMessage::WhatTime(asked) = it { Some(PeerMessage::ThisTime(asked)) } else { None };
         let (mut answers, mut clock) = (Vec::new(), at(0).wall);
-        for ms in (0..=1080).step_by(20) {
+        for ms in (0..=times_ms[times_ms.len() - 1]).step_by(20) {
             node.handle(at(ms), testing::store_shows(at(ms)));
-            if [0, 300, 1080].contains(&ms) {
+            if times_ms.contains(&ms) {
                 let packet =
                     Packet { clock, trusted_time: Some(clock), ..testing::packet(std::mem::take(&mut answers)) };
                 node.handle(at(ms), Event::Packet("n2".into(), packet));
@@ -732,6 +732,20 @@ mod tests {
             answers.extend(node.turn(at(ms)).flat_map(sent).filter_map(answer));
             answers.truncate(1);
         }
+        node
+    }
+
+    /// It would match a count that has lost a whole gap.
+    #[test]
+    fn a_stalled_answer_ends_no_check_unless_the_next_is_slow_too() {
+        let has_date = |times_ms: &[u64]| after_packets_at(times_ms).cx.clock.date(Duration::ZERO).is_some();
+        assert_eq!([&[0, 180][..], &[0, 300], &[0, 300, 600]].map(has_date), [true, false, true]);
+    }
+
+    /// The check is begun again after the first slow answer, and then takes one that holds the date behind the node's right clock.
+    #[test]
+    fn an_answer_that_takes_most_of_a_second_dates_nothing_before_its_call() {
+        let node = after_packets_at(&[0, 300, 1080]);
         let (now, clock) = (at(1080), &node.cx.clock);
         let date = clock.date(now.elapsed).unwrap();
         assert!(date < now.wall, "the answer has not held the date back");

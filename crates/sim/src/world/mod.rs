@@ -16,6 +16,7 @@ mod hosts;
 mod invariants;
 mod network;
 mod notices;
+mod overdue;
 mod overhearing;
 mod party;
 mod process;
@@ -309,11 +310,6 @@ impl World {
     /// What a true wall clock says.
     pub fn date(&self) -> Timestamp {
         clock::DAWN.plus(self.now + self.skipped)
-    }
-
-    /// The true date, and every leap that the store's clock has shared with the nodes'.
-    pub(crate) fn leapt_date(&self) -> Timestamp {
-        Timestamp(self.date().0.saturating_add_signed(self.leases.leapt_ms))
     }
 
     /// What a caller's clock says.

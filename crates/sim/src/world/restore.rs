@@ -114,7 +114,7 @@ impl World {
 /// What a restored world has from the old one's archive.
 pub struct Inheritance {
     files: HashSet<FileId>,
-    records: Vec<Record>,
+    pub records: Vec<Record>,
     is_salvaged: bool,
     pub may_be_closed: HashSet<AccountId>,
 }

@@ -288,6 +288,30 @@ fn a_hold_is_whole_though_half_of_the_machines_boot_after_a_step_that_the_store_
     }
 }
 
+/// Every uptime leaps too, so the others take the leap for their outage, and the store's clock bears that out.
+fn assert_whole_though_only_one_node_watches_a_leap(nodes: usize) {
+    for watcher in 0..nodes {
+        let story = |world: &mut World| {
+            let others = (0..nodes).filter(|&node| node != watcher);
+            let outages = Vec::from_iter(others.map(|node| world.inject(kill(node)).unwrap()));
+            let leap = Fault::Leap { first: Parties::NODES, span: 20 * SECOND, store: true };
+            world.inject(leap).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND)).unwrap();
+            outages.into_iter().for_each(|it| world.heal(it).unwrap());
+        };
+        assert_lasted(time_a_hold(&mut cluster(0, nodes), Duration::ZERO, story), 60..=63);
+    }
+}
+
+#[test]
+fn a_hold_is_whole_though_every_clock_leaps_while_only_one_node_watches() {
+    [3, 5].into_iter().for_each(assert_whole_though_only_one_node_watches_a_leap);
+}
+
+#[test]
+fn so_is_it_among_more_nodes_than_an_anchor_has() {
+    assert_whole_though_only_one_node_watches_a_leap(12);
+}
+
 /// Pauses leave the nodes' counts behind, so those can no longer stand in for the wrong clock.
 fn pay_beside_one_wrong_clock(seed: u64) -> Result<(), Failure> {
     let mut world = cluster(seed % 2, 3);
@@ -313,7 +337,7 @@ fn pay_beside_one_wrong_clock(seed: u64) -> Result<(), Failure> {
 
 #[test]
 fn one_wrong_clock_dates_nothing_early_among_pauses_and_stalls() {
-    assert_all_are_dated_rightly(vec![241, 355, 386, 401, 973, 4421, 7356]);
+    assert_all_are_dated_rightly(vec![241, 355, 386, 401, 973, 1001, 4421, 7356]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Tests of the rules for vouching, which need to reach inside a replica.
 
 mod boots;
+mod campaigns;
 mod caveats;
 mod elections;
 mod interleavings;
