@@ -14,6 +14,8 @@ use crate::{Failure, Party, World};
 const BOUND: Duration = Duration::from_secs(30);
 /// A group with all of its voters has a leader by now, so an operator looks at those that have none.
 pub(crate) const OPERATOR_WAITS: Duration = Duration::from_secs(5);
+/// For a hold to be closed once its lifetime is over, and for the next try of a call that has waited for that.
+const RETRIED_WITHIN: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
 
 /// Every replica, with its node.
@@ -44,11 +46,15 @@ impl World {
             let merges = self.handoffs().iter().filter(|it| !it.handoff.is_split() && !it.aborted);
             let last_merge = merges.map(|it| it.begun.since(Time(0))).fold(start, Duration::max).min(start + 3 * BOUND);
             let deadline = |work| deadlines.get(work).copied().unwrap_or(last_merge + BOUND);
-            let is_excused = |work: &Work| matches!(*work, Work::Call(call) if self.may_await_hold(call, start));
             deadlines = unfinished.iter().map(|(work, _)| (*work, deadline(work))).collect();
-            if let Some((_, overdue)) =
-                unfinished.iter().find(|(work, _)| self.now() > deadlines[work] && !is_excused(work))
+            for (work, deadline) in
+                deadlines.iter_mut().filter(|(_, deadline)| self.now() + RETRIED_WITHIN > **deadline)
             {
+                if matches!(*work, Work::Call(call) if self.may_await_hold(call, start)) {
+                    *deadline = self.now() + RETRIED_WITHIN;
+                }
+            }
+            if let Some((_, overdue)) = unfinished.iter().find(|(work, _)| self.now() > deadlines[work]) {
                 self.census().iter().for_each(|(node, replica)| self.trace(|| format!("n{node} holds {replica:?}")));
                 return Err(Failure::Stuck(overdue.clone()));
             }

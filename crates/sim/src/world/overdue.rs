@@ -7,9 +7,6 @@ use ledger::{AccountId, Timestamp, TransferId};
 
 use super::World;
 
-/// For the hold to be closed once its lifetime is over, and for the call's next try.
-const ANSWERED_WITHIN: Duration = Duration::from_secs(5);
-
 impl World {
     /// Whether the payer of this call has such a hold, and its lifetime has yet to pass since the `calm` began.
     /// Either the store's clock has been wrong with the nodes', or the ledger was restored with dates from the future.
@@ -19,10 +16,10 @@ impl World {
         let Some(payer) = payer else { return false };
         let logged = self.nodes().map(|node| self.date_of_last_entry(node)).max().unwrap_or_default();
         let seeming = logged.max(Timestamp(self.date().0.saturating_add_signed(self.leases.leapt_ms)));
-        let is_misled = self.has_wrong_store || self.is_restored() && logged > self.date().plus(ANSWERED_WITHIN);
+        let is_misled = self.has_wrong_store || self.is_restored() && logged > self.date().plus(Duration::from_secs(1));
         let shards = self.hosts.iter().flat_map(|host| &host.process).flat_map(|process| process.node.shards());
         let mut overdue = shards.flat_map(|(.., shard)| shard.open_holds(payer)).filter(|hold| hold.expires <= seeming);
-        is_misled && overdue.any(|hold| self.now <= calm + self.lifetime_of(payer, hold.id) + ANSWERED_WITHIN)
+        is_misled && overdue.any(|hold| self.now <= calm + self.lifetime_of(payer, hold.id))
     }
 
     /// The longest that any call has asked for, in this world or the one that it was restored from.
