@@ -14,6 +14,9 @@ pub(super) const MAX_DRIFT: Duration = Duration::from_millis(200);
 pub(super) const MAX_LEAD: Duration = MAX_SKEW.saturating_sub(MAX_DRIFT).saturating_sub(MAX_JITTER);
 /// A node has a turn at every tick. A longer span between two is a *gap*: either a pause, or a leap of its clocks.
 pub(super) const MAX_GAP: Duration = Duration::from_millis(250);
+/// Entries wait for a check once a peer shows a time that is this far beyond their date. A date may be 200 ms before its call, and a
+/// packet's delay hides some of that.
+pub(super) const MAX_LAG: Duration = Duration::from_millis(190);
 /// The slower of a machine's two clocks runs at most this many times too fast. A time daemon can speed them up by a tenth.
 pub(super) const MAX_RATE: u32 = 4;
 /// Clocks that are behind the log after a restart are wrong, and nothing says for how long the nodes were off. Unless the store's

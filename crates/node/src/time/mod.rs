@@ -40,8 +40,8 @@ use self::{
     check::{Check, Witnesses, quorum},
     estimate::{Estimate, is_contested, is_vouched},
     limits::{
-        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_ROUND_TRIP, MIN_PATIENCE, OUTLIER_TIMEOUT,
-        PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
+        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_LAG, MAX_ROUND_TRIP, MIN_PATIENCE,
+        OUTLIER_TIMEOUT, PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
     },
     origin::{Bounds, Running},
     poll::Polls,
@@ -381,7 +381,7 @@ impl Clock {
                         .insert(from, check::Answer { wall: running(wall), kept: kept.map(running), round_trip });
                     // An answer may be the first sign of a freeze, so entries wait for the rest of the check.
                     let shown = peer.shown.minus(now);
-                    if peer.known <= date.plus(MAX_SKEW) && shown > date.plus(MAX_GAP).max(peer.known.plus(ROUNDING)) {
+                    if peer.known <= date.plus(MAX_SKEW) && shown > date.plus(MAX_LAG).max(peer.known.plus(ROUNDING)) {
                         self.estimate.standing = Standing::Unknown;
                     }
                     (peer.known, has_answers) = (shown.plus(round_trip), true);
@@ -390,11 +390,11 @@ impl Clock {
                 }
             }
             // A clock that races must not cancel one check after another.
-            let most = if peer.known > date.plus(MAX_SKEW) { MAX_GAP } else { Duration::MAX };
+            let most = if peer.known > date.plus(MAX_SKEW) { MAX_LAG } else { Duration::MAX };
             surprise = surprise.max(lead(peer.shown.minus(now), date.max(peer.known)).min(most));
         }
         // Either that peer's clock has jumped, or this machine has been frozen with both of its own.
-        if surprise > MAX_GAP {
+        if surprise > MAX_LAG {
             self.begin_afresh();
         } else if surprise > MAX_JITTER || has_packets && self.may_be_fast(date.plus(now), env) {
             self.want_urgent_check();

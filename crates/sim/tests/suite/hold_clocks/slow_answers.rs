@@ -31,6 +31,21 @@ fn a_slow_answer_does_not_uphold_a_wall_clock_that_stood_still() {
     assert_one_slow_answer_dates_nothing_early(-300);
 }
 
+/// The leader's machine loses too little time for a gap, and the check that this calls for waits for a node that is silent.
+#[test]
+fn a_missing_answer_does_not_uphold_clocks_that_are_over_200_ms_behind() {
+    let mut world = cluster(0, 3);
+    let [node, silent, _] = roles(&world);
+    world.run_for(230 * MS).and_then(|()| world.inject(Fault::Pause { node: silent, suspended: false })).unwrap();
+    world.revert_machine(node, cluster(0, 3)).and_then(|()| world.run_for(60 * MS)).unwrap();
+    for _ in 0..10 {
+        let date = world.date();
+        send(&mut world, date, None);
+        await_answers(&mut world);
+        assert!(world.date_of_last_entry(leader(&world)) >= date.minus(200 * MS), "the date is early");
+    }
+}
+
 /// Only the machine's uptime shows the freeze, since the first payment overtakes the stalled packets.
 #[test]
 fn slow_answers_from_all_peers_do_not_uphold_a_wall_clock_that_stood_still() {
