@@ -304,12 +304,7 @@ fn assert_whole_though_only_one_node_watches_a_leap(nodes: usize) {
 
 #[test]
 fn a_hold_is_whole_though_every_clock_leaps_while_only_one_node_watches() {
-    [3, 5].into_iter().for_each(assert_whole_though_only_one_node_watches_a_leap);
-}
-
-#[test]
-fn so_is_it_among_more_nodes_than_an_anchor_has() {
-    assert_whole_though_only_one_node_watches_a_leap(12);
+    [3, 5, 12].into_iter().for_each(assert_whole_though_only_one_node_watches_a_leap);
 }
 
 /// Pauses leave the nodes' counts behind, so those can no longer stand in for the wrong clock.

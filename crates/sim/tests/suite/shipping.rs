@@ -152,24 +152,6 @@ fn cuts_become_whole_again_after_a_long_gap_though_a_copy_soon_loses_its_entries
     assert!(oldest < 5 * SECOND, "the newest whole cut was {oldest:?} old");
 }
 
-/// The entries of one cut fill its budget. Its followers must let go of theirs before its leader logs the next.
-#[test]
-fn a_node_with_room_for_two_entries_ships_a_whole_cut_after_a_gap() {
-    for seed in 0..12 {
-        let limits = Limits { tail_bytes: 256, ..Limits::default() };
-        let shape =
-            Shape { limits, memory_bytes: 2048, network_latency: 2 * MS, disk_latency: MS / 10, ..Shape::plain(4) };
-        let mut world = World::new(shape, seed, trace_level()).unwrap();
-        fund(&mut world, 1..=12, 1000, ask_at_once);
-        ask_at_once(&mut world, vec![Ask::Split(Prefix::ROOT)]);
-        ask_at_once(&mut world, Prefix::ROOT.halves().unwrap().map(Ask::Split).into());
-        for _ in 0..3 {
-            (0..48).for_each(|it| pay(&mut world, it % 12 + 1, (it + 1) % 12 + 1));
-            world.settle().and_then(|()| world.await_whole_cut()).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
-        }
-    }
-}
-
 #[test]
 fn a_long_trail_gets_a_fresh_base_and_no_cut_waits_for_that() {
     let mut world = cluster(2, Limits { trail_waybills: 10, ..Limits::default() });

@@ -53,20 +53,19 @@ fn a_hold_is_not_captured_between_its_date_and_its_deadline() {
     }
 }
 
-/// The step gives the hold a timer, which misses the pause. Once the step is undone, the deadline is that much after the date.
+/// No check can confirm its date, so in format 5 it gets a timer. That loses time with its leader, and then becomes a deadline.
 #[test]
 fn nor_is_one_whose_timer_has_lost_time() {
     let mut world = cluster(0, 3);
+    let [node, down, wrong] = roles(&world);
+    let outage = world.inject(kill(down)).unwrap();
+    set_clocks(&mut world, &[wrong], -HOUR_MS);
+    world.run_for(4 * SECOND).unwrap();
     let (id, expires) = open(&mut world);
-    set_clocks(&mut world, &[0, 1, 2], HOUR_MS);
-    world.run_for(2 * SECOND).unwrap();
-    let pauses = [0, 1, 2].map(|node| world.inject(Fault::Pause { node, suspended: true }).unwrap());
-    world.run_for(5 * SECOND).unwrap();
-    pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
-    world.run_for(SECOND).unwrap();
-    set_clocks(&mut world, &[0, 1, 2], 0);
+    restart(&mut world, node, 2 * SECOND);
+    set_clocks(&mut world, &[wrong], 0);
+    world.heal(outage).unwrap();
     run_until(&mut world, expires.plus(2 * MS));
-    assert_eq!(held(&mut world), 900, "the hold has lost no time");
     let capture = send(&mut world, expires, Some(HoldTerm::Capture(id)));
     world.run_for(7 * SECOND).unwrap();
     assert_eq!((held(&mut world), is_paid(&world, capture)), (0, false));

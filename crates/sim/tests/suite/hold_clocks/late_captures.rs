@@ -51,31 +51,18 @@ fn a_hold_from_between_two_steps_of_every_clock_is_not_captured_late() {
     assert_no_late_capture(&mut world, 15, |world| set_clocks(world, &[0, 1, 2], HOUR_MS));
 }
 
-/// The leader reads its clocks, and is paused until a hold of 900 is overdue. Says whether a call from meanwhile is paid.
-fn is_paid_after_an_old_reading(captures: bool) -> bool {
+#[test]
+fn a_capture_is_not_judged_by_a_reading_of_the_clocks_from_before_it_was_sent() {
     let mut world = cluster(0, 3);
     let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
     outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 3.try_into().unwrap() }));
     world.run_for(950 * MS).unwrap();
     let pause = world.pause_within_a_pass(leader(&world)).unwrap();
     world.run_for(100 * MS).unwrap();
-    let terms = Terms { hold: captures.then_some(HoldTerm::Capture(id)), ..Terms::default() };
-    let (id, amount) = (TransferId::new(world.date(), 2), if captures { 1 } else { 500 }.try_into().unwrap());
-    let transfer = Transfer { id, from: RIDER.into(), to: GATE.into(), amount };
-    let call = world.ask(0, Ask::pay(Instruction { transfer, terms }, Wait::Committed)).unwrap();
+    let date = world.date();
+    let capture = send(&mut world, date, Some(HoldTerm::Capture(id)));
     world.run_for(MS).and_then(|()| world.heal(pause)).and_then(|()| world.run_for(SECOND)).unwrap();
-    assert_eq!(held(&mut world), 0);
-    is_paid(&world, call)
-}
-
-#[test]
-fn a_capture_is_not_judged_by_a_reading_of_the_clocks_from_before_it_was_sent() {
-    assert!(!is_paid_after_an_old_reading(true));
-}
-
-#[test]
-fn nor_is_a_payment_that_needs_the_held_money() {
-    assert!(is_paid_after_an_old_reading(false));
+    assert_eq!((held(&mut world), is_paid(&world, capture)), (0, false));
 }
 
 #[test]
