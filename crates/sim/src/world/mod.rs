@@ -16,6 +16,7 @@ mod hosts;
 mod invariants;
 mod network;
 mod notices;
+mod overdue;
 mod overhearing;
 mod party;
 mod process;
