@@ -19,6 +19,7 @@ impl Archive {
     }
 
     pub async fn note_found(&self, file: FileId) -> Result<(), Error> {
+        self.index_returned(file).await?;
         self.store.delete(&path(file)).await
     }
 }

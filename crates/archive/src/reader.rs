@@ -11,6 +11,7 @@ mod places;
 
 use std::{
     any::Any,
+    collections::BTreeSet,
     ops::Range,
     sync::{Arc, atomic::AtomicBool},
 };
@@ -31,7 +32,7 @@ use crate::{
     file::{self, Forks},
     filter::{BloomFilter, Verdict},
     fingerprints::Fingerprints,
-    index::{Extent, Group, Index},
+    index::{Block, Extent, Group, Index},
     lineage::Ancestors,
     packs::Place,
     store::Store,
@@ -163,10 +164,22 @@ impl Reader {
 
     async fn fork(&self, index: &Index, bucket: Key) -> Result<Vec<Link>, Error> {
         let Some(block) = index.block_of(bucket) else { return Ok(Vec::new()) };
+        Ok(self.forks(index.file, block).await?.get(&bucket).cloned().unwrap_or_default())
+    }
+
+    async fn forks(&self, file: FileId, block: &Block) -> Result<Arc<Forks>, Error> {
         let memory =
             |forks: &Forks| forks.values().map(|links| size_of::<(Key, Vec<Link>)>() + size_of_val(&links[..])).sum();
-        let forks = self.part(index.file, &block.forks, memory, file::decode_forks).await?;
-        Ok(forks.get(&bucket).cloned().unwrap_or_default())
+        self.part(file, &block.forks, memory, file::decode_forks).await
+    }
+
+    /// The files that any of this one's forks links to.
+    pub async fn files_in_forks(&self, file: FileId) -> Result<BTreeSet<FileId>, Error> {
+        let mut files = BTreeSet::new();
+        for block in &self.index(file).await?.blocks {
+            files.extend(self.forks(file, block).await?.values().flatten().map(|link| link.file));
+        }
+        Ok(files)
     }
 
     async fn rows(&self, index: &Index, account: AccountId, which: Rows) -> Result<Vec<Row>, Error> {

@@ -1,6 +1,6 @@
 //! Reads whole files of history, for tools. Nodes only ever read small parts of them.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -27,6 +27,24 @@ impl Archive {
         let listed = HashSet::<_>::from_iter(own.iter().copied());
         let known = self.files_under(links, |file| listed.contains(&file)).await?;
         Ok(own.into_iter().filter(|file| !known.contains(file)).collect())
+    }
+
+    /// The files from beyond a backup's links that the archive lacks, as far as these `later` ones name them, or nodes have missed them.
+    pub async fn gaps_beyond(&self, links: &[(Key, Link)], later: &[WholeFile]) -> Result<Vec<FileId>, Error> {
+        let own = HashSet::<_>::from_iter(self.own_files().await?);
+        let known = self.files_under(links.iter().copied(), |file| own.contains(&file)).await?;
+        let named = later.iter().flat_map(|file| &file.rows).filter_map(|row| row.previous);
+        let mut gaps = Vec::new();
+        for file in BTreeSet::from_iter(named.chain(self.noted_missing().await?)) {
+            if !own.contains(&file)
+                && !known.contains(&file)
+                && self.unless_lost(|| self.find(file)).await?.is_none()
+                && !self.has_given_up(file).await?
+            {
+                gaps.push(file);
+            }
+        }
+        Ok(gaps)
     }
 
     /// The files that this cluster has written, in the order of the store's dates.

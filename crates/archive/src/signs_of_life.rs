@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Archive, Error, Fence, fence::Place, lookout::FIRST_LOOK_TIMEOUT, notes::encode_note};
+use crate::{Archive, Error, Fence, fence::Place, notes::encode_note};
 
 const SHIPPING: &str = "leases/shipping";
 const SERVING: &str = "leases/serving";
@@ -28,6 +28,8 @@ const SERVING: &str = "leases/serving";
 const INTERVAL: Duration = Duration::from_secs(5);
 /// This leaves the next sign an interval in which no look waits for it.
 const VALIDITY: Duration = INTERVAL.saturating_mul(2);
+/// For a sign that a look waits for. A store that is slower gives no lease.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What a node has heard of the shipped log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,8 +86,8 @@ impl Signer {
         if is_valid {
             return Ok(());
         }
-        let written = timeout(FIRST_LOOK_TIMEOUT, self.await_either()).await;
-        written.unwrap_or(Err(Error::TimedOut(FIRST_LOOK_TIMEOUT))).map_err(|why| Error::NoSignOfLife(why.into()))
+        let written = timeout(WRITE_TIMEOUT, self.await_either()).await;
+        written.unwrap_or(Err(Error::TimedOut(WRITE_TIMEOUT))).map_err(|why| Error::NoSignOfLife(why.into()))
     }
 
     fn begin(&mut self, answered: &Archive, second: Option<&Place>, name: &'static str, sign: SignOfLife) {

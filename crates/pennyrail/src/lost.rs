@@ -74,10 +74,11 @@ struct Row {
 
 pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
     let ledger = restore::read(archive, name).await?.ledger;
-    let mut files = Vec::new();
-    for file in archive.files_beyond(ledger.shards().iter().flat_map(Shard::links)).await? {
+    let (links, mut files) = (Vec::from_iter(ledger.shards().iter().flat_map(Shard::links)), Vec::new());
+    for file in archive.files_beyond(links.iter().copied()).await? {
         files.push(archive.whole_file(file).await?);
     }
+    let gaps = archive.gaps_beyond(&links, &files).await?;
     let mut records = in_causal_order(files);
     // A payment needs its payee's opening, which only their dates would put before it.
     records.sort_by_key(|it| {
@@ -99,6 +100,12 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
         }
     }
     stdout().write_all(&out.into_inner()?)?;
+    ensure!(
+        gaps.is_empty(),
+        "this list is incomplete, since the archive lacks these files of history: {}. Put them back, or add their requests from your \
+         callers' records",
+        Vec::from_iter(gaps.iter().map(ToString::to_string)).join(", ")
+    );
     ensure!(
         !archive.is_standbys().await?,
         "this list is incomplete, since a standby's copy lacks the primary's last requests. If the primary's archive has survived, run \

@@ -81,7 +81,7 @@ impl Archive {
         self.merge_tiers().await
     }
 
-    /// Indexes the files that are older than the index, and tries the lost ones again. Call it only once every node that writes files
+    /// Indexes the files that are older than the index, and begins again if a lost one is back. Call it only once every node that writes files
     /// stores their terms too, as all do from format 6 on.
     pub async fn complete_index(&self) -> Result<(), Error> {
         self.check_and_complete_index(drop).await
@@ -96,33 +96,38 @@ impl Archive {
             return Ok(());
         }
         self.verify().await?;
+        // A lost file may have been the only one to name others, which may have come back with it.
+        for file in state.lost.clone() {
+            if self.is_back(file).await? {
+                (_, state) = self.forget_index(&state).await?;
+                break;
+            }
+            self.report_lost(file, &report).await?;
+        }
         if state.generation == 0 {
             self.change_index(|state| state.generation == 0, Vec::new()).await?;
             (_, state) = self.index_state().await?;
         }
+        let Some(unread) = state.unread else { return Ok(()) };
         // The listing must come after the state, or it could lack a file that only a forgotten index had.
-        let mut files = state.lost.clone();
-        if let Some(unread) = state.unread {
-            files.extend(self.files_of_ledger().await?.into_iter().filter(|&file| file <= unread));
-        }
-        let mut seen = files.clone();
+        let listed = BTreeSet::from_iter(self.files_of_ledger().await?);
+        let mut files = BTreeSet::from_iter(listed.range(..=unread).copied());
+        let mut seen = &listed | &state.lost;
         loop {
             let batch = Vec::from_iter(std::iter::from_fn(|| files.pop_last()).take(BATCH_FILES));
             let read = stream::iter(batch.clone()).map(|file| self.read_older_file(file)).buffered(READ_FILES);
             let (mut all, mut lost, read) = (Vec::new(), Vec::new(), read.try_collect::<Vec<_>>().await?);
             for (&file, read) in batch.iter().zip(read) {
                 let Some((entries, earlier)) = read else {
+                    self.report_lost(file, &report).await?;
                     lost.push(file);
                     continue;
                 };
                 all.extend(entries);
-                // No listing shows a file that has been deleted, but the files after it still name it.
-                let is_due = |it: &FileId| state.unread.is_some_and(|unread| *it <= unread);
-                lost.extend(earlier.into_iter().filter(|it| is_due(it) && seen.insert(*it)));
-            }
-            for &file in lost.iter().filter(|&file| *file != ANCESTORS && batch.contains(file)) {
-                if !self.has_given_up(file).await? {
-                    report(file);
+                // No listing shows a file that has been deleted, but the files after it still name it. It is lost until it has been read.
+                for unlisted in earlier.into_iter().filter(|&it| seen.insert(it)) {
+                    lost.push(unlisted);
+                    files.insert(unlisted);
                 }
             }
             let run = self.write_run(all).await?;
@@ -133,8 +138,7 @@ impl Archive {
                 newest.lost.extend(&lost);
                 (newest.generation, std::mem::replace(&mut newest.unread, unread)) == (state.generation, state.unread)
             };
-            let has_news = state.unread.is_some() || lost.len() < batch.len();
-            if has_news && !self.change_index(advance, Vec::new()).await? {
+            if !self.change_index(advance, Vec::new()).await? {
                 // Another node is doing the same.
                 return self.store.delete_all(run.iter().flat_map(Run::paths).collect()).await;
             }
@@ -143,6 +147,33 @@ impl Archive {
                 return Ok(());
             }
             state.unread = unread;
+        }
+    }
+
+    async fn is_back(&self, lost: FileId) -> Result<bool, Error> {
+        Ok(if lost == ANCESTORS {
+            self.origin_links().await?.is_some()
+        } else {
+            self.read_older_file(lost).await?.is_some()
+        })
+    }
+
+    async fn report_lost(&self, file: FileId, report: &impl Fn(FileId)) -> Result<(), Error> {
+        if file != ANCESTORS && !self.has_given_up(file).await? {
+            report(file);
+        }
+        Ok(())
+    }
+
+    /// For a file that a node has missed, and that is back. If the index was built without it, that is begun again.
+    pub(crate) async fn index_returned(&self, file: FileId) -> Result<(), Error> {
+        let (_, state) = self.index_state().await?;
+        let Some((entries, _)) = self.read_older_file(file).await?.filter(|_| state.generation != 0) else {
+            return Ok(());
+        };
+        match entries.first() {
+            Some(entry) if self.candidates(entry.term).await?.0.contains_key(&file) => Ok(()),
+            _ => self.forget_index(&state).await.map(drop),
         }
     }
 
@@ -158,12 +189,9 @@ impl Archive {
         Ok(files)
     }
 
-    /// Its entries, and the files that its rows say come before it. None if it is lost.
+    /// Its entries, and the earlier files that its rows and forks name. None if it is lost.
     async fn read_older_file(&self, file: FileId) -> Result<Option<(Vec<Entry>, BTreeSet<FileId>)>, Error> {
         if file == ANCESTORS {
-            if self.origin_links().await?.is_some() {
-                self.forget_index(&self.index_state().await?.1).await?;
-            }
             return Ok(None);
         }
         let read = async || match self.whole_file(file).await {
@@ -171,9 +199,10 @@ impl Archive {
             whole => whole,
         };
         let Some(whole) = self.unless_lost(read).await? else { return Ok(None) };
+        let Some(mut earlier) = self.unless_lost(|| self.reader.files_in_forks(file)).await? else { return Ok(None) };
         let index = move || {
             let terms = Terms::of(whole.rows.iter().map(|row| &row.record));
-            let earlier = whole.rows.iter().filter_map(|Row { previous, .. }| *previous).collect();
+            earlier.extend(whole.rows.iter().filter_map(|Row { previous, .. }| *previous));
             Some((terms.iter().flat_map(|terms| entries(file, terms)).collect(), earlier))
         };
         Ok(compute(index).await)

@@ -14,6 +14,9 @@
 //! **Invariant:** every file that a shard has named is listed as new, or is in a run of the newest state, or among the files which
 //! that state says it lacks. A file's terms are stored and listed before its write ends, and deleted only once a state has them. A search lists
 //! them before it reads the state, so it cannot miss both.
+//!
+//! An index that is built afresh learns of older files from a listing, and from the files that name them. One that is away then, and that
+//! only a shard names, is known only once a node has [missed](crate::missing) it. So a search tries those too.
 
 mod indexer;
 mod inherited;
@@ -49,7 +52,12 @@ const MAX_ATTEMPTS: usize = 4;
 impl Archive {
     /// Searches every file whose write had ended before the call, or says which it has not. Buckets have this `depth`.
     pub async fn find_payments(&self, search: &PaymentSearch, depth: u8) -> Result<PaymentPage, Error> {
-        let (candidates, state) = self.candidates(Term::of(&search.term)).await?;
+        // A note is deleted only once the index has its file, or is being built again. So the notes come first.
+        let noted = self.noted_missing().await?;
+        let (mut candidates, state) = self.candidates(Term::of(&search.term)).await?;
+        for file in noted {
+            candidates.entry(file).or_insert(Seconds::of_day(file.day()));
+        }
         let period = search.remaining_period();
         let mut files = Vec::from_iter(candidates.into_iter().filter(|(_, times)| period.overlaps(times.span())));
         files.sort_by_key(|&(_, times)| std::cmp::Reverse(times.span().1));

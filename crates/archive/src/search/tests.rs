@@ -122,6 +122,61 @@ async fn older_files_are_reported_until_they_are_indexed_and_lost_ones_until_the
     }
 }
 
+/// Builds the index of these many files while some are away. A node misses the `noted` ones.
+async fn assert_none_is_denied_while_away(count: u64, away: &[u64], noted: &[u64]) {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive(folder.path()).await;
+    for file in (0..count).filter(|file| !away.contains(file)) {
+        write_old(&archive, file).await;
+    }
+    archive.complete_index().await.unwrap();
+    for &file in noted {
+        archive.note_missing(name(file)).await.unwrap();
+    }
+    for &file in away {
+        let page = archive.find_payments(&by_reference(&format!("order {file}/1")), DEPTH).await.unwrap();
+        assert!(page.unsearched.is_some(), "a false \"not found\" for file {file}");
+    }
+    for &file in away {
+        write_old(&archive, file).await;
+    }
+    for &file in noted {
+        archive.note_found(name(file)).await.unwrap();
+    }
+    archive.complete_index().await.unwrap();
+    for &file in away {
+        assert_finds(&archive, file).await;
+    }
+}
+
+#[tokio::test]
+async fn files_that_only_a_lost_one_names_are_indexed_when_they_are_back() {
+    for first in (1..68).step_by(9) {
+        assert_none_is_denied_while_away(70, &[first, first + 1], &[]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_newest_file_that_a_node_has_missed_is_reported_and_then_indexed() {
+    assert_none_is_denied_while_away(4, &[2, 3], &[3]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a false \"not found\"")]
+async fn known_bug_1956_a_file_that_nothing_in_the_archive_names_is_reported() {
+    assert_none_is_denied_while_away(4, &[3], &[]).await;
+}
+
+#[tokio::test]
+async fn a_file_that_only_a_fork_names_is_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive(folder.path()).await;
+    let link = Link { file: name(7), level: 0, start: 0, dates: None, times: None };
+    archive.write(name(0), Contents { forks: [(Key(0), vec![link])].into(), ..contents(0) }).await.unwrap();
+    archive.complete_index().await.unwrap();
+    assert!(archive.find_payments(&by_reference("order 7/1"), DEPTH).await.unwrap().unsearched.is_some());
+}
+
 #[tokio::test]
 async fn no_damage_to_any_object_gives_a_false_not_found() {
     let source = tempfile::tempdir().unwrap();

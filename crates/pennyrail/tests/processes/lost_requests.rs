@@ -12,7 +12,7 @@ use server::drill::Faults;
 use crate::{
     backups::{archive, back_up, backups, rehearse, said},
     harness::{Bench, assert_fails, eventually},
-    rollback::wait_until_archived,
+    rollback::{history, wait_until_archived},
 };
 
 type Row = BTreeMap<String, String>;
@@ -212,4 +212,21 @@ fn a_listed_capture_is_reinstated_though_its_hold_is_overdue() {
 
 fn in_45_minutes() -> String {
     humantime::format_rfc3339(SystemTime::now() + Duration::from_mins(45)).to_string()
+}
+
+#[test]
+fn the_list_fails_and_names_a_file_that_the_archive_lacks() {
+    let mut bench = Bench::start(1);
+    let name = back_up(&bench);
+    let [_, middle, _] = [(); 3].map(|()| {
+        wait_until_archived(&bench);
+        let before = history(&bench);
+        bench.pay(1);
+        wait_until_archived(&bench);
+        history(&bench).into_iter().find(|file| !before.contains(file)).unwrap()
+    });
+    bench.cluster.nodes[0].kill();
+    assert_eq!(rows_of(&said(backups(&archive(&bench), &["lost", &name]))).len(), 3);
+    std::fs::remove_file(&middle).unwrap();
+    assert_fails(&backups(&archive(&bench), &["lost", &name]), middle.file_stem().unwrap().to_str().unwrap());
 }
