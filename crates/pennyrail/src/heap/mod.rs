@@ -11,18 +11,16 @@
 mod recycler;
 
 use std::{
-    ffi::c_long,
     hint::black_box,
     sync::atomic::{AtomicBool, Ordering},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use rustix::{
     mm::{Advice, madvise},
     thread::disable_transparent_huge_pages,
-    time::{ClockId, clock_gettime},
 };
 
 #[global_allocator]
@@ -30,9 +28,6 @@ static ALLOCATOR: recycler::Recycler = recycler::Recycler;
 
 /// The number of `mi_option_purge_delay`, which the binding does not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
-
-/// Likewise `mi_option_minimal_purge_size`, which is in KiB.
-const MIN_PURGE_OPTION: mi_option_t = 44;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The reserve is a quarter of what the process holds, up to this. The allocator gives each size of page whole runs of
@@ -46,13 +41,6 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_ROUNDS_BETWEEN_PURGES: usize = 10;
 /// Even a busy process gives back what is free beyond its reserve. A split or a burst frees blocks of sizes that it may never need again.
 const ROUNDS_BETWEEN_PURGES: usize = 40;
-
-/// A process that has used this share of a core since its last purge is *busy*.
-const BUSY_CORES: f32 = 0.3;
-/// A busy process keeps so much room for blocks of each of these sizes, which the allocator puts in runs of their own.
-/// A node grows by about as much between two purges of the rush.
-const SPARED_BYTES: usize = 16 << 20;
-const SPARED_BLOCKS: [usize; 2] = [8 << 10, 64 << 10];
 
 /// An overloaded node takes no reserve: its memory must stay flat, and its callers wait anyway. Whenever the allocator
 /// starts on the reserve, for however little, a whole new one is touched beyond it, and bursts make it do that.
@@ -72,23 +60,18 @@ pub fn keep_warm() {
     let _ = disable_transparent_huge_pages(true);
     // Without the thread the process is only slower.
     let _ = thread::Builder::new().name("heap".into()).spawn(|| {
-        let mut last_purge = (Instant::now(), cpu_time());
         for round in (0..ROUNDS_BETWEEN_PURGES).cycle() {
             let resident = resident_bytes();
             let _ = disable_transparent_huge_pages(resident < IDLE_BYTES);
             if resident < IDLE_BYTES {
                 if round % IDLE_ROUNDS_BETWEEN_PURGES == 0 {
-                    purge(false);
+                    // SAFETY: any thread may ask for this at any time.
+                    unsafe { mi_collect(true) };
                 }
                 thread::sleep(IDLE_INTERVAL);
             } else {
                 if !IS_OVERLOADED.load(Ordering::Relaxed) {
-                    tend((resident / 4).min(MAX_RESERVE_BYTES), || {
-                        if round == 0 && !LOGS_FAST.load(Ordering::Relaxed) {
-                            let (since, used) = std::mem::replace(&mut last_purge, (Instant::now(), cpu_time()));
-                            purge((last_purge.1 - used).div_duration_f32(since.elapsed()) > BUSY_CORES);
-                        }
-                    });
+                    tend((resident / 4).min(MAX_RESERVE_BYTES), round == 0 && !LOGS_FAST.load(Ordering::Relaxed));
                     let _ = disable_transparent_huge_pages(true);
                 }
                 thread::sleep(INTERVAL);
@@ -107,37 +90,21 @@ fn pad_c_heaps() {
     }
 }
 
-fn tend(reserve_bytes: usize, meanwhile: impl FnOnce()) {
+fn tend(reserve_bytes: usize, purges: bool) {
     // The allocator hands out its lowest free addresses first, so a large block shows where the heap will grow.
     // It is freed at once: while it is held, other threads would be sent beyond it.
     let reserve = black_box(Vec::<u8>::with_capacity(reserve_bytes));
     let start = reserve.as_ptr().addr().next_multiple_of(4096);
-    meanwhile();
+    if purges {
+        // SAFETY: any thread may ask for this at any time.
+        unsafe { mi_collect(true) };
+    }
     drop(reserve);
     for address in (start..start + reserve_bytes - HUGE_PAGE_BYTES).step_by(HUGE_PAGE_BYTES) {
         let address = std::ptr::without_provenance_mut(address);
         // SAFETY: this advice changes no byte, whoever owns the pages by now, and fails if they are not mapped.
         let _ = unsafe { madvise(address, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) };
     }
-}
-
-/// Gives free memory back. A busy process breaks up no huge page for that, and spares the room that it will grow into next,
-/// which would come back in small pages.
-fn purge(is_busy: bool) {
-    let blocks = SPARED_BLOCKS.into_iter().flat_map(|bytes| std::iter::repeat_n(bytes, SPARED_BYTES / bytes));
-    let spared = black_box(Vec::from_iter(blocks.filter(|_| is_busy).map(Vec::<u8>::with_capacity)));
-    // SAFETY: only a purge reads this option, and any thread may ask for one at any time.
-    unsafe {
-        mi_option_set(MIN_PURGE_OPTION, if is_busy { HUGE_PAGE_BYTES as c_long / 1024 } else { 0 });
-        mi_collect(true);
-    }
-    drop(spared);
-    // SAFETY: as above. It only hands this thread's empty pages to the others.
-    unsafe { mi_collect(false) };
-}
-
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 fn resident_bytes() -> usize {
@@ -147,6 +114,8 @@ fn resident_bytes() -> usize {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use super::*;
 
     #[test]
