@@ -8,9 +8,11 @@
 //! stopped all of its threads for 20 to 36 ms.
 #![expect(unsafe_code, reason = "an allocator is unsafe, and neither its options nor madvise have a safe binding")]
 
+mod code;
 mod recycler;
 
 use std::{
+    cell::LazyCell,
     hint::black_box,
     sync::atomic::{AtomicBool, Ordering},
     thread,
@@ -60,8 +62,10 @@ pub fn keep_warm() {
     let _ = disable_transparent_huge_pages(true);
     // Without the thread the process is only slower.
     let _ = thread::Builder::new().name("heap".into()).spawn(|| {
+        // What huge pages of code add to the process does not keep it from being idle again.
+        let (mut code_pages, mut code_bytes) = (LazyCell::new(code::huge_pages), 0);
         for round in (0..ROUNDS_BETWEEN_PURGES).cycle() {
-            let resident = resident_bytes();
+            let resident = resident_bytes().saturating_sub(code_bytes);
             let _ = disable_transparent_huge_pages(resident < IDLE_BYTES);
             if resident < IDLE_BYTES {
                 if round % IDLE_ROUNDS_BETWEEN_PURGES == 0 {
@@ -70,6 +74,11 @@ pub fn keep_warm() {
                 }
                 thread::sleep(IDLE_INTERVAL);
             } else {
+                if let Some(page) = code_pages.pop() {
+                    let before = shared_bytes();
+                    code::collapse(page);
+                    code_bytes += shared_bytes().saturating_sub(before);
+                }
                 if !IS_OVERLOADED.load(Ordering::Relaxed) {
                     tend((resident / 4).min(MAX_RESERVE_BYTES), round == 0 && !LOGS_FAST.load(Ordering::Relaxed));
                     let _ = disable_transparent_huge_pages(true);
@@ -108,8 +117,17 @@ fn tend(reserve_bytes: usize, purges: bool) {
 }
 
 fn resident_bytes() -> usize {
+    size_of_process(1)
+}
+
+/// The part of that which is files' pages.
+fn shared_bytes() -> usize {
+    size_of_process(2)
+}
+
+fn size_of_process(field: usize) -> usize {
     let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    sizes.split(' ').nth(1).and_then(|pages| pages.parse::<usize>().ok()).unwrap_or(0) * 4096
+    sizes.split(' ').nth(field).and_then(|pages| pages.parse::<usize>().ok()).unwrap_or(0) * 4096
 }
 
 #[cfg(test)]
