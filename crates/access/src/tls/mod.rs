@@ -101,13 +101,6 @@ impl Tls {
         self.keeps_keys_expanded = true;
     }
 
-    pub fn choose(&mut self, uses_expanded: bool) {
-        self.keeps_keys_expanded |= uses_expanded;
-        if let Stage::Traffic(traffic) = &mut self.stage {
-            traffic.choose(uses_expanded);
-        }
-    }
-
     pub fn is_handshaking(&self) -> bool {
         !matches!(self.stage, Stage::Traffic(_))
     }

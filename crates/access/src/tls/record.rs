@@ -38,7 +38,6 @@ pub struct Keys {
     algorithm: &'static Algorithm,
     key: AeadKey,
     iv: Iv,
-    pub ignores: bool,
     expanded: Option<Box<LessSafeKey>>,
     /// The number of the next record.
     sequence: u64,
@@ -52,7 +51,7 @@ impl Keys {
             ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => (&aead::CHACHA20_POLY1305, key, iv),
             _ => return Err(Error::General("the cipher is none of TLS 1.3's three".into())),
         };
-        Ok(Keys { algorithm, key, iv, expanded: None, ignores: false, sequence })
+        Ok(Keys { algorithm, key, iv, expanded: None, sequence })
     }
 
     pub fn keep_expanded(&mut self) {
@@ -109,7 +108,7 @@ impl Keys {
         let Nonce(nonce) = Nonce::new(&self.iv, self.sequence);
         self.sequence += 1;
         let nonce = aead::Nonce::assume_unique_for_key(nonce);
-        match self.expanded.as_ref().filter(|_| !self.ignores) {
+        match &self.expanded {
             Some(key) => cipher(key, nonce),
             None => cipher(&self.expand(), nonce),
         }

@@ -58,10 +58,6 @@ impl Traffic {
         })
     }
 
-    pub fn choose(&mut self, uses: bool) {
-        (self.sending.ignores, self.receiving.ignores) = (!uses, !uses);
-    }
-
     /// It lasts until a key changes.
     pub fn keep_keys_expanded(&mut self) {
         self.sending.keep_expanded();

@@ -165,7 +165,6 @@ impl Pool {
 impl HttpClients {
     pub fn connect(scenario: &Scenario, orders: &Orders) -> Result<HttpClients> {
         let Orders { part, nodes, credentials, has_own_cores, source } = orders;
-        let nodes = &nodes[..std::env::var("XP_NODES").map_or(nodes.len(), |it| it.parse().unwrap())];
         let guide = || source.routed.then(|| Guide::new(nodes.len()).into());
         let pool = |client: u32| Pool { next_node: client as usize % nodes.len(), guide: guide(), ..Pool::default() };
         let mut clients = HttpClients {
