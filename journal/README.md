@@ -109,6 +109,7 @@ Older entries also use these words:
 - [handshake-ration.md](decisions/handshake-ration.md): spreading the handshakes that follow a stall, and relay links on the event loop.
 - [engine.md](decisions/engine.md): a cheaper engine.
 - [gathering-packages.md](decisions/gathering-packages.md): packages that gather.
+- [edge-floor.md](decisions/edge-floor.md): the edge against a bare echo, `io_uring` for sockets, and what trimming its own code gains.
 - [edge-on-crowded-cores.md](decisions/edge-on-crowded-cores.md): why the edge cannot be much cheaper, longer rests, and links ahead of a handoff.
 - [routed-callers.md](decisions/routed-callers.md): HTTP callers that find leaders, leave silent nodes, size their pools and gather every call.
 - [handshakes.md](decisions/handshakes.md): no handshake in a payment's way.

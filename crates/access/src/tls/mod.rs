@@ -96,7 +96,7 @@ impl Tls {
         Tls { stage, incoming: Vec::new(), outgoing: Vec::new(), is_ending: false, keeps_keys_expanded: false }
     }
 
-    /// For one of a few busy connections. It then holds about a kilobyte more, and a short record takes half the time.
+    /// For one of a few busy connections. It then holds about a kilobyte more, and does not expand a key for each record.
     pub fn keep_keys_expanded(&mut self) {
         self.keeps_keys_expanded = true;
     }

@@ -89,6 +89,17 @@ fn data_of_any_size_and_changes_of_key_pass_both_ways_with_every_cipher() {
 }
 
 #[test]
+fn an_expanded_key_goes_when_the_key_changes() {
+    for mut pair in Pair::each() {
+        pair.ours.keep_keys_expanded();
+        for _ in 0..3 {
+            assert_eq!([pair.hear(b"pay", 100).unwrap(), pair.tell(b"pay").unwrap()], [b"pay"; 2]);
+            pair.theirs.refresh_traffic_keys().unwrap();
+        }
+    }
+}
+
+#[test]
 fn each_end_can_finish_and_still_be_answered() {
     for mut pair in Pair::each() {
         pair.theirs.send_close_notify();

@@ -163,3 +163,28 @@ impl Frames {
         &mut self.frames[*self.places.get(node).expect("a node that was sent a request has no frame")].1
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::{DataOp, Op, Relay, TokenId};
+
+    use super::*;
+
+    #[test]
+    fn a_frame_that_is_left_is_offered_again_with_what_has_joined_it() {
+        let (mut frames, [near, far]) = (Frames::default(), ["near:1", "far:1"].map(Addr::from));
+        let steps = [(1, &near, &far), (2, &far, &near), (3, &far, &far), (4, &near, &near), (5, &far, &far)];
+        let taken = steps.map(|(id, to, wanted)| {
+            let request = Request { id, relay: Relay::No, token: TokenId::NONE, op: Op::Data(DataOp::Routes) };
+            frames.push(Duration::ZERO, to, request, true);
+            let mut ids = Vec::new();
+            frames.offer(|node, requests| {
+                if node == wanted {
+                    ids.extend(requests.drain(..).map(|request| request.id));
+                }
+            });
+            (ids, frames.is_empty())
+        });
+        assert_eq!(taken, [(vec![], false), (vec![1], false), (vec![2, 3], true), (vec![4], true), (vec![5], true)]);
+    }
+}

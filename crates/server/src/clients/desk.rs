@@ -51,6 +51,7 @@ pub struct Desk {
 pub struct OpenJob {
     pub job: Job,
     pub connection: Serial,
+    pub began: Instant,
     /// When its next line is to go, if it has one.
     pub line_due: Option<Instant>,
 }
@@ -111,7 +112,7 @@ impl Desk {
         if job.is_done() {
             return Ok(Some(job));
         }
-        let key = self.jobs.insert(OpenJob { job, connection, line_due: None });
+        let key = self.jobs.insert(OpenJob { job, connection, began: self.now, line_due: None });
         self.plan_line(key);
         Ok(None)
     }
