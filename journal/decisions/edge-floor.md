@@ -17,16 +17,16 @@ Nodes had 4 cores and callers 2, on a shared virtual machine with Intel Xeons, w
 | | share of the edge's thread |
 | --- | --- |
 | `send`, half of it loopback's receiving side | 37% |
-| `recv`, `epoll`, sleeping | 12% |
-| the relay: routes, frames, their TLS | 11% |
-| TLS for callers, of which expanding keys is half | 7% |
-| the JSON of a request, its checks, its job | 8% |
-| the head, the key and the token | 8% |
-| the JSON and the head of an answer | 6% |
-| the worker's own bookkeeping, and the rest | 11% |
+| `recv`, `epoll`, sleeping | 13% |
+| the relay: routes, frames, their TLS | 12% |
+| TLS for callers, of which expanding keys is nearly half | 8% |
+| the JSON of a request, its checks, its job | 7% |
+| the head, the key and the token | 6% |
+| the JSON and the head of an answer | 5% |
+| the worker's own bookkeeping, and the rest | 12% |
 
-A call takes 1.14 sends and 1.15 receives in *three*, with the loop's packets counted in. No request of the rush shows in the router's thread.
-The samples outside the kernel fall on 3,700 addresses, and none has 1%. So this is a long straight path, and not a few slow steps.
+A call takes 1.14 sends and 1.15 receives in *three*, with the loop's packets counted in. The router's thread takes under 0.4 µs a call.
+The samples outside the kernel fall on 3,700 addresses, and only one has 1%. So this is a long straight path, and not a few slow steps.
 
 **A bare echo takes 10.5 µs on this machine**, at the same rate over 1,000 connections, with no TLS and no parsing. So the kernel's 12 µs are near their floor, and the other 12 are ours.
 
@@ -60,13 +60,13 @@ We kept the first, which is one line. A payment that a seal has sent round again
 
 ## Trimming our own code
 
-`f0039649` has these. Each figure is that code's share of the thread before and after, in one profile of each build, and is good to about 0.3.
+`f0039649` has these. Each figure is that code's share of the thread before and after, in one profile of each build on 3 nodes at 36,000 calls a second, and is good to about 0.3.
 
 | | before | after |
 | --- | --- | --- |
 | a thread does not copy and hash the token that it has just seen | 2.6% | 0.8% |
 | a plain path is not copied into a `Uri` | 1.5% | 0.6% |
-| a payment is not cloned for its check, its call and its answer | 1.9% | about 1% |
+| a payment is not cloned for its check, its call and its answer | 1.9% | under 1.5% |
 | an account's answer allocates no strings | 1.4% | 1.0% |
 | a response's head is inlined | 1.1% | 0.8% |
 | a body's UTF-8 is checked once, and short ids are read in 64 bits | 3.5% | 3.5% |
@@ -74,7 +74,7 @@ We kept the first, which is one line. A payment that a seal has sent round again
 | nodes' links keep their keys expanded | 0.9% | 1.0% |
 | `send` and `recv` bypass the C library | 1.2% | 0.6% |
 
-The last build's passes were emptier in its profile, which counts against the two rows about links. So those show neither a gain nor a loss.
+So three rows show no gain. The two about links should count for more among 12 nodes, where they were not measured by themselves.
 
 In three pairs of whole runs of *three*, with LTO, the thread took 26.1, 24.1 and 24.2 µs a call before, and 23.4, 23.4 and 24.6 after. In one profile of each at that load, its own code took 0.92 times the kernel's time before, and 0.87 after.
 The commit p99s were 38, 30 and 22 ms before, and 24, 24 and 38 after, which shows nothing. The earlier build was `da12cf7d`, so they differ in other work too.
