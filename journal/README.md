@@ -109,6 +109,7 @@ Older entries also use these words:
 - [handshake-ration.md](decisions/handshake-ration.md): spreading the handshakes that follow a stall, and relay links on the event loop.
 - [engine.md](decisions/engine.md): a cheaper engine.
 - [gathering-packages.md](decisions/gathering-packages.md): packages that gather.
+- [edge-floor.md](decisions/edge-floor.md): the edge against a bare echo, `io_uring` for sockets, and what trimming its own code gains.
 - [edge-on-crowded-cores.md](decisions/edge-on-crowded-cores.md): why the edge cannot be much cheaper, longer rests, and links ahead of a handoff.
 - [routed-callers.md](decisions/routed-callers.md): HTTP callers that find leaders, leave silent nodes, size their pools and gather every call.
 - [handshakes.md](decisions/handshakes.md): no handshake in a payment's way.
@@ -218,6 +219,7 @@ That includes zeroing the log's segments before each use.
 - [independent-check-standby.md](verification/independent-check-standby.md): the standby, packs and the Go package, likewise.
 - [independent-check-crews-and-pockets.md](verification/independent-check-crews-and-pockets.md): crews, rolls, pockets and searches on real processes.
 - [what-format-6-has-left-open.md](verification/what-format-6-has-left-open.md): the work and the checks that remain.
+- [outside-check-format-6.md](verification/outside-check-format-6.md): the upgrade, the scenes, some runs, the scripts of earlier bugs and later dates, on format 6.
 - [the-last-check.md](verification/the-last-check.md): every check on the final code of format 5, and what failed.
 - [what-no-design-can-cover.md](verification/what-no-design-can-cover.md): an attempt to refute each case of the fault model.
 - [test-changes-format-6/](verification/test-changes-format-6): the tests that changed with format 6, and [a second reading](verification/test-changes-format-6/second-reading.md) of them.
