@@ -33,6 +33,7 @@ Older entries also use these words:
 - [main-job.md](decisions/main-job.md): the job, and the one number that we chase. Start here.
 - [drill-verdict.md](decisions/drill-verdict.md): judging a run whose callers died, from its seed.
 - [fleet-by-total-load.md](decisions/fleet-by-total-load.md): finer shards and a measured capacity won in the simulator, and lost on real machines.
+- [the-rush-with-a-profile.md](measurements/the-rush-with-a-profile.md): what a profile-guided build gains at full size.
 - [128-machines.md](measurements/128-machines.md): a checked run that failed its limits of time, and what it found.
 - [helm-chart.md](decisions/helm-chart.md): one set of pods for three zones, and how far it was tested.
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
