@@ -131,8 +131,8 @@ impl Leaseholder {
         if let Some(kept) = self.kept.take_if(|_| self.trouble.is_some()) {
             self.take(kept, Origins::default(), hints);
         }
-        // A step of the wall clock, or a suspension, can end a lease long before its renewal is due.
-        let has_lapsed_early = !self.is_held() && self.trouble.is_none();
+        // A step of the wall clock, a suspension, or a peer's faster clock can end a lease, or nearly, before its renewal is due.
+        let has_lapsed_early = self.trouble.is_none() && (!self.is_held() || self.status().is_running_out());
         if self.look_began.is_none() && (env.now >= self.next_look || has_lapsed_early) {
             if has_lapsed_early {
                 // The fence usually answers before another node need be asked.
