@@ -42,13 +42,6 @@ impl Peers {
         self.nodes.get(node).map(|node| node.report.heard)
     }
 
-    /// When any node that `counts` was last heard.
-    pub fn last_heard_of(&self, counts: impl Fn(&Addr) -> bool) -> Option<Duration> {
-        self.nodes.iter().fold(None, |last, (addr, node)| {
-            Some(node.report.heard).filter(|&heard| Some(heard) > last && counts(addr)).or(last)
-        })
-    }
-
     pub fn reaches_archive(&self, node: &Addr) -> bool {
         self.nodes.get(node).is_some_and(|node| node.report.reaches_archive)
     }

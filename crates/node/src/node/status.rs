@@ -92,11 +92,6 @@ impl Node {
         self.other_zones.are_lost()
     }
 
-    /// The first sign of that, which may be wrong.
-    pub fn may_have_lost_other_zones(&self) -> bool {
-        self.other_zones.may_be_lost()
-    }
-
     pub fn status(&self) -> NodeStatus {
         let cx = &self.cx;
         NodeStatus {

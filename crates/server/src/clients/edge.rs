@@ -115,9 +115,7 @@ pub struct Edge {
     pub open_calls: AtomicUsize,
     pub stalled_calls: AtomicUsize,
     pub pressure: Pressure,
-    /// Whether the other zones have fallen quiet. The relay then waits for nothing, so that callers soon try another node.
-    pub may_be_cut_off: AtomicBool,
-    /// Whether they answer no call either. Each response then closes its connection.
+    /// Whether the node hears no other zone. The relay then waits for nothing, so that callers soon try another.
     pub is_cut_off: AtomicBool,
     /// Whether the node has heard that the cluster writes format 6.
     pub is_upgraded: AtomicBool,

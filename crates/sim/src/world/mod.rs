@@ -382,11 +382,6 @@ impl World {
         self.hosts[node].process.as_ref().map(|process| process.node.status().condition)
     }
 
-    /// Whether a node would send its HTTP callers elsewhere.
-    pub fn may_be_cut_off(&self, node: usize) -> bool {
-        self.hosts[node].process.as_ref().is_some_and(|process| process.node.may_have_lost_other_zones())
-    }
-
     /// All that have not been destroyed.
     pub fn nodes(&self) -> impl Iterator<Item = usize> {
         (0..self.hosts.len()).filter(|node| !self.hosts[*node].is_destroyed)

@@ -92,31 +92,6 @@ fn holds_end_on_time_though_a_zone_is_cut_off() {
     assert_eq!(Vec::from_par_iter(cases.into_par_iter().filter(fails)), []);
 }
 
-/// A tap may take 300 ms, and its caller must still ask another node.
-#[test]
-fn only_a_zone_that_is_cut_off_sends_its_callers_away_and_within_a_fifth_of_a_second() {
-    for (seed, rate) in [(0, 1000), (1, 10)] {
-        let mut cluster = in_three_zones(6, 4, seed);
-        let doubting = |it: &Cluster| Vec::from_iter(it.world.nodes().filter(|&node| it.world.may_be_cut_off(node)));
-        let assert_calm =
-            |it: &mut Cluster| assert!(it.flood_until(rate, SECOND, |it| !doubting(it).is_empty()) >= SECOND);
-        assert_calm(&mut cluster);
-
-        let pauses =
-            Vec::from_iter((0..6).map(|node| cluster.world.inject(Fault::Pause { node, suspended: false }).unwrap()));
-        cluster.run(400 * MS);
-        cluster.heal(&pauses);
-        assert_calm(&mut cluster);
-
-        let cut = cluster.isolate_zone(1);
-        cluster.flood_until(rate, 200 * MS, |_| false);
-        assert_eq!(doubting(&cluster), cluster.world.nodes_in(1));
-        cluster.heal(&cut);
-        cluster.run(SECOND);
-        assert_calm(&mut cluster);
-    }
-}
-
 #[test]
 #[ignore = "long"]
 fn seeds_in_which_zones_fail_pass() {
