@@ -40,6 +40,8 @@ pub(super) struct OverlayLink {
     last_probe: Option<Duration>,
     /// When the oldest probe that has not come back must have.
     probe_deadline: Option<Duration>,
+    /// A moving average of how long its probes have taken.
+    round_trip: Duration,
 }
 
 impl OverlayLink {
@@ -106,8 +108,16 @@ impl OverlayLink {
         }
     }
 
-    pub fn probe_returned(&mut self) {
-        self.probe_deadline = None;
+    pub fn probe_returned(&mut self, now: Duration) {
+        if let Some(deadline) = self.probe_deadline.take() {
+            self.round_trip = (7 * self.round_trip + (now + POST_INTERVAL + PROBE_TIMEOUT - deadline)) / 8;
+        }
+    }
+
+    /// How long its probes have lately taken, or the one that is out, if that is longer.
+    pub fn lag(&self, now: Duration) -> Duration {
+        let out_for = self.probe_deadline.map(|deadline| now + POST_INTERVAL + PROBE_TIMEOUT - deadline);
+        self.round_trip.max(out_for.unwrap_or_default())
     }
 
     pub fn forwards(&self, now: Duration) -> bool {

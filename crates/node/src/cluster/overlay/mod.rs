@@ -97,7 +97,12 @@ impl Overlay {
         }
         let own = &env.config.addr;
         let is_slow = |node: &&Addr| peers.report(node).is_some_and(|report| report.condition.is_slow());
-        self.avoided = self.graph.neighbours(own).filter(is_slow).cloned().collect();
+        let lag = |node: &Addr| self.links.get(node).map_or(Duration::ZERO, |link| link.lag(env.now));
+        let mut lags = Vec::from_iter(self.graph.neighbours(own).map(lag));
+        lags.sort();
+        let usual_lag = lags.get(lags.len() / 2).filter(|_| self.is_busy() && routing::rival("lag"));
+        let is_laggard = |node: &Addr| usual_lag.is_some_and(|&usual| lag(node) > 2 * usual + BUSY_POST_INTERVAL);
+        self.avoided = self.graph.neighbours(own).filter(|node| is_slow(node) || is_laggard(node)).cloned().collect();
         if !self.avoided.is_empty() {
             self.detours = self.graph.paths(own, &self.avoided);
         }
@@ -237,7 +242,7 @@ impl Overlay {
         match envelope.payload {
             Payload::Probe => {
                 self.shortcuts.hear_answer(neighbour, env.now);
-                self.links.get_mut(neighbour).into_iter().for_each(OverlayLink::probe_returned)
+                self.links.get_mut(neighbour).into_iter().for_each(|link| link.probe_returned(env.now))
             }
             Payload::Response(_) => _ = self.unanswered_since.remove(&envelope.from),
             Payload::Request(_) | Payload::Letter(_) => {}
