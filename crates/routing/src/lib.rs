@@ -13,9 +13,3 @@ mod timer_queue;
 pub use calls::{Calls, Dialling, Work};
 pub use routes::Routes;
 pub use target::Target;
-
-/// Whether the variable `RIVAL` names this design.
-pub fn rival(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("RIVAL").unwrap_or_default());
-    ON.contains(name)
-}

@@ -81,21 +81,6 @@ pub fn judge(
     };
     let shares = batches.par_chunks(batches.len().div_ceil(rayon::current_num_threads()).max(1));
     let mut tally = shares.map(tally).reduce_with(Tally::join).unwrap_or_else(|| tally(&[]));
-    if let Ok(path) = std::env::var("DUMP") {
-        let lines = batches.par_iter().flat_map(Packed::unpack).map(|batch| {
-            let line = |(nth, (it, _)): (usize, &(check::Payment, _))| {
-                let wait = it.answer.map_or(end, |paid| paid.at).since(it.start).as_millis();
-                let settle = if let check::Settlement::Known(at) = it.settlement { at.since(it.start).as_millis() } else { 0 };
-                let is_sampled = (it.start.0 + nth as u64).is_multiple_of(101);
-                let [from, to] = [it.transfer.from, it.transfer.to].map(|id| id.key().0 >> 57);
-                let is_friend = u8::from(it.settlement != check::Settlement::NotAsked);
-                (is_sampled || wait > 10_000 && nth % 10 == 0 || wait > 2_000 && it.start.0 < 60_000_000 && it.start.0 > 20_000_000)
-                    .then(|| format!("{},{},{wait},{settle},{from},{to},{is_friend}\n", u8::from(is_sampled), it.start.0 / 1000))
-            };
-            String::from_iter(batch.payments.iter().enumerate().filter_map(line))
-        });
-        std::fs::write(path, lines.collect::<String>())?;
-    }
     batches.extend(abandoned);
     let excuses = Excuses::new(&scenario, &watched.occurrences, &tally, clock::date(start));
     let (planned, reserve_sequence) = (book.opening(), watched.reserve_sequence);

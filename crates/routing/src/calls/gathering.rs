@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use rand::{Rng, rngs::SmallRng};
+use rand::rngs::SmallRng;
 
 use super::spell::{Spell, Stay};
 
@@ -115,10 +115,7 @@ impl Gathering {
         let window = std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
         let rate = window.calls as f32 / (now - window.began).as_secs_f32();
         self.rate += (rate - self.rate) * (now - window.began).div_duration_f32(2 * WINDOW).min(1.0);
-        if crate::rival("count") && rng.random_ratio(1, 50) {
-            eprintln!("gathering {} {}", now.as_secs(), self.is_on());
-        }
-        let is_thin = !crate::rival("direct") && !self.is_ruled_out && shards >= MIN_SHARDS && rate < MAX_RATE;
+        let is_thin = !self.is_ruled_out && shards >= MIN_SHARDS && rate < MAX_RATE;
         self.max_queueing = max_queueing(shards);
         self.state = match self.state {
             State::Gathering(stay) if stay.lasts(now, rate) && rate < MAX_RATE => return true,

@@ -54,7 +54,7 @@ impl Spill {
     /// A leader's backlog outlasts the load that made it, so a fall of the caller's `rate` ends no diversion from a swamped one.
     pub fn is_diverted(&self, now: Duration, leader: &Addr, rate: f32) -> bool {
         let is_swamped = || self.swamped.get(leader).is_some_and(|until| now < *until);
-        !crate::rival("direct") && self.diverted.get(leader).is_some_and(|stay| stay.lasts(now, rate) || is_swamped())
+        self.diverted.get(leader).is_some_and(|stay| stay.lasts(now, rate) || is_swamped())
     }
 
     /// The node that relays is congested too, so the leader alone would do worse.
