@@ -24,7 +24,7 @@ It is the furthest behind. [Performance](../../docs/reference/performance.md) ha
 | --- | --- |
 | A lost zone costs no deadline | [Scribes](../decisions/scribes.md) meet the rows for one node. `zone-out` has a p99 of 93 ms at a quarter of its size, for a target of 40, and has not run at full size. |
 | Deleting boots and head starts | Not done. |
-| The stops 505, 742, 834, 1010, 1060, 1733 and 1763 | Open. 1733 and 1763 both await a crew, and may share a cause. |
+| The stops 505, 742, 834, 1010 and 1060 | Open. The files of 834 and 1010 say what safety a fix would cost. |
 | 128 machines | [Failed](../measurements/128-machines.md), with a p99 of 445 ms for a target of 45. Every answer was right. So the attempt on 1,000 is not yet justified. Start with bug 1732. |
 | Quiet nodes | 0.027 of a core, for a target of 0.015. A power cut among 200 nodes or more on one machine misses its limit (1611). |
 | A fleet that is sized by its load | [The designs lost](../decisions/fleet-by-total-load.md). |
@@ -52,7 +52,6 @@ some holds end later, a restart of all nodes waits for one look at the fence, an
 - The planted bugs of pockets, searches and salvage have never been switched on.
 - The standby's tests and the drill's test of parts were looped only 15 or 16 times. One failed, and [its staging was mended](test-changes-format-6/standby.md).
 - Many new tests were never seen to fail, and most other new ones of real processes were not looped. The fixes of 1762 and 1784 have no test.
-- The samples of format 3 become old enough to be packed on 14 January 2027. Their tests have not run with such a date.
 - The exact rewind has no test of real processes beyond the older ones, and `changes --rewind` on a file whose events lack their era has none.
 - The README's tests were not run on two cores.
 - `allow_lateness` has no ceiling.

@@ -120,6 +120,23 @@ impl Frames {
         self.begun.drain(..).map(|(place, _)| (self.frames[place].0.clone(), self.frames[place].1.take()))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.begun.is_empty()
+    }
+
+    /// Shows `take` each frame that holds something. It must take all of its requests or none.
+    pub fn offer(&mut self, mut take: impl FnMut(&Addr, &mut Vec<Request>)) {
+        self.begun.retain(|&(place, _)| {
+            let (node, frame) = &mut self.frames[place];
+            take(node, &mut frame.requests);
+            if frame.requests.is_empty() {
+                frame.is_urgent = false;
+                frame.requests.shrink_to(FULL_FRAME);
+            }
+            !frame.requests.is_empty()
+        });
+    }
+
     /// Takes the frames that should not wait beyond `now`.
     pub fn take_due(&mut self, now: Duration) -> Vec<(Addr, Vec<Request>)> {
         let (mut frames, mut begun) = (Vec::new(), std::mem::take(&mut self.begun));
@@ -144,5 +161,30 @@ impl Frames {
 
     fn of(&mut self, node: &Addr) -> &mut Frame {
         &mut self.frames[*self.places.get(node).expect("a node that was sent a request has no frame")].1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{DataOp, Op, Relay, TokenId};
+
+    use super::*;
+
+    #[test]
+    fn a_frame_that_is_left_is_offered_again_with_what_has_joined_it() {
+        let (mut frames, [near, far]) = (Frames::default(), ["near:1", "far:1"].map(Addr::from));
+        let steps = [(1, &near, &far), (2, &far, &near), (3, &far, &far), (4, &near, &near), (5, &far, &far)];
+        let taken = steps.map(|(id, to, wanted)| {
+            let request = Request { id, relay: Relay::No, token: TokenId::NONE, op: Op::Data(DataOp::Routes) };
+            frames.push(Duration::ZERO, to, request, true);
+            let mut ids = Vec::new();
+            frames.offer(|node, requests| {
+                if node == wanted {
+                    ids.extend(requests.drain(..).map(|request| request.id));
+                }
+            });
+            (ids, frames.is_empty())
+        });
+        assert_eq!(taken, [(vec![], false), (vec![1], false), (vec![2, 3], true), (vec![4], true), (vec![5], true)]);
     }
 }

@@ -35,6 +35,7 @@ mod logged_time;
 mod long_outage;
 mod long_pause;
 mod lost_disks;
+mod lost_members;
 mod many_refunds;
 mod memory;
 mod missing_stand_in;
