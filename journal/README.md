@@ -35,6 +35,7 @@ Older entries also use these words:
 - [fleet-by-total-load.md](decisions/fleet-by-total-load.md): finer shards and a measured capacity won in the simulator, and lost on real machines.
 - [the-rush-with-a-profile.md](measurements/the-rush-with-a-profile.md): what a profile-guided build gains at full size.
 - [128-machines.md](measurements/128-machines.md): a checked run that failed its limits of time, and what it found.
+- [128-machines-again.md](measurements/128-machines-again.md): it failed again; why one ledger is slower than small ones.
 - [helm-chart.md](decisions/helm-chart.md): one set of pods for three zones, and how far it was tested.
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
 - [copy-cost.md](decisions/copy-cost.md): copying in packed runs and then in whole chunks, and one budget for all background work.

@@ -42,4 +42,6 @@ With no bad node, on links of 20 ms, the third change alone took the p99 from 19
 
 **Wrong guesses.** We first blamed the shortcuts, and then the pacing of a congested leader. Shortcuts were sound: half of the nodes never used them. We meant to remove the overlay's bypasses too, but probes overlap, so a link that is only slow still counts as forwarding.
 
+[On 128 machines again](../measurements/128-machines-again.md), the p99 was 718 and 787 with these changes, and 3,922 without them.
+
 **Tests.** `bad_machine` in the simulator, and `of_a_node` in `routing`.

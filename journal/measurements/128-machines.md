@@ -29,7 +29,7 @@ An [earlier set of machines](many-small-machines.md) gave the control a median o
 All 55.4 million transfers were answered and checked, through 24 splits and 24 merges. The moving p99 was 2,896 ms. Nothing was lost, no balance went negative, and the total was constant.
 
 - **Promise 31 was broken.** Without the zone, ranges answered nothing for 2 to 15 s. The store was swamped by then.
-- **A few payments waited for up to 140 s,** some from long before any fault. Status said that 338 callers a second were told that a payee's shard could not be reached. This was not traced, and is open as bug 1732. It may be the tunnels, or the new shortcuts of payee checks.
+- **A few payments waited for up to 140 s,** some from long before any fault. Status said that 338 callers a second were told that a payee's shard could not be reached. That is [bug 1732](../bugs/1732-payments-that-wait-for-minutes.md), now fixed.
 - **The shipped log stopped, and filled the store:** [bug 1730](../bugs/1730-two-rounds-ship-for-ever.md), now fixed. It began at about 70 s, so it spoils every row with faults.
 - One report of a transfer that was applied twice was [the check's mistake](../bugs/1731-a-drill-assumes-one-load.md).
 

@@ -1,4 +1,4 @@
-//! One bad machine among 32 may cost a payment a failover, and no more. Every payment here needs a payee check.
+//! One bad machine among 32 may cost a payment a failover, and no more.
 
 use std::time::Duration;
 
@@ -75,4 +75,26 @@ fn a_paused_leader_hardly_delays_payments_to_its_accounts_and_afterwards_every_c
     let [straight, hops] =
         ["request", "forward"].map(|way| cluster.mean(&format!("{way}.currencies_of"), |it| it.messages));
     assert!(hops < straight / 10, "{straight} checks went straight, and the others made {hops} hops");
+}
+
+/// Without zones, no node finds itself slow for being far away.
+#[test]
+#[ignore = "long"]
+fn a_busy_overlay_goes_round_a_node_that_forwards_everything_but_late() {
+    let (rate, delay) = (4_000 * NODES, 40 * MS);
+    let mut cluster = Cluster::new(small_machines(NODES, NODES), rate / 5);
+    let held = Vec::from_iter(cluster.world.replicas(BAD).into_iter().map(|replica| replica.marker.unwrap().prefix));
+    let is_elsewhere = |account: &AccountId| held.iter().all(|shard| !shard.contains(account.key()));
+    cluster.payers.retain(is_elsewhere);
+    cluster.friends.retain(is_elsewhere);
+    cluster.world.inject(Fault::Distant { node: BAD, delay }).unwrap();
+    cluster.load(rate, rate);
+    let first = cluster.world.calls().len();
+    cluster.load(rate / 2, rate);
+    cluster.run([]);
+    let mut waits = Vec::from_iter(cluster.world.calls()[first..].iter().filter_map(|it| Some(it.settled? - it.start)));
+    waits.sort();
+    let [median, p99] = [50, 99].map(|rank| waits[waits.len() * rank / 100]);
+    println!("the median payment settles in {median:.1?}, and the p99 is {p99:.1?}");
+    assert!(p99 < median + delay);
 }

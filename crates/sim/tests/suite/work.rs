@@ -82,7 +82,7 @@ impl Cluster {
         cluster
     }
 
-    fn run(&mut self, asks: impl IntoIterator<Item = Ask>) {
+    pub fn run(&mut self, asks: impl IntoIterator<Item = Ask>) {
         asks.into_iter().for_each(|ask| _ = self.world.ask(0, ask).unwrap());
         self.world.settle().unwrap();
     }
@@ -107,7 +107,7 @@ impl Cluster {
     }
 
     /// Makes this many transfers, at this rate a second.
-    fn load(&mut self, transfers: usize, rate: usize) {
+    pub fn load(&mut self, transfers: usize, rate: usize) {
         for number in 0..transfers {
             let payer = self.payers[self.rng.random_range(0..self.payers.len())];
             let (payee, wait) = match number % FRIEND_EVERY {

@@ -38,8 +38,8 @@ pub(super) struct OverlayLink {
     first_queued: Duration,
     /// When it last sent a probe, or the end of time while one is queued.
     last_probe: Option<Duration>,
-    /// When the oldest probe that has not come back must have.
-    probe_deadline: Option<Duration>,
+    /// When it sent the first probe since the last came back.
+    probe_out_since: Option<Duration>,
     /// A moving average of how long its probes have taken.
     round_trip: Duration,
 }
@@ -93,7 +93,7 @@ impl OverlayLink {
             env.output.send(to, PeerMessage::Mail(mail));
         }
         if self.queue.iter().any(|it| it.payload == Payload::Probe && it.from == env.config.addr) {
-            self.probe_deadline.get_or_insert(env.now + POST_INTERVAL + PROBE_TIMEOUT);
+            self.probe_out_since.get_or_insert(env.now);
             self.last_probe = Some(env.now);
         }
         env.output.send_all(to, self.queue.drain(..).map(PeerMessage::Forward));
@@ -109,23 +109,22 @@ impl OverlayLink {
     }
 
     pub fn probe_returned(&mut self, now: Duration) {
-        if let Some(deadline) = self.probe_deadline.take() {
-            self.round_trip = (7 * self.round_trip + (now + POST_INTERVAL + PROBE_TIMEOUT - deadline)) / 8;
+        if let Some(sent) = self.probe_out_since.take() {
+            self.round_trip = (7 * self.round_trip + (now - sent)) / 8;
         }
     }
 
     /// How long its probes have lately taken, or the one that is out, if that is longer.
     pub fn lag(&self, now: Duration) -> Duration {
-        let out_for = self.probe_deadline.map(|deadline| now + POST_INTERVAL + PROBE_TIMEOUT - deadline);
-        self.round_trip.max(out_for.unwrap_or_default())
+        self.probe_out_since.map_or(self.round_trip, |sent| self.round_trip.max(now - sent))
     }
 
     pub fn forwards(&self, now: Duration) -> bool {
-        self.probe_deadline.is_none_or(|deadline| now < deadline)
+        self.probe_out_since.is_none_or(|sent| now < sent + POST_INTERVAL + PROBE_TIMEOUT)
     }
 
     /// Whether it holds nothing that a new link would not.
     pub fn is_idle(&self, now: Duration) -> bool {
-        self.queue.is_empty() && self.probe_deadline.is_none() && now >= self.last_packet + QUIET_PROBE_INTERVALS[1]
+        self.queue.is_empty() && self.probe_out_since.is_none() && now >= self.last_packet + QUIET_PROBE_INTERVALS[1]
     }
 }

@@ -97,12 +97,9 @@ impl Overlay {
         }
         let own = &env.config.addr;
         let is_slow = |node: &&Addr| peers.report(node).is_some_and(|report| report.condition.is_slow());
-        let lag = |node: &Addr| self.links.get(node).map_or(Duration::ZERO, |link| link.lag(env.now));
-        let mut lags = Vec::from_iter(self.graph.neighbours(own).map(lag));
-        lags.sort();
-        let usual_lag = lags.get(lags.len() / 2).filter(|_| self.is_busy() && routing::rival("lag"));
-        let is_laggard = |node: &Addr| usual_lag.is_some_and(|&usual| lag(node) > 2 * usual + BUSY_POST_INTERVAL);
-        self.avoided = self.graph.neighbours(own).filter(|node| is_slow(node) || is_laggard(node)).cloned().collect();
+        let max_lag = self.max_lag(env);
+        let lags = |node: &&Addr| self.links.get(*node).is_some_and(|link| link.lag(env.now) > max_lag);
+        self.avoided = self.graph.neighbours(own).filter(|node| is_slow(node) || lags(node)).cloned().collect();
         if !self.avoided.is_empty() {
             self.detours = self.graph.paths(own, &self.avoided);
         }
@@ -122,6 +119,16 @@ impl Overlay {
             let interval = if self.is_quiet() { QUIET_PROBE_INTERVALS[1] } else { PROBE_INTERVAL };
             self.links.entry(neighbour).or_default().probe(interval, env);
         }
+    }
+
+    /// A neighbour whose probes take longer than this is gone round. It is measured against the median neighbour, so that slowness which
+    /// they share moves nothing. In a quiet overlay a probe mostly waits for a post, and says nothing of speed.
+    fn max_lag(&self, env: &Env) -> Duration {
+        let links = self.graph.neighbours(&env.config.addr).filter_map(|node| self.links.get(node));
+        let mut lags = Vec::from_iter(links.map(|link| link.lag(env.now)));
+        lags.sort_unstable();
+        let median = lags.get(lags.len() / 2).filter(|_| self.is_busy());
+        median.map_or(Duration::MAX, |&median| 2 * median + BUSY_POST_INTERVAL)
     }
 
     fn build(&mut self, hints: &Hints, env: &Env) {

@@ -1,0 +1,11 @@
+# 1871. Among 128 full machines, a zone's loss stops some ranges for seconds
+
+**Found by** [both](../measurements/128-machines.md) [runs](../measurements/128-machines-again.md) on 128 machines. **Open,** with no test.
+
+**How it showed.** Without a third of the servers, ranges that had a majority answered nothing for 2 to 14 s. The ledger went on committing about 85% of its load, and caught up 10 s after the zone was back.
+With no fault, one range also stopped for 2.3 s, and many payments waited longer while the load rose.
+
+**What is known.** The first run blamed the store, which bug 1730 had swamped. In the second the store was less busy than before the fault, and most shards had recorded their crews within 2 s.
+The survivors were full: with their hosts' share they had used three quarters of their cores already. Slow commits mostly waited for a core or worked on packets. One stalled shard elected three leaders in 7 s, and another none for 17.
+
+So it is probably bug 37's kind, where saturated machines keep replacing their leaders. That was not shown. The next run should leave the survivors room, and set and measure the clocks.
