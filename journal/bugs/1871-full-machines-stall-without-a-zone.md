@@ -6,6 +6,6 @@
 With no fault, one range also stopped for 2.3 s, and many payments waited longer while the load rose.
 
 **What is known.** The first run blamed the store, which bug 1730 had swamped. In the second the store was less busy than before the fault, and most shards had recorded their crews within 2 s.
-The survivors were full: with their hosts' share they had used three quarters of their cores already. Slow commits mostly waited for a core or worked on packets. One stalled shard elected three leaders in 7 s, and another none for 17.
+The survivors were full: with their hosts' share they had used three quarters of their cores already. Slow commits mostly waited for a core or worked on packets. One stalled shard elected three leaders in 7 s.
 
 So it is probably bug 37's kind, where saturated machines keep replacing their leaders. That was not shown. The next run should leave the survivors room, and set and measure the clocks.

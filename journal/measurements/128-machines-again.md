@@ -14,7 +14,7 @@ The aim names 128 machines, and a smaller cluster has shorter paths and fewer ba
 It is the first run's, on a new set of machines. Hosts took 0.25 of a core from the median server and over 0.85 from a tenth, and 0.6 of four cores from the median machine of callers. The node itself used 0.43.
 The build was `316325af` with LTO, which has the rivals behind the variable `RIVAL`. Each run had a fresh ledger and was judged. Together they cost 228 core-hours.
 
-Times are in ms, of one payment in 101 that began from 25 to 60 s. In four runs a machine of callers fell 10 to 45 s behind its own schedule, which counts in its waits. The last column has everybody, and the others leave those machines out.
+Times are in ms, of one payment in 101 that began from 25 to 60 s. In four runs one or two machines of callers fell up to 53 s behind their own schedule, which counts in their waits. The last column has everybody, and the others leave those machines out.
 
 | in this order | callers at gateways | p50 | p99 | p99.9 | p99 with lagging callers |
 | --- | --- | --- | --- | --- | --- |
@@ -50,7 +50,7 @@ The shipped log did not fill the store, and no sampled payment of a punctual cal
 - **Payee checks no longer set the tail.** Payments to strangers had a p99 of 777, beside 709 for fares.
 - **Callers.** Each holds 128 connections for the control's 8, and their machines sent half as many packets again.
 
-The commit's own wait for three voters is the same in both. In the last row, payments to three shards took up to 14 s to settle. That was not traced.
+The commit's own wait for three voters is the same in both. In the last row, a thousandth of the awaited payments took over 13 s to settle, mostly to three shards. That was not traced.
 
 ## An alarm from the clocks
 
