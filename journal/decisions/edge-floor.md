@@ -79,6 +79,18 @@ So three rows show no gain. The two about links should count for more among 12 n
 In three pairs of whole runs of *three*, with LTO, the thread took 26.1, 24.1 and 24.2 µs a call before, and 23.4, 23.4 and 24.6 after. In one profile of each at that load, its own code took 0.92 times the kernel's time before, and 0.87 after.
 The commit p99s were 38, 30 and 22 ms before, and 24, 24 and 38 after, which shows nothing. The earlier build was `da12cf7d`, so they differ in other work too.
 
+## Without a zone
+
+The relay had changed, so we played `small-zone-out --tls --http` on both builds in turn. It is meant for 8 cores, and had 6, which other programs used too. **Every failure was a write that waited for over 2 s.**
+
+| | `da12cf7d`: longest wait, s | with the trimming |
+| --- | --- | --- |
+| at its own size | 3.0, 3.1: both failed | 2.4, 2.6, 51: all failed |
+| at half of that | 1.7, 1.8, 1.4, 1.9, 1.3 | **2.5, which failed**; 1.8, 1.7, 1.8, 1.4 |
+
+In the run of 51 s a compiler shared the cores, and the nodes' threads waited for one about five times as long as they ran. The last three pairs at half size measured the other programs' CPU, and the medians followed that in both builds.
+The failure at half size was not traced, and these runs cannot rule out that the change had a part in it.
+
 ## Wrong guesses
 
 - **That system calls between the steps empty the instruction cache.** `650026e7` does a pass in phases: all receives, all decryptions, all parsing, and likewise for answers. None of its 16 combinations differed from the rest by more than the noise, which was about 2%. That build had no LTO.
