@@ -177,9 +177,13 @@ impl Shard {
         // While the others are a majority, the shard awaits an election or `trust`, and not a forgotten voter.
         let is_forgotten = |voter: &Member| survey.forgotten.contains(&voter.replica);
         let needs_forgotten = !route.roster.has_quorum(|it| !is_away(it) && !is_forgotten(it));
+        let waiter = replicas
+            .iter()
+            .find(|it| it.role == Role::AwaitsCrew && replicas.iter().all(|other| other.term <= it.term));
+        let is_awaited = |voter: &&Member| waiter.is_some_and(|it| it.missing.contains(&voter.replica));
         let is_missing = |voter: &&Member| {
             is_away(voter)
-                || needs_forgotten && is_forgotten(voter)
+                || (needs_forgotten || is_awaited(voter)) && is_forgotten(voter)
                 || leader.is_some_and(|leader| leader.missing.contains(&voter.replica) || is_unvouched(voter))
         };
         let missing: Vec<_> = voters.iter().filter(is_missing).map(name).collect();
@@ -217,10 +221,6 @@ impl Shard {
 
         let is_rebuilding =
             replicas.iter().any(|it| it.role == Role::Survivor && leader.is_none_or(|rival| rival.term < it.term));
-        let waiter = replicas
-            .iter()
-            .find(|it| it.role == Role::AwaitsCrew && replicas.iter().all(|other| other.term <= it.term));
-        let is_awaited = |voter: &&Member| waiter.is_some_and(|it| it.missing.contains(&voter.replica));
         let state = match leader {
             _ if replicas.iter().any(|replica| replica.outdated) => ShardState::Outdated,
             _ if is_rebuilding || waiter.is_some() => ShardState::NoMajority,

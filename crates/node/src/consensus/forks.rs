@@ -51,12 +51,12 @@ impl Consensus {
     }
 
     /// A ballot names its sender's last commit. A log that is no older, and yet lacks that, is of another history.
-    /// So is one that has other entries in the term in which a voter's log ends.
+    /// So is one that has other entries in the term in which a voter's log ends, and a longer one that concedes its vote.
     pub(super) fn watch_for_rival(&mut self, ballot: &Message) {
         let (theirs, own) = (Tip { term: ballot.commit_term, index: ballot.commit, ..tip_in(ballot) }, self.log_end());
         let is_rivals_vote = ballot.msg_type == MessageType::MsgRequestVoteResponse
             && !ballot.reject
-            && self.differs_from(tip_in(ballot));
+            && (self.differs_from(tip_in(ballot)) || (ballot.log_term, ballot.index) > (own.term, own.index));
         if is_rivals_vote
             || theirs.term > 0 && (theirs.term, theirs.index) <= (own.term, own.index) && !self.holds(theirs)
         {

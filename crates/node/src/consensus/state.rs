@@ -60,6 +60,8 @@ pub(super) struct Holdout {
     pub next: Duration,
     /// Its commit index when it last won, and lacked a member of a crew.
     pub crew_lacked_at: Option<u64>,
+    /// Where its log ended when it last won against a majority of rival logs, and where each of those did.
+    pub outvoted: Option<(Tip, BTreeMap<ReplicaId, Position>)>,
 }
 
 /// Where a member's latest message came from and when, and how many entries that member had yet to apply.
@@ -214,6 +216,8 @@ pub(super) struct Backing {
     pub won_with: Position,
     /// Whether each voter that has said where its own log ends endorses that.
     pub verdicts: Vec<(ReplicaId, bool)>,
+    /// Where the logs end that are known to be rivals of its own.
+    pub rivals: BTreeMap<ReplicaId, Position>,
     /// Where the logs end that are known to be a part of its own.
     pub log_ends: BTreeMap<ReplicaId, u64>,
     pub is_unopposed: bool,

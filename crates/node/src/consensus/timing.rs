@@ -22,12 +22,13 @@ impl Timing {
     }
 
     /// Overrides the timeout that Raft draws from the thread's generator, which no seed could replay.
-    fn set_election_timeout(&mut self, raft: &mut Raft, is_slow: bool, env: &mut Env) {
+    fn set_election_timeout(&mut self, raft: &mut Raft, goes_last: bool, env: &mut Env) {
         if raft.leader_id != raft::INVALID_ID {
             self.last_term_with_leader = raft.term;
         } else if raft.election_elapsed == 0 {
             // A slow node's messages come late, so its followers may outwait it. It must not win back the lead that it lost.
-            let least = if is_slow { 2 } else { 1 };
+            // Nor must a replica that a majority will not endorse.
+            let least = if goes_last { 2 } else { 1 };
             let backoff = ((raft.term - self.last_term_with_leader) as usize).clamp(least, MAX_BACKOFF);
             self.election_ticks = env.rng.random_range(ELECTION_TICKS) * backoff;
         }
@@ -56,12 +57,13 @@ impl Consensus {
             && !self.would_lead_unsynced()
             && !self.has_short_log()
             && !self.is_removed();
+        let goes_last = is_slow || self.outvoters().is_some();
         let raft = &mut self.raw.raft;
         if env.disk_stall.must_go_silent() || raft.election_elapsed >= STICKINESS_TICKS && !may_campaign {
             // Forget the leader and restart the election timer, so that this replica never campaigns.
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
-        self.timing.set_election_timeout(raft, is_slow, env);
+        self.timing.set_election_timeout(raft, goes_last, env);
         let has_timed_out = !self.leads() && self.raw.tick();
         if self.leads() {
             self.tick_leader();

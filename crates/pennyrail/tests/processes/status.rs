@@ -252,9 +252,8 @@ fn it_says_that_trust_takes_a_replacement_alone_whose_node_lost_power_before_the
     });
 }
 
-#[test]
-#[ignore = "long"]
-fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again() {
+/// Copies the folder of an idle node, and then moves a replica there. Gives that node, and the copy.
+fn with_a_copy_from_before_a_replica() -> (Bench, usize, PathBuf) {
     let mut bench = Bench::start(4);
     let nodes = expect(&bench, &[])["nodes"].as_array().unwrap().clone();
     let idle = nodes.iter().position(|node| node["state"] == "idle").unwrap();
@@ -271,7 +270,39 @@ fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_a
         let replicas = Vec::from_iter(bench.cluster.statuses().into_iter().flat_map(|node| node.replicas));
         (replicas.len() == 3 && replicas.iter().all(has_moved)).then_some(())
     });
+    (bench, idle, old)
+}
 
+#[test]
+#[ignore = "long"]
+fn it_names_the_old_folder_that_lacks_a_member_of_the_crew_and_trust_frees_the_shard() {
+    let (mut bench, member, old) = with_a_copy_from_before_a_replica();
+    let out = (member + 2) % 4;
+    bench.cluster.nodes[out].kill();
+    let record = format!(r#"nodes="{}""#, bench.cluster.nodes[out].name);
+    let is_record = |line: &str| line.contains("recorded_out") && line.contains(&record);
+    let logs = || (1..=4).flat_map(|n| fs::read_to_string(bench.dir.path().join(format!("n{n}.log"))));
+    eventually(|| logs().any(|log| log.lines().any(is_record)).then_some(()));
+    bench.pay(5);
+
+    let node = &mut bench.cluster.nodes[member];
+    node.lose_power().and_then(|()| node.wipe()).unwrap();
+    fs::rename(old, &node.data).unwrap();
+    let advice = format!("The folder of {} is an old copy", node.name);
+    [member, out].into_iter().for_each(|node| bench.cluster.nodes[node].start().unwrap());
+    eventually(|| status(&bench, &[]).1.contains(&advice).then_some(()));
+    assert!(!bench.is_readable());
+    let trust = bench.trust(&[]);
+    assert!(trust.status.success(), "{trust:?}");
+    assert_eq!(bench.balance(), 5);
+    assert_eq!(bench.cluster.nodes[member].died(), None);
+}
+
+#[test]
+#[ignore = "long"]
+fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again() {
+    let (mut bench, idle, old) = with_a_copy_from_before_a_replica();
+    let addr = bench.cluster.nodes[idle].addr.clone();
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     bench.cluster.nodes[idle].wipe().unwrap();

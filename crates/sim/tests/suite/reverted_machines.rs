@@ -173,6 +173,30 @@ fn a_rebooted_voter_decides_between_rival_logs() {
     }
 }
 
+/// Bug 1802. Only the leader's longer rival can win every vote, and only the others' log can be endorsed.
+#[test]
+fn a_rival_log_gives_way_to_two_that_agree_though_one_of_them_has_rebooted() {
+    assert_spends_once(|seed| {
+        let (mut world, [leader, _, rebooted]) = cluster(seed);
+        assert!(pays(&mut world)?);
+        let reboot = world.inject(Fault::Crash { node: rebooted, loses_power: true, damage: None })?;
+        let restore = isolate(&mut world, leader);
+        world.allow_forks();
+        world.revert_machine(leader, cluster(seed).0)?;
+        for _ in 0..3 {
+            assert!(!pays_within(10 * MS, &mut world));
+        }
+        let restart = crash(&mut world, leader)?;
+        [restart, reboot, restore].into_iter().try_for_each(|fault| world.heal(fault))?;
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve again");
+        // The reverted leader shows what it holds.
+        world.run_for(3 * SECOND)?;
+        isolate(&mut world, rebooted);
+        assert!(pays(&mut world)?, "with seed {seed} the shard is short of a replica");
+        Ok(world)
+    });
+}
+
 /// The follower is reverted to the moment after `prepare`.
 fn assert_spends_once_after(prepare: impl Fn(&mut World, usize) -> Result<Option<FaultId>, Failure> + Sync) {
     assert_spends_once(|seed| {
