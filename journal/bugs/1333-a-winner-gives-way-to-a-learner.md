@@ -7,4 +7,4 @@ Each winner saw that longer log after 500 ms, and gave way to the learner, which
 
 **Fixed.** Only a voter counts as a dissenter.
 
-**Tests.** With this change alone, that seed passes at that commit. Later workloads have shifted its draws, so no test holds this fix yet.
+**Tests.** With this change alone, that seed passes at that commit. Later workloads have shifted its draws, but the test of [bug 1803](1803-a-winner-gives-way-to-a-learner-that-is-being-promoted.md) holds this fix too.

@@ -18,8 +18,13 @@ use crate::env::Env;
 impl Consensus {
     /// The last roster in its log, which may not be committed.
     pub fn last_roster(&self) -> Roster {
+        self.roster_at(self.last_index())
+    }
+
+    /// The last roster up to this entry, or the one that it has applied if that is later.
+    pub(super) fn roster_at(&self, index: u64) -> Roster {
         let log = &self.raw.raft.raft_log;
-        let unapplied = (log.applied + 1..=log.last_index()).rev().filter_map(|index| self.entry(index));
+        let unapplied = (log.applied + 1..=index.min(log.last_index())).rev().filter_map(|index| self.entry(index));
         let pending = unapplied.map(codec::encode_entry).find(|entry| entry.changes_roster);
         let decode = |entry: wire::RaftEntry| postcard::from_bytes(&entry.data).expect("a roster could not be decoded");
         pending.map_or_else(|| self.roster.clone(), decode)

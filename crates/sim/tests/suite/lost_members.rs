@@ -7,7 +7,7 @@ use ledger::Prefix;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use rayon::prelude::*;
 use sim::{Damage, Failure, Fault, Parties, Party, Shape, World};
-use wire::{Intent, ReplicaStatus, Role};
+use wire::{Intent, Note, ReplicaStatus, Role};
 
 use crate::{
     archive_access::{leader, open_account},
@@ -110,6 +110,35 @@ fn a_member_of_a_crew_that_returns_as_a_learner_is_taken_back_by_a_unanimous_ele
         let restore = world.inject(roll_back(member))?;
         world.heal(absence).and_then(|()| world.run_for(5 * SECOND)).and_then(|()| world.heal(restore))?;
         assert!(pays_within(10 * SECOND, &mut world), "with seed {seed} the shard waits for its crew");
+        Ok(world)
+    });
+}
+
+/// Bugs 1333 and 1803. The learner has the longest log, and its promotion is in the winner's, but is not committed.
+#[test]
+fn a_winner_that_lacks_its_crew_says_so_and_does_not_give_way_to_a_learner() {
+    assert_spends_once(|seed| {
+        let mut world = open_account(World::new(Shape::plain(4), seed, trace_level())?);
+        let first = leader(&world);
+        let [member, out] = Vec::from_iter(holders(&world).into_iter().filter(|&it| it != first))[..] else { panic!() };
+        let (absence, deadline) = (crash(&mut world, out)?, world.now() + 20 * SECOND);
+        let is_promotion = |note| matches!(note, Note::Decided { reason, .. } if reason.starts_with("promote"));
+        world.take_notes();
+        while !world.take_notes().into_iter().any(|(_, note)| is_promotion(note)) {
+            assert!(world.step(deadline)?, "with seed {seed} no learner is promoted");
+        }
+        for (from, to) in [(member, first), (first, member)] {
+            world.inject(Fault::Cut { from: Parties::node(from), to: Parties::node(to), both_ways: false })?;
+            world.run_for(5 * MS)?;
+        }
+        pay_for(20 * MS, &mut world)?;
+        crash(&mut world, first).and_then(|_| world.heal(absence)).and_then(|()| world.run_for(3 * SECOND))?;
+        for _ in 0..10 {
+            assert_eq!(world.replicas(member)[0].role, Role::AwaitsCrew, "with seed {seed}");
+            world.run_for(200 * MS)?;
+        }
+        world.rebuild(&[member], 0..4, 10 * SECOND)?;
+        assert!(pays(&mut world)?, "with seed {seed} the shard is not rebuilt");
         Ok(world)
     });
 }
