@@ -636,6 +636,7 @@ fn revert_at_random(seed: u64, with_reboots: bool) -> Result<bool, Failure> {
     let is_ruined = world.has_damaged_log_mark();
     let is_outdated = world.nodes().any(|node| world.replicas(node).iter().any(|it| it.outdated));
     if (is_ruined || with_reboots && is_outdated) && !serves && !has_spent_twice(&world) {
+        println!("seed {seed} is excused, as {}", if is_ruined { "its mark is ruined" } else { "outdated" });
         return Ok(false);
     }
     assert!(
