@@ -14,7 +14,7 @@ Seed 1889 of [bug 742](742-a-revert-among-reboots-outdates-a-shard.md) ended in 
 | **n0 concedes its vote to those two logs** | **Built.** It drops nothing. Its vote says where its log ends, so it is no endorsement, and the winner needs the scribes or the archive. |
 
 That is an election by a majority and a stand-in, which the model has always allowed: it knows no unanimity. If n0's entries are the confirmed ones, a mark or a scribe has them, and the winner renounces as before.
-A winner that is in doubt or overruled concedes nothing, since two old copies must not outvote the latest folder ([bug 615](615-status-hides-an-old-copy-that-wins.md)).
+An overruled winner concedes nothing. Two old copies must not outvote the latest folder ([bug 615](615-status-hides-an-old-copy-that-wins.md)), so one in doubt has [a narrower rule](742-a-revert-among-reboots-outdates-a-shard.md).
 
 The concession alone mended 10 seeds of 20. In the others n1 won with n0's vote before n2 had answered. So a vote from a longer log now makes a candidate hold out for every vote, which left one.
 There n0's timer kept running out first, so it now waits twice as long, as a slow node does.

@@ -24,7 +24,7 @@ It is the furthest behind. [Performance](../../docs/reference/performance.md) ha
 | --- | --- |
 | A lost zone costs no deadline | [Scribes](../decisions/scribes.md) meet the rows for one node. `zone-out` has a p99 of 93 ms at a quarter of its size, for a target of 40, and has not run at full size. |
 | Deleting boots and head starts | Not done. |
-| The stops 505, 742, 834, 1010 and 1060 | Open. The files of 834 and 1010 say what safety a fix would cost. |
+| The stops 505, 834, 1010 and 1060 | Open. The files of 834 and 1010 say what safety a fix would cost. |
 | 128 machines | [Failed](../measurements/128-machines.md), with a p99 of 445 ms for a target of 45. Every answer was right. So the attempt on 1,000 is not yet justified. Start with bug 1732. |
 | Quiet nodes | 0.027 of a core, for a target of 0.015. A power cut among 200 nodes or more on one machine misses its limit (1611). |
 | A fleet that is sized by its load | [The designs lost](../decisions/fleet-by-total-load.md). |

@@ -5,8 +5,6 @@
 //! of its term that it has neither committed nor offered to the archive, which is as safe as a crash before their sync. A follower drops
 //! one for a rival that is committed, or that a later leader has.
 
-use std::collections::BTreeMap;
-
 use raft::eraftpb::{Entry, Message, MessageType};
 use wire::{ReplicaId, Tip};
 
@@ -106,34 +104,6 @@ impl Consensus {
             self.retract_uncommitted();
             self.truncate(index);
         }
-    }
-
-    /// A voter has a log that differs from this winner's. Old copies that have run on their own may outnumber the latest folder, so a
-    /// winner that is in doubt concedes nothing. Nor does one that may have committed with a bare majority.
-    pub(super) fn note_rival(&mut self, voter: ReplicaId, end: Position) {
-        self.backing.rivals.insert(voter, end);
-        let is_plain = self.is_vouched_outright() && !self.is_in_doubt() && !self.is_overruled();
-        let rivals = &self.backing.rivals;
-        if self.is_victory_withheld() && is_plain && self.roster.is_quorum(|it| rivals.contains_key(&it)) {
-            self.holdout.outvoted = Some((self.tip_at(self.last_index()), rivals.clone()));
-        }
-    }
-
-    /// Has Raft vote for a shorter log, if that is one of a majority that will never endorse this one. With a rebooted voter among
-    /// them, none can win without this vote. It is no endorsement, since it says where this log ends. So the winner needs the scribes or
-    /// the archive, just as if this replica were away.
-    pub(super) fn concede_to(&self, ballot: &mut Message) {
-        let end = Position { index: ballot.index, term: ballot.log_term };
-        if matches!(ballot.msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote)
-            && self.outvoters().is_some_and(|rivals| rivals.get(&ReplicaId(ballot.from)) == Some(&end))
-        {
-            Position { index: ballot.index, term: ballot.log_term } = self.log_end();
-        }
-    }
-
-    /// The majority of rival logs that it has last won against, if its own has not changed since.
-    pub(super) fn outvoters(&self) -> Option<&BTreeMap<ReplicaId, Position>> {
-        self.holdout.outvoted.as_ref().filter(|(own, _)| *own == self.tip_at(self.last_index())).map(|it| &it.1)
     }
 
     /// Notices that this replica has won or lost the lead.

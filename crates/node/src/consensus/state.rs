@@ -60,8 +60,15 @@ pub(super) struct Holdout {
     pub next: Duration,
     /// Its commit index when it last won, and lacked a member of a crew.
     pub crew_lacked_at: Option<u64>,
-    /// Where its log ended when it last won against a majority of rival logs, and where each of those did.
-    pub outvoted: Option<(Tip, BTreeMap<ReplicaId, Position>)>,
+    pub outvoted: Option<Outvoted>,
+}
+
+/// A victory against a majority of rival logs.
+pub(super) struct Outvoted {
+    /// Where the winner's log ended, and those of the voters that it would concede to.
+    pub own: Tip,
+    pub rivals: BTreeMap<ReplicaId, Position>,
+    pub is_in_doubt: bool,
 }
 
 /// Where a member's latest message came from and when, and how many entries that member had yet to apply.

@@ -57,7 +57,7 @@ impl Consensus {
             && !self.would_lead_unsynced()
             && !self.has_short_log()
             && !self.is_removed();
-        let goes_last = is_slow || self.outvoters().is_some();
+        let goes_last = is_slow || self.outvoted().is_some();
         let raft = &mut self.raw.raft;
         if env.disk_stall.must_go_silent() || raft.election_elapsed >= STICKINESS_TICKS && !may_campaign {
             // Forget the leader and restart the election timer, so that this replica never campaigns.

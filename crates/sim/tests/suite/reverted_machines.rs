@@ -197,6 +197,30 @@ fn a_rival_log_gives_way_to_two_that_agree_though_one_of_them_has_rebooted() {
     });
 }
 
+/// Bug 742. A follower has the longer log, and both followers have rebooted, so it wins in doubt.
+#[test]
+fn so_does_one_whose_holder_has_rebooted_too() {
+    assert_spends_once(|seed| {
+        let (mut world, [leader, holder, other]) = cluster(seed);
+        let unplug = |node| Fault::Crash { node, loses_power: true, damage: None };
+        world.allow_forks();
+        let mut faults = vec![world.inject(cut(Parties::NODES))?];
+        for (node, away, payments) in [(holder, other, 3), (other, holder, 1)] {
+            let absence = isolate(&mut world, away);
+            world.revert_machine(leader, cluster(seed).0)?;
+            for _ in 0..payments {
+                assert!(!pays_within(5 * MS, &mut world));
+            }
+            faults.push(world.inject(unplug(node))?);
+            world.heal(absence)?;
+        }
+        faults.push(crash(&mut world, leader)?);
+        faults.into_iter().try_for_each(|fault| world.heal(fault))?;
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve again");
+        world.run_for(3 * SECOND).map(|()| world)
+    });
+}
+
 /// The follower is reverted to the moment after `prepare`.
 fn assert_spends_once_after(prepare: impl Fn(&mut World, usize) -> Result<Option<FaultId>, Failure> + Sync) {
     assert_spends_once(|seed| {
@@ -633,10 +657,7 @@ fn revert_at_random(seed: u64, with_reboots: bool) -> Result<bool, Failure> {
     world.run_for(5 * SECOND)?;
     let serves = pays(&mut world)?;
     // That is beyond the fault model, and only the mark may have told which of two rival logs was committed.
-    let is_ruined = world.has_damaged_log_mark();
-    let is_outdated = world.nodes().any(|node| world.replicas(node).iter().any(|it| it.outdated));
-    if (is_ruined || with_reboots && is_outdated) && !serves && !has_spent_twice(&world) {
-        println!("seed {seed} is excused, as {}", if is_ruined { "its mark is ruined" } else { "outdated" });
+    if world.has_damaged_log_mark() && !serves && !has_spent_twice(&world) {
         return Ok(false);
     }
     assert!(
@@ -670,10 +691,9 @@ fn any_machine_may_be_reverted_to_any_moment_beside_a_slow_store() {
     search(FIRST_SLOW_STORE_SEED..FIRST_SLOW_STORE_SEED + 600, false);
 }
 
-/// About one seed in 3,000 leaves its shard outdated. Only that is excused, and it need not show.
 #[test]
 #[ignore = "long"]
-fn known_bug_742_any_machine_may_be_reverted_among_reboots_without_the_archive() {
+fn any_machine_may_be_reverted_among_reboots_without_the_archive() {
     search(0..2500, true);
 }
 
@@ -690,7 +710,7 @@ fn search(seeds: std::ops::Range<u64>, with_reboots: bool) {
     let [failed, excused] =
         [None, Some(false)].map(|end| Vec::from_iter(ends.iter().filter(|it| it.1 == end).map(|it| it.0)));
     assert!(failed.is_empty(), "it failed under the seeds {failed:?}");
-    // Either excuse takes rival logs, which no status shows, and which about one seed in 600 ends with.
+    // The excuse takes rival logs, which no status shows, and which about one seed in 600 ends with.
     assert!(excused.len() <= 1 + ends.len() / 150, "too many seeds have stopped: {excused:?}");
 }
 
