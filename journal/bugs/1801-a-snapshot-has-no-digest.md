@@ -20,7 +20,9 @@ n1 then wins, since a voter's log that differs only in committed entries endorse
 
 A ballot with no digest also no longer tells a voter of a commit.
 
-**What is left.** A snapshot from the version before has no such append. One could also lose it alone, if its packet is full at 1,024 messages and the connection breaks just there. The digest then comes as late as it did.
+**What is left.** A snapshot from the version before has no such append. One could also lose it alone, if its packet is full at 1,024 messages and the connection breaks just there. It is also passed over if an earlier append of that term named a later commit, as a leader's can whose applying lags. The digest then comes as late as it did.
+
+**The first form of the fix** sent that append with every last slice. A second reader saw that a leader which has just been deposed goes on sending until its next tick, and would have sent it in its successor's term. Only the leader of the copy's term sends it now. That has no test.
 
 **Test.** `crews::a_leader_that_has_just_taken_a_snapshot_*`, and the planted bug `snapshot-has-no-digest`. The rule for ballots has no test of its own, since the first fix keeps any story from reaching it.
 

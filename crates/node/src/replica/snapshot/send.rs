@@ -264,7 +264,9 @@ impl Sending {
 
     fn send(&mut self, Fragment { mut slice, kind }: Fragment, link: &mut CopyLink, group: &Group, env: &mut Env) {
         link.count(slice.contents.len(), env.now);
-        let (from, end) = (slice.from, self.end.filter(|_| slice.end.is_some()));
+        // A copy outlasts its leader's term until the next tick, and only a leader may send an append.
+        let leads = group.consensus.leads() && group.consensus.term() == self.term;
+        let (from, end) = (slice.from, self.end.filter(|_| leads && slice.end.is_some()));
         let scribes = slice.end.as_mut().map_or_else(Vec::new, |end| std::mem::take(&mut end.scribes));
         let (slice, holds_entries) = (Box::new(slice), kind == SliceKind::Entries);
         let message = match kind {
