@@ -33,6 +33,7 @@ Older entries also use these words:
 - [main-job.md](decisions/main-job.md): the job, and the one number that we chase. Start here.
 - [drill-verdict.md](decisions/drill-verdict.md): judging a run whose callers died, from its seed.
 - [fleet-by-total-load.md](decisions/fleet-by-total-load.md): finer shards and a measured capacity won in the simulator, and lost on real machines.
+- [the-rush-with-a-profile.md](measurements/the-rush-with-a-profile.md): what a profile-guided build gains at full size.
 - [128-machines.md](measurements/128-machines.md): a checked run that failed its limits of time, and what it found.
 - [helm-chart.md](decisions/helm-chart.md): one set of pods for three zones, and how far it was tested.
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
@@ -109,6 +110,7 @@ Older entries also use these words:
 - [handshake-ration.md](decisions/handshake-ration.md): spreading the handshakes that follow a stall, and relay links on the event loop.
 - [engine.md](decisions/engine.md): a cheaper engine.
 - [gathering-packages.md](decisions/gathering-packages.md): packages that gather.
+- [edge-floor.md](decisions/edge-floor.md): the edge against a bare echo, `io_uring` for sockets, and what trimming its own code gains.
 - [edge-on-crowded-cores.md](decisions/edge-on-crowded-cores.md): why the edge cannot be much cheaper, longer rests, and links ahead of a handoff.
 - [routed-callers.md](decisions/routed-callers.md): HTTP callers that find leaders, leave silent nodes, size their pools and gather every call.
 - [handshakes.md](decisions/handshakes.md): no handshake in a payment's way.
@@ -218,6 +220,7 @@ That includes zeroing the log's segments before each use.
 - [independent-check-standby.md](verification/independent-check-standby.md): the standby, packs and the Go package, likewise.
 - [independent-check-crews-and-pockets.md](verification/independent-check-crews-and-pockets.md): crews, rolls, pockets and searches on real processes.
 - [what-format-6-has-left-open.md](verification/what-format-6-has-left-open.md): the work and the checks that remain.
+- [outside-check-format-6.md](verification/outside-check-format-6.md): the upgrade, the scenes, some runs, the scripts of earlier bugs and later dates, on format 6.
 - [the-last-check.md](verification/the-last-check.md): every check on the final code of format 5, and what failed.
 - [what-no-design-can-cover.md](verification/what-no-design-can-cover.md): an attempt to refute each case of the fault model.
 - [test-changes-format-6/](verification/test-changes-format-6): the tests that changed with format 6, and [a second reading](verification/test-changes-format-6/second-reading.md) of them.
