@@ -143,7 +143,7 @@ Older entries also use these words:
 - [rotating-credentials.md](decisions/rotating-credentials.md): changing the authority and the nodes' secret with no outage.
 - [long-beats.md](decisions/long-beats.md): a node that is short of CPU proposes half as often.
 - [moving-payers.md](decisions/moving-payers.md): what a payment waits for during a split, at full size, and what each change gains.
-- [cpu-of-a-call.md](decisions/cpu-of-a-call.md): where an event loop spends its time among twelve nodes, the allocator, prefetching, and builds that follow a profile.
+- [cpu-of-a-call.md](decisions/cpu-of-a-call.md): where an event loop spends its time among twelve nodes, code in huge pages, the allocator, and builds that follow a profile.
 - [commit-path.md](decisions/commit-path.md): what each step of a commit costs, and why the beat matters most.
 - [cold-callers.md](decisions/cold-callers.md): ten thousand cold callers in the rush.
 - [festival.md](decisions/festival.md): why the festival collapsed.
