@@ -3,6 +3,7 @@
 A call that fails soon after a flood counts against promise 12, which is that this service comes back.
 """
 
+from ids import bits_of
 from judge.stalls import HANDOFF, POWER, RECOVERY, double_outages, hit
 
 
@@ -10,17 +11,22 @@ def judge(history, verdicts):
     lines = history.lines
     probes = [line for line in lines["transfer"] if "probe" in line]
     reads = [line for line in lines["read"] if not line.get("last")]
-    outages = double_outages(lines["fault"])
+    outages = list(double_outages(lines))
 
-    def meets_an_outage(line):
-        return any(since <= line["end"] and line["start"] < until + HANDOFF for since, until in outages)
+    def stopped(line):
+        """The ranges that a double outage may have kept from answering this call in time."""
+        met = (ranges for since, until, ranges in outages if since <= line["end"] and line["start"] < until + HANDOFF)
+        return sum(met, ())
+
+    def is_stopped(line):
+        return any(bits_of(line.get("payer") or line["account"]).startswith(prefix) for prefix in stopped(line))
 
     for line in probes + reads:
-        if is_owed(line, lines) and not meets_an_outage(line):
+        if is_owed(line, lines) and not is_stopped(line):
             after_load = any(f["scope"] == "load" and 0 < line["start"] - f["until"] < 15 for f in lines["fault"])
             served = line["status"] in (200, 201, 404) and line["end"] - line["start"] <= HANDOFF
             verdicts.expect("overload" if after_load else "service", served, "a healthy node failed a call", line)
-    for line in (line for line in lines["audit"] if not meets_an_outage(line)):
+    for line in (line for line in lines["audit"] if not stopped(line)):
         if not any(disturbs(fault, line) or hit(line, {**fault, "nodes": [line["node"]]}) for fault in lines["fault"]):
             verdicts.expect("constant", line["status"] == 200 or is_absent(line, lines), "no audit in the calm", line)
 

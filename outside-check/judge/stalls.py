@@ -7,23 +7,26 @@ else happened during the stall.
 import time
 from bisect import bisect_left
 from collections import defaultdict
+from itertools import product
 from math import inf
 
 from ids import bits_of
 from judge.shards import finest, views
 
 LEADER, HANDOFF, POWER, RECOVERY = 1.0, 2.0, 5.0, 10.0
+TRAILING = 1.0  # how far one node's list of shards may be behind another's
 
 
 def judge(history, verdicts):
     lines = history.lines
-    moves = list(handoffs(lines))
+    moves, outages = list(handoffs(lines)), list(double_outages(lines))
     for prefix, sent in probes_by_range(lines).items():
         moving = [(start, end) for moved, start, end in moves if prefix.startswith(moved)]
         for start, end in stalls(sent, lines["fault"]):
             faults = [fault for fault in lines["fault"] if fault["at"] < end and start < wake(fault)]
             in_handoff = any(begun < end and start < done for begun, done in moving)
-            promise, since, limit = rule(prefix, start, faults, in_handoff)
+            stops = [(since, until) for since, until, ranges in outages if since < end and prefix.startswith(ranges)]
+            promise, since, limit = rule(prefix, start, faults, in_handoff, stops)
             verdicts.longest[promise] = max(verdicts.longest[promise], end - since)
             late = end - since > limit
             verdicts.expect(promise, not late, late and describe(prefix, since, end, faults, lines))
@@ -89,16 +92,26 @@ def lost_majority(prefix, fault):
     return 2 * len(set(replicas) - set(fault["nodes"])) <= len(replicas)
 
 
-def double_outages(faults):
-    """When one node and the archive were both away. Without scribes, a shard that lacks both serves nothing."""
-    kills, outages = ([fault for fault in faults if fault["do"] == do] for do in ("kill", "lose_archive"))
-    return [(kill["at"], min(kill["until"], outage["until"])) for kill in kills for outage in outages if outage["at"] <= kill["at"] < outage["until"]]
+def double_outages(lines):
+    """When a node and the archive were both away, and the ranges that may have had a replica there. Such a shard serves nothing.
+
+    No list shows a split's new group, so any range that was moving is among them.
+    """
+    kills, losses = ([fault for fault in lines["fault"] if fault["do"] == do] for do in ("kill", "lose_archive"))
+    for kill, loss in product(kills, losses):
+        if loss["at"] <= kill["at"] < loss["until"]:
+            since, until = kill["at"], min(kill["until"], loss["until"])
+            listed = (view["reply"]["shards"] for view in views(lines) if since - TRAILING < view["end"] and view["start"] < until)
+            held = {shard["prefix"] for shards in listed for shard in shards if set(shard["replicas"]) & set(kill["nodes"])}
+            moving = {moved for moved, begun, done in handoffs(lines) if begun < until and since < done}
+            yield since, until, tuple(held | moving)
 
 
-def rule(prefix, start, faults, in_handoff):
+def rule(prefix, start, faults, in_handoff, stops):
     """Which promise limits a stall, from when, and to how long.
 
     After a power cut or an overload, a stall must end with the fault's wake; but it has at least the time of a handoff.
+    `stops` are the range's double outages. One excuses no stall that was too long already.
     """
     for fault in faults:
         if fault["scope"] == "all":
@@ -107,8 +120,8 @@ def rule(prefix, start, faults, in_handoff):
             return "overload", max(start, fault["until"]), min(RECOVERY, max(HANDOFF, wake(fault) - start))
         if fault["scope"] == "two" and start < fault["until"]:
             return ("majority", fault["until"], POWER) if lost_majority(prefix, fault) else ("majority", start, LEADER)
-    for _, until in double_outages(faults):
-        if start < until:
+    for since, until in stops:
+        if since - (HANDOFF if in_handoff else LEADER) <= start < until:
             return "archive", until, HANDOFF
     if in_handoff:
         return "handoff", start, HANDOFF

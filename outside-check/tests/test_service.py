@@ -1,5 +1,6 @@
 """As test_judge.py, for service at every node, overload and mending."""
 
+from judge import judge
 from tests.honest import ANN, RESERVE
 from tests.test_judge import Case
 
@@ -23,9 +24,10 @@ class Service(Case):
         self.fail_a_probe(after=0)
         self.holds()
 
-    def lose_a_node_and_the_archive(self):
+    def lose_a_node_and_the_archive(self, node="n2"):
+        self.ledger.shards("")
         self.ledger.fault("one", [], 10, "lose_archive")
-        self.ledger.fault("one", ["n2"], 4, "kill")
+        self.ledger.fault("one", [node], 4, "kill")
 
     def test_a_call_may_fail_while_a_node_and_the_archive_are_both_away(self):
         self.lose_a_node_and_the_archive()
@@ -36,6 +38,34 @@ class Service(Case):
         self.lose_a_node_and_the_archive()
         self.fail_a_probe(after=6.1)
         self.breaks("service")
+
+    def test_nor_if_the_node_had_no_replica_of_its_shard(self):
+        self.lose_a_node_and_the_archive("n4")
+        self.fail_a_probe(after=2.1)
+        self.breaks("service")
+
+    def test_a_shard_that_lacks_both_may_stall(self):
+        self.lose_a_node_and_the_archive()
+        self.ledger.probe(wait=5.9)
+        self.holds()
+
+    def test_but_no_other(self):
+        self.lose_a_node_and_the_archive("n4")
+        self.ledger.probe(wait=1.1)
+        self.breaks("leader")
+
+    def test_except_a_range_that_was_moving_to_an_unknown_group(self):
+        self.ledger.note("handoff", 202, {}, verb="split", moving="1")
+        self.lose_a_node_and_the_archive("n4")
+        self.ledger.probe(wait=5.9)
+        self.assertFalse({"leader", "handoff", "archive"} & set(judge(self.ledger.close()).broken()))
+
+    def test_a_stall_that_was_too_long_before_the_kill_is_not_excused(self):
+        self.ledger.fault("one", [], 10, "lose_archive")
+        probe = self.ledger.probe(wait=2.5)
+        self.lose_a_node_and_the_archive()
+        probe["end"] += 1
+        self.breaks("leader")
 
     def test_an_audit_that_fails_in_the_calm(self):
         self.ledger.note("audit", 0, None)
