@@ -1,6 +1,6 @@
 # Changes to the check from outside
 
-They followed [its first whole run on format 6](../outside-check-format-6.md). None has had a second reader yet.
+They followed [its first whole run on format 6](../outside-check-format-6.md).
 
 | what | why it was wrong | change | as strict? |
 | --- | --- | --- | --- |
@@ -20,3 +20,22 @@ They followed [its first whole run on format 6](../outside-check-format-6.md). N
 There the mark names a term that neither trusted disk knows, so the command could have refused. The fault model leaves that to the operator's word, and no scene asks for it.
 
 In Rust, `packs.rs` now shares its helper that packs a folder, and the generated Go client also reads values of a later version. Neither asks less.
+
+## A second reading
+
+It is by a second reader, a model that wrote none of them. It read each change, and played no scene.
+
+| change | verdict |
+| --- | --- |
+| `interrupted_pay`, `terms_in_batches`, the default of `commuting`, the guests, and the two in Rust | As strict. [The guide](../../../docs/guides/analytics.md) does give those `breakdown` rows. |
+| `rolled_back_to_an_uncommitted_entry` | As strict. Its election is now one with every voter, which is another path than before. |
+| `feed_through_handoffs`, `reboots_*` | Weaker, as far as the stated price of two outages in turn. But neither checks that a replica was out when the disk went, so needless advice to rebuild would pass. |
+| `old_folders_that_nothing_outdates`, `trusted_old_copy` | Weaker, and the fault model forces it. They now pass while the payment is lost, so only [W11](../promises.md#what-has-been-weakened) records that. The copy that `trust` could have refused is played by nothing. |
+| the judge of tokens | As strict for a node that runs the new program throughout the call. |
+| the judges of stalls and service | **Weaker than they had to be, and now mended.** |
+
+The record does say which shards had a replica on the killed node, since it lists them ten times a second. The judges now excuse only those, and any range that was moving, since no list shows a split's new group.
+They had also excused a stall that was too long before the kill. Three doctored records that passed now fail.
+
+A run on five nodes with ten such kills held. Of its 80 pairs of a kill and a range, 17 were no longer excused, and none of those stalled for over 0.05 s.
+The judges still excuse a shard that has scribes, which takes more nodes than any run with this fault has. No other reader has checked this last change.

@@ -9,6 +9,7 @@ The floor and the seeds stay. Each storm now tries one more switch-over after it
 **The fence's first storm** is the same. Its runner is now shared with the second, and its store can cut one cluster off from a bucket.
 
 [A second reading](second-reading-of-packs-and-standby.md) found the first change **weaker**: the added switch-over counts towards the same floor. So it no longer counts. The floor is again one switch-over for every two seeds, and there are now 1,000 seeds, the first 200 among them, so that chance does not decide it.
+A second reader, a model that wrote none of them, found that as strict for each seed. The floor is now asked of the 1,000 together, and no longer of the first 200. The test has also become a long one, so a plain `cargo test` leaves it out.
 
 **`while_a_shard_is_down_a_switch_over_*`** failed in 2 runs of 17: opening an account in the living shard gave "unreachable". That shard had an account only by chance, and one with none must ask another whether the currency exists. The only other was dead, so nobody could know.
 The test now opens one account there before the kill. Its assertions and limits are the same. The cause was found by reading, and the failed runs kept no log of the primary.
