@@ -31,7 +31,7 @@ impl Shard {
         is_paused(&self.cursors, payer) && manner.told.is_none() && !is_new_closing()
     }
 
-    /// Whether a new request would be [reinstated](crate::reinstate). It is then not judged, so no hold's date bears on it.
+    /// Whether a new request would be reinstated. It is then not judged, so no hold's date bears on it.
     #[inline]
     pub fn reinstates(&self, payer: AccountId, manner: Manner) -> bool {
         manner.told.is_some() && is_paused(&self.cursors, payer.key())
