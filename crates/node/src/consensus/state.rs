@@ -60,6 +60,15 @@ pub(super) struct Holdout {
     pub next: Duration,
     /// Its commit index when it last won, and lacked a member of a crew.
     pub crew_lacked_at: Option<u64>,
+    pub outvoted: Option<Outvoted>,
+}
+
+/// A victory against a majority of rival logs.
+pub(super) struct Outvoted {
+    /// Where the winner's log ended, and those of the voters that it would concede to.
+    pub own: Tip,
+    pub rivals: BTreeMap<ReplicaId, Position>,
+    pub is_in_doubt: bool,
 }
 
 /// Where a member's latest message came from and when, and how many entries that member had yet to apply.
@@ -214,6 +223,8 @@ pub(super) struct Backing {
     pub won_with: Position,
     /// Whether each voter that has said where its own log ends endorses that.
     pub verdicts: Vec<(ReplicaId, bool)>,
+    /// Where the logs end that are known to be rivals of its own.
+    pub rivals: BTreeMap<ReplicaId, Position>,
     /// Where the logs end that are known to be a part of its own.
     pub log_ends: BTreeMap<ReplicaId, u64>,
     pub is_unopposed: bool,
