@@ -6,3 +6,4 @@
 | `known_bug_1734_*` | It is `a_quiet_node_among_256_*` again. | It has its first limits, and passes. |
 | `in_a_large_cluster_a_retry_goes_direct_*` | It says that its request is a retry, where it had set the overlay's latest id. | The request, the times and the assertion are the same. |
 | The script `sleeping-leader` | Twice, a payment is now printed before the release of its split, and not after. | Its commands and every outcome are the same. Its payee check no longer waits for the sleeper. |
+| `of_a_node::a_cut_is_gone_round_*` | Its patience now comes from slow round trips, and not from a reported lag. All three calls must be answered, where two had to. | Its first form passed without the limit on patience. This one fails without it. |

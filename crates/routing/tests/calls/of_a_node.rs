@@ -64,18 +64,18 @@ fn slowness_that_every_replica_shares_soon_makes_no_copies() {
 }
 
 #[test]
-fn a_cut_is_gone_round_though_some_leader_is_said_to_be_seconds_behind() {
+fn a_cut_is_gone_round_though_calls_have_lately_taken_a_third_of_their_time() {
     let (mut world, read) = (node(0), Op::Data(DataOp::Read(1.into())));
-    (world.moods[0], world.queueing) = (Mood::CutOffFromCaller, 2000);
-    start(&mut world, read.clone());
+    world.round_trip = 330;
+    checks(&mut world, 500, 10);
     world.run(1000);
-    (world.queueing, world.expired) = (0, Vec::new());
-    world.run(1000);
+    (world.moods[0], world.round_trip) = (Mood::CutOffFromCaller, 1);
+    (world.latencies, world.expired) = Default::default();
     for _ in 0..3 {
         start(&mut world, read.clone());
         world.run(1000);
     }
-    assert!(world.expired.len() <= 1 && world.latencies.len() >= 2, "{:?} {:?}", world.expired, world.latencies);
+    assert_eq!((world.latencies.len(), world.expired.len()), (3, 0));
 }
 
 /// An inquiry's id is unlike a call's, and may be higher than every one of those.
