@@ -63,8 +63,9 @@ impl World {
         let is_stuck = |it: &ReplicaStatus| !is_led(it.group) && (is_short(it) || lacks_voter(it));
         let is_demoted = |node: usize, it: &ReplicaStatus| {
             let beside = census.iter().filter(|(at, other)| *at == node && other.group == it.group);
-            // Status says so of a node that will take only the other replica.
-            let is_passed_over = it.cannot_be_trusted() && beside.clone().count() > 1;
+            // Status says so of a node that will take only the other replica, which may be of a later group.
+            let at_anchor = census.iter().filter(|(at, other)| *at == node && other.anchor == it.anchor);
+            let is_passed_over = it.cannot_be_trusted() && at_anchor.count() > 1;
             let mut later = beside.map(|(_, other)| &other.roster).filter(|roster| roster.version > it.roster.version);
             is_passed_over || later.any(|roster| roster.voters.iter().all(|voter| voter.replica != it.replica))
         };
