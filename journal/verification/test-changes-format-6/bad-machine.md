@@ -6,3 +6,6 @@
 | `known_bug_1734_*` | It is `a_quiet_node_among_256_*` again. | It has its first limits, and passes. |
 | `in_a_large_cluster_a_retry_goes_direct_*` | It says that its request is a retry, where it had set the overlay's latest id. | The request, the times and the assertion are the same. |
 | The script `sleeping-leader` | Twice, a payment is now printed before the release of its split, and not after. | Its commands and every outcome are the same. Its payee check no longer waits for the sleeper. |
+
+**A second reader,** a model that did not write them, read the changes to the check and to the script, and found them as strict. Any unsettled range breaks `answered`, so no run gains a pass.
+In such a run a credit that is truly lost is no longer told from one that is late, so its balances are worth reading again. The two other rows were not compared with their code.

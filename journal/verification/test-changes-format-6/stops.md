@@ -5,3 +5,5 @@
 | `disks::wait_for_new_voter`, which three tests of real processes use | It also waits for `/readyz`. | Two of them then kill a node, which is promised to be safe only from then on ([bug 1800](../../bugs/1800-a-test-kills-a-node-before-the-new-voter-is-taken-back.md)). No limit has changed, and they now fail too if `/readyz` passes early or never. |
 | `seeds_in_which_zones_fail_pass`, `seeds_in_which_the_number_of_replicas_changes_pass` and `a_minority_may_be_reverted_twice_*` | Seeds 71, 129 and 655 are back in them, and their three expected failures are deleted. | They are as they were before [those seeds failed](last-failures.md). The fixes deal every seed afresh, so each cause has a written story too, which was seen to fail. |
 | the planted bug `old-copy-is-not-held-out-for` | Its edit names the condition that is left. | It still switches off the same pre-vote. |
+
+**A second reader,** a model that did not write it, found the wait for `/readyz` as strict. It is bounded, changes no assertion, and is what the guides ask of an operator.
