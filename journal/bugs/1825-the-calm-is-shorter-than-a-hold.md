@@ -1,6 +1,6 @@
 # 1825. The calm ended before a hold that seemed overdue could
 
-**Found by** seven seeds of `leaps` and one of `finding-disaster`, each with a payment that got no answer in 30 s. Three of `leaps` and that one were traced. **The check was wrong.**
+**Found by** six seeds of `leaps` and one of `finding-disaster`, each with a payment that got no answer in 30 s. Three of `leaps` and that one were traced. **The check was wrong.**
 
 In `leaps`, every clock and the store's had leapt past the end of a hold of a minute. In the other, a ledger was restored from a backup that was dated 41 days ahead, with a hold of an hour.
 No node can tell either from time that has passed, so promise 25 has the payer wait, until the lifetime is over.
