@@ -22,3 +22,6 @@ There n0's timer kept running out first, so it now waits twice as long, as a slo
 **What is left.** With five replicas and two rival logs, only the longer one wins, and so learns to concede. That has not been staged.
 
 **Test.** `reverted_machines::a_rival_log_gives_way_to_two_that_agree_*` failed under 20 seeds of 20.
+
+**A second reading for safety,** by a model that did not write it, found no hole. A conceded vote names a longer or a rival log, so it never counts towards `is_unopposed`, a majority of endorsers or a crew. Whatever only the holder has of a commit is thus also in a mark, with the scribes, or with a crew that cannot be met.
+It is not quite as if the holder were away: its vote makes the election unanimous, and so lets the rebooted voter take part and be vouched for. That voter's log is no part of the argument, which rests on the backing alone. The model has no concession, and the reader ran nothing.

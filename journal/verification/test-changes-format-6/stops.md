@@ -5,10 +5,8 @@
 | `disks::wait_for_new_voter`, which three tests of real processes use | It also waits for `/readyz`. | Two of them then kill a node, which is promised to be safe only from then on ([bug 1800](../../bugs/1800-a-test-kills-a-node-before-the-new-voter-is-taken-back.md)). No limit has changed, and they now fail too if `/readyz` passes early or never. |
 | `seeds_in_which_zones_fail_pass`, `seeds_in_which_the_number_of_replicas_changes_pass` and `a_minority_may_be_reverted_twice_*` | Seeds 71, 129 and 655 are back in them, and their three expected failures are deleted. | They are as they were before [those seeds failed](last-failures.md). The fixes deal every seed afresh, so each cause has a written story too, which was seen to fail. |
 | the planted bug `old-copy-is-not-held-out-for` | Its edit names the condition that is left. | It still switches off the same pre-vote. |
-<<<<<<< HEAD
-
-**A second reader,** a model that did not write it, found the wait for `/readyz` as strict. It is bounded, changes no assertion, and is what the guides ask of an operator.
-=======
 | `known_bug_742_any_machine_may_be_reverted_*` | It is an ordinary test, and no longer excuses an outdated shard. | It is stricter, with the same seeds and limits. |
 | `status::it_asks_for_trust_when_a_folder_is_older_*` | Its first half is a function, which a new test shares. | Its steps and checks are the same. |
->>>>>>> main
+
+**A second reader,** a model that wrote none of them, found the first row and the last two as strict, or stricter. The wait for `/readyz` is bounded, changes no assertion, and is what the guides ask of an operator.
+The search of reverts still excuses a shard whose log mark was damaged, as before. The second and third rows were not compared with their code.
