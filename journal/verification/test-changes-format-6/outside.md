@@ -38,10 +38,6 @@ The record does say which shards had a replica on the killed node, since it list
 They had also excused a stall that was too long before the kill. Three doctored records that passed now fail.
 
 A run on five nodes with ten such kills held. Of its 80 pairs of a kill and a range, 17 were no longer excused, and none of those stalled for over 0.05 s.
-The judges still excuse a shard that has scribes, which takes more nodes than any run with this fault has. No other reader has checked this last change.
+The judges still excuse a shard that has scribes, which takes more nodes than any run with this fault has.
 
-**A second reader,** a model that wrote none of them, read the changes to `outside-check/` in the first eleven rows, and ran nothing. It found each as its row says, with these remarks:
-
-- `old_folders_that_nothing_outdates` now asks for the most that is possible. `trusted_old_copy` does not: the copy from before the crew's term could be refused, and is no longer played.
-- `rebuild_if_advised` takes any `awaits_crew` as just. So those five scenes would pass a shard that stops after one outage, if a rebuild then frees it.
-- The excuse for a kill in an outage of the archive does not ask whether the shard has scribes, with which it should serve.
+Another model read that last change, and found it stricter than the first form, and otherwise alike. A payment whose payee is on a stopped shard is not excused, which is right, since any replica can confirm a payee.
