@@ -38,4 +38,6 @@ The record does say which shards had a replica on the killed node, since it list
 They had also excused a stall that was too long before the kill. Three doctored records that passed now fail.
 
 A run on five nodes with ten such kills held. Of its 80 pairs of a kill and a range, 17 were no longer excused, and none of those stalled for over 0.05 s.
-The judges still excuse a shard that has scribes, which takes more nodes than any run with this fault has. No other reader has checked this last change.
+The judges still excuse a shard that has scribes, which takes more nodes than any run with this fault has.
+
+Another model read that last change, and found it stricter than the first form, and otherwise alike. A payment whose payee is on a stopped shard is not excused, which is right, since any replica can confirm a payee.

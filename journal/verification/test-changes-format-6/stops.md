@@ -7,3 +7,6 @@
 | the planted bug `old-copy-is-not-held-out-for` | Its edit names the condition that is left. | It still switches off the same pre-vote. |
 | `known_bug_742_any_machine_may_be_reverted_*` | It is an ordinary test, and no longer excuses an outdated shard. | It is stricter, with the same seeds and limits. |
 | `status::it_asks_for_trust_when_a_folder_is_older_*` | Its first half is a function, which a new test shares. | Its steps and checks are the same. |
+
+**A second reader,** a model that wrote none of them, found the first row and the last two as strict, or stricter. The wait for `/readyz` is bounded, changes no assertion, and is what the guides ask of an operator.
+The search of reverts still excuses a shard whose log mark was damaged, as before. The second and third rows were not compared with their code.
