@@ -35,6 +35,7 @@ Older entries also use these words:
 - [fleet-by-total-load.md](decisions/fleet-by-total-load.md): finer shards and a measured capacity won in the simulator, and lost on real machines.
 - [the-rush-with-a-profile.md](measurements/the-rush-with-a-profile.md): what a profile-guided build gains at full size.
 - [128-machines.md](measurements/128-machines.md): a checked run that failed its limits of time, and what it found.
+- [128-machines-again.md](measurements/128-machines-again.md): it failed again; why one ledger is slower than small ones.
 - [helm-chart.md](decisions/helm-chart.md): one set of pods for three zones, and how far it was tested.
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
 - [copy-cost.md](decisions/copy-cost.md): copying in packed runs and then in whole chunks, and one budget for all background work.
@@ -143,7 +144,7 @@ Older entries also use these words:
 - [rotating-credentials.md](decisions/rotating-credentials.md): changing the authority and the nodes' secret with no outage.
 - [long-beats.md](decisions/long-beats.md): a node that is short of CPU proposes half as often.
 - [moving-payers.md](decisions/moving-payers.md): what a payment waits for during a split, at full size, and what each change gains.
-- [cpu-of-a-call.md](decisions/cpu-of-a-call.md): where an event loop spends its time among twelve nodes, the allocator, prefetching, and builds that follow a profile.
+- [cpu-of-a-call.md](decisions/cpu-of-a-call.md): where an event loop spends its time among twelve nodes, code in huge pages, the allocator, and builds that follow a profile.
 - [commit-path.md](decisions/commit-path.md): what each step of a commit costs, and why the beat matters most.
 - [cold-callers.md](decisions/cold-callers.md): ten thousand cold callers in the rush.
 - [festival.md](decisions/festival.md): why the festival collapsed.
