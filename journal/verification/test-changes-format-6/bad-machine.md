@@ -9,4 +9,5 @@
 | `of_a_node::a_cut_is_gone_round_*` | Its patience now comes from slow round trips, and not from a reported lag. All three calls must be answered, where two had to. | Its first form passed without the limit on patience. This one fails without it. |
 
 **A second reader,** a model that did not write them, read the changes to the check and to the script, and found them as strict. Any unsettled range breaks `answered`, so no run gains a pass.
-In such a run a credit that is truly lost is no longer told from one that is late, so its balances are worth reading again. The other rows were not compared with their code.
+In such a run a credit that is truly lost is no longer told from one that is late, so its balances are worth reading again.
+Another second reader, a model that wrote none of them, found the other three as strict. The new form of `a_cut_is_gone_round_*` asks more, but no longer plays a leader that reports a lag.

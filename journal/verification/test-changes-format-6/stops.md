@@ -9,4 +9,5 @@
 | `status::it_asks_for_trust_when_a_folder_is_older_*` | Its first half is a function, which a new test shares. | Its steps and checks are the same. |
 
 **A second reader,** a model that wrote none of them, found the first row and the last two as strict, or stricter. The wait for `/readyz` is bounded, changes no assertion, and is what the guides ask of an operator.
-The search of reverts still excuses a shard whose log mark was damaged, as before. The second and third rows were not compared with their code.
+The search of reverts still excuses a shard whose log mark was damaged, as before.
+Another second reader, a model that wrote none of them, found the second and third as strict. The planted bug now also switches off the pre-vote of bug 1763, and its test is the same.
