@@ -33,5 +33,5 @@ It is by a second reader, a model that wrote none of them, and ran none.
 | The judge of a salvage | Stricter on retries. If the first call had no answer, any figure passes that the fare could have owed. |
 | The calm | Looser, and within promise 25. It excuses every payment of that payer, and not only one that the hold would decide. |
 | The operator | It steps in more often, and the checks on what a node trusts are the same. |
-| The planted bugs that moved | Each still makes its fault, by reading. Eight are now given to tests of one part, so they no longer show that the simulator would notice. |
-| The drill's excuse for a replay | **Weaker, and the old judge was not shown to be wrong.** In `late-keys` the window is 1 s, so every replay from before the outage is excused, however young its key, and with no handoff. A shard that forgot keys early would pass. |
+| The planted bugs that moved | Each still makes its fault, by reading. Seven are now given to tests of one part, so they no longer show that the simulator would notice. |
+| The drill's excuse for a replay | **Weaker, and the old judge was not shown to be wrong.** In `late-keys` the window is 1 s, so every replay from before the outage is excused, however young its key, and with no handoff. That adds only an outage's first second, where a shard that forgot keys early would show. |
