@@ -19,4 +19,7 @@ The witnesses are also spread over the zones now. A check ends with its first ma
 
 **Cost.** A node that had one witness now asks six, as the design meant.
 
-**Tests.** `zones::holds_end_on_time_though_a_zone_is_cut_off` failed in 2 of its 48 cases. Two tests in `time::check` have one cause each.
+The simulator's seeds changed with that, and `scouts::a_large_cluster_seldom_*` failed: it found a lease that was running out. A peer's faster clock, unheard for a minute, had cut it short, and it stayed so until the next look.
+A trace showed that on some node at about a third of the moments of the last 20 s. Such a lease is now renewed at once. The test is unchanged.
+
+**Tests.** `zones::holds_end_on_time_though_a_zone_is_cut_off` failed in 2 of its 48 cases. Two tests in `time::check` have one cause each, and were not run without the fix. `zone-out` then passed at full size, in one run.

@@ -6,4 +6,4 @@
 
 **Fix.** It passes over a pulse, as later requests did.
 
-**Test.** `a_client_warms_up_at_a_node_that_is_slow_enough_to_give_a_pulse`.
+**Test.** `a_client_warms_up_at_a_node_that_is_slow_enough_to_give_a_pulse`. The drill was not played again.

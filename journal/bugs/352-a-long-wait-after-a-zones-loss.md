@@ -38,3 +38,5 @@ The runs alternated, and the builds differ by other fixes too. The generator lag
 `by_hand_known_bug_352_no_payment_waits_long_after_a_zones_loss_at_the_peak` plays the drill. It needs `--release` and 32 idle cores, so CI skips it.
 
 **At full size,** before that fix, one run of `8671ccd4` had 57 late writes of 12.6 million, and [three with log marks](../measurements/what-the-fixes-cost.md#a-zones-loss-with-log-marks) failed too.
+
+**In format 6** [it passed once](../measurements/faults-at-full-size.md), with a longest wait of 1.3 s. It still collapses on a starved host.

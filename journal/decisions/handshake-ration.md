@@ -3,7 +3,7 @@
 **The problem.** A stall of 200 ms at the peak made 1.3 to 2 seconds' worth of payments late, meaning over 100 ms. Each HTTP caller whose connections are all waiting opens another.
 The handshakes cost 0.6 ms each over both ends, and keep the nodes late, so the callers open yet more. Our own packages can size their pools, but other people's callers stay greedy.
 
-**Nothing here ran at full size.** Unless a row says otherwise, runs had 3 nodes, 4 shards, 2,500 clients and 50,000 calls a second over HTTPS, with no holds and no LTO. They shared 8 cores with the generator, on a crowded virtual machine.
+**Nothing here ran at full size,** where [later runs](../measurements/faults-at-full-size.md#two-trials-that-gained-nothing) showed neither a gain nor a cost of the ration. Unless a row says otherwise, runs had 3 nodes, 4 shards, 2,500 clients and 50,000 calls a second over HTTPS, with no holds and no LTO. They shared 8 cores with the generator, on a crowded virtual machine.
 Several runs were spoilt by compilers on the same cores, and are named so.
 
 ## The ration

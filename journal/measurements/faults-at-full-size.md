@@ -12,14 +12,15 @@ These ran one after another on a virtual machine of 32 AMD EPYC cores, which ran
 | 1 | 1,490 | **failed**: 2.9 million late writes | | | over 114,000 | 1,499; 1,040; 659 | 47,383 |
 | 2 | 9 | **failed**: 57 | 14, 345 | 13,040 | 13,312 | 992; 233; 34 | 892; 811; 258 |
 | 3 | 177 | **failed**: 35 | 25, 423 | 27,446 | 12,056 | 1,181; 412; 63 | 703; 376; 97 |
+| **`88795c28`, with the fix of bug 1890** | 84 | passed | 18, 276 | 8,544 | 1,342 | 932; 331; 41 | 523; 231; 64 |
 | `7e23de0a`, with a folder as its archive | 3 | passed | 19, 222 | 3,820 | 840 | 689; 29; 28 | 349; 110; 85 |
 | target | | | p99 40 | 1,000 | 1,000 | | |
 
 - **Run 1 was starved.** It collapsed at 45 s, as the load reached its peak, and the generator itself lagged by 23 s. It shows nothing about the second fault.
 - **The longest waits** of runs 2 and 3 are [bug 1890](../bugs/1890-a-node-keeps-one-witness.md). Run 2 also had waits of 2.4 s in the second outage, which were not traced.
-- **A node that is cut off** kept its callers for 500 to 750 ms, and a third of all callers are at such nodes.
+- **Every target is still missed,** and the first second of each fault is worse than on the old build. The run with the fix also had both [trials](#two-trials-that-gained-nothing), with hellos delayed by 150 at most. No run is of the final code.
 - **While a zone is away** a median second's p99 is now 22 in the first outage and 45 in the second, against 33 and 63 on the old build with its quick archive.
-- **The shared disk stalls** a few times in each run, with no fault. That cost seconds with a p99 of 900.
+- **The shared disk stalls** a few times in a run, by the nodes' logs. In run 2 that cost two seconds with a p99 of 800 to 900, before any fault.
 - `--routed` [could not start](../bugs/1891-a-pulse-stops-the-drills-warm-up.md).
 
 ## A stall of all nodes
@@ -33,6 +34,23 @@ These ran one after another on a virtual machine of 32 AMD EPYC cores, which ran
 | 3 | 2 | passed | 14, 134 | 0.33 |
 
 Run 2 collapsed 15 s before its stall, and its generator lagged by 7 s. In run 3 the p99 was 32 in the second after the stall's, and then 23 as before.
+
+## Two trials that gained nothing
+
+Both are in `88795c28`, which reads the longest delay of a hello from `ZZ_DELAY`. It also traces holds that end late. Each cell is one run of `peak-stall`, cut to 17 s, with one fault at 12 s. It has the p99 of the fault's second, the seconds' worth of late payments, and in brackets the host's wait.
+
+| the longest delay of a hello | a zone loses power | all nodes stall | a zone is cut off |
+| --- | --- | --- | --- |
+| 750, as shipped | 207, 0.14 (15); 241, 0.17 (1) | 436, 0.61 (18); 328, 0.41 (10) | 1,215, 1.84 (38) |
+| 300 | 202, 0.11 (1) | 370, 0.57 (27) | |
+| 150 | 362, 0.34 (36); 210, 0.13 (1) | 384, 0.49 (52); 412, 0.55 (19) | 1,198, 1.71 (10) |
+| none | 338, 0.14 (5) | 349, 0.34 (14) | 1,035, 1.45 (2) |
+
+**A shorter ration.** We guessed that [the ration](../decisions/handshake-ration.md) kept callers waiting who had lost their only connection, since the p99 of 892 was just over its 750. It does not: on a fixed layout a power cut costs 14 to 70 missed taps a million with a quiet host and any of the three delays.
+Nor does the ration show a gain in a stall here, and the one run without it was the best. The host's noise is larger than any difference, so it is unchanged. Both runs with it missed the target of 0.4.
+
+**An early sign of being cut off** (`72138fef` and `36d6b6d1`, since removed). A node needs 500 to 750 ms to prove that it is cut off. The trial sent troubled calls away once no other zone had been heard for 150 ms, which took under 200 in the simulator.
+Yet the median of that second was 400 to 580, against 245 and 453 in `zone-out` without it. So something else holds those calls. **A cut costs ten times what a power cut does, and that was not traced.** Start there, with a log of each slow call's steps.
 
 ## Faults in handoffs
 

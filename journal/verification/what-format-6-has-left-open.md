@@ -13,8 +13,8 @@
 It is the furthest behind. [Performance](../../docs/reference/performance.md) has the figures.
 
 - [The changes to the commit's path](../decisions/moving-payers.md) gained nothing in [whole runs](../measurements/the-rush-after-the-commit-path.md). The nodes' cores are about 85% full, so the CPU of a call comes next. It has grown by 5%, and the first two splits may have become slower.
-- On a starved host the rush still collapses, as `7e23de0a` does. `peak-stall` was not run.
-- [Routed callers](../decisions/routed-callers.md) have a p99 of 28 ms, for a target of 10. One of their runs collapsed. The mend is unproved, and the Go package lacks it.
+- On a starved host the rush still collapses, as `7e23de0a` does. `peak-stall` met its target in [one run of three](../measurements/faults-at-full-size.md), the only one on a quiet host.
+- [Routed callers](../decisions/routed-callers.md) have a p99 of 28 ms, for a target of 10. One of their runs collapsed. The mend is unproved.
 - [Batches](../decisions/loads-and-batches.md) take 9.9 µs for a target of 4.5, and a moving payer waits (1640).
 - The log of segments was not built, and would need a new format. `festival` and the comparisons with `2617bca` and PostgreSQL were not run.
 
@@ -22,7 +22,7 @@ It is the furthest behind. [Performance](../../docs/reference/performance.md) ha
 
 | what | state |
 | --- | --- |
-| A lost zone costs no deadline | [Scribes](../decisions/scribes.md) meet the rows for one node. `zone-out` has a p99 of 93 ms at a quarter of its size, for a target of 40, and has not run at full size. |
+| A lost zone costs no deadline | [Scribes](../decisions/scribes.md) meet the rows for one node. `zone-out` [passed once at full size](../measurements/faults-at-full-size.md), with a p99 of 276 ms for a target of 40. A zone that is cut off costs a second, which was not traced. |
 | Deleting boots and head starts | Not done. |
 | The stops 505, 834, 1010 and 1060 | Open. The files of 834 and 1010 say what safety a fix would cost. |
 | 128 machines | [Failed again](../measurements/128-machines-again.md), with a p99 of 562 ms for a target of 45, on machines where small ledgers had 275. So the attempt on 1,000 was not had. Bug 1871 is open, and has no test. |
