@@ -68,6 +68,7 @@ pub(crate) struct Counting {
     outstanding: Option<(usize, Timelines)>,
     anchored: Option<Anchored>,
     closed: Closed,
+    ticks: u32, skipped: u32, anchors: u32, printed: Duration,
 }
 
 /// Timelines that count no reboot, and on which no hold has started since this moment.
@@ -152,6 +153,22 @@ impl Counting {
         }
         let anchored = Anchored { keys: served, ..self.anchored.unwrap_or(fresh) };
         self.anchored = Some(anchored);
+        self.ticks += 1;
+        self.skipped += u32::from(self.outstanding.is_some());
+        if parts.env.now > self.printed + Duration::from_millis(500) {
+            self.printed = parts.env.now;
+            let date = clock.time(parts.env.now);
+            let late = |keys, id| shard.ended_holds(keys, Moment { timeline: id, count: Millis::MAX }).next().map(|(_, it)| (lead(date, it.expires).as_millis(), it.end.unwrap().count)).unwrap_or_default();
+            if shard.timelines().under(served).any(|(keys, t)| late(keys, t.id).0 > 700) {
+                let poll = clock.poll_since(anchored.at.max(parts.env.now.saturating_sub(READINGS_TIMEOUT)), parts.members, parts.env);
+                let ev = Evidence { poll: &poll, members };
+                let tail = |it: &str| it[it.len().saturating_sub(2)..].to_string();
+                eprintln!("ZZ {} {} {served} skip={}/{} anch={} age={} poll={:?} now={} early={} {:?} {}", date.0 % 1000000 / 100, tail(parts.env.config.addr.as_str()), self.skipped, self.ticks, self.anchors, clock.seen() - anchored.seen,
+                  clock.last_poll().map(|p| (clock.seen() - p.at, p.answers.len(), p.silent.len())), poll.answers.len(), clock.earliest().map_or(-1, |it| lead(date, it).as_millis() as i64), clock.standing() as u8,
+                  Vec::from_iter(shard.timelines().under(served).map(|(keys, t)| format!("{}{}l{}d{}:{}", if t.anchor.has_read_store {"R"} else {"u"}, if t.earlier.is_some() {"E"} else {""}, late(keys, t.id).0, late(keys, t.id).1 - ev.reached(t), t.anchor.timekeepers.iter().map(|k| tail(&k.node)).collect::<Vec<_>>().join(",")))).join(" "));
+            }
+            (self.ticks, self.skipped, self.anchors) = (0, 0, 0);
+        }
         let has_uncounted = shard.uncounted_holds().next().is_some();
         if self.outstanding.is_some() || shard.timelines().under(served).next().is_none() && !has_uncounted {
             return;
@@ -286,6 +303,7 @@ impl Counting {
     }
 
     fn anchor(&mut self, keys: Prefix, timeline: Timeline, poll: &Poll, parts: &mut Parts) {
+        self.anchors += 1;
         self.anchored.iter_mut().for_each(|it| (it.seen, it.at) = (poll.at.max(it.seen), parts.env.now));
         self.propose(TimeStep::Anchor(keys, timeline.clone()), parts).set(keys, timeline);
     }

@@ -175,8 +175,8 @@ impl Door {
         let unauthenticated = &mut self.ports[usize::from(connection.is_http())].unauthenticated;
         // The second step is the handshake's last message, and may have the request too.
         let is_eager = unauthenticated.get(connection.serial).is_some_and(|it| it.steps <= 2 || it.pause < EAGER);
-        if is_eager && connection.is_http() && connection.is_known() && !edge.pressure.is_behind() {
-            self.ration.reward();
+        if is_eager && connection.is_http() && connection.is_known() && (!edge.pressure.is_behind() || super::ration::knob("ZZ_ALWAYS", 0) == 1) {
+            (0..super::ration::knob("ZZ_REWARD", 1)).for_each(|_| self.ration.reward());
         }
         unauthenticated.leave(connection.serial);
     }

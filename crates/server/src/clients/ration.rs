@@ -25,6 +25,10 @@ const BURST: u32 = 32;
 /// A caller that waits for its connection sends a request within this time of the handshake's last message.
 pub const EAGER: Duration = Duration::from_millis(2);
 
+pub fn knob(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
+}
+
 pub struct Ration {
     /// A leaky bucket of the hellos that went at once: when it will be empty.
     drained_at: Instant,
@@ -45,7 +49,7 @@ impl Ration {
         if is_admitted {
             self.drained_at = self.drained_at.max(now) + INTERVAL;
         } else {
-            self.delayed.insert((now + MAX_DELAY.mul_f32(rand::random()), connection));
+            self.delayed.insert((now + Duration::from_millis(knob("ZZ_DELAY", 750)).mul_f32(rand::random()), connection));
         }
         is_admitted
     }
