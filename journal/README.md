@@ -209,6 +209,7 @@ That includes zeroing the log's segments before each use.
 - [the-rush-in-format-6.md](measurements/the-rush-in-format-6.md): the production rush, in turn with `7e23de0a`.
 - [the-rush-after-the-commit-path.md](measurements/the-rush-after-the-commit-path.md): faster opening, more CPU, and no shorter wait.
 - [the-rush-with-crews-and-shipping.md](measurements/the-rush-with-crews-and-shipping.md): no gain, why one run collapsed, and what takes the memory.
+- [faults-at-full-size.md](measurements/faults-at-full-size.md): lost zones, a stall, and faults in handoffs.
 - [what-the-fixes-cost.md](measurements/what-the-fixes-cost.md): the short rush, in turn with `158f405f`.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [independent-check-e31273d2.md](verification/independent-check-e31273d2.md): each promise as held, broken or not exercised, on up to 54 nodes.
@@ -218,6 +219,7 @@ That includes zeroing the log's segments before each use.
 - [independent-check-standby.md](verification/independent-check-standby.md): the standby, packs and the Go package, likewise.
 - [independent-check-crews-and-pockets.md](verification/independent-check-crews-and-pockets.md): crews, rolls, pockets and searches on real processes.
 - [what-format-6-has-left-open.md](verification/what-format-6-has-left-open.md): the work and the checks that remain.
+- [outside-check-format-6.md](verification/outside-check-format-6.md): the upgrade, the scenes, some runs, the scripts of earlier bugs and later dates, on format 6.
 - [the-last-check.md](verification/the-last-check.md): every check on the final code of format 5, and what failed.
 - [what-no-design-can-cover.md](verification/what-no-design-can-cover.md): an attempt to refute each case of the fault model.
 - [test-changes-format-6/](verification/test-changes-format-6): the tests that changed with format 6, and [a second reading](verification/test-changes-format-6/second-reading.md) of them.

@@ -53,6 +53,24 @@ fn a_hold_is_not_captured_between_its_date_and_its_deadline() {
     }
 }
 
+/// No check can confirm its date, so in format 5 it gets a timer. That loses time with its leader, and then becomes a deadline.
+#[test]
+fn nor_is_one_whose_timer_has_lost_time() {
+    let mut world = cluster(0, 3);
+    let [node, down, wrong] = roles(&world);
+    let outage = world.inject(kill(down)).unwrap();
+    set_clocks(&mut world, &[wrong], -HOUR_MS);
+    world.run_for(4 * SECOND).unwrap();
+    let (id, expires) = open(&mut world);
+    restart(&mut world, node, 2 * SECOND);
+    set_clocks(&mut world, &[wrong], 0);
+    world.heal(outage).unwrap();
+    run_until(&mut world, expires.plus(2 * MS));
+    let capture = send(&mut world, expires, Some(HoldTerm::Capture(id)));
+    world.run_for(7 * SECOND).unwrap();
+    assert_eq!((held(&mut world), is_paid(&world, capture)), (0, false));
+}
+
 #[test]
 fn clocks_that_are_all_ahead_after_a_restart_give_a_new_hold_no_distant_deadline() {
     let mut world = cluster(0, 3);
