@@ -391,8 +391,8 @@ mod tests {
     #[test]
     fn a_suspect_is_chosen_last_but_before_a_node_that_is_short_of_disk() {
         assert_eq!(split_after_failing_on("c", "abcdefghi", |_| ()).unwrap(), "ghi");
-        let is_short = only("g", |node| node.condition = Condition::ShortOfDisk);
-        assert_eq!(split_after_failing_on("abc", "abcg", is_short).unwrap(), "abc");
+        let is_short = only("a", |node| node.condition = Condition::ShortOfDisk);
+        assert_eq!(split_after_failing_on("bcd", "abcd", is_short).unwrap(), "bcd");
     }
 
     #[test]

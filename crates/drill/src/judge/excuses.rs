@@ -11,9 +11,6 @@ use crate::{
     scenario::{Action, Fault, Other, Scenario},
 };
 
-/// A call may take this long to reach its shard, as during a handoff.
-const MAX_WAY: Duration = Duration::from_secs(2);
-
 pub struct Excuses {
     /// How late the generator was at worst, in each second of the load.
     lags: Vec<Duration>,
@@ -47,12 +44,10 @@ impl Excuses {
         let second = |time: Time| (time.since(Time(0)).as_secs() as usize).min(self.lags.len() - 1);
         let lag = self.lags[second(start)..=second(end)].iter().max().copied().unwrap_or_default();
         let meets = |span: &&Range<Time>| span.start <= end && start < span.end;
-        let (key, date) = (payment.transfer.id.date(), |time: Time| self.start_date.plus(time.since(Time(0))));
-        let is_old_at = |time| key.plus(self.retry_window) < date(time);
-        // A duplicate may grow old on its way, and find that its first outcome has left for the archive before the outage.
-        let is_replay = payment.answer.is_some_and(|it| it.replayed) && is_old_at(start.plus(MAX_WAY));
-        let needs_archive = |outage: &&Range<Time>| is_old_at(start) || is_replay && key < date(outage.start);
-        let outages = self.archive_outages.iter().filter(meets).filter(needs_archive).map(|it| it.end.plus(GRACE));
+        // A key may grow old while the generator lags.
+        let sent = self.start_date.plus(start.since(Time(0)) + self.lags[second(start)]);
+        let is_old = payment.transfer.id.date().plus(self.retry_window) < sent;
+        let outages = self.archive_outages.iter().filter(meets).filter(|_| is_old).map(|it| it.end.plus(GRACE));
         let over = outages.chain(Some(&self.overload).filter(meets).map(|it| it.end)).max();
         lag + over.unwrap_or(start).since(start)
     }
@@ -70,19 +65,20 @@ mod tests {
     }
 
     #[test]
-    fn an_outage_of_the_archive_excuses_only_an_old_key_or_a_replay_from_before_it() {
-        let (lags, overload, archive_outages) = (vec![Duration::ZERO], at(0)..at(0), vec![at(10_000)..at(18_000)]);
+    fn an_outage_of_the_archive_excuses_only_a_key_that_may_have_been_old_when_it_was_sent() {
+        let (lags, overload, archive_outages) =
+            (vec![Duration::from_millis(50)], at(0)..at(0), vec![at(10_000)..at(18_000)]);
         let retry_window = Duration::from_secs(1);
         let excuses = Excuses { lags, overload, archive_outages, retry_window, start_date: Timestamp(0) };
-        let is_excused = |(key_ms, replayed)| {
+        let is_excused = |key_ms| {
             let id = TransferId::new(Timestamp(key_ms), 0);
             let transfer = Transfer { id, from: 1.into(), to: 2.into(), amount: Amount::MIN };
-            let answer = Some(Paid { at: at(18_100), outcome: Outcome::Rejected(Rejection::UnknownPayee), replayed });
+            let answer =
+                Some(Paid { at: at(18_100), outcome: Outcome::Rejected(Rejection::UnknownPayee), replayed: true });
             let payment =
                 Payment { transfer, terms: None, start: at(10_200), answer, settlement: Settlement::NotAsked };
-            !excuses.of(&payment, at(18_100)).is_zero()
+            excuses.of(&payment, at(18_100)) > retry_window
         };
-        let calls = [(9_100, false), (9_300, true), (9_300, false), (10_100, true)];
-        assert_eq!(calls.map(is_excused), [true, true, false, false]);
+        assert_eq!([9_100, 9_240, 9_260].map(is_excused), [true, true, false]);
     }
 }
