@@ -14,3 +14,5 @@ So an archive that takes half a second breaks promise 8 in any design that keeps
 
 **With [crews](../decisions/crews.md),** `--faults single-slow-store` still failed under 22 seeds of 57. The two worst were traced, with waits of 4.3 and 5.0 s. No fault was in force during either.
 Both were refunds, among shards that split and merged twice a second. So look-ups in the archive are the likely cause of most that is left, and not log marks.
+
+**Once the drills had a ceiling,** `late-keys` missed it in one run of two, on busy cores: [one replay waited out an outage of the archive](../verification/test-changes-format-6/ceilings.md#what-the-ceiling-found-at-once), 5.8 s beyond its limit. It may not be this bug.

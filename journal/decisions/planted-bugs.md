@@ -54,3 +54,23 @@ Ten were not caught by the first 100 seeds, and there was no time for thousands.
 **On the code of `4c5c1e66`, one run of `plant` caught all 342 bugs.** It took 9 min 45 s and 60 CPU-minutes, with 24 trials at once at idle priority on a crowded machine.
 Of that, 281 s went on an incremental build. A build of the whole workspace had taken 6 to 8 minutes there, with the dependencies built.
 A seed takes 0.4 s of CPU in this build. The dearest bug, `discard-needs-cover`, needed seed 1,110, though the first run had caught it within about 100.
+
+## The third
+
+It was the first on format 6, on the code of `da12cf7d`, and took about 17 minutes of twelve busy cores. **Of 468 bugs, 447 had been caught when it was stopped,** among them all those of pockets and searches. Seeds caught 98, the last by seed 212.
+The other 21 were then tried by hand, on their likeliest tests. Seven only had long lists of tests ahead of them, and two of those were in the salvage. The rest needed this:
+
+| bug | why it had survived | what catches it |
+| --- | --- | --- |
+| `trusted-time-is-not-inherited`, `a-witnessed-clock-is-not-waited-for`, `a-slow-answer-widens-the-skew`, `repairs-ignore-copysets`, `unanimous-winner-checks-no-log-mark`, `withheld-winner-claims-its-term` | The list named tests that no longer reach them. | Other tests that there were already |
+| `own-watermark-passes-an-open-receipt` | Over 500 seeds passed. | A test of the ledger's rules |
+| `replacement-does-not-wait`, `salvage-uses-a-deposed-leaders-tail` | A second rule hid each: `lease_given`, and the crews in a mark. | Their old tests, with edits that get past that |
+| `a-stalled-answer-ends-a-check`, `sole-voter-leads-unsynced`, `leaver-goes-on-campaigning`, `member-takes-a-leavers-term` | No story comes to the rule any more. | New unit tests. **No test of a cluster shows that these rules are needed.** |
+| `deadline-moves-the-date` | The story's hold had its date confirmed, and so no timer. | A new story |
+| `captures-go-by-an-old-reading` | A capture is judged again when its entry is dated, and a hold that is due is closed before it. | A new story, whose hold is overdue and not yet due, with both rules off |
+
+`lease-never-ends` and `lease-goes-by-the-wall-clock` had edited a function that no longer decides whether a lease is held. They were moved before the run, and `lost-snapshot-is-waited-for` needed nothing. That accounts for the nine of [bug 396](../bugs/396-checks-ask-less-than-the-promises.md).
+
+**Wrong guesses.** `captures-go-by-an-old-reading` was first put down to the check of its payee, and then to its key's date. Two stories of a payment that needs the held money passed with it too, so `Wait::Turn` may be needless.
+
+**What it does not show.** The bugs were not all played again on later code. `snapshot-has-no-digest`, which came after the run, passed its test in a later build.

@@ -35,3 +35,6 @@ It is by a second reader, a model that wrote none of them, and ran none.
 | The operator | It steps in more often, and the checks on what a node trusts are the same. |
 | The planted bugs that moved | Each still makes its fault, by reading. Seven are now given to tests of one part, so they no longer show that the simulator would notice. |
 | The drill's excuse for a replay | **Weaker, and the old judge was not shown to be wrong.** In `late-keys` the window is 1 s, so every replay from before the outage is excused, however young its key, and with no handoff. That adds only an outage's first second, where a shard that forgot keys early would show. |
+
+**That excuse has been taken out again.** A key now counts as old only if it was so by the end of the generator's own lag in that second. That remnant has had no second reader, and the drills have not run with it.
+The late call is thus unexplained, and `late-keys` may fail its ceiling again. It is listed under [bug 505](../../bugs/505-a-slow-archive-delays-a-failover.md).

@@ -54,8 +54,7 @@ fn a_hold_is_not_captured_between_its_date_and_its_deadline() {
 }
 
 /// No check can confirm its date, so in format 5 it gets a timer. That loses time with its leader, and then becomes a deadline.
-#[test]
-fn nor_is_one_whose_timer_has_lost_time() {
+fn assert_not_captured_after_its_timer_has_lost_time(is_leader_paused: bool) {
     let mut world = cluster(0, 3);
     let [node, down, wrong] = roles(&world);
     let outage = world.inject(kill(down)).unwrap();
@@ -65,10 +64,23 @@ fn nor_is_one_whose_timer_has_lost_time() {
     restart(&mut world, node, 2 * SECOND);
     set_clocks(&mut world, &[wrong], 0);
     world.heal(outage).unwrap();
+    run_until(&mut world, expires.minus(50 * MS));
+    let pause = is_leader_paused.then(|| world.pause_within_a_pass(leader(&world)).unwrap());
     run_until(&mut world, expires.plus(2 * MS));
     let capture = send(&mut world, expires, Some(HoldTerm::Capture(id)));
+    world.run_for(MS).and_then(|()| pause.into_iter().try_for_each(|it| world.heal(it))).unwrap();
     world.run_for(7 * SECOND).unwrap();
     assert_eq!((held(&mut world), is_paid(&world, capture)), (0, false));
+}
+
+#[test]
+fn nor_is_one_whose_timer_has_lost_time() {
+    assert_not_captured_after_its_timer_has_lost_time(false);
+}
+
+#[test]
+fn not_even_by_a_reading_of_the_clocks_from_before_its_date() {
+    assert_not_captured_after_its_timer_has_lost_time(true);
 }
 
 #[test]
