@@ -24,6 +24,7 @@ A ballot with no digest also no longer tells a voter of a commit.
 
 **The first form of the fix** sent that append with every last slice. A second reader saw that a leader which has just been deposed goes on sending until its next tick, and would have sent it in its successor's term. Only the leader of the copy's term sends it now. That has no test.
 
-**Test.** `crews::a_leader_that_has_just_taken_a_snapshot_*`, and the planted bug `snapshot-has-no-digest`. The rule for ballots has no test of its own, since the first fix keeps any story from reaching it.
+**Test.** `crews::a_leader_that_has_just_taken_a_snapshot_*`, and the planted bug `snapshot-has-no-digest`. That bug first left out the sender's append, and survived: in this story the leader's probe has named the same entry already. It now leaves out the receiver's part.
+So the append, which a busy shard needs since its snapshot ends after the probe, has no test. The rule for ballots has no test of its own, since the first fix keeps any story from reaching it.
 
 **Cost.** One small message and its answer for each snapshot.

@@ -7,3 +7,4 @@
 | the planted bug `old-copy-is-not-held-out-for` | Its edit names the condition that is left. | It still switches off the same pre-vote. |
 | `known_bug_742_any_machine_may_be_reverted_*` | It is an ordinary test, and no longer excuses an outdated shard. | It is stricter, with the same seeds and limits. |
 | `status::it_asks_for_trust_when_a_folder_is_older_*` | Its first half is a function, which a new test shares. | Its steps and checks are the same. |
+| the planted bug `snapshot-has-no-digest` | It is planted in the receiver, and not in the sender. | In the sender it survived, so [that half of the fix has no test](../../bugs/1801-a-snapshot-has-no-digest.md). |
