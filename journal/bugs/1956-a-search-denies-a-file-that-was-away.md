@@ -13,12 +13,12 @@
 | named by a row, with a higher id than the pass had reached. Ids are random within a day | Any named file that the listing lacks is read. This hole was found by reading. |
 | named only by a shard, and missed by a node | A search also tries the files that nodes have noted as missing. When one is back and the index lacks it, that is built again. |
 
-The price is two more requests for each search, and `unsearched` on every search while status names a lost file of that period.
+The price is one more request for each search, and `unsearched` on every search while status names a lost file of that period.
 
 **Open** for a file that only a shard names, and that no node has missed. A new leader looks for its eight newest, and a sample of the others. It takes a store that has lost a durable file, and an index that is built meanwhile. A restore does not have it, since its backup's links name every file.
 A whole cure has every shard tell the indexer its links, which needs a new message. To read them from a backup would need no new format, but a cluster may take none.
 
-**1957.** `backups lost` passed over a missing file in silence. It now fails after its list, and names each file that a later row names or a node has missed. A newest file that is missing still looks like the old cluster's last seconds.
+**1957.** `backups lost` passed over a missing file in silence. It now fails after its list, and names each file that a later row names or a node has missed. A newest file that is missing still looks like the old cluster's last seconds. The first form of this fix failed in an archive that a restore had fenced, which the standby's test of bug 1789 caught.
 The same test found that a standby tries a file that its primary lacks only once a minute, so a switch-over just after the file's return warns, and goes on without it. That is unchanged.
 
 **Tests.** `files_that_only_a_lost_one_names_*`, `a_newest_file_that_a_node_has_missed_*`, `a_file_that_only_a_fork_names_*`, `the_list_fails_and_names_*`, and `known_bug_1956_*` for what is open.

@@ -12,4 +12,4 @@
 
 **Cost.** A hash for each call that a node makes.
 
-**The same mistake elsewhere.** A reverted node also draws the same random numbers. The store refuses a file's name that is taken. Ids of groups and replicas count only once they are committed.
+**The same mistake elsewhere.** A reverted node also draws the same random numbers. The store refuses a file's name that is taken. Ids of groups and replicas count only once they are committed, which was not enough: see [bug 1976](1976-a-reverted-machine-draws-the-same-ids.md).

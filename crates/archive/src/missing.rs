@@ -11,6 +11,11 @@ const FOLDER: &str = "missing";
 impl Archive {
     pub async fn noted_missing(&self) -> Result<Vec<FileId>, Error> {
         self.verify().await?;
+        self.list_missing().await
+    }
+
+    /// The same, also in an archive that a restore has fenced.
+    pub(crate) async fn list_missing(&self) -> Result<Vec<FileId>, Error> {
         Ok(self.store.names(&FOLDER.into()).await?.iter().filter_map(|name| file_named(name)).collect())
     }
 

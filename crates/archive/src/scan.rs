@@ -35,7 +35,7 @@ impl Archive {
         let known = self.files_under(links.iter().copied(), |file| own.contains(&file)).await?;
         let named = later.iter().flat_map(|file| &file.rows).filter_map(|row| row.previous);
         let mut gaps = Vec::new();
-        for file in BTreeSet::from_iter(named.chain(self.noted_missing().await?)) {
+        for file in BTreeSet::from_iter(named.chain(self.list_missing().await?)) {
             if !own.contains(&file)
                 && !known.contains(&file)
                 && self.unless_lost(|| self.find(file)).await?.is_none()

@@ -53,7 +53,7 @@ impl Archive {
     /// Searches every file whose write had ended before the call, or says which it has not. Buckets have this `depth`.
     pub async fn find_payments(&self, search: &PaymentSearch, depth: u8) -> Result<PaymentPage, Error> {
         // A note is deleted only once the index has its file, or is being built again. So the notes come first.
-        let noted = self.noted_missing().await?;
+        let noted = self.list_missing().await?;
         let (mut candidates, state) = self.candidates(Term::of(&search.term)).await?;
         for file in noted {
             candidates.entry(file).or_insert(Seconds::of_day(file.day()));

@@ -103,3 +103,14 @@ fn an_ended_group_leaves_before_a_later_one_with_its_anchor_is_trusted() {
     let replicas = [replica(1, roster(1, [1, 2, 3], None)), replica(2, roster(1, [4, 5, 6], None))];
     assert_eq!(after_trust(replicas), [(4, true)]);
 }
+
+/// Two nodes with the same memory stand for one machine before and after it is restored.
+#[test]
+fn a_node_that_is_restored_with_its_memory_draws_other_ids() {
+    let ids = |nanos| {
+        let mut node = crate::testing::start(crate::testing::config("n1"), Default::default()).unwrap();
+        node.stir(crate::Now { elapsed: std::time::Duration::from_nanos(nanos), ..Default::default() });
+        std::collections::BTreeSet::from_iter((0..100).map(|_| rand::RngCore::next_u64(&mut node.cx.env.rng)))
+    };
+    assert!(ids(5) == ids(5) && ids(5).is_disjoint(&ids(6)));
+}
