@@ -11,3 +11,5 @@
 **A second reader,** a model that wrote none of them, found the first row and the last two as strict, or stricter. The wait for `/readyz` is bounded, changes no assertion, and is what the guides ask of an operator.
 The search of reverts still excuses a shard whose log mark was damaged, as before.
 Another second reader, a model that wrote none of them, found the second and third as strict. The planted bug now also switches off the pre-vote of bug 1763, and its test is the same.
+
+After those readings, the planted bug `snapshot-has-no-digest` was moved from the sender to the receiver, where its test fails under 19 seeds of 20. In the sender it survived, so [that half of the fix has no test](../../bugs/1801-a-snapshot-has-no-digest.md).
