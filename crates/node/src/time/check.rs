@@ -266,7 +266,8 @@ mod tests {
     /// Begins a wide check among the first `known` of 30 nodes, of which those that `answer` do.
     fn witnesses(known: usize, answers: impl Fn(usize) -> bool) -> Option<Vec<usize>> {
         let name = |number: usize| format!("n{number:02}");
-        let mut env = Env::new(testing::config("n00"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
+        let mut env =
+            Env::new(testing::config("n00"), testing::IDENTITY, Some(testing::CLUSTER), Wal::new(0, 1), Duration::ZERO);
         let (addr, own) = (|number| Addr::from(name(number).as_str()), Timestamp(1_000_000));
         let record = |number: usize| NodeRecord {
             addr: addr(number),
