@@ -36,5 +36,9 @@ It is by a second reader, a model that wrote none of them, and ran none.
 | The planted bugs that moved | Each still makes its fault, by reading. Seven are now given to tests of one part, so they no longer show that the simulator would notice. |
 | The drill's excuse for a replay | **Weaker, and the old judge was not shown to be wrong.** In `late-keys` the window is 1 s, so every replay from before the outage is excused, however young its key, and with no handoff. That adds only an outage's first second, where a shard that forgot keys early would show. |
 
-**That excuse has been taken out again.** A key now counts as old only if it was so by the end of the generator's own lag in that second. That remnant has had no second reader, and the drills have not run with it.
+**That excuse has been taken out again.** A key now counts as old only if it was so by the end of the generator's own lag in that second. The drills have not run with that remnant.
+The second reader found it looser only by a delay that the generator has measured, which is right, since the record has when a call was due and not when it left.
 The late call is thus unexplained, and `late-keys` may fail its ceiling again. It is listed under [bug 505](../../bugs/505-a-slow-archive-delays-a-failover.md).
+
+Later, three more changed. The second reader found each as strict: `a_suspect_is_chosen_last_*` has other nodes, so that it fails without its fix; `nor_is_one_whose_timer_has_lost_time` shares its story with a new test;
+and the planted bug `captures-go-by-an-old-reading` now switches off both of the leader's checks, so it no longer shows that a test needs the first alone.

@@ -13,3 +13,4 @@ The search of reverts still excuses a shard whose log mark was damaged, as befor
 Another second reader, a model that wrote none of them, found the second and third as strict. The planted bug now also switches off the pre-vote of bug 1763, and its test is the same.
 
 After those readings, the planted bug `snapshot-has-no-digest` was moved from the sender to the receiver, where its test fails under 19 seeds of 20. In the sender it survived, so [that half of the fix has no test](../../bugs/1801-a-snapshot-has-no-digest.md).
+The second reader confirms that this is weaker: a sender that stopped naming the digest would fail no test.
