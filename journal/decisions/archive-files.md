@@ -33,3 +33,8 @@ byte of a file, and cuts it short at every byte, and each is an error in the par
 write. So a node with a folder of its own writes nothing, and its shards keep their records.
 
 Since then the footer's lists have become an index of our own, with filters of each group's ids: see [cheap-look-ups.md](cheap-look-ups.md).
+
+## After keys with wrong dates
+
+If most clocks and the store's are ahead, keys with future dates get in, and raise their payers' floors for good. So a shard also keeps the spans of dates that it has forgotten, and takes a key outside them as new.
+Those payers' fresh keys then need the archive only while their dates fall in such a span.

@@ -113,3 +113,14 @@ So the fence records such a bypass as it does [a rebuild](rebuild.md#the-old-ros
 - A paused leader is not recorded as out by its successor's first mark, since it may be a straggler. So its failover takes three marks.
 - Old copies of every folder used to be refused if a payment had been confirmed without a voter. That now holds only for the first payment of a crew, and otherwise from the archive's next file, as for a whole shard.
 - With five replicas, a change of crew takes a recall and one or two marks, and commits wait for those.
+
+## The rules, and what fails without each
+
+| rule | without it |
+| --- | --- |
+| Only the leader whose write recorded a crew uses it. | A reverted leader reads the record, and commits a rival log. |
+| To take a voter back, the leader logs a *recall*. Only a mark that includes this entry drops the record. | A reverted leader goes on using the crew. |
+| Each mark carries earlier crews forward, until its entry is of a later term. | A winner dies before its first entry, and the next ignores the crew. |
+| A crew commits only while the shard keeps its size. | Two of five may be harmed, which is a whole crew of three voters. |
+| A roster keeps the members of a recorded crew. | No later winner can meet it. |
+| The fence records a rebuild or a `trust` that gets past a crew or the scribes. | The survivor is reverted later, and commits with the member that was cut off. |

@@ -166,3 +166,17 @@ With three nodes and 10,000 clients on 8 cores that they shared with the load, a
 - A failover costs each waiting caller one or two inquiries, and so does any stall of over 40 ms. Nothing is broadcast.
 - A caller learns of a paused leader's successor only by calling, so its first call after the election waits 40 ms.
 - Linux frees a killed process's memory before it closes its sockets. If that takes over 110 ms, a kill costs what a pause does.
+
+## Sparing the survivors of a lost shard
+
+When a shard has lost its majority, a crowd's inquiries could swamp the nodes that are left. So a node that has had no evidence for half a second, and is asked 200 times a second, says at once that the shard seems lost.
+The caller then spares it for 9 s, but never spares a majority, which could elect a leader unseen. The node tells those callers when the shard is back. [Flow control](../../docs/internals/flow-control.md) says what becomes of the calls.
+
+## When a client refreshes its routes
+
+A client hears no gossip, so it also refreshes its routes. It asks for a call's route after 2 s and 32 calls, or else after 30 s, and fetches the whole map if it has missed two splits of a shard.
+
+## The order of campaigns
+
+Followers campaign in the roster's order, 30 ms apart, with slow nodes last. If two split the vote all the same, both know which has the longer log, or else the lower id, and that one alone campaigns again.
+Only when that fails does anybody wait for Raft's random timeout, of 270 to 400 ms. The code is in `crates/node/src/consensus/detector.rs`.

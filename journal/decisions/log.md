@@ -122,3 +122,7 @@ A damaged disk is never repaired in place. Its files are set aside, the node joi
 sync stops the node, but a lack of file descriptors only makes it wait. Vouching covers a disk that is intact but may be old.
 
 The code is in `crates/disk`.
+
+## Putting a checkpoint off
+
+While the log grows by over 5 MB a second, it is put off until up to five times the snapshots, so a restart then takes longer.

@@ -268,3 +268,7 @@ takes under a third of it, and there is no limit of 24 million accounts a node.
 so that 40 million keep six nodes. On machines of 2 cores those followed a rise of 3,000 more operations each second, and had doubled their shards
 after 9 to 11 s. Machines that are much slower can still fall far behind. Before a rush that you can
 foresee, set `merge_below` to 0, raise `min_nodes`, and split by hand.
+
+## Released nodes
+
+Advice to switch a node off may be stale, so the guard is in the node. It refuses a release if it holds a replica or any route names it, and otherwise takes no replica from then on. The first key's leader then counts the machines, and records the release or its refusal.

@@ -77,3 +77,7 @@ It took 19 s, and the restore 12 s, in one run of an unoptimized build on a crow
 
 A lost file may hold a **fork**, the only list of some older files. The salvage remakes that from the intact files whose rows have the fork's times, and `remade-forks` says where it is kept. Unless the rows add up to the fork's count, it keeps a link to the lost file, so a key that is not found stays undecided.
 An ancestor's file counts only if it is proved to precede the restore's cut: by `origin-links`, by the shards' feed times, or by the accounts' chains of files and sequence numbers.
+
+## A kept tail and the feed
+
+A tail that is kept was committed, as far as any consumer of the feed has seen the shard's time pass. So a rewind takes its events for the old ledger's.

@@ -118,3 +118,12 @@ So nothing was deleted, and bugs 1010 and 834, which that would end, are open.
 - A replica and two scribes that are lost within a few seconds of each other stop a shard. One silent scribe is dismissed after 5 to 8 s, so that a restart changes nothing, and two after 1 to 4 s.
 - Five replicas have no scribes.
 - If a leader and a scribe are both reverted in the few milliseconds between a crew's record and the dismissal, two rival tips may both seem committed. The shard then waits for an operator. That is by reading.
+
+## The rules, and what fails without each
+
+| rule | without it |
+| --- | --- |
+| They stand in only from the commit of their enlistment until a log has their dismissal. Marks need them until that is committed. | One leader uses them, and its reverted self does without. |
+| Within a term, a tip gives way only to a log that holds it. | A reverted leader overwrites a commit. |
+| A winner that drops uncommitted entries keeps a dismissal. | The dismissed scribes elect it. |
+| A scribe draws the id of its post. | A wiped machine answers as if nothing had been committed. |
