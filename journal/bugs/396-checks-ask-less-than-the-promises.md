@@ -47,3 +47,5 @@ Every log and clock is the same in both, unless the leader has asked after the c
 - The seeds' operator sets tied clocks, and nothing judges whether the tie was needed.
 
 `known_bug_396_*` shows the first, and is expected to fail.
+
+**The nine planted bugs** that no test caught in format 5 [are all caught now](../decisions/planted-bugs.md#the-third).

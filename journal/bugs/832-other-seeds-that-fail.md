@@ -1,6 +1,6 @@
 # 832. Five more seeds that fail
 
-**Found by** [100,100 seeds](../verification/the-last-check.md#the-seeds). **It is open.** The causes come from reading the traces, and no fix has been tried.
+**Found by** [100,100 seeds](../verification/the-last-check.md#the-seeds). The causes come from reading the traces. **The first two are mended, and the rest are open.**
 
 | seed | what happens | cause |
 | --- | --- | --- |
@@ -10,4 +10,6 @@
 | `lasting` 9003610 | A node with a hung disk stays a voter. | Not traced. |
 | `broken-logs` 9002351 | A harmed replica is taken on trust. | Not traced. In a seed of `trust` with that message, the judge seemed wrong. |
 
-**Test.** None replays them now. The first had a test that was expected to fail, but its seed passes at `389f6dc6` and at `f9baa29a`. `await_archive` has not changed, so the seed has most likely just taken another course, and the bug stays open. The test is now an ordinary one, `each_debit_of_a_restored_ledger_has_its_credit`.
+**Mended.** `await_archive` also waits while a replica says that its half is sealed. `the_archive_is_awaited_for_the_records_of_a_half_that_is_sealed` stages that, but was not run without the change. The backup that a seed chooses now has its manifest synced, as a real reader's has. That has no test.
+
+**The other three** no longer replay. None of their messages came up in [17,820 seeds of format 6](../verification/seeds-of-format-6.md), but each was one in 100,100, so that shows little.

@@ -73,4 +73,4 @@ The other 21 were then tried by hand, on their likeliest tests. Seven only had l
 
 **Wrong guesses.** `captures-go-by-an-old-reading` was first put down to the check of its payee, and then to its key's date. Two stories of a payment that needs the held money passed with it too, so `Wait::Turn` may be needless.
 
-**What it does not show.** The bugs were not all played again on later code. `snapshot-has-no-digest`, which came after the run, passed its test in a later build.
+**What it does not show.** The bugs were not all played again on later code. `snapshot-has-no-digest`, which came after the run, survived in a later build, since its story's probe names the same entry. It is now planted in the receiver, and caught.

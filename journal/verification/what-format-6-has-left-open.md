@@ -45,13 +45,10 @@ some holds end later, a restart of all nodes waits for one look at the fence, an
 
 - **No whole run of CI has passed on this code.** On `566a494d`, `a_damaged_folder_is_set_aside_and_its_node_joins_anew` failed, beside other load, after passing in three runs. [That test was wrong](../bugs/1800-a-test-kills-a-node-before-the-new-voter-is-taken-back.md), and [has been replaced](test-changes-format-6/stops.md).
 - The independent checks of [scribes](independent-check-scribes.md) and [the standby](independent-check-standby.md) each had three busy cores, and the first had the right build for only about 45 minutes. They judged few limits of time.
-- No sweep of 100,000 seeds, no run of `plant`, no whole run of `outside-check/` or of the scripts of bugs 900 to 931, and no `bench/rolling-upgrade`.
+- No sweep of 100,000 seeds has ended: [about 20,000](seeds-of-format-6.md) were played. `plant` [ran once](../decisions/planted-bugs.md#the-third), before the last changes. No whole run of `outside-check/` or of the scripts of bugs 900 to 931, and no `bench/rolling-upgrade`.
 - [Five long simulations failed](test-changes-format-6/last-failures.md) late, and were made expected failures or split. A second reader found four of those changes weaker.
-- These have had no second reader: the check's bug 1731, the tests that `1612e24d` brought back apart from `rollback.rs`, the safety of `trust --lost` for a crew (1330), and `long-seeds.md`, `wide.md`, `seeds.md` and the ends of `crews.md` and `formats.md` in `test-changes-format-6/`.
 - The floor of the standby's storm is [weaker than it was](test-changes-format-6/standby.md).
-- The planted bugs of pockets, searches and salvage have never been switched on.
 - The standby's tests and the drill's test of parts were looped only 15 or 16 times. One failed, and [its staging was mended](test-changes-format-6/standby.md).
 - Many new tests were never seen to fail, and most other new ones of real processes were not looped. The fixes of 1762 and 1784 have no test.
 - The exact rewind has no test of real processes beyond the older ones, and `changes --rewind` on a file whose events lack their era has none.
 - The README's tests were not run on two cores.
-- `allow_lateness` has no ceiling.

@@ -2,7 +2,7 @@
 
 | test | change | why it is as strict |
 | --- | --- | --- |
-| `allow_lateness`, in the drills | It fails if a limit is missed by over 3 s, or by 11 s for bug 1060. Those are the known issues' figures. | Stricter. A ceiling on the longest wait would not do, since `dead-shards` excuses two minutes. So the checker now reports the longest overrun, after every excuse. |
+| `allow_lateness`, in the drills | It fails if a limit is missed by over 3 s, or by 11 s for bug 1060. Those were the known issues' figures. | Stricter. A ceiling on the longest wait would not do, since `dead-shards` excuses two minutes. So the checker now reports the longest overrun, after every excuse. |
 | `known_bug_1360_*` | It plays all 900 seeds, and fails in earnest if a failover takes over 1.4 s. | Stricter. The longest that was known is 1.331 s. |
 | `await_archive` | It also waits while a replica says that its half is sealed ([832](../../bugs/832-other-seeds-that-fail.md)). | The limit is the same, and more records must have arrived by it. |
 | The seeds of `disaster` and `fence` | The backup that is chosen has its manifest synced (832). | The real restore syncs what it reads. |
