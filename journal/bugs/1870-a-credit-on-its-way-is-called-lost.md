@@ -17,5 +17,6 @@ The first run's history was not kept. It had such a backlog, and its unreadable 
 **The wrong guess** was that a payer had been read before a payment, and its payee after. Each account is judged by itself, and an unanswered payment may be in either, so that raises no such report.
 
 **Fix.** The judge tells the check which shards still held receipts, or had no leader to say. Their credits may be missing, unless a caller was told that they had settled. The run fails for that backlog, and says that the money was not added up.
+The first form of this also went by the last picture of a part that had died under load, and so added up no money in such a run. The drill's test of parts caught that.
 
 **Test.** `a_credit_that_is_on_its_way_is_not_lost_unless_its_payer_was_told_that_it_had_settled`.

@@ -63,6 +63,9 @@ pub fn judge(
     let mut picture = Picture::new(&nodes, &watched.markers);
     let outages = watch::outages(&mut picture, &watched.log);
 
+    // The first part watches the nodes. If it has died, its last picture is of the load, and excuses no credit.
+    let has_seen_the_end = recordings.iter().any(|it| it.heading.part.index == 0 && it.is_finished);
+
     let (mut abandoned, mut unfinished) = (Vec::new(), Vec::new());
     for part in (0..parts).map(|index| Part { index, count: parts }) {
         let recording = recordings.iter().find(|it| it.heading.part == part);
@@ -102,7 +105,7 @@ pub fn judge(
         owes_isolation: scenario.expect.isolation,
         excuse: &|payment, end| excuses.of(payment, end),
         unreadable: reading.unreadable,
-        unsettled: picture.unsettled(),
+        unsettled: if has_seen_the_end { picture.unsettled() } else { Vec::new() },
     };
     let [operations, accounts] =
         [&batches, &finals].map(|batches| batches.iter().map(|batch| u64::from(batch.operations)).sum::<u64>());
