@@ -6,8 +6,9 @@
 | --- | --- | --- | --- | --- |
 | `67ee77a1`, whose node is that of `da12cf7d` | 60000000 and 60000200 | 17,820 | 219 of the 580 of `single-slow-store` | 25 |
 | `2bf00777`, with the fixes below but for 1803 | 61000000, 61000200 and 61000400 | 1,997 | 19 of 40 | 0 |
+| `fbaa00f3`, with every fix, in its first ten minutes | 70000000 | 2,760 | 28 of 80 | 1 |
 
-The second is too small to show that any of these is gone: the first's rate would give it three failures.
+The last two are too small to show that any of these is gone: the first's rate would give them three and four failures. That one failure, `leaps` 70000049, is [what is left of 1825](../bugs/1825-the-calm-is-shorter-than-a-hold.md), in the check.
 
 ## The 25 others
 

@@ -45,7 +45,7 @@ some holds end later, a restart of all nodes waits for one look at the fence, an
 
 - **No whole run of CI has passed on this code.** On `566a494d`, `a_damaged_folder_is_set_aside_and_its_node_joins_anew` failed, beside other load, after passing in three runs. [That test was wrong](../bugs/1800-a-test-kills-a-node-before-the-new-voter-is-taken-back.md), and [has been replaced](test-changes-format-6/stops.md).
 - The independent checks of [scribes](independent-check-scribes.md) and [the standby](independent-check-standby.md) each had three busy cores, and the first had the right build for only about 45 minutes. They judged few limits of time.
-- No sweep of 100,000 seeds has ended: [about 20,000](seeds-of-format-6.md) were played. `plant` [ran once](../decisions/planted-bugs.md#the-third), before the last changes. No whole run of `outside-check/` or of the scripts of bugs 900 to 931, and no `bench/rolling-upgrade`.
+- No sweep of 100,000 seeds has ended: [about 22,500](seeds-of-format-6.md) were played. `plant` [ran once](../decisions/planted-bugs.md#the-third), before the last changes. No whole run of `outside-check/` or of the scripts of bugs 900 to 931, and no `bench/rolling-upgrade`.
 - [Five long simulations failed](test-changes-format-6/last-failures.md) late, and were made expected failures or split. A second reader found four of those changes weaker.
 - The floor of the standby's storm is [weaker than it was](test-changes-format-6/standby.md).
 - The standby's tests and the drill's test of parts were looped only 15 or 16 times. One failed, and [its staging was mended](test-changes-format-6/standby.md).
