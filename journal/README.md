@@ -222,6 +222,8 @@ That includes zeroing the log's segments before each use.
 - [independent-check-standby.md](verification/independent-check-standby.md): the standby, packs and the Go package, likewise.
 - [independent-check-crews-and-pockets.md](verification/independent-check-crews-and-pockets.md): crews, rolls, pockets and searches on real processes.
 - [seeds-of-format-6.md](verification/seeds-of-format-6.md): sweeps of all kinds of seeds on format 6, and the cause of each failure.
+- [independent-check-disasters-and-searches.md](verification/independent-check-disasters-and-searches.md): restores, salvages and searches on real processes.
+- [the-last-check-of-format-6.md](verification/the-last-check-of-format-6.md): what ran on the final code, and each promise's verdict.
 - [what-format-6-has-left-open.md](verification/what-format-6-has-left-open.md): the work and the checks that remain.
 - [outside-check-format-6.md](verification/outside-check-format-6.md): the upgrade, the scenes, some runs, the scripts of earlier bugs and later dates, on format 6.
 - [the-last-check.md](verification/the-last-check.md): every check on the final code of format 5, and what failed.

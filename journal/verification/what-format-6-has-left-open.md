@@ -4,19 +4,20 @@
 
 ## Before any more speed work
 
-**Bug 1788 loses data.** A promotion loses all that nodes confirmed while they could write nowhere. [Its file](../bugs/1788-one-wrong-clock-blinds-the-standby.md) has a design that needs no new format.
+**Bug 1956 gives a wrong answer** in what is left of it: a search can deny a payment whose file was deleted unnoticed before the index was built. [Its file](../bugs/1956-a-search-denies-a-file-that-was-away.md) has two designs.
 
-**Bug 1500 let a balance be spent twice** on the builds from the first scribes until `c92e3711`. No release had it. Loaded runs missed it, since it needs an idle shard.
+These were fixed last, so attack them first: [1801](../bugs/1801-a-snapshot-has-no-digest.md), which could lose a payment, and whose sender has no test; the concession of [1802](../bugs/1802-a-rival-log-wins-every-election.md); [1976](../bugs/1976-a-reverted-machine-draws-the-same-ids.md), which the simulator does not run; and [1890](../bugs/1890-a-node-keeps-one-witness.md).
 
 ## The main job
 
-It is the furthest behind. [Performance](../../docs/reference/performance.md) has the figures.
+It misses its targets. [Performance](../../docs/reference/performance.md) has the figures.
 
-- [The changes to the commit's path](../decisions/moving-payers.md) gained nothing in [whole runs](../measurements/the-rush-after-the-commit-path.md). The nodes' cores are about 85% full, so the CPU of a call comes next. It has grown by 5%, and the first two splits may have become slower.
+- **No large saving of CPU is left in the present design.** [The edge](../decisions/edge-floor.md) spends half its time in the kernel, near a bare echo's, and [the loop's profile](../decisions/cpu-of-a-call.md) is flat. Half of the packets between nodes are payee checks, and a fifth are holds' checks of the clocks. Fewer packets come next.
+- **CPU alone would not be enough.** A split at under a third of the peak already has [a p99 of 16 to 18 ms](../measurements/the-rush-with-a-profile.md). Two runs there had stalls of over 300 ms, which were not traced.
 - On a starved host the rush still collapses, as `7e23de0a` does. `peak-stall` met its target in [one run of three](../measurements/faults-at-full-size.md), the only one on a quiet host.
-- [Routed callers](../decisions/routed-callers.md) have a p99 of 28 ms, for a target of 10. One of their runs collapsed. The mend is unproved.
+- [Routed callers](../decisions/routed-callers.md) have a p99 of 28 ms, for a target of 10, and have not run at full size. One of their runs collapsed. The mend is unproved.
 - [Batches](../decisions/loads-and-batches.md) take 9.9 µs for a target of 4.5, and a moving payer waits (1640).
-- The log of segments was not built, and would need a new format. `festival` and the comparisons with `2617bca` and PostgreSQL were not run.
+- The log of segments was not built, and would need a new format. `festival` and the comparison with `2617bca` were not run.
 
 ## Asked for, and not done
 
@@ -36,19 +37,17 @@ It is the furthest behind. [Performance](../../docs/reference/performance.md) ha
 | A search among a billion payments | Timed up to 30 million. |
 | No hold waits for the store (928) | [Left out](../bugs/178-a-slow-answer-upholds-an-old-date.md) for up to seven nodes. |
 | Fewer states in `time`, and named ones in `Consensus` | Only the backing has named states. |
-| A manual of 50,000 words, and a first run in 8 and 20 minutes | The manual has about 51,000. The first run is [missed](../decisions/first-run.md). |
+| A first run in 8 and 20 minutes | [Missed](../decisions/first-run.md). |
 
 Promises 8, 9, 16, 19, 25 and 28 state a wait or a refusal that they did not at `7e23de0a`. These are new: a caller needs two seeds, orders and revocations wait as payments do,
 some holds end later, a restart of all nodes waits for one look at the fence, and two outages in turn can stop a shard. Only the last was asked for.
 
 ## Not checked
 
-- **No whole run of CI has passed on this code.** On `566a494d`, `a_damaged_folder_is_set_aside_and_its_node_joins_anew` failed, beside other load, after passing in three runs. [That test was wrong](../bugs/1800-a-test-kills-a-node-before-the-new-voter-is-taken-back.md), and [has been replaced](test-changes-format-6/stops.md).
-- The independent checks of [scribes](independent-check-scribes.md) and [the standby](independent-check-standby.md) each had three busy cores, and the first had the right build for only about 45 minutes. They judged few limits of time.
-- No sweep of 100,000 seeds has ended: [about 22,500](seeds-of-format-6.md) were played. `plant` [ran once](../decisions/planted-bugs.md#the-third), before the last changes. No whole run of `outside-check/` or of the scripts of bugs 900 to 931, and no `bench/rolling-upgrade`.
-- [Five long simulations failed](test-changes-format-6/last-failures.md) late, and were made expected failures or split. A second reader found four of those changes weaker.
-- The floor of the standby's storm is [weaker than it was](test-changes-format-6/standby.md).
-- The standby's tests and the drill's test of parts were looped only 15 or 16 times. One failed, and [its staging was mended](test-changes-format-6/standby.md).
-- Many new tests were never seen to fail, and most other new ones of real processes were not looped. The fixes of 1762 and 1784 have no test.
+[The last check](the-last-check-of-format-6.md) says what ran on the final code, and what did not. Besides that:
+
+- These tests ask less than they did, by [their second readers](test-changes-format-6): two scenes of old copies, the scenes that accept advice to rebuild, the simulator's calm for a payer whose hold seems overdue, and seven planted bugs that moved to narrower tests.
+- `late-keys` beside the slow store [once missed its ceiling](test-changes-format-6/ceilings.md), which was not explained. It may do so again.
+- Many new tests were never seen to fail, and not all of those of real processes were looped. The fixes of 1762, 1784 and 1822 have no test, nor have the open bugs 1850, 1871 and 1952.
+- One run on 128 machines had [15 reports of a wrong order](../measurements/128-machines-again.md) with 100 ms allowed for its clocks, and none with 115. Their true error was not measured.
 - The exact rewind has no test of real processes beyond the older ones, and `changes --rewind` on a file whose events lack their era has none.
-- The README's tests were not run on two cores.
