@@ -34,6 +34,7 @@ Older entries also use these words:
 - [drill-verdict.md](decisions/drill-verdict.md): judging a run whose callers died, from its seed.
 - [fleet-by-total-load.md](decisions/fleet-by-total-load.md): finer shards and a measured capacity won in the simulator, and lost on real machines.
 - [the-rush-with-a-profile.md](measurements/the-rush-with-a-profile.md): what a profile-guided build gains at full size.
+- [the-rush-on-0a0682d9.md](measurements/the-rush-on-0a0682d9.md): the final rush, which is probably slower, and PostgreSQL.
 - [128-machines.md](measurements/128-machines.md): a checked run that failed its limits of time, and what it found.
 - [128-machines-again.md](measurements/128-machines-again.md): it failed again; why one ledger is slower than small ones.
 - [helm-chart.md](decisions/helm-chart.md): one set of pods for three zones, and how far it was tested.

@@ -15,4 +15,6 @@ Two live groups shared an id in 5 runs of 10. Without the memory there were none
 
 **Fixed** by the last. It relies on a restored machine not reading the very same nanoseconds in every pass.
 
+On real processes, 84 such reverts of `0a0682d9` repeated no id.
+
 **Test.** `a_node_that_is_restored_with_its_memory_draws_other_ids` tests the node, and no test in the project shows that the server calls it. The simulator does not, so its reverted nodes still repeat their draws.

@@ -12,6 +12,7 @@ These were fixed last, so attack them first: [1801](../bugs/1801-a-snapshot-has-
 
 It misses its targets. [Performance](../../docs/reference/performance.md) has the figures.
 
+- **The moving p99 probably rose from about 28 to 46 ms** with the last changes. [That was not traced](../measurements/the-rush-on-0a0682d9.md), and comes first.
 - **No large saving of CPU is left in the present design.** [The edge](../decisions/edge-floor.md) spends half its time in the kernel, near a bare echo's, and [the loop's profile](../decisions/cpu-of-a-call.md) is flat. Half of the packets between nodes are payee checks, and a fifth are holds' checks of the clocks. Fewer packets come next.
 - **CPU alone would not be enough.** A split at under a third of the peak already has [a p99 of 16 to 18 ms](../measurements/the-rush-with-a-profile.md). Two runs there had stalls of over 300 ms, which were not traced.
 - On a starved host the rush still collapses, as `7e23de0a` does. `peak-stall` met its target in [one run of three](../measurements/faults-at-full-size.md), the only one on a quiet host.
