@@ -6,11 +6,14 @@
 | --- | --- | --- | --- | --- |
 | `67ee77a1`, whose node is that of `da12cf7d` | 60000000 and 60000200 | 17,820 | 219 of the 580 of `single-slow-store` | 25 |
 | `2bf00777`, with the fixes below but for 1803 | 61000000, 61000200 and 61000400 | 1,997 | 19 of 40 | 0 |
+| `fbaa00f3`, with the final node | 70000000 | 14,040 | 161 | 5 |
 | `fbaa00f3`, with every fix, in its first ten minutes | 70000000 | 2,760 | 28 of 80 | 1 |
 
 The last two are too small to show that any of these is gone: the first's rate would give them three and four failures. That one failure, `leaps` 70000049, is [what is left of 1825](../bugs/1825-the-calm-is-shorter-than-a-hold.md), in the check.
 
-## The 25 others
+Of the last sweep's five others, three are [bug 1930](../bugs/1930-a-rebuilt-capture-conflicts-with-its-report.md), `leaps` 70000049 is a gap in the mend of 1825, and in `lasting` 70000299 a write waited 3.8 s, which was not traced.
+
+## The first sweep's 25 others
 
 Each seed is 60000000 plus the number that is given. Those in brackets have the same message, and were not traced.
 

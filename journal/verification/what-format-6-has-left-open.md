@@ -6,6 +6,8 @@
 
 **Bug 1956 gives a wrong answer** in what is left of it: a search can deny a payment whose file was deleted unnoticed before the index was built. [Its file](../bugs/1956-a-search-denies-a-file-that-was-away.md) has two designs.
 
+**[Bug 1930](../bugs/1930-a-rebuilt-capture-conflicts-with-its-report.md) may be another,** or the check's mistake. It needs tracing, and a test.
+
 These were fixed last, so attack them first: [1801](../bugs/1801-a-snapshot-has-no-digest.md), which could lose a payment, and whose sender has no test; the concession of [1802](../bugs/1802-a-rival-log-wins-every-election.md); [1976](../bugs/1976-a-reverted-machine-draws-the-same-ids.md), which the simulator does not run; and [1890](../bugs/1890-a-node-keeps-one-witness.md).
 
 ## The main job
@@ -47,6 +49,7 @@ some holds end later, a restart of all nodes waits for one look at the fence, an
 
 [The last check](the-last-check-of-format-6.md) says what ran on the final code, and what did not. Besides that:
 
+- Nodes' memory grew throughout [an hour's run](the-last-check-of-format-6.md#the-hour), which was not traced.
 - These tests ask less than they did, by [their second readers](test-changes-format-6): two scenes of old copies, the scenes that accept advice to rebuild, the simulator's calm for a payer whose hold seems overdue, and seven planted bugs that moved to narrower tests.
 - `late-keys` beside the slow store [once missed its ceiling](test-changes-format-6/ceilings.md), which was not explained. It may do so again.
 - Many new tests were never seen to fail, and not all of those of real processes were looped. The fixes of 1762, 1784 and 1822 have no test, nor have the open bugs 1850, 1871 and 1952.
