@@ -5,7 +5,7 @@ The final node is that of `0a0682d9`. Only the drill's judge, tests and document
 | check | commit | result | not done |
 | --- | --- | --- | --- |
 | [A fresh list of promises, and a record under faults](independent-check-0a0682d9.md) | `0a0682d9` | All 42 held, eleven of them only in the parts tried. Nine are weaker than at `7e23de0a`. | Its five mends of its own checks had no second reader. |
-| `.ci/run` | `4536b6e5` | Every stage passed but the long simulations, which had not ended. All 172 of those passed on `0a0682d9`. | |
+| `.ci/run` | `4536b6e5` | Passed, in 26 minutes. | |
 | [Fresh seeds](seeds-of-format-6.md) | the final node | 166 of 14,040 failed: 161 by bug 505, three by bug 1930, and two others. None lost or doubled money. | The rest of 100,000 |
 | [Planted bugs](../decisions/planted-bugs.md#the-third) | `da12cf7d` | 447 of 468 were caught, and the others one by one since. | The final code |
 | [`outside-check/`, and the scripts of earlier bugs](outside-check-format-6.md) | `da12cf7d` | 145 of 151 scenes held. No script of 900 to 944 shows its bug. | The final code, and six of the runs |
