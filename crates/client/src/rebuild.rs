@@ -104,7 +104,7 @@ impl Client {
     /// Rebuilds each shard under `prefix` that has lost its majority, from a replica on one of the nodes that `from` has by name
     /// or address. The caller declares that those are no old copies: **one that is may undo committed transfers.**
     ///
-    /// It needs the nodes' secret, and waits for as long as the copies go on. A rebuild that is left waiting goes on in its node.
+    /// It needs the nodes' secret, and waits for as long as the copies go on. A rebuild that is left waiting for a place goes on in its node.
     pub async fn rebuild(&self, prefix: Prefix, from: &[String]) -> Result<Vec<Rebuilt>, Error> {
         let asks = Vec::from_iter(self.addresses_for_trust().await?.into_iter().map(|node| Ask::Status(Some(node))));
         let quick = self.with_timeout(Duration::from_secs(1));

@@ -16,7 +16,7 @@ const BOUND: Duration = Duration::from_secs(30);
 pub(crate) const OPERATOR_WAITS: Duration = Duration::from_secs(5);
 /// For a hold to be closed once its lifetime is over, and for the next try of a call that has waited for that.
 const RETRIED_WITHIN: Duration = Duration::from_secs(5);
-const POLL: Duration = Duration::from_millis(100);
+pub(crate) const POLL: Duration = Duration::from_millis(100);
 
 /// Every replica, with its node.
 type Census = Vec<(usize, ReplicaStatus)>;
@@ -41,7 +41,7 @@ impl World {
     pub fn settle(&mut self) -> Result<(), Failure> {
         self.heal_all()?;
         let (start, mut operator_due) = (self.now(), self.now() + OPERATOR_WAITS);
-        let (mut deadlines, mut trusts) = (FxHashMap::default(), Vec::new());
+        let (mut deadlines, mut trusts, mut rebuilds) = (FxHashMap::default(), Vec::new(), Vec::new());
         while let unfinished @ [_, ..] = &self.unfinished()[..] {
             let merges = self.handoffs().iter().filter(|it| !it.handoff.is_split() && !it.aborted);
             let last_merge = merges.map(|it| it.begun.since(Time(0))).fold(start, Duration::max).min(start + 3 * BOUND);
@@ -61,8 +61,9 @@ impl World {
             if self.now() >= operator_due {
                 operator_due += OPERATOR_WAITS;
                 self.set_tied_clocks()?;
-                trusts.extend(self.step_in()?);
+                trusts.extend(self.step_in(&mut rebuilds)?);
             }
+            self.ask_after_rebuilds(&mut rebuilds)?;
             self.run_for(POLL)?;
         }
         self.enforce_zones();

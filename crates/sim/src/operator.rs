@@ -1,10 +1,15 @@
 //! What an operator does in the calm. One who stepped in too readily would hide a cluster that cannot mend itself.
 
+use std::time::Duration;
+
 use client::{Ask, Reply};
 use ledger::{Key, Prefix};
 use wire::{Incomplete, Intent, Member, RebuildProgress::Refused, ReplicaStatus, Role};
 
-use crate::{Failure, Party, World, calm::find};
+use crate::{
+    Failure, Party, World,
+    calm::{POLL, find},
+};
 
 /// A call of `trust`, and how many replicas it was meant for.
 pub struct Trust {
@@ -14,7 +19,7 @@ pub struct Trust {
 
 impl World {
     /// Trusts the replicas that are stranded, rebuilds the shards whose crews are gone, and takes back the drains that cannot finish.
-    pub(crate) fn step_in(&mut self) -> Result<Vec<Trust>, Failure> {
+    pub(crate) fn step_in(&mut self, rebuilds: &mut Vec<usize>) -> Result<Vec<Trust>, Failure> {
         let (places, mut trusts) = (self.replicas_to_trust(), Vec::new());
         for &(node, anchor) in &places {
             // The missing voter is gone for good, which is when status advises the stronger word for a torn log.
@@ -25,7 +30,7 @@ impl World {
         for (node, anchor) in self.winners_that_no_rebuild_helps() {
             trusts.push(Trust { call: self.ask(0, self.trust(node, Prefix::of(anchor, 64), false))?, meant: 1 });
         }
-        self.rebuild_after_crews()?;
+        rebuilds.extend(self.order_rebuilds()?);
         for node in self.drains_to_undo() {
             self.ask(0, Ask::Assign(Party::Node(node).addr(), Intent::Serve))?;
         }
@@ -79,9 +84,29 @@ impl World {
         needy.filter(|place| !harmed.contains(place)).collect()
     }
 
+    /// Runs for so long, beside an operator who begins with [those rebuilds](World::order_rebuilds).
+    pub fn rebuild_after_crews(&mut self, span: Duration) -> Result<(), Failure> {
+        let (mut rebuilds, end) = (self.order_rebuilds()?, self.now() + span);
+        while self.now() < end {
+            self.run_for(POLL.min(end - self.now()))?;
+            self.ask_after_rebuilds(&mut rebuilds)?;
+        }
+        Ok(())
+    }
+
+    /// Repeats each of these calls whose survivor is still being examined, as the command does.
+    pub(crate) fn ask_after_rebuilds(&mut self, calls: &mut [usize]) -> Result<(), Failure> {
+        for call in calls {
+            if self.calls()[*call].rebuild_progress() == Some(wire::RebuildProgress::Examining) {
+                *call = self.ask(0, self.calls()[*call].ask.clone())?;
+            }
+        }
+        Ok(())
+    }
+
     /// Rebuilds each group that says that it waits for its crew, and of which a fault has taken a voter for good, from its unharmed
-    /// replicas. With every voter back it must mend itself.
-    pub fn rebuild_after_crews(&mut self) -> Result<(), Failure> {
+    /// replicas. With every voter back it must mend itself. Gives the calls.
+    fn order_rebuilds(&mut self) -> Result<Vec<usize>, Failure> {
         let census = self.census();
         let is_gone = |voter: &Member| self.harm().has_lost(voter) && find(&census, voter).is_none();
         let waiting =
@@ -89,7 +114,7 @@ impl World {
         let groups = Vec::from_iter(waiting.map(|(_, it)| it.group));
         let survivors = census.iter().filter(|(_, it)| groups.contains(&it.group) && !self.harm().is_harmed(it));
         let asks = Vec::from_iter(survivors.map(|(node, it)| Ask::Rebuild(Party::Node(*node).addr(), it.replica)));
-        asks.into_iter().try_for_each(|ask| self.ask(0, ask).map(drop))
+        asks.into_iter().map(|ask| self.ask(0, ask)).collect()
     }
 
     /// Those that wait for a crew's lost member, by node and anchor, once a rebuild from each voter that is left has been refused, or finds

@@ -4,16 +4,24 @@
 //! return, find their next mark taken, and every later leader holds all that it has committed. The roster stays as it is, so no
 //! disk ever holds one in which a single voter is a quorum.
 //!
-//! Nothing of this is logged. A survivor that restarts or steps down is an ordinary replica of a group without a majority.
+//! **Invariant:** that right is one term's, and the survivor's disk says so before it is used. However the term ends, the replica is
+//! *resigning*: it neither votes, follows nor campaigns until `replica::resignation` has stored a mark of a later term.
+//!
+//! A copy of its machine from before that write has only the operator's word. So the word must come once more, after the write.
 
+use raft::eraftpb::{Message, MessageType};
 use wire::Roster;
 
 use super::{
     Consensus, codec,
-    state::{Bypass, Mandate},
+    state::{Bypass, Solitude},
     timeouts::CHECK_QUORUM_TICKS,
 };
 use crate::env::Env;
+
+/// The vote that a replica logs from when it begins to lead alone until it has resigned. To Raft it is a vote for some other replica,
+/// so a folder of any format can hold it.
+pub(super) const NO_VOTE: u64 = u64::MAX;
 
 impl Consensus {
     /// The last roster in its log, which may not be committed.
@@ -37,6 +45,7 @@ impl Consensus {
             && raft.promotable()
             && (log.applied, log.persisted) == (log.committed, log.last_index())
             && self.retracted_to.is_none()
+            && !self.is_resigning()
     }
 
     /// Wins the term after `latest`, or after its own, with no vote. It is in doubt, and its victory is withheld, like any other
@@ -51,11 +60,46 @@ impl Consensus {
         self.raw.raft.become_leader();
         self.since = env.now;
         self.retract_uncommitted();
-        self.backing.mandate = Mandate::Alone;
+        self.solitude = Solitude::Claimed;
+    }
+
+    /// An operator still wants it to lead alone. That counts only once its claim is synced.
+    pub fn confirm_solitude(&mut self, env: &Env) {
+        let is_logged = self.written_term == self.term() && env.wal.is_synced(self.vote_write);
+        if self.leads_alone() && is_logged {
+            self.solitude = Solitude::Confirmed;
+        }
+    }
+
+    pub fn stands_for_quorum(&self) -> bool {
+        self.leads() && self.solitude == Solitude::Confirmed
+    }
+
+    pub fn is_resigning(&self) -> bool {
+        self.solitude != Solitude::None && !self.leads()
+    }
+
+    /// Whether Raft might vote, follow or campaign if it saw this message, though this replica has yet to resign.
+    pub(super) fn would_leave_solitude_at(&self, message: &Message) -> bool {
+        let is_about_election = matches!(message.msg_type, MessageType::MsgRequestVote | MessageType::MsgTimeoutNow);
+        self.is_resigning() || self.leads_alone() && is_about_election
+    }
+
+    /// The newest log mark has this term, which is later than the one in which it led alone.
+    pub fn end_solitude(&mut self, marked_term: u64, env: &Env) {
+        assert!(self.is_resigning(), "a replica resigned that had not ceased to lead alone");
+        let is_relieved = std::mem::replace(&mut self.solitude, Solitude::None) == Solitude::Relieved;
+        // The new term is what has its vote logged afresh.
+        self.step_down_to(marked_term.max(self.term() + 1));
+        if is_relieved {
+            // Its followers would ignore an ordinary campaign for a while.
+            let (msg_type, to, term) = (MessageType::MsgTimeoutNow, self.id().0, self.term());
+            self.step(Message { msg_type, from: to, to, term, ..Message::default() }, env);
+        }
     }
 
     pub fn leads_alone(&self) -> bool {
-        self.backing().is_some_and(|it| it.mandate == Mandate::Alone)
+        self.solitude != Solitude::None && self.leads()
     }
 
     /// Whether its group has a leader in office, which has a majority for all that this replica knows.
@@ -66,21 +110,32 @@ impl Consensus {
         is_in_office || !self.is_vouched() && !self.is_stranded(env)
     }
 
-    /// Counts this replica's own synced log as a quorum's, until a true quorum has all that it has committed.
-    pub(super) fn review_solitude(&mut self) {
-        let (raft, log) = (&self.raw.raft, &self.raw.raft.raft_log);
-        if !self.leads_alone() || !log.match_term(log.persisted, raft.term) {
-            return;
+    /// Counts a survivor's own synced log as a quorum's, until a true quorum has all that it has committed.
+    pub(super) fn count_own_log_as_quorum(&mut self) {
+        let log = &self.raw.raft.raft_log;
+        if self.stands_for_quorum() && log.match_term(log.persisted, self.term()) && !self.has_majority_again() {
+            self.backing.on_quorum = self.backing.on_quorum.max(log.persisted);
         }
+    }
+
+    /// It then steps down, since it may commit with its voters alone only after it has resigned.
+    pub fn end_solitude_if_relieved(&mut self) {
+        if self.leads_alone() && self.has_majority_again() {
+            self.solitude = Solitude::Relieved;
+            self.step_down_to(self.term());
+            self.retract_uncommitted();
+        }
+    }
+
+    fn has_majority_again(&self) -> bool {
+        let (raft, log) = (&self.raw.raft, &self.raw.raft.raft_log);
         let committed = log.committed.max(self.backing.on_quorum);
         let has_all = |voter: wire::ReplicaId| raft.prs().get(voter.0).is_some_and(|it| it.matched >= committed);
         // A roster that is still in the log may leave it without a majority again.
-        let has_majority =
-            log.match_term(log.committed, raft.term) && !raft.has_pending_conf() && self.roster.is_quorum(has_all);
-        if has_majority && self.could_meet_scribes() && !matches!(self.backing.bypass, Bypass::Owed(_)) {
-            self.backing.mandate = Mandate::Quorum;
-        } else {
-            self.backing.on_quorum = self.backing.on_quorum.max(log.persisted);
-        }
+        log.match_term(log.committed, raft.term)
+            && !raft.has_pending_conf()
+            && self.roster.is_quorum(has_all)
+            && self.could_meet_scribes()
+            && !matches!(self.backing.bypass, Bypass::Owed(_))
     }
 }

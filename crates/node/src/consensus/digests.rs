@@ -86,8 +86,9 @@ impl Consensus {
         let Some(reject_hint) = end.digest else { return };
         let (msg_type, from, term) = (MessageType::MsgAppend, self.id().0, self.term());
         let (log_term, index, commit) = (end.term, end.index, end.index);
-        let append =
+        let mut append =
             Message { msg_type, from, to: to.0, term, log_term, index, commit, reject_hint, ..Message::default() };
+        self.conceal_early_commit(&mut append);
         let mut envelope = codec::encode(&append);
         self.vouching.stamp(&append, self.caveat, &mut envelope);
         self.send((to, self.with_boots(msg_type, envelope)), env);

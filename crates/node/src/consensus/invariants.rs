@@ -31,6 +31,7 @@ impl Consensus {
     pub(super) fn assert_victory_is_sound(&self) {
         let is_sound = self.is_vouched() || self.won_unanimously() || self.raw.raft.prs().is_singleton();
         assert!(is_sound, "an unvouched replica won without every vote");
+        assert!(!self.leads_alone(), "a survivor won another term before it had resigned");
     }
 
     /// A roster comes from the log, so one that Raft's changes cannot reach stops the node with a message, and no panic.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use ledger::Invalid;
 use raft::eraftpb::{ConfChange, ConfChangeV2};
-use wire::{Addr, Member, ReplicaId, Roster};
+use wire::{Addr, ReplicaId, Roster};
 
 use super::{
-    Consensus, GENESIS, codec,
+    Consensus, codec,
     state::{Heard, Lagging},
 };
 use crate::env::Env;
@@ -70,12 +70,6 @@ impl Consensus {
     /// The last entry that a replica has synced for this leader. It is 0 for one that is no member.
     pub fn matched(&self, replica: ReplicaId) -> u64 {
         self.raw.raft.prs().get(replica.0).map_or(0, |progress| progress.matched)
-    }
-
-    /// Whether every voter but a placeholder has acknowledged an entry to this leader, and so remembers something.
-    pub fn have_all_started(&self, group: ledger::GroupId) -> bool {
-        let has_started = |voter: &Member| self.matched(voter.replica) > GENESIS.index;
-        self.roster.voters.iter().all(|voter| has_started(voter) || voter.is_placeholder_in(group))
     }
 
     /// Notes which members have entries to sync. One whose disk hangs still answers heartbeats, so only this shows it.

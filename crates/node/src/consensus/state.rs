@@ -109,14 +109,18 @@ pub(super) struct Unsynced {
     pub messages: Vec<(ReplicaId, PeerMessage)>,
 }
 
-/// What a leader's term rests on, besides its backing.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Mandate {
-    /// The votes of a quorum, or a quorum that has its log since.
-    #[default]
-    Quorum,
-    /// It is a complete survivor, and stands for a quorum.
-    Alone,
+/// How far a survivor has come in leading alone. It has ended as soon as the replica does not lead, whatever this says.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Solitude {
+    None,
+    /// It has won a term with no vote, and needs its operator's word once more.
+    Claimed,
+    /// It stands for a quorum.
+    Confirmed,
+    /// It has stepped down since it has a majority again, and campaigns as soon as it may.
+    Relieved,
+    /// It has restarted.
+    Resigning,
 }
 
 /// Whose acknowledgements a leader's commits need, if they are to do without the archive.
@@ -202,13 +206,11 @@ pub(super) struct Contact {
 /// | | `None` | `Stored` | Its first mark is stored. |
 /// | [`Duty`] | any | `Crew` | Its own mark has recorded one. |
 /// | | any | `Recalled` | It proposes a recall. |
-/// | [`Mandate`] | `Alone` | `Quorum` | A survivor has a majority again, and owes the fence nothing. |
 /// | [`Bypass`] | `None` | `Owed` | It meets a crew or the scribes only on an operator's word. |
 /// | | `Owed` | `Recorded`, `None` | The fence has that, or enough members have returned. |
 #[derive(Default)]
 pub(super) struct Backing {
     pub term: u64,
-    pub mandate: Mandate,
     pub duty: Duty,
     pub bypass: Bypass,
     /// The voters whose nodes have refused it since they last spoke, and those of them that an operator lets it do without.

@@ -56,7 +56,8 @@ impl Consensus {
         let may_campaign = self.vouching.may_campaign(&self.raw.raft)
             && !self.would_lead_unsynced()
             && !self.has_short_log()
-            && !self.is_removed();
+            && !self.is_removed()
+            && !self.is_resigning();
         let goes_last = is_slow || self.outvoted().is_some();
         let raft = &mut self.raw.raft;
         if env.disk_stall.must_go_silent() || raft.election_elapsed >= STICKINESS_TICKS && !may_campaign {

@@ -664,20 +664,18 @@ fn without(roster: &Roster, member: &Member) -> Roster {
 }
 
 /// Sends `Create` to the members that do not answer, in case they do not exist yet. A node that cannot hold the
-/// replica, because it has another disk, another boot, a tombstone or no room, answers `Unvouched`. Only a candidate, or a winner
-/// that has committed nothing, invites a placeholder.
+/// replica, because it has another disk, another boot, a tombstone or no room, answers `Unvouched`. So does one that lacks a voter of
+/// a group that has begun its work. Only a candidate, or a winner that has committed nothing, invites a placeholder.
 pub(crate) fn invite(group: &Group, env: &mut Env) {
     let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
     let is_in_office = group.consensus.leads() && group.applied.term == group.consensus.term();
+    let split = group.shard.taking().filter(|_| must_keep_first_members(group)).map(|taking| taking.handoff());
     for member in roster.members().filter(|it| !(is_in_office && it.is_placeholder_in(group.id))) {
         let is_new_learner = roster.learners.contains(member) && !group.consensus.progress(member.replica).has_started;
         if is_new_learner || !group.is_responsive(member, env) {
-            let create = Create {
-                member: member.clone(),
-                group: group.id,
-                roster: roster.clone(),
-                birth: Birth::Blank { anchor, epoch },
-            };
+            let is_first = roster.version == Roster::FIRST_VERSION && !member.is_placeholder_in(group.id);
+            let birth = split.filter(|_| is_first).map_or(Birth::Blank { anchor, epoch }, Birth::Split);
+            let create = Create { member: member.clone(), group: group.id, roster: roster.clone(), birth };
             send_invitation(create, group.shard.size(), env);
         }
     }

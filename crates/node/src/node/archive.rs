@@ -73,18 +73,25 @@ impl Node {
                 }
             }
             ArchiveResult::LogMarkRead(office, result) => {
-                if let Some(Replica { rebuild, group, .. }) = self.replicas.get_mut(&office.leader) {
+                if let Some(Replica { rebuild, resignation, group, .. }) = self.replicas.get_mut(&office.leader) {
+                    resignation.read(office, &result, group, &mut self.cx.env);
                     rebuild.log_mark_read(office, &result, group, &mut self.cx.env);
                 }
                 self.tell_stand_in(office, result, StandIn::read)
             }
             ArchiveResult::LogMarkRuined(office, number, reason) => {
                 if let Some(replica) = self.replicas.get_mut(&office.leader) {
+                    replica.resignation.found_ruined(office, &mut replica.group, &self.cx.env);
                     replica.rebuild.log_mark_ruined(office, &self.cx.env);
                 }
                 self.tell_stand_in::<()>(office, Err(reason), |it, _, group, env| it.found_ruined(number, group, env))
             }
-            ArchiveResult::LogMarkWritten(office, result) => self.tell_stand_in(office, result, StandIn::written),
+            ArchiveResult::LogMarkWritten(office, result) => {
+                if let Some(replica) = self.replicas.get_mut(&office.leader) {
+                    replica.resignation.written(office, &result, &mut replica.group, &self.cx.env);
+                }
+                self.tell_stand_in(office, result, StandIn::written)
+            }
             ArchiveResult::PartWritten(part, result) => {
                 let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
                 leaders.for_each(|leader| leader.part_written(part, &result, &mut self.cx.env));

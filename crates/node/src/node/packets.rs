@@ -65,14 +65,8 @@ impl Node {
                 op: Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::KeepForLeader(_)),
                 ..
             }) if cx.env.disk_stall.must_go_silent() => {}
-            PeerMessage::Raft(message) => {
-                let Some(replica) = self.replicas.get_mut(&message.to) else { return };
-                replica.group.consensus.receive(from, message, &[], &mut cx.env);
-            }
-            PeerMessage::RaftWithBoots(message, boots) => {
-                let Some(replica) = self.replicas.get_mut(&message.to) else { return };
-                replica.group.consensus.receive(from, message, &boots, &mut cx.env);
-            }
+            PeerMessage::Raft(message) => self.receive_raft(from, message, &[]),
+            PeerMessage::RaftWithBoots(message, boots) => self.receive_raft(from, message, &boots),
             PeerMessage::Unvouched { from, to } if from == to => {
                 for Replica { leader, group, .. } in self.replicas.values_mut() {
                     leader.iter_mut().for_each(|leader| leader.first_member_refused(from, group));
@@ -173,6 +167,14 @@ impl Node {
             PeerMessage::DiskFates(fates) => fates.into_iter().for_each(|it| self.lost_disks.learn(it, &mut cx.env)),
             PeerMessage::Settings(settings) => cx.hints.adopt_settings(*settings, &mut cx.env),
             PeerMessage::Gossip(gossip) => cx.hints.hear_gossip(from, *gossip, &mut cx.env),
+        }
+    }
+
+    fn receive_raft(&mut self, from: &Addr, message: wire::RaftMessage, boots: &[wire::LatestBoot]) {
+        let Some(replica) = self.replicas.get_mut(&message.to) else { return };
+        replica.group.consensus.receive(from, message, boots, &mut self.cx.env);
+        if replica.group.consensus.remembers_nothing() {
+            self.replicas.drop_those_that_remember_nothing(&mut self.cx);
         }
     }
 

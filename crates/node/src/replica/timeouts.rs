@@ -18,7 +18,7 @@ pub(super) const REBUILD_DELAY: Duration = Duration::from_secs(1);
 /// The pause before a survivor reads the archive again, when it could not.
 pub(super) const REBUILD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
-/// How long the end of a rebuild is kept for the operator's next request. A later one means another rebuild.
+/// How long an order to rebuild, or its end, is kept for the operator's next request. A later one means another rebuild.
 pub(super) const REBUILD_RESULT_TTL: Duration = Duration::from_secs(5);
 
 /// How long a survivor waits for all of its scribes, before it goes by those that have answered.

@@ -66,7 +66,7 @@ fn describe(node: &str, answer: &Result<RebuildProgress, Error>) -> String {
              in another zone if there are zones"
         ),
         Ok(RebuildProgress::AwaitsArchive) => {
-            format!("{node} cannot reach the archive or the fence, and goes on trying")
+            format!("{node} cannot reach the archive or the fence; run this again once it can")
         }
         Ok(RebuildProgress::Examining | RebuildProgress::Copying) => {
             format!("{node} is still waiting for the archive or its own disk; run this again")

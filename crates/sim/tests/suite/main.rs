@@ -54,6 +54,7 @@ mod release;
 mod repairs;
 mod replica_counts;
 mod reservations;
+mod restored_memory;
 mod restores;
 mod reverted_machines;
 mod rollback;

@@ -263,8 +263,7 @@ fn lose_a_disk_beside_a_placeholder(may_leave: bool) {
     cluster.heal(&[pause, hold]);
     cluster.run(5 * SECOND);
     // The placeholder has been recorded as out, and the disk was lost before it was taken back.
-    cluster.world.rebuild_after_crews().unwrap();
-    cluster.run(25 * SECOND);
+    cluster.world.rebuild_after_crews(25 * SECOND).unwrap();
     assert_eq!(cluster.shards().len(), 2, "the range is served by nobody");
 }
 

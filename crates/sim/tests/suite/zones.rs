@@ -214,9 +214,10 @@ fn shards_made_while_a_zone_is_out_outlast_the_loss_of_a_second() {
         cluster.heal(&[restarts, second].concat());
         if formats != OLDER_BUILD && !first_loses_power {
             cluster.run(2 * SECOND);
-            cluster.world.rebuild_after_crews().unwrap();
+            cluster.world.rebuild_after_crews(4 * SECOND).unwrap();
+        } else {
+            cluster.run(4 * SECOND);
         }
-        cluster.run(4 * SECOND);
         assert!(cluster.p99(SECOND) < SECOND);
         cluster.world.settle().unwrap();
     }

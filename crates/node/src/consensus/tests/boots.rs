@@ -49,6 +49,7 @@ fn start(me: usize, replicas: usize, folder: &Folder) -> (Consensus, Env) {
     let (roster, (hard_state, entries)) = (Roster::of((0..replicas).map(member).collect()), Default::default());
     let Folder { boots, vouched, .. } = folder.clone();
     let start = Start {
+        group: ledger::GroupId(1),
         base: GENESIS,
         roster,
         scribes: Vec::new(),

@@ -15,8 +15,17 @@ fn voter(replicas: usize) -> (Consensus, Env) {
     let mut env = Env::new(testing::config("n"), testing::IDENTITY, cluster_config, Wal::new(0, 1), Duration::ZERO);
     let (roster, (hard_state, entries, boots, scribes)) =
         (Roster::of((0..replicas).map(member).collect()), Default::default());
-    let start =
-        Start { base: GENESIS, roster, scribes, hard_state, entries, applied: GENESIS.index, vouched: true, boots };
+    let start = Start {
+        group: GroupId(1),
+        base: GENESIS,
+        roster,
+        scribes,
+        hard_state,
+        entries,
+        applied: GENESIS.index,
+        vouched: true,
+        boots,
+    };
     (Consensus::new(member(0).replica, start, &mut env), env)
 }
 

@@ -21,6 +21,7 @@ fn campaign(candidate: Candidate, replicas: usize) -> (Consensus, Env) {
     let mut env = Env::new(testing::config("n"), testing::IDENTITY, cluster_config, Wal::new(0, 1), Duration::ZERO);
     let (roster, (hard_state, entries, boots)) = (Roster::of((0..replicas).map(member).collect()), Default::default());
     let start = Start {
+        group: ledger::GroupId(1),
         base: GENESIS,
         roster,
         scribes: Vec::new(),

@@ -102,6 +102,7 @@ fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus,
         Roster { learners: (VOTERS..replicas).map(member).collect(), ..Roster::of((0..VOTERS).map(member).collect()) };
     let Disk { hard_state, entries, vouched, boots, .. } = disk;
     let start = Start {
+        group: ledger::GroupId(1),
         base: GENESIS,
         roster,
         scribes: Vec::new(),

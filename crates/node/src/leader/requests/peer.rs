@@ -23,7 +23,7 @@ impl Leader {
             PeerOp::Expect(_) if group.consensus.is_overruled() => Err(Answer::Retry(self.rollback.reason_to_wait())),
             // A member that has not been made by its node's next reboot never is, and an election after a power cut needs
             // every member. So a new group agrees to its split, and is sent a parcel, only once they all exist.
-            PeerOp::Expect(_) if shard.marker().is_none() && !group.consensus.have_all_started(group.id) => {
+            PeerOp::Expect(_) if shard.marker().is_none() && !group.consensus.have_all_started() => {
                 return self.awaiting_members.push(request);
             }
             PeerOp::Expect(handoff) => Ok(Step::Expect(**handoff).into()),

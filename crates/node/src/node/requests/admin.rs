@@ -108,7 +108,7 @@ impl Node {
             }
             AdminOp::Rebuild(_) if self.cx.env.format < Format::V6 => Answer::Conflict(NEEDS_UPGRADE.into()),
             AdminOp::Rebuild(survivor) => match self.replicas.get_mut(&survivor) {
-                Some(it) => Answer::Rebuild(it.rebuild.ask(&it.group, self.cx.archive.is_failing(), &self.cx.env)),
+                Some(it) => Answer::Rebuild(it.rebuild.ask(&mut it.group, self.cx.archive.is_failing(), &self.cx.env)),
                 None => match self.replicas.tombstones().any(|it| it == survivor) {
                     true => Answer::Rebuild(RebuildProgress::Gone),
                     false => {

@@ -16,8 +16,9 @@ use crate::{
 impl Replicas {
     /// Creates a replica, unless it exists, this node is full, released or may be released, or the replica may have existed before.
     ///
-    /// **A replica is made once.** A tombstone shows that it was deleted, but an old copy of the folder lacks the
-    /// tombstone. So a replica is made only in the boot that it was meant for, in which the disk has forgotten nothing.
+    /// **A replica is made once.** A tombstone shows that it was deleted, but an old copy of the folder lacks the tombstone. So a replica is
+    /// made only in the boot that it was meant for. A machine that is restored with its memory keeps even that, so no voter is made
+    /// blank, and one that is made by a late invitation gives up as soon as another's log shows that (`consensus::infancy`).
     ///
     /// A [placeholder](wire::Member::placeholder_in) counts as having been here all along, and its group may need its vote. So it is
     /// made on a drained or full node too, and in any boot, though in another than its own it starts unvouched.
@@ -25,7 +26,11 @@ impl Replicas {
         let is_full = !self.contains_key(&create.member.replica) && !self.has_room_for(&create, accounts, &cx.env);
         let (id, group) = (create.member.replica, create.group);
         let is_placeholder = create.member.is_placeholder_in(group);
-        let is_too_late = create.member.boot != cx.env.identity.boot && !is_placeholder && !self.contains_key(&id);
+        let is_blank_voter =
+            matches!(create.birth, Birth::Blank { .. }) && create.roster.voters.contains(&create.member);
+        let is_too_late = (create.member.boot != cx.env.identity.boot || is_blank_voter)
+            && !is_placeholder
+            && !self.contains_key(&id);
         let may_have_existed = is_too_late || self.tombstones.contains(&id);
         // Its leader may have chosen it before the drain.
         let is_drained = (cx.hints.intent(&cx.env.config.addr) == Intent::Drain || cx.hints.notice != Notice::None)

@@ -137,6 +137,7 @@ impl Snapshots {
         group.applied = Position { index, term };
         group.commands = commands;
         let start = Start {
+            group: group.id,
             base: group.applied,
             roster,
             scribes,
