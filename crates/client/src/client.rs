@@ -1,14 +1,9 @@
 //! The client that applications use, on tokio.
 
-use std::{
-    collections::BTreeSet,
-    io,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use access::{Credentials, TokenState};
-use tokio::{sync::Mutex, time::Instant};
+use tokio::time::Instant;
 use types::{Account, AccountId, Amount, ClearCap, Closing, Currency, Instruction, SetFrozen};
 use wire::{Addr, Denial, TokenId};
 
@@ -76,8 +71,6 @@ fn advice_for(failure: &io::Error) -> &'static str {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) driver: driver::Handle,
-    /// It lives while any call uses it.
-    second_driver: Arc<Mutex<Weak<driver::Handle>>>,
     seeds: Arc<[Addr]>,
     pub(crate) credentials: Credentials,
     pub(crate) timeout: Duration,
@@ -126,7 +119,6 @@ impl Client {
     fn spawn(seeds: Vec<Addr>, credentials: Credentials, fails_fast: bool) -> Client {
         Client {
             driver: driver::spawn(seeds.clone(), credentials.clone(), Arc::default(), fails_fast),
-            second_driver: Arc::default(),
             seeds: seeds.into(),
             credentials,
             timeout: DEFAULT_TIMEOUT,
@@ -259,20 +251,6 @@ impl Client {
         ask!(self, Ask::ClearCap(order.into()), Reply::Done)
     }
 
-    /// Format 5 cannot store a token that pays without seeing balances. Until the upgrade it gets that scope, and is listed so.
-    /// Nor can it store one that expires, which is refused.
-    pub(crate) async fn storable(&self, mut grant: wire::Grant) -> Result<wire::Grant, Error> {
-        if grant.needs_format_6() && self.status(None).await?.format < wire::Format::V6 {
-            if grant.expires.is_some() {
-                return Err(Error::Invalid(
-                    "a token can expire only in format 6; run `pennyrail upgrade` first".into(),
-                ));
-            }
-            grant.scopes.insert(wire::Scope::Balance);
-        }
-        Ok(grant)
-    }
-
     /// Like [`Client::set_frozen`], for a caller that repeats the change itself, with the same nonce.
     pub async fn make_change(&self, change: SetFrozen) -> Result<Option<Account>, Error> {
         ask!(self, Ask::SetFrozen(change), Reply::Read)
@@ -288,21 +266,6 @@ impl Client {
         ask!(self, Ask::Issue(currency, supply), Reply::Opened)
     }
 
-    /// One with connections of its own, so that a node which hangs up on it delays no other call.
-    pub(crate) async fn second_driver(&self) -> Arc<driver::Handle> {
-        let mut shared = self.second_driver.lock().await;
-        if let Some(driver) = shared.upgrade() {
-            return driver;
-        }
-        let routes = self.driver.map(self.timeout).await.unwrap_or_default();
-        let members = routes.spans().flat_map(|(_, route)| route.roster.members()).map(|member| &member.addr);
-        let nodes = BTreeSet::from_iter(members.chain(&*self.seeds).cloned());
-        let driver =
-            Arc::new(driver::spawn(Vec::from_iter(nodes), self.credentials.clone(), self.driver.pin.clone(), false));
-        *shared = Arc::downgrade(&driver);
-        driver
-    }
-
     pub(crate) async fn call(&self, asks: Vec<Ask>) -> Vec<Reply> {
         if asks.is_empty() {
             return Vec::new();
@@ -310,8 +273,7 @@ impl Client {
         let kinds: Vec<_> = asks.iter().map(Ask::kind).collect();
         // The clamp lets a caller say "for ever" with `Duration::MAX`.
         let deadline = Instant::now() + self.timeout.min(Duration::from_secs(u32::MAX.into()));
-        let own_driver = if asks.iter().any(Ask::is_new) { Some(self.second_driver().await) } else { None };
-        let replies = own_driver.as_deref().unwrap_or(&self.driver).call(self.on_behalf_of, asks, deadline).await;
+        let replies = self.driver.call(self.on_behalf_of, asks, deadline).await;
         let mut replies = replies.unwrap_or_else(|why| kinds.into_iter().map(|kind| kind.failed(why.into())).collect());
         replies.iter_mut().for_each(|reply| reply.conceal(self.concealment));
         replies

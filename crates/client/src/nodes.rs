@@ -267,7 +267,7 @@ impl Client {
         let heard = Vec::from_iter(ask_all!(hasty, asks, Reply::NodeRecords));
         let statuses = self.prompt_statuses(asked).await;
         let (is_current, is_any_splitting) = (is_confirmed(routes, &statuses), statuses.values().any(is_splitting));
-        let may_scribe = |it: &&NodeStatus| it.format >= wire::Format::V6 && it.replicas.is_empty();
+        let may_scribe = |it: &&NodeStatus| it.replicas.is_empty();
         let empty = Vec::from_iter(statuses.values().filter(may_scribe).map(|it| it.addr.clone()));
         let posts = empty.iter().zip(ask_all!(hasty, empty.iter().cloned().map(Ask::Scribing), Reply::Scribing));
         let scribes = BTreeSet::from_iter(posts.filter_map(|(node, it)| (!it.ok()?.posts.is_empty()).then_some(node)));

@@ -192,14 +192,6 @@ impl Ask {
         }
     }
 
-    /// Whether a node of the previous release would hang up on it.
-    pub(crate) fn is_new(&self) -> bool {
-        match self.payment() {
-            Some((_, terms, _)) => terms.needs_format_6(),
-            None => self.clone().into_call().0.is_new(),
-        }
-    }
-
     pub(crate) fn kind(&self) -> Kind {
         match self {
             Ask::Pay(..) | Ask::PayWith(..) => Kind::Paid,
@@ -329,8 +321,6 @@ pub struct Session<T> {
     /// When any other node last answered.
     last_answered: Duration,
     fails_fast: bool,
-    /// See [`Session::keep_new_payments_at`].
-    new_payments_node: Option<Addr>,
 }
 
 struct Pending<T> {
@@ -393,7 +383,6 @@ impl<T: Clone> Session<T> {
             incompatible: BTreeMap::new(),
             last_answered: Duration::ZERO,
             fails_fast: false,
-            new_payments_node: None,
         }
     }
 
@@ -401,12 +390,6 @@ impl<T: Clone> Session<T> {
     pub fn fail_fast(&mut self) {
         self.calls.fail_fast();
         self.fails_fast = true;
-    }
-
-    /// Sends the payments and holds that need format 6 to this node of this version, which refuses them until the upgrade. A node of
-    /// the release before would hang up, and so delay every other call. With None they go to their leaders.
-    pub fn keep_new_payments_at(&mut self, node: Option<&Addr>) {
-        self.new_payments_node = node.cloned();
     }
 
     /// For the simulator: the keys that it takes for down, each with the time from the first failure to the last.
@@ -455,8 +438,6 @@ impl<T: Clone> Session<T> {
         } else if let Op::Data(DataOp::ProbeOpen { .. } | DataOp::ProbeIssue { .. }) = op {
             follow_up = Some(Box::new(FollowUp::Open(Work { op: op.clone(), token }, deadline)));
         }
-        let is_new = |_: &&Addr| op.payment().is_some_and(|(_, terms)| terms.needs_format_6());
-        let node = node.or_else(|| self.new_payments_node.as_ref().filter(is_new).cloned());
         let target = node.clone().map_or(Target::Owner, Target::Node);
         self.calls.start(
             now,

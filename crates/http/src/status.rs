@@ -153,7 +153,7 @@ pub async fn metrics(
         Some(itself) => own.node_records_at(itself.clone()).await?,
         None => Vec::new(),
     };
-    let shipped = match own.seeds().first().filter(|_| monitor::lists_nodes(&node) && node.format >= wire::Format::V6) {
+    let shipped = match own.seeds().first().filter(|_| monitor::lists_nodes(&node)) {
         Some(itself) => Some(own.shipped(itself.clone()).await?),
         None => None,
     };

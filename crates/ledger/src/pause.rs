@@ -6,7 +6,7 @@
 //!
 //! An *admitted* key is one that had been confirmed, by the operator's word. It is [reinstated](crate::reinstate).
 
-mod format5;
+mod older;
 
 use crate::{
     AccountId, Applied, Cursors, Key, Manner, Refusal, Shard, Stream, Terms, Timestamp, Told, Transfer, TransferId,

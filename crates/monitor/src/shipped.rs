@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use client::Client;
-use wire::{Addr, Format, NodeStatus, Shipped};
+use wire::{Addr, NodeStatus, Shipped};
 
 use crate::{Finding, Severity, lists_nodes, wording::finding};
 
@@ -13,8 +13,7 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(30);
 /// Asks the leader of the first key, or else any node that it has polled.
 pub(crate) async fn find(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>, timeout: Duration) -> Option<Shipped> {
     let node = statuses.values().max_by_key(|node| (lists_nodes(node), !node.replicas.is_empty()))?;
-    let asked = Some(node.addr.clone()).filter(|_| node.format >= Format::V6)?;
-    client.with_timeout(timeout).shipped(asked).await.ok()
+    client.with_timeout(timeout).shipped(node.addr.clone()).await.ok()
 }
 
 pub(crate) fn overdue(shipped: Option<Shipped>) -> Option<Finding> {

@@ -74,8 +74,7 @@ async fn find_paused(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>) -> 
 
 /// A group with scribes has six nodes.
 async fn find_scribes(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>) -> BTreeMap<Addr, wire::Scribing> {
-    let may_know =
-        |node: &&NodeStatus| node.format >= wire::Format::V6 && node.known_nodes as usize >= 2 * wire::SCRIBES;
+    let may_know = |node: &&NodeStatus| node.known_nodes as usize >= 2 * wire::SCRIBES;
     let nodes = statuses.values().filter(may_know).map(|node| node.addr.clone()).collect();
     let answers = ask_each(client, nodes, |client, node| async move { client.scribing(node).await }).await;
     answers.into_iter().filter_map(|(node, scribing)| Some((node, scribing.ok()?))).collect()

@@ -206,10 +206,4 @@ impl Terms {
     pub fn uses_hold(&self) -> Option<TransferId> {
         self.captures_hold().or(self.extras().replaces)
     }
-
-    /// Whether a cluster can take a request with these terms only after it has been upgraded to format 6.
-    #[inline]
-    pub fn needs_format_6(&self) -> bool {
-        self.rules().extras.is_some() || self.opens_hold().is_some() && self.reference.is_some()
-    }
 }

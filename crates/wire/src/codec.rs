@@ -2,9 +2,8 @@
 //!
 //! **Invariant:** a row of a table never changes, and a new one goes at the end. The samples of each format pin the rows.
 //!
-//! Format 5 sends some operations as special cases of others: with a version that nothing reaches, or with a *tag* in the request's id.
-//! Each has a row of its own now, which every node reads. Callers still write the old shapes, since the node that answers may be of the
-//! release before. The next release can write the rows, and the one after that can stop reading the old shapes.
+//! Version 0.3.0 sends some operations as special cases of others: with a version that nothing reaches, or with a *tag* in the request's id.
+//! Those shapes are read, and go with format 6. Each such operation is written in a row of its own, which that version reads too.
 
 use std::sync::Arc;
 
@@ -15,8 +14,8 @@ use types::{
 };
 
 use crate::{
-    Addr, AdminOp, BackupName, DataOp, Fingerprint, Format, Formats, Intent, NodeRecord, NodesDigest, Op, Order,
-    PeerOp, Policy, PolicyDigest, PolicyEdit, Relay, Request, RouteVersion, Token, TokenId, Trust,
+    Addr, AdminOp, BackupName, DataOp, Fingerprint, Format, Intent, NodeRecord, NodesDigest, Op, Order, PeerOp, Policy,
+    PolicyDigest, PolicyEdit, Relay, Request, RouteVersion, Token, TokenId, Trust,
 };
 
 /// Names a variant of one of the enums, as a pattern or as a value.
@@ -28,10 +27,6 @@ macro_rules! variant {
 
 /// The number of the row `Peer`.
 pub(crate) const PEER_OP: u32 = 19;
-
-/// The first row that the previous release cannot read.
-const FIRST_NEW_OP: u32 = 48;
-const _: () = assert!(matches!(Formats::OF_THIS_BUILD.oldest, Format::V5), "FIRST_NEW_OP is that of another release");
 
 /// No policy or node record reaches this version, so an order that names it only learns the present one.
 const NO_VERSION: Option<u64> = Some(u64::MAX);
@@ -95,20 +90,20 @@ table! {
         49 Rebuild(survivor: crate::ReplicaId) in AdminOp,
         50 AdmitAsTold(line: Box<types::Admission>),
         51 Policy in AdminOp,
-        52 ProbeOpen { account: AccountId, currency: Currency },
-        53 ProbeIssue { currency: Currency, supply: Amount },
+        52 ProbeOpen { account: AccountId, currency: Currency } in DataOp,
+        53 ProbeIssue { currency: Currency, supply: Amount } in DataOp,
         54 ProbeFrozen { account: AccountId, frozen: bool, version: u64 },
-        55 ProbeAssign(node: Addr, intent: Intent),
-        56 ProbeEdit(edit: Box<PolicyEdit>, known: Vec<PolicyDigest>),
-        57 NodeVersion(node: Addr),
-        58 MayTrust,
-        59 StatusAndFacts,
+        55 ProbeAssign(node: Addr, intent: Intent) in AdminOp,
+        56 ProbeEdit(edit: Box<PolicyEdit>, known: Vec<PolicyDigest>) in AdminOp,
+        57 NodeVersion(node: Addr) in AdminOp,
+        58 MayTrust in AdminOp,
+        59 StatusAndFacts in AdminOp,
         60 Pause(key: Key) in AdminOp,
         61 MakePocket { account: AccountId, name: types::PocketName } in DataOp,
         62 ReadCaps(account: AccountId) in DataOp,
         63 Find(query: Box<types::FindQuery>) in DataOp,
         64 SetLabels(change: Box<types::SetLabels>) in DataOp,
-        65 AuditInFull,
+        65 AuditInFull in AdminOp,
         66 Shipped in AdminOp,
         67 Scribing in AdminOp,
     }
@@ -120,34 +115,16 @@ table! {
         Op::Admin(AdminOp::EditPolicyIf(edit, known, version)) => Flat::EditPolicyIf(edit, known, &Some(*version)),
         Op::Admin(AdminOp::AssignIf(node, intent, version)) => Flat::AssignIf(node, intent, &Some(*version)),
         Op::Admin(AdminOp::Retired) => Flat::Tokens,
-        // The shapes of format 5, in place of their own rows.
-        Op::Data(DataOp::ProbeFrozen(probe)) => Flat::SetFrozen(&probe.as_change()),
-        Op::Admin(AdminOp::ProbeEdit(edit, known)) => Flat::EditPolicyIf(edit, known, &NO_VERSION),
-        Op::Admin(AdminOp::NodeVersion(node)) => Flat::AssignIf(node, &Intent::Drain, &NO_VERSION),
-        Op::Admin(AdminOp::MayTrust) => Flat::Trust(&no_shard()),
-        // The tag tells these from the operations whose rows they take.
-        Op::Data(DataOp::ProbeOpen { account, currency }) => Flat::Open { account, currency },
-        Op::Data(DataOp::ProbeIssue { currency, supply }) => Flat::Issue { currency, supply },
-        Op::Admin(AdminOp::ProbeAssign(node, intent)) => Flat::Assign(node, intent),
-        Op::Admin(AdminOp::StatusAndFacts) => Flat::Status,
-        Op::Admin(AdminOp::AuditInFull) => Flat::Audit,
+        Op::Data(DataOp::ProbeFrozen(FreezeProbe { account, frozen, version })) => Flat::ProbeFrozen { account, frozen, version },
     }
     read {
         Flat::Peer(op) => Op::Peer(op),
         Flat::Admit(request) => Op::Admin(AdminOp::Admit((request.0, request.1, Told::default(), types::ToldEffects::NONE).into())),
         Flat::AdmitAsTold(line) => Op::Admin(AdminOp::Admit(line)),
-        Flat::ProbeOpen { account, currency } => Op::Data(DataOp::ProbeOpen { account, currency }),
-        Flat::ProbeIssue { currency, supply } => Op::Data(DataOp::ProbeIssue { currency, supply }),
         Flat::ProbeFrozen { account, frozen, version } => {
             Op::Data(DataOp::ProbeFrozen(FreezeProbe { account, frozen, version }))
         },
-        Flat::ProbeAssign(node, intent) => Op::Admin(AdminOp::ProbeAssign(node, intent)),
-        Flat::ProbeEdit(edit, known) => Op::Admin(AdminOp::ProbeEdit(edit, known)),
-        Flat::NodeVersion(node) => Op::Admin(AdminOp::NodeVersion(node)),
-        Flat::MayTrust => Op::Admin(AdminOp::MayTrust),
-        Flat::StatusAndFacts => Op::Admin(AdminOp::StatusAndFacts),
-        Flat::AuditInFull => Op::Admin(AdminOp::AuditInFull),
-        // The shapes of format 5.
+        // The shapes of version 0.3.0.
         Flat::Assign(node, intent) => Op::Admin(AdminOp::ProbeAssign(node, intent)),
         Flat::SetFrozen(change) => Op::Data(change.as_probe().map_or(DataOp::SetFrozen(change), DataOp::ProbeFrozen)),
         Flat::EditPolicyIf(edit, known, NO_VERSION) => Op::Admin(AdminOp::ProbeEdit(edit, known)),
@@ -184,9 +161,7 @@ table! {
         18 ConfirmRevocation(token: Arc<Token>) in PeerOp,
         19 Poll(poll: Arc<crate::Poll>) in PeerOp,
     }
-    write {
-        PeerOp::KeepForLeader(order) => Flat::Keep(order),
-    }
+    write {}
     read {}
 }
 
@@ -200,30 +175,12 @@ pub(crate) fn is_tagged(id: u64) -> bool {
 }
 
 impl Op {
-    /// Whether a node of the previous release would hang up on it.
-    pub fn is_new(&self) -> bool {
-        let row = postcard::to_stdvec(self).and_then(|bytes| postcard::from_bytes::<u32>(&bytes));
-        row.expect("an operation could not be encoded") >= FIRST_NEW_OP
-            || self.payment().is_some_and(|(_, terms)| terms.needs_format_6())
-    }
-
-    /// The id of a request for this operation, from the caller's own number for the call. The response repeats the id.
-    #[inline]
-    pub fn request_id(&self, number: u64) -> u64 {
-        match self {
-            Op::Data(DataOp::ProbeOpen { .. } | DataOp::ProbeIssue { .. })
-            | Op::Admin(AdminOp::ProbeAssign(..) | AdminOp::StatusAndFacts | AdminOp::AuditInFull)
-            | Op::Peer(PeerOp::KeepForLeader(_)) => TAG | number & !TAG_MASK,
-            _ => number,
-        }
-    }
-
-    /// Likewise, for a client. Its tag asks for the tokens of any records in the answer, which a node is always given.
+    /// The id of a client's request for this operation, from its own number for the call. The response repeats the id. A tag asks for the tokens of any records in the answer, which a node is always given.
     #[inline]
     pub fn clients_request_id(&self, number: u64) -> u64 {
         match self {
             Op::Data(DataOp::Search(_) | DataOp::Feed(_) | DataOp::RehearsalFeed(_)) => TAG | number & !TAG_MASK,
-            _ => self.request_id(number),
+            _ => number,
         }
     }
 
@@ -235,7 +192,6 @@ impl Op {
             Op::Data(DataOp::Issue { currency, supply }) => Op::Data(DataOp::ProbeIssue { currency, supply }),
             Op::Admin(AdminOp::Status) => Op::Admin(AdminOp::StatusAndFacts),
             Op::Admin(AdminOp::Audit) => Op::Admin(AdminOp::AuditInFull),
-            Op::Peer(PeerOp::Keep(order)) => Op::Peer(PeerOp::KeepForLeader(order)),
             op => op,
         }
     }
@@ -254,7 +210,7 @@ impl Serialize for Request {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Request { id, relay, token, ref op } = *self;
-        FlatRequest { id: op.request_id(id), relay, token, op }.serialize(serializer)
+        FlatRequest { id, relay, token, op }.serialize(serializer)
     }
 }
 
@@ -273,8 +229,6 @@ mod tests {
     /// `row` is the row's number and its fields, which postcard writes as it does a variant.
     fn assert_bytes(op: Op, id: u64, row: impl Serialize) {
         let bytes = postcard::to_stdvec(&(id, Relay::No, TokenId::NONE, row)).unwrap();
-        assert_eq!(op.request_id(7), id);
-        assert_eq!(postcard::to_stdvec(&Request::new(7, false, op.clone())).unwrap(), bytes, "{op:?}");
         assert_eq!(postcard::from_bytes(&bytes), Ok(Request::new(id, false, op)));
     }
 
@@ -284,15 +238,14 @@ mod tests {
             assert_bytes(plain, 7, &row);
             assert_bytes(tagged, 0xf0f0_0000_0000_0007, &row);
         }
-        use {AdminOp::*, DataOp::*, Op::*, PeerOp::*};
+        use {AdminOp::*, DataOp::*, Op::*};
         let (account, currency, supply) = (AccountId::from(9), "PNY".parse().unwrap(), Amount::MAX);
-        let (node, intent, order) = (|| Addr::from("n1"), Intent::Released, || Box::new(Order::Format));
+        let (node, intent) = (|| Addr::from("n1"), Intent::Released);
         assert_pair(Data(Open { account, currency }), Data(ProbeOpen { account, currency }), (4u8, account, currency));
         assert_pair(Data(Issue { currency, supply }), Data(ProbeIssue { currency, supply }), (5u8, currency, supply));
         assert_pair(Admin(Status), Admin(StatusAndFacts), 10u8);
         assert_pair(Admin(Audit), Admin(AuditInFull), 15u8);
         assert_bytes(Admin(ProbeAssign(node(), intent)), 0xf0f0_0000_0000_0007, (13u8, node(), intent));
-        assert_pair(Peer(Keep(order())), Peer(KeepForLeader(order())), (19u8, 9u8, order()));
     }
 
     #[test]
@@ -314,19 +267,24 @@ mod tests {
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&row).unwrap()), Ok(op));
     }
 
+    fn assert_row(row: impl Serialize, op: Op) {
+        assert_eq!(postcard::to_stdvec(&op), postcard::to_stdvec(&row));
+        assert_read(row, op);
+    }
+
     #[test]
-    fn each_of_those_is_also_read_from_a_row_of_its_own() {
+    fn each_of_those_is_written_in_a_row_of_its_own() {
         use {AdminOp::*, DataOp::*, Op::*};
         let (account, currency, supply) = (AccountId::from(9), "PNY".parse().unwrap(), Amount::MAX);
         let (node, edit) = (|| Addr::from("n1"), Box::<PolicyEdit>::default);
-        assert_read((52u8, account, currency), Data(ProbeOpen { account, currency }));
-        assert_read((53u8, currency, supply), Data(ProbeIssue { currency, supply }));
-        assert_read((54u8, account, true, 3u64), Data(ProbeFrozen(FreezeProbe { account, frozen: true, version: 3 })));
-        assert_read((55u8, node(), Intent::Drain), Admin(ProbeAssign(node(), Intent::Drain)));
-        assert_read((56u8, edit(), 0u8), Admin(ProbeEdit(edit(), Vec::new())));
-        assert_read((57u8, node()), Admin(NodeVersion(node())));
-        assert_read(58u8, Admin(MayTrust));
-        assert_read(59u8, Admin(StatusAndFacts));
+        assert_row((52u8, account, currency), Data(ProbeOpen { account, currency }));
+        assert_row((53u8, currency, supply), Data(ProbeIssue { currency, supply }));
+        assert_row((54u8, account, true, 3u64), Data(ProbeFrozen(FreezeProbe { account, frozen: true, version: 3 })));
+        assert_row((55u8, node(), Intent::Drain), Admin(ProbeAssign(node(), Intent::Drain)));
+        assert_row((56u8, edit(), 0u8), Admin(ProbeEdit(edit(), Vec::new())));
+        assert_row((57u8, node()), Admin(NodeVersion(node())));
+        assert_row(58u8, Admin(MayTrust));
+        assert_row(59u8, Admin(StatusAndFacts));
     }
 
     #[test]

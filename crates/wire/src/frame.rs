@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Addr, Answer, ClusterId, Packet, Relay, Request, Response, Secret, TokenId, Unavailable, codec::PEER_OP};
+use crate::{Addr, ClusterId, Packet, Relay, Request, Response, Secret, TokenId, codec::PEER_OP};
 
 /// The version of the clients' protocol, which is also that of the frames themselves. A new operation leaves it alone,
 /// and so does any change between nodes: their packets name a [`Format`](crate::Format) of their own.
@@ -23,9 +23,6 @@ const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
 /// The most that one request of a client may take, which bounds every list and string in it. The longest valid one is
 /// a token that names 100 accounts, at about 2,100 bytes.
 pub const MAX_REQUEST_BYTES: usize = 4 << 10;
-
-/// From a node of the previous release, a response with this id says that all after it in its frame are [`Unavailable::Paused`].
-const PAUSED_FOLLOW: u64 = u64::MAX - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hello {
@@ -67,12 +64,7 @@ pub fn encode<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
 
 /// Takes a frame of responses off the front of `input`, if all of it has arrived.
 pub fn decode_responses(input: &mut &[u8]) -> Result<Option<Vec<Response>>, FrameError> {
-    let Some(mut frame) = decode::<Vec<Response>>(input, MAX_FRAME_BYTES)? else { return Ok(None) };
-    if let Some(place) = frame.iter().position(|response| response.id == PAUSED_FOLLOW) {
-        frame.remove(place);
-        frame[place..].iter_mut().for_each(|response| response.answer = Answer::Retry(Unavailable::Paused));
-    }
-    Ok(Some(frame))
+    decode(input, MAX_FRAME_BYTES)
 }
 
 /// Appends a packet, in several frames if its messages are too long for one. A message that is too long by itself is left out,
@@ -166,20 +158,6 @@ mod tests {
         let mut bytes = Vec::new();
         encode(&Vec::from_iter(ops.into_iter().zip(1..).map(|(op, id)| Request::new(id, false, op))), &mut bytes);
         bytes
-    }
-
-    #[test]
-    fn a_pause_is_read_as_such_from_this_release_and_the_one_before() {
-        let refusal = |id, reason| Response::new(id, Answer::Retry(reason));
-        let (paused, crowded) = (refusal(1, Unavailable::Paused), refusal(2, Unavailable::Crowded));
-        let earlier =
-            vec![crowded.clone(), Response::new(PAUSED_FOLLOW, Answer::Done), refusal(1, Unavailable::Crowded)];
-        let meant = vec![crowded, paused];
-        for frame in [&earlier, &meant] {
-            let mut bytes = Vec::new();
-            encode(frame, &mut bytes);
-            assert_eq!(decode_responses(&mut &bytes[..]), Ok(Some(meant.clone())));
-        }
     }
 
     fn ops(mut input: &[u8]) -> Result<Vec<Op>, FrameError> {

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures_util::future::{Either, FutureExt, OptionFuture, select, select_ok};
 use ledger::GroupId;
 use object_store::path::Path;
-use wire::{Format, LogMark};
+use wire::LogMark;
 
 use crate::{Archive, Error, listings::await_listing, sealed, store::Store};
 
@@ -62,15 +62,15 @@ impl Archive {
         mark.map(|mark| Some(LogMark { number, ..mark })).map_err(|reason| Error::RuinedLogMark(number, reason))
     }
 
-    /// Returns whether it is now the group's newest. It may be so after an error too. `format` is the cluster's.
-    pub async fn put_log_mark(&self, group: GroupId, mark: &LogMark, format: Format) -> Result<bool, Error> {
+    /// Returns whether it is now the group's newest. It may be so after an error too.
+    pub async fn put_log_mark(&self, group: GroupId, mark: &LogMark) -> Result<bool, Error> {
         let series = Series::of(group, mark.number);
         let contents = encode(&series.path(mark.number), mark).repeat(2).into();
         // A whole shard stands still for such a mark, and they are few. Two requests are seldom both slow.
         let is_awaited = mark.tip.term < mark.term || mark.crews.iter().any(|crew| crew.number == mark.number);
-        let copies = if is_awaited && format >= Format::V6 && self.store.is_bucket() { 2 } else { 1 };
+        let copies = if is_awaited && self.store.is_bucket() { 2 } else { 1 };
         let is_newest = self.append(series, mark.number, contents, copies).await?;
-        if is_newest && format >= Format::V6 && series == Series::Flat(group) && mark.number + 1 >= KEPT {
+        if is_newest && series == Series::Flat(group) && mark.number + 1 >= KEPT {
             let store = self.store.clone();
             // No payment waits for this. If it fails, the next mark tries again.
             tokio::spawn(async move { store.probe_again(&series.path(CLOSED), Bytes::new()).await });

@@ -11,7 +11,7 @@ use archive::Archive;
 use futures_util::future::try_join_all;
 use ledger::{ArchiveMark, GroupId, Key, MarkQuery, Prefix};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
-use wire::{Crew, Format, LogMark, ReplicaId, Tip};
+use wire::{Crew, LogMark, ReplicaId, Tip};
 
 use crate::{CLUSTER, in_folder, memory::Memory};
 
@@ -251,21 +251,30 @@ async fn a_log_marks_number_is_taken_once_even_after_it_has_been_deleted() {
     let (folder, group) = (tempfile::tempdir().unwrap(), GroupId(1));
     let archive = in_folder(folder.path(), CLUSTER);
     archive.claim().await.unwrap();
-    let mark = |number, term| LogMark { number, term, leader: ReplicaId(1), ..LogMark::default() };
     assert_eq!(archive.newest_log_mark(group).await.unwrap(), None);
-    for number in 0..50 {
-        assert!(archive.put_log_mark(group, &mark(number, 2), Format::V5).await.unwrap());
+    fill_the_flat_folder(&archive).await;
+    let mut marks = Vec::new();
+    for _ in 0..50 {
+        marks.push(put_next(&archive, 2).await);
     }
-    let kept = || std::fs::read_dir(folder.path().join("marks/logs/0000000000000001")).unwrap().count();
+    let name = format!("{:016x}", !marks[0].number);
     let began = Instant::now();
-    while kept() > 32 {
+    while files_under(folder.path()).iter().any(|path| path.replace('/', "").ends_with(&name)) {
         assert!(began.elapsed().as_secs() < 60, "old marks are not deleted");
         tokio::task::yield_now().await;
     }
-    for number in [0, 30, 49] {
-        assert!(!archive.put_log_mark(group, &mark(number, 3), Format::V5).await.unwrap(), "{number} was taken again");
+    for place in [0, 30, 49] {
+        let rival = LogMark { term: 3, ..marks[place].clone() };
+        assert!(!archive.put_log_mark(group, &rival).await.unwrap(), "{place} was taken again");
     }
-    assert_eq!(archive.newest_log_mark(group).await.unwrap(), Some(mark(49, 2)));
+    assert_eq!(archive.newest_log_mark(group).await.unwrap(), marks.pop());
+}
+
+fn files_under(path: &std::path::Path) -> Vec<String> {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
+        Err(_) => vec![path.display().to_string()],
+    }
 }
 
 /// Bug 613.
@@ -289,7 +298,7 @@ async fn assert_outlasts_flipped_bits(crews: Vec<Crew>) {
     let (folder, group) = (tempfile::tempdir().unwrap(), GroupId(1));
     let archive = in_folder(folder.path(), CLUSTER);
     let mark = LogMark { number: 1, term: 2, leader: ReplicaId(3), crews, ..LogMark::default() };
-    assert!(archive.claim().await.is_ok() && archive.put_log_mark(group, &mark, Format::V5).await.unwrap());
+    assert!(archive.claim().await.is_ok() && archive.put_log_mark(group, &mark).await.unwrap());
     let file = folder.path().join("marks/logs/0000000000000001/fffffffffffffffe");
     let sound = std::fs::read(&file).unwrap();
     for place in 0..sound.len() {
@@ -309,7 +318,7 @@ async fn no_log_mark_waits_for_a_request_that_hangs() {
     let (archive, mark) =
         (memory.archive(), LogMark { number: 0, term: 2, leader: ReplicaId(3), ..LogMark::default() });
     memory.state().hangs = 1;
-    assert!(tokio::time::timeout(limit, archive.put_log_mark(group, &mark, Format::V5)).await.unwrap().unwrap());
+    assert!(tokio::time::timeout(limit, archive.put_log_mark(group, &mark)).await.unwrap().unwrap());
     memory.state().hangs = 1;
     assert_eq!(tokio::time::timeout(limit, archive.newest_log_mark(group)).await.unwrap().unwrap(), Some(mark));
 }
@@ -319,30 +328,30 @@ async fn no_log_mark_waits_for_a_request_that_hangs() {
 async fn a_winners_mark_does_not_wait_for_the_slower_of_two_requests() {
     let (memory, group) = (Memory::start().await, GroupId(1));
     let archive = memory.archive();
-    let vote = LogMark { number: 1, term: 2, ..put_next(&archive, 1, Format::V6).await };
+    let vote = LogMark { number: 1, term: 2, ..put_next(&archive, 1).await };
     memory.state().hangs = 1;
-    let put = archive.put_log_mark(group, &vote, Format::V6);
+    let put = archive.put_log_mark(group, &vote);
     assert!(tokio::time::timeout(std::time::Duration::from_millis(290), put).await.unwrap().unwrap());
-    assert!(!archive.put_log_mark(group, &LogMark { term: 3, ..vote }, Format::V6).await.unwrap());
+    assert!(!archive.put_log_mark(group, &LogMark { term: 3, ..vote }).await.unwrap());
 }
 
 /// Stores the successor of the newest mark, as a leader does.
-async fn put_next(archive: &Archive, term: u64, format: Format) -> LogMark {
+async fn put_next(archive: &Archive, term: u64) -> LogMark {
     loop {
         let number = archive.newest_log_mark(GroupId(1)).await.unwrap().map_or(0, |newest| newest.number + 1);
         let mark =
             LogMark { number, term, leader: ReplicaId(1), tip: Tip { term, ..Tip::default() }, crews: Vec::new() };
-        if archive.put_log_mark(GroupId(1), &mark, format).await.unwrap() {
+        if archive.put_log_mark(GroupId(1), &mark).await.unwrap() {
             return mark;
         }
     }
 }
 
-/// Stores marks in format 6 until their flat folder is closed, and gives the last that counted there.
+/// Stores marks until their flat folder is closed, and gives the last that counted there.
 async fn fill_the_flat_folder(archive: &Archive) -> LogMark {
-    let mut last = put_next(archive, 1, Format::V6).await;
+    let mut last = put_next(archive, 1).await;
     while last.number < 31 {
-        last = put_next(archive, 1, Format::V6).await;
+        last = put_next(archive, 1).await;
     }
     let began = Instant::now();
     while archive.newest_log_mark(GroupId(1)).await.unwrap().as_ref() == Some(&last) {
@@ -357,7 +366,7 @@ async fn no_folder_of_a_versioned_bucket_gains_a_name_with_each_log_mark() {
     let archive = memory.archive();
     fill_the_flat_folder(&archive).await;
     for term in 2..600 {
-        let mark = put_next(&archive, term, Format::V6).await;
+        let mark = put_next(&archive, term).await;
         assert_eq!(archive.newest_log_mark(GroupId(1)).await.unwrap(), Some(mark));
     }
     let (state, mut folders) = (memory.state(), BTreeMap::<&str, usize>::new());
@@ -378,18 +387,18 @@ async fn only_one_successor_counts_when_log_marks_move_to_the_tree() {
             LogMark { number: newest.number + 1, term, ..newest }
         };
         let first = successor(2).await;
-        // A leader that has not heard of the upgrade writes where it always has. A later reader may take that for the last mark.
+        // A leader that has not read the closing writes where it always has. A later reader may take that for the last mark.
         let unaware = LogMark { number: last.number + 1, term: 3, ..last };
-        assert!(!archive.put_log_mark(group, &unaware, Format::V5).await.unwrap(), "a closed folder took a mark");
+        assert!(!archive.put_log_mark(group, &unaware).await.unwrap(), "a closed folder took a mark");
         let rival = successor(4).await;
-        assert!(archive.put_log_mark(group, &first, Format::V6).await.unwrap());
-        assert!(!archive.put_log_mark(group, &rival, Format::V6).await.unwrap(), "two successors have counted");
+        assert!(archive.put_log_mark(group, &first).await.unwrap());
+        assert!(!archive.put_log_mark(group, &rival).await.unwrap(), "two successors have counted");
         assert_eq!(archive.newest_log_mark(group).await.unwrap(), Some(first));
 
         for _ in 0..40 {
-            put_next(&archive, 5, Format::V5).await;
+            put_next(&archive, 5).await;
         }
-        assert!(!archive.put_log_mark(group, &rival, Format::V6).await.unwrap(), "a freed number was taken again");
+        assert!(!archive.put_log_mark(group, &rival).await.unwrap(), "a freed number was taken again");
     }
 }
 
@@ -397,8 +406,8 @@ async fn only_one_successor_counts_when_log_marks_move_to_the_tree() {
 async fn a_log_mark_reads_no_object_that_shards_share_and_yet_counts_in_no_other_bucket() {
     let (memory, group) = (Memory::start().await, GroupId(1));
     let archive = memory.archive();
-    let first = put_next(&archive, 1, Format::V6).await;
-    let put = async |number| archive.put_log_mark(group, &LogMark { number, ..first.clone() }, Format::V6).await;
+    let first = put_next(&archive, 1).await;
+    let put = async |number| archive.put_log_mark(group, &LogMark { number, ..first.clone() }).await;
     let requests = memory.requests_of(async { assert!(put(1).await.unwrap()) }).await;
     assert_eq!(BTreeSet::from_iter(requests), ["LIST", "PUT"].map(String::from).into());
 

@@ -97,7 +97,7 @@ impl Client {
     /// Finds payments, rejections and holds of any age, whoever their payer is. It needs every shard, and the archive.
     /// The pages have all that were decided before the first was asked for, unless one has [`PaymentPage::unsearched`].
     pub async fn find_payments(&self, search: &PaymentSearch) -> Result<PaymentPage, Error> {
-        let (_connections, mut seeking) = (self.second_driver().await, Seeking::new(search.clone(), nonce()));
+        let mut seeking = Seeking::new(search.clone(), nonce());
         loop {
             if let Some(page) = seeking.hear(self.call(seeking.asks()).await)? {
                 return Ok(page);
@@ -112,7 +112,7 @@ impl Client {
 
     /// Like [`Client::set_labels`], for a caller that repeats the change itself, with the same nonce.
     pub async fn change_labels(&self, change: SetLabels) -> Result<Option<u64>, Error> {
-        let (_connections, named) = (self.second_driver().await, change.version);
+        let named = change.version;
         let reached = match self.labels_version(change.account).await? {
             // A change that was sent now could arrive after that version had been reached.
             Some(reached) if reached < named => return Err(Error::OtherVersion(reached)),
@@ -146,7 +146,7 @@ impl Client {
     }
 
     async fn list(&self, list: &AccountList, at: Option<Timestamp>) -> Result<AccountPage, Error> {
-        let (_connections, scan) = (self.second_driver().await, list.scan(at));
+        let scan = list.scan(at);
         if let Some(among) = &list.among {
             let places = among.iter().map(|&id| ListCursor::of(id));
             let mut places = Vec::from_iter(places.filter(|place| scan.from <= *place && place.key <= scan.last));

@@ -5,15 +5,13 @@
 //!
 //! Every node is told of a change, so that a revocation is in force at once, whether or not it can be confirmed.
 
-mod format5;
+mod majorities;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use routing::Routes;
-use wire::{Addr, Denial, Format, Grant, NodeStatus, NodesDigest, Secret, Token, Unavailable};
+use wire::{Addr, Denial, Formats, Grant, NodesDigest, Secret, Token, Unavailable};
 
-use self::format5::Shown;
 use crate::{
     Ask, Client, Error, Reply, Unknown,
     client::{ask, ask_all},
@@ -34,14 +32,9 @@ pub struct Spread {
 
 /// The nodes to ask about a token.
 struct Audience {
-    routes: Routes,
     nodes: BTreeSet<Addr>,
     /// Of the nodes that the cluster lists as on.
     listed: NodesDigest,
-    /// The nodes that are known to write format 6. One that has yet to hear of the upgrade answers for its own disk alone.
-    upgraded: BTreeSet<Addr>,
-    /// Only format 5 needs it.
-    shown: Shown,
 }
 
 /// The nodes that have not answered a question, each with the reason.
@@ -62,15 +55,9 @@ impl Failures {
 }
 
 impl Audience {
-    fn note_format(&mut self, status: &NodeStatus) {
-        if status.format >= Format::V6 && self.nodes.contains(&status.addr) {
-            self.upgraded.insert(status.addr.clone());
-        }
-    }
-
-    /// Whether a node has answered whose word confirms a change.
+    /// Whether any node has answered, since that confirms a change.
     fn has_confirmed(&self, silent: &[Addr]) -> bool {
-        self.upgraded.iter().any(|node| !silent.contains(node))
+        self.nodes.iter().any(|node| !silent.contains(node))
     }
 }
 
@@ -89,12 +76,12 @@ impl Client {
     /// Creates a token. Its secret is generated here, and the cluster is told only the secret's fingerprint.
     pub async fn make_token(&self, grant: Grant) -> Result<(Secret, Spread), Error> {
         grant.validate_new().map_err(|problem| Error::Invalid(problem.into()))?;
-        let (grant, secret) = (self.storable(grant).await?, access::new_secret());
+        let secret = access::new_secret();
         let mut audience = self.audience().await?;
         let token = Arc::new(Token { fingerprint: access::fingerprint(&secret), grant, revoked: false });
         let failures = self.spread(&token, &mut audience).await;
         let unconfirmed = failures.nodes();
-        match audience.has_confirmed(&unconfirmed) || audience.some_shard_agrees(&unconfirmed) {
+        match audience.has_confirmed(&unconfirmed) {
             true => Ok((secret, Spread { token, unconfirmed })),
             false => Err(failures.clearest()),
         }
@@ -107,15 +94,11 @@ impl Client {
         let (token, is_own) = (Arc::new(Token { revoked: true, ..Token::clone(&token) }), self.holds(id));
         if is_own {
             // That opens the connections, which a node will not do for a token that it knows to be revoked.
-            let statuses = self.prompt_statuses(audience.nodes.iter().cloned().collect()).await;
-            statuses.values().for_each(|status| audience.note_format(status));
-            if audience.upgraded.is_empty() {
-                self.show_beforehand(&mut audience, statuses).await;
-            }
+            self.prompt_statuses(audience.nodes.iter().cloned().collect()).await;
         }
         let failures = self.spread(&token, &mut audience).await;
         let unconfirmed = failures.nodes();
-        if audience.has_confirmed(&unconfirmed) || self.majorities_confirm(&audience, &unconfirmed, is_own).await {
+        if audience.has_confirmed(&unconfirmed) {
             return Ok(Some(Spread { token, unconfirmed }));
         }
         let takers = self.still_take(id, &unconfirmed).await;
@@ -135,11 +118,16 @@ impl Client {
         };
         let (addresses, status) = tokio::join!(self.addresses(), self.status(None));
         let (mut nodes, status) = (BTreeSet::from_iter(addresses?), status?);
+        // In an earlier format a node answers for its own disk alone.
+        if status.format < Formats::OF_THIS_BUILD.oldest {
+            return Err(Error::Conflict(format!(
+                "the cluster is in format {}; run `pennyrail upgrade` first",
+                status.format
+            )));
+        }
         let listed = NodesDigest::of(&nodes);
         nodes.extend(routes.spans().flat_map(|(_, route)| route.roster.members()).map(|member| member.addr.clone()));
-        let mut audience = Audience { routes, nodes, listed, upgraded: BTreeSet::new(), shown: Shown::default() };
-        audience.note_format(&status);
-        Ok(audience)
+        Ok(Audience { nodes, listed })
     }
 
     /// A majority may lack a token, if one of its machines has been reverted. So there is no such token only if every node says so, or
@@ -184,13 +172,10 @@ impl Client {
     async fn spread(&self, token: &Arc<Token>, audience: &mut Audience) -> Failures {
         let (mut unasked, mut failures) = (Vec::from_iter(audience.nodes.clone()), Failures::default());
         while !unasked.is_empty() {
-            let digest = |node| audience.shown.digest_for(node).unwrap_or(audience.listed);
-            let asks = Vec::from_iter(unasked.iter().map(|it| Ask::PutTokenAt(it.clone(), token.clone(), digest(it))));
+            let asks =
+                Vec::from_iter(unasked.iter().map(|it| Ask::PutTokenAt(it.clone(), token.clone(), audience.listed)));
             let answers = ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::TokenPut);
             for (node, answer) in std::mem::take(&mut unasked).into_iter().zip(answers) {
-                if !answer.as_ref().is_ok_and(Vec::is_empty) {
-                    audience.shown.forget(&node);
-                }
                 match answer {
                     // A newcomer takes tokens before all have heard of it, but the voters with which it enrolled have.
                     Ok(known) => unasked.extend(known.into_iter().filter(|node| audience.nodes.insert(node.clone()))),

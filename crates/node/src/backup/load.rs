@@ -6,7 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::{Buf, Bytes};
 use ledger::{Command, LoadPlace, Loading, Portion};
-use wire::{Format, Origin, PartId};
+use wire::{Origin, PartId};
 
 use super::timeouts::PART_RETRY_INTERVAL;
 use crate::{ArchiveTask, env::Env, group::Group};
@@ -45,8 +45,9 @@ impl Load {
         if open >= MAX_OPEN_PORTIONS || !group.keeps_up(env) {
             return None;
         }
-        let load = if env.format >= Format::V6 { Command::LoadAndSeparate } else { Command::Load };
-        self.cut_portion(env.config.limits.slice_records as usize * BYTES_PER_RECORD).map(Box::new).map(load)
+        self.cut_portion(env.config.limits.slice_records as usize * BYTES_PER_RECORD)
+            .map(Box::new)
+            .map(Command::LoadAndSeparate)
     }
 
     /// `slices` is None if the part could not be read.

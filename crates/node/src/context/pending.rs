@@ -180,8 +180,6 @@ pub(crate) enum RpcTag {
     TokenPut(Box<TokenPut>),
     /// It has a shard log the revocation of this token.
     Revocation(Box<Fingerprint>),
-    /// In format 5, a copy of the operator's order with this id, for that node.
-    Order(u64, Box<Addr>),
     /// This node's offer to be released, for this caller. With none, the offer's withdrawal.
     Release(Option<Caller>),
     /// A question to the voter at this address, with which the node is enrolling.

@@ -15,7 +15,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{GroupId, Timestamp};
-use wire::{Addr, Format, Packet, PeerMessage, Rebuilt, Tip};
+use wire::{Addr, Packet, PeerMessage, Rebuilt, Tip};
 
 use super::{
     lease::Leaseholder,
@@ -101,8 +101,6 @@ impl Rebuilds {
 
     pub fn learn(&mut self, rebuilt: Rebuilt, env: &mut Env) {
         if self.merge(rebuilt) {
-            // Only a cluster of that format has one, though this folder may be from before the upgrade.
-            env.raise_format(Format::V6);
             env.wal.append(&Record::Rebuilt(rebuilt));
         }
     }
@@ -165,12 +163,11 @@ impl Rebuilds {
 
     /// Whether the search has succeeded, or has taken as long as a shard may wait.
     pub fn is_settled(&self, suspicion: Suspicion, env: &Env) -> bool {
-        self.is_cleared(suspicion, env) || env.now >= suspicion.deadline()
+        self.is_cleared(suspicion) || env.now >= suspicion.deadline()
     }
 
-    /// Nothing is rebuilt before format 6.
-    fn is_cleared(&self, Suspicion(since): Suspicion, env: &Env) -> bool {
-        self.answered >= Some(since) || env.format < Format::V6
+    fn is_cleared(&self, Suspicion(since): Suspicion) -> bool {
+        self.answered >= Some(since)
     }
 
     /// Gives the message back, unless it must wait for a search.
@@ -200,7 +197,7 @@ impl Rebuilds {
 
     /// Asks both the archive and the fence, and takes the first answer. It goes on asking after the hold has ended.
     pub fn search(&mut self, lease: &mut Leaseholder, env: &mut Env) {
-        let Some(Suspicion(since)) = self.suspected.filter(|&it| !self.is_cleared(it, env)) else { return };
+        let Some(Suspicion(since)) = self.suspected.filter(|&it| !self.is_cleared(it)) else { return };
         let pause = match self.asked {
             Some(asked) if asked >= since + SEARCH_TIMEOUT => LEASE_RETRY_INTERVAL,
             Some(asked) if asked >= since => SEARCH_RETRY_INTERVAL,

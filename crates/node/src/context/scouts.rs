@@ -10,7 +10,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use ledger::Timestamp;
 use rand::Rng;
-use wire::{Addr, Format, PeerMessage, ScoutsReport};
+use wire::{Addr, PeerMessage, ScoutsReport};
 
 use super::{
     peer_clocks::{Origins, PeerClocks},
@@ -49,7 +49,7 @@ impl Asking {
             self.passed_over = 0;
         }
         let is_large = hints.nodes().len() > env.config.limits.direct_nodes;
-        if !is_large || env.format < Format::V6 || self.question.is_some() || env.now < self.next_question {
+        if !is_large || self.question.is_some() || env.now < self.next_question {
             return;
         }
         self.next_question = env.now + SCOUT_TIMEOUT;

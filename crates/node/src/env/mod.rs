@@ -166,7 +166,7 @@ impl Env {
     }
 
     pub fn ships_log(&self) -> bool {
-        self.format >= Format::V6 && self.config.limits.cut_interval.is_some()
+        self.config.limits.cut_interval.is_some()
     }
 
     pub fn use_archive(&mut self, task: ArchiveTask) {

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use ledger::{Command, Fingerprinting, Forgetting, Shard, Timestamp};
-use wire::Format;
 
 use super::{
     key_ages::KeyAges,
@@ -107,7 +106,7 @@ impl Forgetter {
         }
         let next = env.now + limits.retry_window / PASSES_PER_RETRY_WINDOW;
         let is_due = env.now >= self.next_fingerprinting || shard.fingerprints() == 0;
-        if let Some(backlog) = backlog.filter(|_| is_due && env.format >= Format::V6) {
+        if let Some(backlog) = backlog.filter(|_| is_due) {
             self.next_fingerprinting = next;
             let may_forget_early = shard.fingerprints() > 0 || shard.records() > limits.file_rows.min(remembered / 2);
             let horizon = backlog.horizon(time).filter(|_| may_forget_early);

@@ -2,7 +2,6 @@
 
 pub(crate) mod confirmations;
 pub(crate) mod counting;
-pub(crate) mod format5;
 mod measure;
 mod older;
 pub(crate) mod overdue;

@@ -24,13 +24,13 @@ pub(super) fn time_left(account: AccountId, hold: &OpenHold, shard: &Shard, cloc
 }
 
 /// The jumps that the kept time may have followed since a hold with this key was opened.
-pub(super) fn jumps_since(id: TransferId, clock: &Clock) -> Option<Duration> {
+fn jumps_since(id: TransferId, clock: &Clock) -> Option<Duration> {
     clock.jumps().filter(|jumps| id.date().minus(FUTURE_TOLERANCE) <= jumps.last).map(|jumps| jumps.sum)
 }
 
 /// The kept time may also have followed a step back since the hold was opened, but no hold is much older than its key.
 /// Nor has any more left than its lifetime, which only the record of its opening tells.
-pub(super) fn left_at(kept: Timestamp, account: AccountId, hold: &OpenHold, shard: &Shard, clock: &Clock) -> Duration {
+fn left_at(kept: Timestamp, account: AccountId, hold: &OpenHold, shard: &Shard, clock: &Clock) -> Duration {
     let counted = kept.minus(jumps_since(hold.id, clock).unwrap_or_default());
     let opened = shard.remembered_outcome(account, hold.id).map_or(hold.id.date().minus(FUTURE_TOLERANCE), |it| it.at);
     lead(hold.deadline(), counted).min(lead(hold.expires, opened))

@@ -126,8 +126,7 @@ impl Placement {
         let replication = group_view(group, cx.net.env);
         // An election without a voter may wait for the archive. That is worth it only once the voter is known to be out.
         let is_brief = replication.voters.iter().all(|voter| voter.is_responsive)
-            || group.consensus.crew().is_some() && archive.is_reached
-            || cx.net.env.format < wire::Format::V6;
+            || group.consensus.crew().is_some() && archive.is_reached;
         let (view, rng) = cx.view();
         if is_brief
             && let Some(handover) = leaders::balance(load.leader_load(), other_load, &replication, archive, &view, rng)

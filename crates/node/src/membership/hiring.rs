@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use placement::{Peers as _, scribes};
-use wire::{Addr, Format, Intent, PeerMessage, PostId, SCRIBES, Scribe, ToScribe};
+use wire::{Addr, Intent, PeerMessage, PostId, SCRIBES, Scribe, ToScribe};
 
 use super::timeouts::{DISMISSAL_TIMEOUT, HIRING_PAUSE, HIRING_TIMEOUT};
 use crate::{context::Placing, env::Env, group::Group};
@@ -50,7 +50,7 @@ impl Hiring {
     }
 
     pub fn tick(&mut self, group: &mut Group, cx: &mut Placing) {
-        if cx.net.env.format < Format::V6 || !group.consensus.can_change_scribes() {
+        if !group.consensus.can_change_scribes() {
             return;
         }
         if group.consensus.scribes().is_empty() {

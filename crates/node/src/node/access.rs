@@ -39,7 +39,7 @@ impl Node {
     pub(super) fn note_inheritance(&mut self) {
         if self.awaits_inheritance() && self.cx.lease.is_held() {
             self.tokens.has_inherited = true;
-            self.tokens.inheritance(self.cx.env.format).iter().for_each(|record| _ = self.cx.env.wal.append(record));
+            self.tokens.inheritance().iter().for_each(|record| _ = self.cx.env.wal.append(record));
         }
     }
 

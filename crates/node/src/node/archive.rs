@@ -40,7 +40,7 @@ impl Node {
             ArchiveResult::FirstStart(clocks) => self.cx.lease.recall_first_start(clocks),
             ArchiveResult::FenceTakesWrites(takes) => self.cx.lease.is_fence_unwritable = !takes,
             // The last run stopped before it had logged the revocations that came with that lease.
-            ArchiveResult::KeptLease(_) if self.awaits_inheritance() && self.cx.env.format >= wire::Format::V6 => {}
+            ArchiveResult::KeptLease(_) if self.awaits_inheritance() => {}
             ArchiveResult::KeptLease(lease) => self.cx.lease.recall(lease),
             ArchiveResult::Foreign(reason) => self.cx.archive.found_foreign(reason, &self.cx.env),
             ArchiveResult::Owner(owner) => {

@@ -1,7 +1,7 @@
 //! Takes orders and changes of tokens to their leaders, and has the node heed what its replicas have logged.
 
 use ledger::{GroupId, Shard};
-use wire::{AdminOp, Answer, Format, Op};
+use wire::{AdminOp, Answer, Op};
 
 use super::requests::dispatch::local_owner;
 use crate::{
@@ -26,9 +26,6 @@ impl Node {
         {
             return self.cx.env.output.answer(request.caller, Answer::Conflict(objection));
         }
-        if self.cx.env.format < Format::V6 {
-            return self.format5_orders.take(request, &self.replicas, network!(mut self.cx));
-        }
         self.replicas.leading(group).0.clerk.take(request);
         self.cx.env.wake_by(self.cx.env.now);
     }
@@ -43,7 +40,6 @@ impl Node {
             leader.iter_mut().for_each(|leader| leader.advance_orders(group, &self.tokens, &mut self.drains, cx));
         }
         self.revocations.advance(&mut self.tokens, network!(cx));
-        self.format5_orders.confirm_synced(&mut self.drains, &cx.hints, &mut cx.env);
         let is_chosen =
             |node: &_| self.replicas.values().flat_map(|it| &it.leader).any(|it| it.is_splitting_onto(node));
         self.drains.confirm(is_chosen, &mut cx.env);

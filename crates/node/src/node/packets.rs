@@ -61,10 +61,8 @@ impl Node {
             | PeerMessage::ToScribe(_)
             | PeerMessage::Create(_)
             | PeerMessage::CreateSized(..)
-            | PeerMessage::Request(Request {
-                op: Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::KeepForLeader(_)),
-                ..
-            }) if cx.env.disk_stall.must_go_silent() => {}
+            | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)), .. })
+                if cx.env.disk_stall.must_go_silent() => {}
             PeerMessage::Raft(message) => {
                 let Some(replica) = self.replicas.get_mut(&message.to) else { return };
                 replica.group.consensus.receive(from, message, &[], &mut cx.env);

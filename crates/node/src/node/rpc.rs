@@ -43,9 +43,6 @@ impl Node {
             ),
             RpcTag::TokenPut(put) => confirmation::end(*put, answer, &mut self.tokens, network!(self.cx)),
             RpcTag::Revocation(token) => self.revocations.heard_from_shard(*token, answer),
-            RpcTag::Order(id, voter) => {
-                self.format5_orders.heard_from_voter(id, &voter, answer, &self.replicas, network!(mut self.cx))
-            }
             RpcTag::Release(caller) => {
                 self.offer.heard_of_offer(caller, answer, self.replicas.len(), network!(mut self.cx))
             }

@@ -11,7 +11,7 @@ impl Node {
         let leads = self.replicas.values().any(|replica| replica.group.consensus.leads());
         let wait = if leads || self.waiting.open() > 0 {
             HANDOVER_TIMEOUT
-        } else if self.replicas.values().any(|it| it.stand_in.awaits_relief(&it.group, &self.cx.env)) {
+        } else if self.replicas.values().any(|it| it.stand_in.awaits_relief(&it.group)) {
             RELIEF_TIMEOUT
         } else {
             LINGER

@@ -83,16 +83,14 @@ impl Checkpoint {
         }
         cx.env.wal.flush(false, &mut cx.env.output.effects);
         cx.env.wal.append(&Record::Format(cx.env.format));
-        let time = cx.clock.restate(cx.env.format);
+        let time = cx.clock.restate();
         let joined = cx.env.cluster_config.map(Record::Joined).into_iter();
         let joined = joined.chain(cx.quotas.restate()).chain(cx.rebuilds.all().map(Record::Rebuilt));
         let joined = joined.chain(replicas.posts.all().map(Record::Post));
-        let tokens = tokens.all().cloned().map(Record::Token).chain(tokens.inheritance(cx.env.format));
+        let tokens = tokens.all().cloned().map(Record::Token).chain(tokens.inheritance());
         let tombstones = replicas.tombstones().map(Record::Dropped).chain(lost_disks.restate());
         let states = replicas.values().flat_map(|replica| replica.restate(cx.env.identity.boot));
-        for record in
-            joined.chain(time).chain(cx.hints.restate(cx.env.format)).chain(tokens).chain(tombstones).chain(states)
-        {
+        for record in joined.chain(time).chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(states) {
             cx.env.wal.append(&record);
         }
         cx.env.wal.flush(true, &mut cx.env.output.effects);

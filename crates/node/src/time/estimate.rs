@@ -46,8 +46,6 @@ pub(super) struct Estimate {
     pub standing: Standing,
     /// Whether the last check ended in a [tie](super::ties). Only another check undoes that.
     pub is_tied: bool,
-    /// Whether some node has counted a little beyond the last majority. It would expire a hold of that majority's date early.
-    pub is_outrun: bool,
     /// A date that the clocks had agreed on. Unlike the kept time it does not run on, so no fast clock can take it ahead.
     pub passed: Option<Timestamp>,
     /// Until `keeps_time`, it is only a time that has passed, such as the last one in the log.
@@ -82,7 +80,6 @@ impl Estimate {
         Estimate {
             standing: Standing::Unknown,
             is_tied: false,
-            is_outrun: false,
             passed: logged.map(|it| it.time),
             kept: logged.map(|it| Running { origin: it.time.minus(now.elapsed), own }),
             keeps_time: false,
@@ -196,7 +193,6 @@ impl Estimate {
             self.keeps_time = true;
         }
         let counts = readings.iter().filter_map(|it| it.kept).map(|it| it.low);
-        self.is_outrun = counts.clone().any(|it| (MAX_JITTER..=MAX_SKEW).contains(&lead(it, high)));
         let counts = counts.filter(|&it| it <= date);
         let origin = disputed.unwrap_or_else(|| counts.fold(low, Timestamp::max));
         self.keep(origin, own);

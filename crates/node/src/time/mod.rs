@@ -10,7 +10,6 @@
 
 mod check;
 mod estimate;
-mod format5;
 mod gaps;
 mod limits;
 mod origin;
@@ -27,7 +26,7 @@ use std::{
 };
 
 use ledger::{Reading, Timestamp};
-use wire::{Addr, Format, Jumps, Note, PeerMessage};
+use wire::{Addr, Jumps, Note, PeerMessage};
 
 pub(crate) use self::{
     check::Members,
@@ -62,8 +61,6 @@ pub(crate) struct Clock {
     own: Timestamp,
     read_at: Duration,
     last: Now,
-    /// When the last gap ended.
-    resumed_at: Duration,
     /// Whether no check has ended yet. Any gap until then is part of the outage.
     is_starting: bool,
     stopwatch: Stopwatch,
@@ -136,7 +133,6 @@ impl Clock {
             read_at: now.elapsed,
             last: now,
             is_starting: true,
-            resumed_at: now.elapsed,
             stopwatch: Stopwatch::start(now, reading, ledger::digest(&(entropy, "stopwatch"))),
             polls: Polls::default(),
             estimate: Estimate::new(own, now, logged, jumps),
@@ -209,7 +205,6 @@ impl Clock {
                 self.estimate.gaps.iter_mut().for_each(|it| it.all += span);
             }
             self.store.forget(self.read_at);
-            self.resumed_at = self.read_at;
             self.check.iter_mut().for_each(|check| check.answers.clear());
         }
         if span > MAX_SKEW || has_moved(self.own) {
@@ -305,9 +300,7 @@ impl Clock {
     }
 
     pub fn answer(&mut self, node: &Addr, question: u64, env: &mut Env) {
-        if env.format >= Format::V6 {
-            self.polls.askers.push((node.clone(), question));
-        }
+        self.polls.askers.push((node.clone(), question));
         if self.estimate.jumps != Jumps::default() {
             env.output.send(node, PeerMessage::Jumps(self.estimate.jumps));
         }
@@ -413,9 +406,7 @@ impl Clock {
         let witnesses = self.witnesses.as_ref().filter(|_| self.estimate.standing == Standing::Confirmed);
         let narrow = witnesses.and_then(|witnesses| Check::narrow(witnesses, members, env));
         let check = self.check.insert(narrow.unwrap_or_else(|| Check::wide(members, env)));
-        if env.format >= Format::V6 {
-            self.polls.join(check, env);
-        }
+        self.polls.join(check, env);
     }
 
     /// Ends the open check, if it has learnt all that it will.
@@ -519,18 +510,16 @@ impl Clock {
         self.checks + 1
     }
 
-    /// Whether the check with this number, or a later one, has confirmed the time. None while that is worth waiting for.
-    pub fn confirm(&mut self, number: u64, env: &mut Env) -> Option<bool> {
+    /// Whether the check with this number, or a later one, has confirmed the time, or is no longer worth waiting for.
+    pub fn has_checked(&mut self, number: u64, env: &mut Env) -> bool {
         match (self.standing(), &self.check) {
-            (Standing::Confirmed, _) if self.confirmed >= number => Some(self.may_date_holds()),
-            (Standing::Unconfirmed | Standing::SteppedForward | Standing::SteppedBack, _) => Some(false),
-            (_, Some(check)) => {
-                (1 + check.answers.len() >= quorum(env) && env.is_due(check.began + self.patience())).then_some(false)
-            }
+            (Standing::Confirmed, _) if self.confirmed >= number => true,
+            (Standing::Unconfirmed | Standing::SteppedForward | Standing::SteppedBack, _) => true,
+            (_, Some(check)) => 1 + check.answers.len() >= quorum(env) && env.is_due(check.began + self.patience()),
             (_, None) => {
                 self.interval = self.interval.min(MIN_INTERVAL);
                 env.wake_by(env.now.max(self.checked_at + self.interval));
-                None
+                false
             }
         }
     }
@@ -560,16 +549,16 @@ impl Clock {
             self.stopwatch.is_unlogged = true;
         }
         let is_due = self.stopwatch.is_unlogged || env.now > self.reading_logged_at + RECORD_INTERVAL + MAX_SKEW;
-        if is_due && env.format >= Format::V6 {
+        if is_due {
             (self.stopwatch.is_unlogged, self.reading_logged_at) = (false, env.now);
             env.wal.append(&Record::Stopwatch(self.stopwatch.to_log()));
         }
     }
 
     /// What the node's next run must know.
-    pub fn restate(&self, format: Format) -> impl Iterator<Item = Record> + use<> {
+    pub fn restate(&self) -> impl Iterator<Item = Record> + use<> {
         let jumps = Some(self.logged_jumps).filter(|&jumps| jumps != Jumps::default());
-        let reading = (format >= Format::V6).then(|| Record::Stopwatch(self.stopwatch.to_log()));
+        let reading = [Record::Stopwatch(self.stopwatch.to_log())];
         jumps.map(Record::Jumps).into_iter().chain(self.record()).chain(reading)
     }
 

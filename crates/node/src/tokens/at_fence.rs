@@ -5,10 +5,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use wire::{Answer, Fingerprint, Response, Unavailable};
+use wire::Fingerprint;
 
-use super::timeouts::{FENCE_RETRY_INTERVAL, FENCE_TIMEOUT};
-use crate::{ArchiveTask, ClientId, Effect, env::Env};
+use super::timeouts::FENCE_RETRY_INTERVAL;
+use crate::{ArchiveTask, env::Env};
 
 #[derive(Default)]
 pub(super) struct AtFence {
@@ -21,15 +21,6 @@ pub(super) struct AtFence {
     /// The number of the last that has succeeded.
     listed: u64,
     next_attempt: Duration,
-    held: Vec<HeldAnswer>,
-}
-
-/// In format 5, it would confirm a revocation.
-struct HeldAnswer {
-    revoked: Vec<Fingerprint>,
-    client: ClientId,
-    response: Response,
-    deadline: Duration,
 }
 
 impl AtFence {
@@ -78,23 +69,6 @@ impl AtFence {
                 self.listed = self.listings;
             }
             None => self.next_attempt = env.now + FENCE_RETRY_INTERVAL,
-        }
-    }
-
-    pub fn hold(&mut self, revoked: Vec<Fingerprint>, client: ClientId, response: Response, env: &Env) {
-        self.held.push(HeldAnswer { revoked, client, response, deadline: env.now + FENCE_TIMEOUT });
-    }
-
-    pub fn release_answers(&mut self, env: &mut Env) {
-        for mut held in std::mem::take(&mut self.held) {
-            if !self.are_kept(&held.revoked, env) {
-                if !env.is_due(held.deadline) {
-                    self.held.push(held);
-                    continue;
-                }
-                held.response.answer = Answer::Retry(Unavailable::NoOwner);
-            }
-            env.wal.after_sync(Effect::Respond(held.client, vec![held.response]));
         }
     }
 }

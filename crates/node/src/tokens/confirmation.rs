@@ -38,7 +38,7 @@ pub(crate) fn begin(put: TokenPut, tokens: &mut Tokens, net: &mut Network) {
 /// Takes the first key's leader's answer about that change.
 pub(crate) fn end(put: TokenPut, answer: Answer, tokens: &mut Tokens, net: &mut Network) {
     match answer {
-        Answer::Done | Answer::Logged(_) => tokens.put(put, true, net.hints, net.env),
+        Answer::Done | Answer::Logged(_) => tokens.put(put, net.hints, net.env),
         refusal => net.env.output.answer(put.caller(), refusal),
     }
 }

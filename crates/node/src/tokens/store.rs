@@ -94,8 +94,8 @@ impl Tokens {
         self.versions[0]
     }
 
-    pub(crate) fn inheritance(&self, format: wire::Format) -> Option<Record> {
-        (self.has_inherited && format >= wire::Format::V6).then_some(Record::Inherited)
+    pub(crate) fn inheritance(&self) -> Option<Record> {
+        self.has_inherited.then_some(Record::Inherited)
     }
 
     /// Each change, in the order that this run learned it.
@@ -249,7 +249,6 @@ impl Tokens {
     }
 
     pub(crate) fn tell(&mut self, env: &mut Env) {
-        self.at_fence.release_answers(env);
         let ready = Vec::from_iter(self.requesters.extract_if(.., |_, (_, write)| env.wal.is_synced(*write)));
         for (requester, (theirs, _)) in ready {
             let (since, mut tokens): (_, Vec<_>) = match self.changes_since(theirs) {
@@ -276,15 +275,11 @@ impl Tokens {
     }
 
     /// Creates or revokes a token, and answers once that is synced. The answer lists the nodes if they may be news.
-    /// Unless the change `is_confirmed`, which none is in format 5, a revocation's answer also waits for the fence.
-    pub(crate) fn put(&mut self, put: TokenPut, is_confirmed: bool, hints: &Hints, env: &mut Env) {
+    pub(crate) fn put(&mut self, put: TokenPut, hints: &Hints, env: &mut Env) {
         self.learn(put.token.clone(), env);
         let nodes = hints.nodes().iter().filter(|_| put.has_news).cloned().collect();
         let response = Response::new(put.request, Answer::TokenPut(nodes));
-        match put.token.revoked && !is_confirmed {
-            true => self.answer_once_kept(put.token.fingerprint, put.client, response, env),
-            false => env.wal.after_sync(Effect::Respond(put.client, vec![response])),
-        }
+        env.wal.after_sync(Effect::Respond(put.client, vec![response]));
     }
 
     /// Lists the archive's revocations, and after that writes any new ones there. A restore from an earlier backup finds
@@ -312,11 +307,6 @@ impl Tokens {
     /// Whether no restore can bring this token back, nor any other with its id. Until that is so, each call works towards it.
     pub(crate) fn is_kept_at_fence(&mut self, revoked: Fingerprint, env: &mut Env) -> bool {
         self.at_fence.are_kept(&self.revoked_with(revoked), env)
-    }
-
-    /// Gives the answer once the revocation is synced, and kept at the fence.
-    fn answer_once_kept(&mut self, revoked: Fingerprint, client: crate::ClientId, response: Response, env: &Env) {
-        self.at_fence.hold(self.revoked_with(revoked), client, response, env);
     }
 
     fn revoked_with(&self, revoked: Fingerprint) -> Vec<Fingerprint> {

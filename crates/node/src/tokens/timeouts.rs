@@ -30,8 +30,6 @@ pub(super) const LISTING_TIMEOUT: Duration = Duration::from_millis(200);
 pub(super) const CONFIRMATION_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The pause after an attempt to keep revocations at the fence has failed.
 pub(super) const FENCE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// How long the answer to a revocation waits for the fence. The caller is then told to try again.
-pub(super) const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 const _: () = {
     // The pause between rounds only grows.

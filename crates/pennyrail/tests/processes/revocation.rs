@@ -40,11 +40,6 @@ fn block_the_archives_list(bench: &Bench) {
     eventually(|| fs::remove_dir_all(&list).and_then(|()| fs::write(&list, "")).ok());
 }
 
-/// In format 5 the library counts who has a revocation, and from format 6 on the nodes do.
-fn in_each_format(nodes: usize) -> impl Iterator<Item = Bench> {
-    [Bench::start, Bench::start_before_the_upgrade].into_iter().map(move |start| start(nodes))
-}
-
 fn wait_until_archived(bench: &Bench) {
     let is_noted = |file: io::Result<fs::DirEntry>| file.unwrap().file_name().len() == 64;
     eventually(|| fs::read_dir(archive(bench).join("revoked")).ok()?.any(is_noted).then_some(()));
@@ -168,7 +163,7 @@ fn a_node_that_joins_through_an_unconfirmed_one_takes_no_token() {
 #[test]
 #[ignore = "long"]
 fn a_revocation_takes_effect_but_is_not_confirmed_while_any_shard_lacks_its_majority() {
-    in_each_format(6).for_each(revoke_beside_a_dead_shard);
+    revoke_beside_a_dead_shard(Bench::start(6));
 }
 
 fn revoke_beside_a_dead_shard(mut bench: Bench) {
@@ -312,7 +307,7 @@ fn only_the_nodes_secret_trusts_an_old_folder_whether_or_not_the_archive_has_a_r
 #[test]
 #[ignore = "long"]
 fn a_revocation_is_not_confirmed_until_a_paused_leader_has_been_replaced() {
-    in_each_format(3).for_each(revoke_behind_a_paused_leader);
+    revoke_behind_a_paused_leader(Bench::start(3));
 }
 
 fn revoke_behind_a_paused_leader(mut bench: Bench) {
@@ -732,7 +727,7 @@ fn a_token_that_revokes_itself_while_a_node_is_down_is_told_of_its_success() {
 #[test]
 #[ignore = "long"]
 fn a_token_that_revokes_itself_while_two_idle_nodes_are_down_is_told_of_its_success() {
-    in_each_format(5).for_each(revoke_own_without_two_idle_nodes);
+    revoke_own_without_two_idle_nodes(Bench::start(5));
 }
 
 fn revoke_own_without_two_idle_nodes(mut bench: Bench) {
@@ -745,7 +740,7 @@ fn revoke_own_without_two_idle_nodes(mut bench: Bench) {
 #[test]
 #[ignore = "long"]
 fn a_token_that_revokes_itself_is_not_told_of_success_while_a_shard_lacks_its_majority() {
-    in_each_format(6).for_each(revoke_own_beside_a_dead_shard);
+    revoke_own_beside_a_dead_shard(Bench::start(6));
 }
 
 fn revoke_own_beside_a_dead_shard(mut bench: Bench) {
@@ -777,18 +772,17 @@ fn a_token_that_revokes_itself_is_told_of_its_success_though_two_nodes_are_down_
 #[test]
 #[ignore = "long"]
 fn a_revocation_that_the_fence_cannot_store_takes_effect_and_names_no_node_that_has_it() {
-    for bench in in_each_format(3) {
-        let ((stolen, id), list) = (stolen_token(&bench), archive(&bench).join("revoked"));
-        fs::create_dir_all(&list).unwrap();
-        block_the_archives_list(&bench);
-        let revoke = || bench.runtime.block_on(bench.client.revoke_token(id));
-        assert!(matches!(revoke(), Err(Error::Unconfirmed(_))));
-        expect(&bench, &[(&stolen, 401)]);
-        // A busy machine can make any node late.
-        eventually(|| matches!(revoke(), Err(Error::Unconfirmed(nodes)) if nodes.is_empty()).then_some(()));
-        fs::remove_file(&list).unwrap();
-        eventually(|| revoke().ok());
-    }
+    let bench = Bench::start(3);
+    let ((stolen, id), list) = (stolen_token(&bench), archive(&bench).join("revoked"));
+    fs::create_dir_all(&list).unwrap();
+    block_the_archives_list(&bench);
+    let revoke = || bench.runtime.block_on(bench.client.revoke_token(id));
+    assert!(matches!(revoke(), Err(Error::Unconfirmed(_))));
+    expect(&bench, &[(&stolen, 401)]);
+    // A busy machine can make any node late.
+    eventually(|| matches!(revoke(), Err(Error::Unconfirmed(nodes)) if nodes.is_empty()).then_some(()));
+    fs::remove_file(&list).unwrap();
+    eventually(|| revoke().ok());
 }
 
 /// Makes calls on one connection.
@@ -825,12 +819,6 @@ fn a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_not
             Token { revoked: true, ..Token::clone(token) }
         };
         let nodes = NodesDigest::of(&bench.cluster.nodes.iter().map(|node| node.addr.clone()).collect());
-        let replicas = bench.cluster.nodes[0].remote().status().unwrap().replicas;
-        let seen = nodes.with_rosters(replicas.iter().map(|it| (it.marker, &it.roster)));
-        let earlier = wire::Roster { version: replicas[0].roster.version - 1, ..replicas[0].roster.clone() };
-        let outdated = nodes.with_rosters([(replicas[0].marker, &earlier)].into_iter());
-        let outdated = outdated.with_terms(replicas.iter().map(|it| it.term));
-        let [same_term, earlier_term] = [0, 1].map(|age| seen.with_terms(replicas.iter().map(|it| it.term - age)));
         let mut decoy = revocation(true);
         decoy.fingerprint.0[31] ^= 1;
 
@@ -838,20 +826,12 @@ fn a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_not
         call(Op::Data(DataOp::Cluster))?;
         revoke_without(&bench, 0, id, &[]);
         let own = revocation(true);
-        let puts = [
-            (&own, nodes),
-            (&own, same_term),
-            (&own, earlier_term),
-            (&own, outdated),
-            (&own, NodesDigest::default()),
-            (&decoy, nodes),
-            (&revocation(false), nodes),
-        ]
-        .map(|(token, digest)| Op::Admin(AdminOp::PutTokenAt(node.clone(), token.clone().into(), digest)));
+        let puts = [(&own, nodes), (&own, NodesDigest::default()), (&decoy, nodes), (&revocation(false), nodes)]
+            .map(|(token, digest)| Op::Admin(AdminOp::PutTokenAt(node.clone(), token.clone().into(), digest)));
         puts.into_iter().chain([Op::Admin(AdminOp::Status)]).map(call).collect::<Option<Vec<_>>>()
     });
-    assert_eq!(answers[..2], [const { Answer::TokenPut(Vec::new()) }; 2]);
-    assert_eq!(answers[2..], [const { Answer::Denied(Denial::Revoked) }; 6]);
+    assert_eq!(answers[0], Answer::TokenPut(Vec::new()));
+    assert_eq!(answers[1..], [const { Answer::Denied(Denial::Revoked) }; 4]);
 }
 
 #[test]

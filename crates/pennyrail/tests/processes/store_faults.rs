@@ -117,7 +117,7 @@ fn a_log_mark_waits_for_no_connection_that_has_fallen_silent() {
         let (began, group) = (Instant::now(), ledger::GroupId(1));
         for number in 0..10 {
             let mark = wire::LogMark { number, term: 1, leader: wire::ReplicaId(1), ..Default::default() };
-            assert!(archive.put_log_mark(group, &mark, wire::Format::V6).await.unwrap());
+            assert!(archive.put_log_mark(group, &mark).await.unwrap());
         }
         // Each of their twenty requests would take 0.3 s if it had to find out for itself.
         assert!(began.elapsed() < Duration::from_secs(5), "ten marks took {:?}", began.elapsed());

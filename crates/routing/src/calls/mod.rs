@@ -444,7 +444,7 @@ impl<T> Calls<T> {
             let hasher: rustc_hash::FxBuildHasher = Default::default();
             number = (number << 33 | hasher.hash_one(contents) >> 31) >> 1;
         }
-        let id = if self.binds_ids { work.op.request_id(number) } else { work.op.clients_request_id(number) };
+        let id = if self.binds_ids { number } else { work.op.clients_request_id(number) };
         Box::new(Call { number: self.last_id, ..Call::new(id, work, target, deadline, tag) })
     }
 

@@ -117,8 +117,6 @@ pub struct Edge {
     pub pressure: Pressure,
     /// Whether the node hears no other zone. The relay then waits for nothing, so that callers soon try another.
     pub is_cut_off: AtomicBool,
-    /// Whether the node has heard that the cluster writes format 6.
-    pub is_upgraded: AtomicBool,
     pub stopping_since: OnceLock<Instant>,
 }
 

@@ -28,7 +28,7 @@ use tokio::{
     sync::{Notify, OnceCell, watch},
     time::{sleep, timeout},
 };
-use wire::{BackupName, ClusterConfig, ClusterId, Format, Origin};
+use wire::{BackupName, ClusterConfig, ClusterId, Origin};
 
 use super::{errands, lost_files::LostFiles};
 use crate::{
@@ -195,7 +195,7 @@ impl Archiver {
         });
     }
 
-    pub fn start(&self, cluster: ClusterId, format: Format, task: ArchiveTask) {
+    pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
         // A node's first task of any other kind comes as soon as it has joined its cluster.
         if !matches!(task, ArchiveTask::FindOwner) {
             self.watching.call_once(|| {
@@ -216,37 +216,28 @@ impl Archiver {
             _ => &self.writing,
         };
         match &task {
-            ArchiveTask::Write { mark, .. } | ArchiveTask::WriteMark { mark, .. } => {
-                self.tend(cluster, format, mark.prefix)
-            }
-            ArchiveTask::ReadMarks(_, query, _) if query.keys.contains(Key(0)) && format >= Format::V6 => {
-                self.check_inheritance(cluster)
-            }
+            ArchiveTask::Write { mark, .. } | ArchiveTask::WriteMark { mark, .. } => self.tend(cluster, mark.prefix),
+            ArchiveTask::ReadMarks(_, query, _) if query.keys.contains(Key(0)) => self.check_inheritance(cluster),
             _ => {}
         }
-        pool.start(cluster, format, task);
+        pool.start(cluster, task);
     }
 
     /// Starts the archive's background work that falls to the leader of these keys.
-    fn tend(&self, cluster: ClusterId, format: Format, keys: Prefix) {
+    fn tend(&self, cluster: ClusterId, keys: Prefix) {
         let (_context, writing) = (self.replaying.runtime.enter(), self.writing.store.clone());
         let Ok(archive) = self.replaying.store.indexer(cluster) else { return };
         if keys.contains(Key(0)) {
-            errands::tend_index(archive.clone(), writing.lost.clone(), format);
+            errands::tend_index(archive.clone(), writing.lost.clone());
         }
-        if format >= Format::V6 {
-            tokio::spawn(async move {
-                let now = Timestamp(crate::clock::since_1970().as_millis() as u64);
-                if writing.check_whereabouts(cluster).await.is_ok()
-                    && let Err(reason) = archive.keep_up(keys, now).await
-                {
-                    tracing::warn!(
-                        event = "upkeep_failed",
-                        "old files or marks are left as they are for now: {reason}"
-                    );
-                }
-            });
-        }
+        tokio::spawn(async move {
+            let now = Timestamp(crate::clock::since_1970().as_millis() as u64);
+            if writing.check_whereabouts(cluster).await.is_ok()
+                && let Err(reason) = archive.keep_up(keys, now).await
+            {
+                tracing::warn!(event = "upkeep_failed", "old files or marks are left as they are for now: {reason}");
+            }
+        });
     }
 
     fn check_inheritance(&self, cluster: ClusterId) {
@@ -296,11 +287,11 @@ impl WorkerPool {
         WorkerPool { runtime, store }
     }
 
-    fn start(&self, cluster: ClusterId, format: Format, task: ArchiveTask) {
+    fn start(&self, cluster: ClusterId, task: ArchiveTask) {
         let store = self.store.clone();
         self.runtime.spawn(async move {
             let began = Instant::now();
-            let result = store.run(cluster, format, task).await;
+            let result = store.run(cluster, task).await;
             store.note_log_mark(&result, began.elapsed());
             store.to_loop.post(Message::Event(Event::Archive(result)));
         });
@@ -474,7 +465,7 @@ impl Store {
         }
     }
 
-    async fn run(&self, cluster: ClusterId, format: Format, task: ArchiveTask) -> ArchiveResult {
+    async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
         match task {
             ArchiveTask::Check => self.check(cluster).await,
             ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) => {
@@ -528,7 +519,7 @@ impl Store {
             ArchiveTask::WriteLogMark(office, mark) => {
                 let write = async {
                     self.check_fitness(cluster).await?;
-                    self.archive(cluster)?.put_log_mark(office.group, &mark, format).await
+                    self.archive(cluster)?.put_log_mark(office.group, &mark).await
                 };
                 ArchiveResult::LogMarkWritten(office, self.probe_if_failed(self.report(write.await)))
             }
@@ -757,11 +748,11 @@ mod tests {
             let marks = folder.path().join(format!("marks/logs/{group:016x}"));
             std::fs::create_dir_all(&marks).unwrap();
             mkfifoat(CWD, marks.join("ffffffffffffffff"), Mode::RWXU).unwrap();
-            archiver.start(cluster, Format::V6, ArchiveTask::ReadLogMark(office(group)));
+            archiver.start(cluster, ArchiveTask::ReadLogMark(office(group)));
         }
         for number in 0..10 {
             let mark = LogMark { number, term: 1, leader: ReplicaId(1), ..LogMark::default() };
-            archiver.start(cluster, Format::V6, ArchiveTask::WriteLogMark(office(0), mark));
+            archiver.start(cluster, ArchiveTask::WriteLogMark(office(0), mark));
             let result = inbox.iter().find_map(|message| match message {
                 Message::Event(Event::Archive(ArchiveResult::LogMarkWritten(_, result))) => Some(result),
                 _ => None,

@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use archive::{Archive, Error};
 use ledger::{PaymentPage, PaymentSearch};
-use wire::Format;
 
 use super::lost_files::LostFiles;
 
@@ -15,10 +14,9 @@ const INDEXING_POLL: Duration = Duration::from_millis(50);
 const CHECK_RETRY: Duration = Duration::from_secs(60);
 
 /// Whoever leads the first key's shard calls this with each of its writes, so one node does the work.
-pub(super) fn tend_index(archive: Arc<Archive>, lost: Arc<LostFiles>, format: Format) {
+pub(super) fn tend_index(archive: Arc<Archive>, lost: Arc<LostFiles>) {
     tokio::spawn(async move {
-        let complete = async { if format >= Format::V6 { complete_index(&archive, &lost).await } else { Ok(()) } };
-        let (tended, completed) = tokio::join!(archive.tend_index(), complete);
+        let (tended, completed) = tokio::join!(archive.tend_index(), complete_index(&archive, &lost));
         // Searches say what they lack, and the archive's own checks report an outage.
         tended.and(completed).unwrap_or_else(|error| tracing::debug!(event = "index_failed", "{error}"));
     });
@@ -49,7 +47,7 @@ pub(super) async fn find_payments(
 ) -> Result<PaymentPage, Error> {
     let (mut page, began) = (archive.find_payments(search, depth).await?, tokio::time::Instant::now());
     if page.unsearched.is_some() {
-        tend_index(indexer, lost, Format::V6);
+        tend_index(indexer, lost);
     }
     while page.unsearched.is_some_and(|it| it.is_indexing) && began.elapsed() < INDEXING_WAIT {
         tokio::time::sleep(INDEXING_POLL).await;

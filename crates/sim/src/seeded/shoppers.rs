@@ -9,7 +9,6 @@ use ledger::{
     SetFrozen, Terms, Transfer, TransferId,
 };
 use rand::{Rng, rngs::SmallRng};
-use wire::Format;
 
 use super::{amount, pick, span};
 use crate::World;
@@ -20,7 +19,6 @@ pub struct Shoppers {
     rng: SmallRng,
     next_visit: Duration,
     planned: BTreeMap<Duration, Ask>,
-    is_upgraded: bool,
 }
 
 /// The accounts of one visit. They are new, so that the other callers keep their payers.
@@ -33,7 +31,7 @@ struct Visit {
 
 impl Shoppers {
     pub fn new(rng: SmallRng) -> Shoppers {
-        Shoppers { rng, next_visit: Duration::from_millis(500), planned: BTreeMap::new(), is_upgraded: false }
+        Shoppers { rng, next_visit: Duration::from_millis(500), planned: BTreeMap::new() }
     }
 
     pub fn due(&self) -> Duration {
@@ -44,9 +42,7 @@ impl Shoppers {
     pub fn call(&mut self, world: &World, currency: Currency, has_begun: bool) -> Option<(usize, Ask)> {
         let now = world.now();
         if now >= self.next_visit {
-            let is_upgraded = |node| world.status(node).is_some_and(|status| status.format >= Format::V6);
-            self.is_upgraded = self.is_upgraded || world.nodes().all(is_upgraded);
-            let may_visit = self.is_upgraded && has_begun;
+            let may_visit = has_begun;
             self.next_visit =
                 now + if may_visit { span(&mut self.rng, 4000, 16_000) } else { span(&mut self.rng, 200, 400) };
             if may_visit {

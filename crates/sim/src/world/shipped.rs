@@ -196,8 +196,7 @@ impl World {
 
     /// The same, if this world owes that.
     pub(crate) fn check_shipping(&mut self) -> Result<(), Failure> {
-        let is_upgraded = self.nodes().filter_map(|node| self.status(node)).all(|it| it.format >= wire::Format::V6);
-        if is_upgraded && !self.invariants.are_void { self.await_whole_cut().map(drop) } else { Ok(()) }
+        if !self.invariants.are_void { self.await_whole_cut().map(drop) } else { Ok(()) }
     }
 
     /// Replays the whole cut of this waybill from its bases, and makes a backup of it.

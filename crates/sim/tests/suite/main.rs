@@ -21,9 +21,6 @@ mod feed;
 mod fees;
 mod fixtures;
 mod forks;
-#[expect(clippy::duplicate_mod, reason = "the same tests run in the older format, whose holds end in another way")]
-#[path = "hold_clocks/mod.rs"]
-mod format_5_hold_clocks;
 mod growth;
 mod head_starts;
 mod heavy_handoffs;

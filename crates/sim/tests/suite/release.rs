@@ -7,14 +7,12 @@ use ledger::Prefix;
 use sim::{Fault, FaultId, Parties, Party, Shape, World};
 use wire::{Intent, Note};
 
-use crate::fixtures::format5::{self, also_in_format_5};
-
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 /// One shard, on three of the nodes.
 fn cluster(nodes: usize, seed: u64) -> World {
-    let mut world = format5::world(Shape::plain(nodes), seed);
+    let mut world = World::new(Shape::plain(nodes), seed, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     world
 }
@@ -258,12 +256,4 @@ fn a_released_node_never_makes_a_replica_that_was_on_its_way() {
         }
     }
     assert!(was_chosen, "the race was not met");
-}
-
-also_in_format_5! {
-    a_node_that_lost_power_during_its_release_comes_back_although_the_nodes_that_it_knew_are_off,
-    a_node_with_a_replica_refuses_and_no_order_undoes_a_release,
-    a_released_node_that_is_removed_while_it_runs_stays_removed_until_it_is_started_again,
-    a_release_may_be_repeated_though_the_node_is_needed_again,
-    a_released_node_never_makes_a_replica_that_was_on_its_way,
 }

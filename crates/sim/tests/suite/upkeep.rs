@@ -6,14 +6,12 @@ use client::{Ask, Error, Reply};
 use sim::{Damage, Fault, FaultId, Parties, Party, Shape, World};
 use wire::{Formats, Intent, NodeStatus, Policy, PolicyEdit};
 
-use crate::fixtures::format5::{self, also_in_format_5};
-
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 /// One shard, on three of five nodes.
 fn cluster(seed: u64) -> World {
-    let mut world = format5::world(Shape::plain(5), seed);
+    let mut world = World::new(Shape::plain(5), seed, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     world
 }
@@ -126,7 +124,7 @@ fn edits_of_the_policy_that_overlap_all_take_effect() {
         PolicyEdit { merge_below: Some(Some(7)), ..PolicyEdit::default() },
     ];
     for seed in 0..60 {
-        let mut world = format5::world(Shape { clients: edits.len(), ..Shape::plain(5) }, seed);
+        let mut world = World::new(Shape { clients: edits.len(), ..Shape::plain(5) }, seed, 0).unwrap();
         world.run_for(3 * SECOND).unwrap();
         let (_, leader) = world.groups().values().find_map(|group| group.leader).unwrap();
         let edit = |client: usize, world: &mut World| {
@@ -220,7 +218,7 @@ fn before_the_upgrade_two_such_drains_are_not_both_confirmed() {
 #[test]
 fn of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused() {
     for seed in 0..25 {
-        let mut world = format5::world(Shape { clients: 2, ..Shape::plain(5) }, seed);
+        let mut world = World::new(Shape { clients: 2, ..Shape::plain(5) }, seed, 0).unwrap();
         world.run_for(3 * SECOND).unwrap();
         let read = world.shape().policy.as_read();
         let changes = [Policy { min_nodes: 3, ..read }, Policy { split_above: Some(12_345), ..read }];
@@ -352,7 +350,7 @@ fn split_above() -> PolicyEdit {
 
 /// Three nodes and two clients. Gives the leader too.
 fn trio(seed: u64) -> (World, usize) {
-    let mut world = format5::world(Shape { clients: 2, ..Shape::plain(3) }, seed);
+    let mut world = World::new(Shape { clients: 2, ..Shape::plain(3) }, seed, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     let (_, leader) = world.groups().values().find_map(|group| group.leader).unwrap();
     (world, leader)
@@ -471,7 +469,7 @@ fn overtake_an_order(world: &mut World, [first, second]: [Ask; 2], after: Durati
 
 /// Gives the one to hold up, which is the first client, the leader or a node that holds nothing, and another such node.
 fn cluster_with_one_to_hold_up(seed: u64) -> (World, Parties, usize) {
-    let mut world = format5::world(Shape { clients: 2, ..Shape::plain(5) }, seed);
+    let mut world = World::new(Shape { clients: 2, ..Shape::plain(5) }, seed, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     let (_, leader) = world.groups().values().find_map(|group| group.leader).unwrap();
     let idle = Vec::from_iter(world.nodes().filter(|node| world.replicas(*node).is_empty()));
@@ -639,7 +637,7 @@ fn a_release_that_crosses_a_drain_does_not_stall_it_before_the_upgrade() {
 
 /// Gives four nodes with three clients, their leader, and the spare.
 fn cluster_with_one_spare(seed: u64) -> (World, usize, usize) {
-    with_one_spare(format5::world(Shape { clients: 3, ..Shape::plain(4) }, seed))
+    with_one_spare(World::new(Shape { clients: 3, ..Shape::plain(4) }, seed, 0).unwrap())
 }
 
 fn with_one_spare(mut world: World) -> (World, usize, usize) {
@@ -788,26 +786,4 @@ fn of_two_edits_that_name_one_version_only_one_is_carried_out() {
     let confirmed = calls.into_iter().filter(|&(_, call)| is_confirmed(&world, call));
     let policies = Vec::from_iter(confirmed.map(|(edit, _)| edit.applied_to(world.shape().policy)));
     assert_eq!(policies, [world.status(leader).unwrap().policy]);
-}
-
-also_in_format_5! {
-    a_confirmed_drain_or_release_outlasts_the_disk_of_the_node_that_took_it,
-    a_drain_is_not_confirmed_until_another_node_has_synced_it,
-    a_confirmed_policy_outlasts_the_disk_of_the_node_that_took_it,
-    edits_of_the_policy_that_overlap_all_take_effect,
-    a_drain_that_a_stale_node_confirms_takes_effect,
-    of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused,
-    a_write_of_the_whole_policy_replaces_its_clients_own_edit_only_if_it_has_read_that,
-    of_two_writes_of_the_whole_policy_through_one_client_one_is_refused,
-    a_node_that_returns_changed_does_not_undo_an_order_that_it_never_heard,
-    a_voter_that_has_lost_its_disk_vouches_for_no_order,
-    a_new_leader_that_missed_an_edit_does_not_undo_it,
-    an_order_about_a_node_that_timed_out_does_not_undo_a_later_one,
-    an_edit_of_the_policy_that_timed_out_does_not_undo_a_later_one,
-    a_release_that_timed_out_does_not_undo_a_later_drain,
-    a_late_request_to_release_a_node_does_not_undo_a_later_order,
-    a_release_that_is_held_up_undoes_no_drain_of_the_same_node,
-    a_node_whose_release_timed_out_takes_replicas_again_unless_it_is_released,
-    a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile,
-    of_two_edits_that_name_one_version_only_one_is_carried_out,
 }

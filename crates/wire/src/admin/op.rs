@@ -26,7 +26,7 @@ pub enum AdminOp {
     Census,
     /// `Audited` or `Unaudited`. Any node gathers it.
     Audit,
-    /// `AuditedInFull`, or `Unaudited`. A node of the release before answers it as it does `Audit`.
+    /// `AuditedInFull`, or `Unaudited`.
     AuditInFull,
     /// `Backup`, at once. The first request with this number starts a backup at this node, and repeats ask after it.
     Backup(u64),
@@ -77,8 +77,7 @@ pub enum AdminOp {
     TokenAt(Addr, u64),
     /// `TokenPut`, once the node at this address has the token or its revocation on disk, and from format 6 on once that is confirmed.
     /// Or `Conflict`, if there are too many.
-    /// The digest is of the nodes that the caller will ask in any case. In format 5 a token that revokes itself makes it
-    /// [with the rosters](NodesDigest::with_rosters) and [the terms](NodesDigest::with_terms) that it has read at this node.
+    /// The digest is of the nodes that the caller will ask in any case.
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
 
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.

@@ -82,21 +82,6 @@ impl DataOp {
         }
     }
 
-    /// Why it cannot be asked until the cluster has been upgraded to format 6, if that is so.
-    #[inline]
-    pub fn needs_format_6(&self) -> Option<&'static str> {
-        if let DataOp::Find(_) | DataOp::SetLabels(_) = self {
-            return Some(
-                "lists, past balances, searches and labels are new in this version; run `pennyrail upgrade` first",
-            );
-        }
-        let is_new = matches!(self, DataOp::MakePocket { .. } | DataOp::ReadCaps(_))
-            || self.payment().is_some_and(|(_, terms)| terms.needs_format_6());
-        is_new.then_some(
-            "pockets, caps, keep_rest, and a hold's reference and replaces are new in this version; run `pennyrail upgrade` first",
-        )
-    }
-
     /// The account that it opens or probes, and its currency.
     pub fn opening(&self) -> Option<(AccountId, Currency)> {
         match *self {

@@ -32,9 +32,6 @@ pub enum PeerOp {
     Capacity,
     /// `Done`, once the record of this node that enrols is on the disk of the one that is asked.
     Keep(Box<Order>),
-    /// `Keep`, from the leader of the first key in format 5. It gets `Retry` from a node that does not count as that leader's voter.
-    /// If it is of a node's record, gossip of every node's comes before its answer.
-    KeepForLeader(Box<Order>),
     /// `Copy`, from the shard that owns this key. It copies itself for the backup for as long as it is asked.
     /// Nobody has cut 0.
     Copy { key: Key, backup: BackupName, cut: u64 },
@@ -73,7 +70,7 @@ impl PeerOp {
             Copy { key, .. } | EndCopy { key, .. } | LogToken { key, .. } => Some(*key),
             Release { .. } | ConfirmRevocation(_) => Some(Key(0)),
             Expect(_) | Import { .. } | CheckedImport { .. } => None,
-            Capacity | Keep(_) | KeepForLeader(_) | Census(_) | Poll(_) => None,
+            Capacity | Keep(_) | Census(_) | Poll(_) => None,
         }
     }
 

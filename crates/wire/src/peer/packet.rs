@@ -389,12 +389,7 @@ pub struct Gossip {
 
 impl Gossip {
     /// The messages that tell of these settings, and then of this gossip.
-    pub fn with_settings(self, settings: crate::Settings, format: Format) -> Vec<PeerMessage> {
-        if format < Format::V6 {
-            return vec![PeerMessage::Gossip(
-                Gossip { policy: Some((settings.version, settings.policy)), ..self }.into(),
-            )];
-        }
+    pub fn with_settings(self, settings: crate::Settings) -> Vec<PeerMessage> {
         let rest = (self != Gossip::default()).then(|| PeerMessage::Gossip(self.into()));
         [PeerMessage::Settings(settings.into())].into_iter().chain(rest).collect()
     }

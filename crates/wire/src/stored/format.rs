@@ -24,6 +24,8 @@ impl Format {
     pub const V5: Format = Format(5);
     /// The format of version 0.3.0. Its new records can gain fields.
     pub const V6: Format = Format(6);
+    /// The format of version 0.4.0.
+    pub const V7: Format = Format(7);
 }
 
 impl fmt::Display for Format {
@@ -40,7 +42,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::V5, newest: Format::V6 };
+    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::V6, newest: Format::V7 };
 
     pub fn check(self, found: Format) -> Result<(), Unsupported> {
         (self.oldest..=self.newest).contains(&found).then_some(()).ok_or(Unsupported { found, supported: self })

@@ -4,8 +4,7 @@ use std::{cmp::Ordering, num::NonZeroU64, ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::settings_format5;
-use crate::{BackupName, ClusterId, Format};
+use crate::{BackupName, ClusterId};
 
 /// Fixed when the cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,12 +84,9 @@ types::extensible! {
 
 impl Settings {
     /// The next settings, whose version is `least` at least. With no `replicas`, their number stays as it is.
-    pub fn edited(self, edit: &PolicyEdit, replicas: Option<u8>, least: u64, format: Format) -> Settings {
+    pub fn edited(self, edit: &PolicyEdit, replicas: Option<u8>, least: u64) -> Settings {
         let replicas = replicas.or(self.choices.replicas);
-        let version = match replicas {
-            Some(replicas) if format < Format::V6 => settings_format5::next_version(self.version, least, replicas),
-            _ => (self.version + 1).max(least),
-        };
+        let version = (self.version + 1).max(least);
         Settings { version, policy: edit.applied_to(self.policy), choices: Choices { replicas } }
     }
 }

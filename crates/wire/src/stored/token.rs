@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use types::{AccountId, Amount, Marker, Timestamp};
+use types::{AccountId, Amount, Timestamp};
 
-use crate::{Addr, Roster};
+use crate::Addr;
 
 /// What a caller shows to get in. It cannot be printed by accident.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -255,14 +255,9 @@ impl Grant {
         self.has(Scope::Pay) || self.has(Scope::Reserve)
     }
 
-    /// Whether it may pay, but must not be told the payer's balance. Such a token can be stored only from format 6 on.
+    /// Whether it may pay, but must not be told the payer's balance.
     pub fn conceals_balances(&self) -> bool {
         self.pays() && ![Scope::Balance, Scope::Read, Scope::Freeze].into_iter().any(|scope| self.has(scope))
-    }
-
-    /// Whether an earlier format could not store it.
-    pub fn needs_format_6(&self) -> bool {
-        self.conceals_balances() || self.expires.is_some()
     }
 
     pub fn has(&self, scope: Scope) -> bool {
@@ -285,15 +280,5 @@ pub struct NodesDigest(u64);
 impl NodesDigest {
     pub fn of(nodes: &BTreeSet<Addr>) -> NodesDigest {
         NodesDigest(types::digest(nodes))
-    }
-
-    /// Stands for the same nodes, and for the shards and rosters of one node's replicas, in the order of its status.
-    pub fn with_rosters<'a>(self, replicas: impl Iterator<Item = (Option<Marker>, &'a Roster)>) -> NodesDigest {
-        NodesDigest(types::digest(&(self, Vec::from_iter(replicas))))
-    }
-
-    /// Stands for those replicas' terms too, and so shows that none has voted since.
-    pub fn with_terms(self, terms: impl Iterator<Item = u64>) -> NodesDigest {
-        NodesDigest(types::digest(&(self, Vec::from_iter(terms))))
     }
 }

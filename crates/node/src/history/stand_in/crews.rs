@@ -3,7 +3,7 @@
 //! **Invariant:** each mark carries its predecessor's crews forward, until its tip covers all that they can ever commit. At most one
 //! of them is of its own term.
 
-use wire::{Crew, Format, ReplicaId, Tip};
+use wire::{Crew, ReplicaId, Tip};
 
 use super::StandIn;
 use crate::{consensus::Consensus, env::Env, group::Group, history::timeouts::MEMBER_TIMEOUT};
@@ -26,9 +26,6 @@ impl StandIn {
         group: &mut Group,
         env: &mut Env,
     ) -> Option<Vec<ReplicaId>> {
-        if env.format < Format::V6 && self.own_crew().is_none() {
-            return None;
-        }
         let crews = self.latest.iter().flatten().next().map_or(&[][..], |mark| &mark.crews);
         self.muster.review(crews, group, env);
         group.consensus.review_bypass(crews);

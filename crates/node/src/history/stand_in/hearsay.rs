@@ -5,18 +5,17 @@
 //!
 //! **Invariant:** hearsay never counts as a reading. It may be stale, and the write that follows it then fails.
 
-use wire::{Crew, Format, LogMark, PeerMessage, ReplicaId};
+use wire::{Crew, LogMark, PeerMessage, ReplicaId};
 
 use super::{StandIn, State};
 use crate::{env::Env, group::Group};
 
 impl StandIn {
     /// Whether this replica's leader would have to wait for the archive, if its node stopped now.
-    pub fn awaits_relief(&self, group: &Group, env: &Env) -> bool {
+    pub fn awaits_relief(&self, group: &Group) -> bool {
         let (consensus, voters) = (&group.consensus, &group.consensus.roster().voters);
         let relieves = |crew: &Crew| crew.term == consensus.term() && !crew.has(consensus.id());
-        env.format >= Format::V6
-            && voters.len() > 2
+        voters.len() > 2
             && voters.iter().any(|voter| voter.replica == consensus.id())
             && consensus.is_vouched()
             && !consensus.has_scribes()
@@ -26,7 +25,7 @@ impl StandIn {
     /// A leader tells its voters of the newest mark, and a follower tells its leader if its node is stopping.
     pub fn tick(&mut self, is_stopping: bool, group: &Group, env: &mut Env) {
         let consensus = &group.consensus;
-        let Some(leader) = consensus.leader().filter(|_| env.format >= Format::V6) else { return };
+        let Some(leader) = consensus.leader() else { return };
         if let Some(office) = group.office().filter(|it| it.term == self.term && consensus.has_entry_of_term()) {
             let has_others = consensus.roster().voters.len() > 1;
             if has_others && self.latest.is_none() && self.read_at.is_none() {

@@ -23,7 +23,7 @@ mod muster;
 use std::time::Duration;
 
 use placement::Peers as _;
-use wire::{Crew, Format, LogMark, Member, Note, ReplicaId};
+use wire::{Crew, LogMark, Member, Note, ReplicaId};
 
 use self::muster::Muster;
 use super::{
@@ -108,7 +108,7 @@ impl StandIn {
             // A candidate reads ahead, which shortens a failover. If the mark is stale by the time that it is needed, the write fails.
             if !group.consensus.leads() {
                 self.begin_reading(office, env);
-                if self.latest.is_some() && env.format >= Format::V6 {
+                if self.latest.is_some() {
                     self.state = State::Heard;
                 }
             }
@@ -142,8 +142,7 @@ impl StandIn {
             && consensus.can_propose()
         {
             // The mark may have recorded a crew.
-            *roll_call =
-                Some(if env.format >= Format::V6 { consensus.recall(*number) } else { consensus.propose(&[]) });
+            *roll_call = Some(consensus.recall(*number));
         }
         let commit = consensus.hard_state().commit;
         let held_back = self.held_back.filter(|&(index, _)| index == commit).unwrap_or((commit, env.now));

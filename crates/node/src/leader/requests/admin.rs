@@ -21,7 +21,6 @@ impl Leader {
         if let Op::Admin(AdminOp::Admit(ref line)) = request.op {
             let (payer, id, told, ref effects) = **line;
             let answer = match group.shard.has_paused_keys() {
-                true if cx.env.format < wire::Format::V6 => Answer::Conflict("run `pennyrail upgrade` first".into()),
                 true => {
                     self.admitted.insert((payer, id), (told, effects.clone()));
                     Answer::Salvage(SalvageAnswer::Admitted)

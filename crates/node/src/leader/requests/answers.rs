@@ -1,8 +1,6 @@
 //! Answers the requests of an entry when it is applied.
 
-use ledger::{
-    AccountId, Applied, Cut, FeedProgress, Giving, Outcome, Prefix, Query, Refusal, Rejection, Transfer, Want,
-};
+use ledger::{AccountId, Applied, Cut, FeedProgress, Giving, Prefix, Query, Refusal, Rejection, Transfer, Want};
 use wire::{Answer, DataOp, Note, Op, PeerOp, RaftEntry, SalvageAnswer, Stage, Unavailable};
 
 use crate::{
@@ -49,8 +47,6 @@ impl Leader {
             match waiter {
                 Waiter::Mark => self.archiving.write_marked_file(&group.shard, &mut cx.env),
                 Waiter::Time => self.counting.applied(),
-                Waiter::Expiry => self.dated_holds.expiry.applied(),
-                Waiter::Timers => self.dated_holds.timers.applied(),
                 Waiter::Compare => self.rollback.compared(),
                 _ => self.archiving.applied(&waiter),
             }
@@ -61,11 +57,6 @@ impl Leader {
                 {
                     self.placement.load.count_transfer(transfer.from.key(), request.arrival());
                     self.archiving.forgetter.key_ages.note(transfer.id, cx.clock.time(cx.env.now));
-                }
-                if let Ok(Applied::Paid { outcome: Outcome::Held { .. }, replayed: false }) = result
-                    && group.shard.timed_holds(None).next().is_some()
-                {
-                    self.dated_holds.timers.opened(&request, cx.hints.nodes().len(), &mut cx.clock, &cx.env);
                 }
                 match request.op {
                     _ if is_suspect => cx.returned.push(request),
@@ -277,11 +268,5 @@ fn report_cut(serves: Prefix, cut: Option<&Cut>, env: &Env) -> Answer {
     let Some(cut) = cut else { return Answer::Cut { serves, sums: None } };
     let streams = (cut.receipts() > env.config.limits.outbox_receipts / LISTED_SHARE).then(|| cut.streams());
     let sums = if streams.is_some() { cut.sums.clone() } else { cut.listed().into() };
-    match streams {
-        _ if env.format >= wire::Format::V6 => {
-            Answer::FullCut(wire::FullCut { serves, reserved: sums.reserved.clone(), sums, streams }.into())
-        }
-        Some(streams) => Answer::Backlog { serves, sums, streams },
-        None => Answer::Cut { serves, sums: Some(sums) },
-    }
+    Answer::FullCut(wire::FullCut { serves, reserved: sums.reserved.clone(), sums, streams }.into())
 }

@@ -6,7 +6,7 @@ use ledger::{
     Absence, AccountId, Command, Instruction, Manner, Original, Payee, Query, Record, Shard, Terms, Transfer,
     max_records_of,
 };
-use wire::{Answer, Format, Unavailable};
+use wire::{Answer, Unavailable};
 
 use super::data::has_memory;
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
         overdue::{awaits_expiry, has_holds},
     },
     leader::Leader,
-    payments::{proposals::recorded, timeouts::FUTURE_TOLERANCE},
+    payments::timeouts::FUTURE_TOLERANCE,
     time::Members,
 };
 
@@ -29,14 +29,6 @@ enum Wait {
     ClockCheck,
 }
 
-/// How a hold is to end, if the payment opens one.
-enum Opening<'a, 'b> {
-    Counted(&'a mut Starts<'b>),
-    /// Format 5 has these two.
-    Dated,
-    Timed,
-}
-
 impl Leader {
     pub(super) fn take_payment(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");
@@ -45,7 +37,7 @@ impl Leader {
             Some(Wait::ClockCheck) => {
                 self.confirmations.push(transfer.id, request, cx.hints.nodes().len(), &cx.clock, &mut cx.env)
             }
-            None => self.propose_payment(request, Opening::Timed, group, cx),
+            None => self.propose_payment(request, None, group, cx),
         }
     }
 
@@ -61,12 +53,7 @@ impl Leader {
         let poll = cx.clock.poll_since(since, &members, &cx.env);
         let mut starts = Starts::new(&poll, cx.clock.has_read_store_after(since));
         for it in checked {
-            let opening = match it.is_date_confirmed {
-                _ if cx.env.format >= Format::V6 => Opening::Counted(&mut starts),
-                true => Opening::Dated,
-                false => Opening::Timed,
-            };
-            self.propose_payment(it.request, opening, group, cx);
+            self.propose_payment(it.request, Some(&mut starts), group, cx);
         }
     }
 
@@ -100,7 +87,14 @@ impl Leader {
         (terms.opens_hold().is_some() || is_ahead(transfer.id, &cx.clock) && is_new()).then_some(Wait::ClockCheck)
     }
 
-    fn propose_payment(&mut self, mut request: PendingRequest, opening: Opening, group: &Group, cx: &mut Context) {
+    /// One that opens a hold has waited for a check of the clocks, which gives the `starts`.
+    fn propose_payment(
+        &mut self,
+        mut request: PendingRequest,
+        starts: Option<&mut Starts>,
+        group: &Group,
+        cx: &mut Context,
+    ) {
         if let Some(query @ Query::Outcome { payer, id }) = request.unchecked_hold()
             && group.shard.pause_defers_capture(payer, id)
             && let rebuilt @ Some(_) = rebuilt_debit(&request, &group.shard)
@@ -113,29 +107,25 @@ impl Leader {
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");
         let command = self.admit(transfer, terms, request.absence, group, cx).and_then(|manner| {
             let refunded_amount = match request.findings().original {
-                Some(Original::Paid(amount)) if cx.env.format >= Format::V6 => Some(amount),
+                Some(Original::Paid(amount)) => Some(amount),
                 _ => None,
             };
-            let traces_hold = terms.captures_hold().is_some() && cx.env.format >= Format::V6;
+            let traces_hold = terms.captures_hold().is_some();
             let keeps_breakdown = manner.keeps_breakdown || refunded_amount.is_some() || traces_hold;
             let has_found_hold = request.has_found_hold && manner.told.is_some();
-            let tells_owed = terms.rules().up_to && !terms.caps().is_empty() && cx.env.format >= Format::V6;
+            let tells_owed = terms.rules().up_to && !terms.caps().is_empty();
             let mut manner =
                 Manner { tells_owed, refunded_amount, keeps_breakdown, has_found_hold, traces_hold, ..manner };
             let (shard, proposals) = (&group.shard, &mut self.proposals);
-            match opening {
-                _ if terms.opens_hold().is_none() => {}
-                Opening::Counted(starts) if shard.is_new(transfer.from, transfer.id, request.absence) => {
-                    let members = &Members { nodes: cx.hints.nodes(), records: cx.hints.node_records() };
-                    let parts = &mut Parts { shard, proposals, members, env: &mut cx.env };
-                    let start = self.counting.start_hold(transfer, starts, &cx.clock, parts);
-                    manner.hold_limit = request.hold_limit;
-                    manner.hold_start = Some(start.ok_or(Answer::Retry(Unavailable::Crowded))?);
-                }
-                Opening::Counted(_) | Opening::Dated => {}
-                Opening::Timed => manner.is_timed_hold = true,
+            if terms.opens_hold().is_some() && shard.is_new(transfer.from, transfer.id, request.absence) {
+                let starts = starts.expect("a hold has not waited for a check of the clocks");
+                let members = &Members { nodes: cx.hints.nodes(), records: cx.hints.node_records() };
+                let parts = &mut Parts { shard, proposals, members, env: &mut cx.env };
+                let start = self.counting.start_hold(transfer, starts, &cx.clock, parts);
+                manner.hold_limit = request.hold_limit;
+                manner.hold_start = Some(start.ok_or(Answer::Retry(Unavailable::Crowded))?);
             }
-            Ok(command_for(transfer, terms, manner, &request, shard)?.asked_by(recorded(request.token, &cx.env)))
+            Ok(command_for(transfer, terms, manner, &request, shard)?.asked_by(request.token))
         });
         self.propose_or_answer(command, request, &mut cx.env);
     }

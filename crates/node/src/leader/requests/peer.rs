@@ -76,7 +76,6 @@ impl Leader {
             | PeerOp::Capacity
             | PeerOp::Poll(_)
             | PeerOp::Keep(_)
-            | PeerOp::KeepForLeader(_)
             | PeerOp::Release { .. }
             | PeerOp::LogToken { .. }
             | PeerOp::ConfirmRevocation(_)

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{GroupId, Handoff, Prefix};
 use routing::Routes;
-use wire::{Addr, Condition, Format, NodeStatus, ReplicaStatus, Role, Roster, Scribing, Stage};
+use wire::{Addr, Condition, NodeStatus, ReplicaStatus, Role, Roster, Scribing, Stage};
 
 #[derive(Default)]
 pub(super) struct Evidence {
@@ -66,9 +66,6 @@ impl Evidence {
     }
 
     fn check_scribes(&self, node: &Addr, leader: &ReplicaStatus) -> Result<(), Verdict> {
-        if self.statuses[node].format < Format::V6 {
-            return Ok(());
-        }
         let scribes = self.scribings([node].into_iter())?[0].scribes_of(leader.replica);
         let mut shown = scribes.iter().zip(self.scribings(scribes.iter().map(|it| &it.addr))?);
         if shown.all(|(scribe, it)| it.page(scribe.post).is_some() && !it.is_leaving) {

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use ledger::{Command, Key, Shard};
-use wire::{Answer, ClusterId, Denial, Format, Intent, Op, PeerOp, StandingOrder, Subject, Token, Unavailable};
+use wire::{Answer, ClusterId, Denial, Intent, Op, PeerOp, StandingOrder, Subject, Token, Unavailable};
 
 use super::{
     Drains,
@@ -97,7 +97,7 @@ impl Clerk {
     pub fn next_command(&mut self, group: &Group, tokens: &Tokens, hints: &Hints, env: &mut Env) -> Option<Command> {
         let shard = &group.shard;
         let is_idle = self.unjudged.is_empty() && self.token_changes == tokens.changes().len();
-        if is_idle || env.format < Format::V6 || shard.served().is_none() || self.awaits_command(shard) {
+        if is_idle || shard.served().is_none() || self.awaits_command(shard) {
             return None;
         }
         assert!(self.judged.is_empty(), "an order was judged before the one ahead of it had been answered");
@@ -161,7 +161,7 @@ impl Clerk {
 }
 
 /// Whether the shard's log has taken over this cluster's orders about nodes and the policy.
-pub(super) fn has_taken_over(shard: &Shard, cluster: ClusterId) -> bool {
+pub(crate) fn has_taken_over(shard: &Shard, cluster: ClusterId) -> bool {
     shard.orders().get(&Subject::Settings(cluster).bytes()).is_some()
 }
 

@@ -73,7 +73,7 @@ fn edited(
     let replicas = replicas.filter(|&count| count != env.replicas());
     match replicas.and_then(|count| hints.why_not_replicas(count, env)) {
         Some(why) => Err(why),
-        None => Ok(hints.settings().edited(edit, replicas, least, env.format)),
+        None => Ok(hints.settings().edited(edit, replicas, least)),
     }
 }
 

@@ -11,7 +11,6 @@
 //! whole policy also names the policy that it was based on.
 
 pub(crate) mod clerk;
-pub(crate) mod format5;
 mod judging;
 
 use wire::{Addr, Answer, StandingOrder};

@@ -3,8 +3,7 @@
 use ledger::{Prefix, Shard};
 use routing::Target;
 use wire::{
-    Addr, AdminOp, Answer, Denial, Format, Intent, NodesDigest, Op, PeerOp, Policy, RebuildProgress, TokenId,
-    Unavailable,
+    Addr, AdminOp, Answer, Denial, Intent, NodesDigest, Op, PeerOp, Policy, RebuildProgress, TokenId, Unavailable,
 };
 
 use super::{admission::Sender, dispatch::local_owner};
@@ -21,9 +20,6 @@ const NEEDS_SECRET: &str = "no token can run `trust` or `rebuild`, since old fol
 
 const NO_LEASE: &str = "the node has no lease and cannot read the fence, so a restore may have replaced this cluster; see \
                         docs/guides/backup.md";
-
-const NEEDS_UPGRADE: &str =
-    "only a cluster that has had `pennyrail upgrade` can rebuild a shard; see docs/guides/salvage.md";
 
 const RETRY: Answer = Answer::Retry(Unavailable::NoOwner);
 
@@ -88,25 +84,17 @@ impl Node {
             AdminOp::TokenAt(node, _) | AdminOp::PutTokenAt(node, ..) if node != *own => RETRY,
             AdminOp::TokensAfter(after) => return self.show_in_turn(sender, View::TokensAfter(after)),
             AdminOp::TokenAt(_, id) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
-            // An earlier version could not read it. This node may only be late to hear of the upgrade.
-            AdminOp::PutTokenAt(_, token, _) if token.grant.needs_format_6() && self.cx.env.format < Format::V6 => {
-                RETRY
-            }
             AdminOp::PutTokenAt(_, token, _) if let Some(refusal) = self.tokens.refusal(&token) => refusal,
             AdminOp::PutTokenAt(_, token, seen)
                 if let Caller::Client(client, callers_token, request) = sender.caller =>
             {
                 let put = TokenPut { token, client, callers_token, request, has_news: !self.is_still_as(seen) };
-                return match self.cx.env.format < Format::V6 {
-                    true => self.tokens.put(put, false, &self.cx.hints, &mut self.cx.env),
-                    false => confirmation::begin(put, &mut self.tokens, network!(self.cx)),
-                };
+                return confirmation::begin(put, &mut self.tokens, network!(self.cx));
             }
             AdminOp::PutTokenAt(..) => Answer::Invalid("a token cannot be relayed".into()),
             AdminOp::Backup(request) => {
                 Answer::Backup(self.backups.request(request, &self.cx.clock, network!(self.cx)))
             }
-            AdminOp::Rebuild(_) if self.cx.env.format < Format::V6 => Answer::Conflict(NEEDS_UPGRADE.into()),
             AdminOp::Rebuild(survivor) => match self.replicas.get_mut(&survivor) {
                 Some(it) => Answer::Rebuild(it.rebuild.ask(&it.group, self.cx.archive.is_failing(), &self.cx.env)),
                 None => match self.replicas.tombstones().any(|it| it == survivor) {
@@ -133,11 +121,9 @@ impl Node {
         self.cx.hints.node_records().get(node).map(|record| record.version)
     }
 
-    /// Whether the nodes are those that a caller has seen. In format 5 a token that revokes itself names this node's replicas too.
+    /// Whether the nodes are those that a caller has seen.
     fn is_still_as(&self, seen: NodesDigest) -> bool {
-        let (nodes, groups) = (NodesDigest::of(self.cx.hints.nodes()), self.replicas.values().map(|it| &it.group));
-        let rosters = groups.clone().map(|it| (it.shard.marker(), it.consensus.roster()));
-        seen == nodes || seen == nodes.with_rosters(rosters).with_terms(groups.map(|it| it.consensus.term()))
+        seen == NodesDigest::of(self.cx.hints.nodes())
     }
 
     /// Whether a token is revoking itself, and this node has heard of that from another first. The request then changes nothing,
@@ -164,9 +150,6 @@ impl Node {
             AdminOp::Census => {
                 self.waiting.relayed += 1;
                 census::ask(Prefix::ROOT, relayed(request), network!(self.cx));
-            }
-            AdminOp::Pause(_) if self.cx.env.format < wire::Format::V6 => {
-                self.cx.env.output.answer(request.caller, Answer::Conflict("run `pennyrail upgrade` first".into()))
             }
             // A sealed shard refuses an operator's split or merge. Every other request waits for the new owner.
             AdminOp::Split(_) | AdminOp::Merge(_) | AdminOp::Pause(_) | AdminOp::Resume(_) | AdminOp::Admit(_) => {

@@ -1,7 +1,7 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
 use ledger::{AccountId, Currency, Query, Shard, Transfer, TransferId};
-use wire::{Answer, DataOp, Denial, Format, Op};
+use wire::{Answer, DataOp, Denial, Op};
 
 use super::{admission::Sender, dispatch::local_owner};
 use crate::{
@@ -15,9 +15,6 @@ impl Node {
             _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
             _ if self.has_expired(sender.token) => Answer::Denied(Denial::Expired),
-            _ if let Some(why) = op.needs_format_6().filter(|_| self.cx.env.format < Format::V6) => {
-                Answer::Invalid(why.into())
-            }
             DataOp::Routes => return self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, View::Routes)),
             DataOp::Cluster => Answer::Cluster(self.cluster()),
             DataOp::WhoLeads { key, known } => {

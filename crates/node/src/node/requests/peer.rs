@@ -28,14 +28,6 @@ impl Node {
             PeerOp::Capacity => return self.answer_survey(sender.caller, self.cx.env.now + HOME_TIMEOUT),
             PeerOp::Poll(poll) => return self.dock.take(sender.caller, poll, &self.cx.env),
             PeerOp::Keep(order) => return self.enrollers.keep(sender.caller, *order, network!(mut self.cx)),
-            PeerOp::KeepForLeader(order) => {
-                return self.format5_orders.keep_for_leader(
-                    sender.caller,
-                    *order,
-                    &self.replicas,
-                    network!(mut self.cx),
-                );
-            }
             PeerOp::CurrencyOf(account) if let Some(currency) = currencies_held_here(&[account], &self.replicas)[0] => {
                 Answer::Holds(currency)
             }

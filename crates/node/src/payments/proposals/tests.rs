@@ -75,13 +75,6 @@ fn assert_the_end_of_a_hold_is_recorded(mut node: Node, close: fn(&mut Proposals
 }
 
 #[test]
-fn an_expiry_that_is_a_shards_first_entry_begins_its_feed() {
-    assert_the_end_of_a_hold_is_recorded(leader_beside_a_clock(Duration::ZERO), |proposals, hold| {
-        proposals.expire_holds(vec![hold.account], LOGGED)
-    });
-}
-
-#[test]
 fn a_first_entry_in_a_tie_of_the_clocks_begins_the_feed() {
     let node = leader_beside_a_clock(Duration::from_secs(3600));
     assert!(node.cx.clock.is_tied());

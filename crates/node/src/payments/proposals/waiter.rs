@@ -24,10 +24,6 @@ pub(crate) enum Waiter {
     Compare,
     /// `Counting` counts its commands.
     Time,
-    /// `Expiry` has one command outstanding at most.
-    Expiry,
-    /// So has `Timers`.
-    Timers,
     Nobody,
 }
 

@@ -10,14 +10,12 @@
 //! A shard that can answer no look-up may need this very voter. Its old state is then *set aside* as a replica of no roster, which
 //! is checked like any that has been removed. If the disk has no room for that, the snapshot waits for room or for an answer.
 
-mod format5;
-
 use std::time::Duration;
 
-use ledger::{PlacedRecord, Query, QueryResult, Shard};
+use ledger::{PlacedRecord, QueryResult, Shard};
 use rand::Rng;
 use routing::Target;
-use wire::{Answer, Birth, Create, DataOp, Format, Member, Op, ReplicaId, Roster, Unavailable};
+use wire::{Answer, Birth, Create, DataOp, Member, Op, ReplicaId, Roster, Unavailable};
 
 use super::{
     replay::{Loading, Recovered, Replay},
@@ -121,22 +119,15 @@ impl Erasure {
             return true;
         }
         if self.step != Step::Asking && self.listed_at.replace(group.applied.index) != Some(group.applied.index) {
-            self.unproven = match env.format >= Format::V6 {
-                true => group.shard.last_unarchived_records(),
-                false => format5::last_entry(&group.shard),
-            };
+            self.unproven = group.shard.last_unarchived_records();
         }
         self.unproven.is_empty()
     }
 
     fn ask(&mut self, timeout: Duration, group: &Group, net: &mut Network) {
         let Some(placed) = self.unproven.last() else { return };
-        let query = if net.env.format >= Format::V6 { placed.query() } else { format5::query(placed, None) };
-        self.call(query, timeout, group, net);
-    }
-
-    fn call(&mut self, query: Query, timeout: Duration, group: &Group, net: &mut Network) {
-        let (op, tag, now) = (Op::Data(DataOp::Search(query)), RpcTag::Erasure(group.consensus.id()), net.env.now);
+        let (op, tag, now) =
+            (Op::Data(DataOp::Search(placed.query())), RpcTag::Erasure(group.consensus.id()), net.env.now);
         net.calls.start(now, net.hints.routes(), op, Target::Owner, now + timeout, tag);
         self.step = Step::Asking;
     }
@@ -147,13 +138,6 @@ impl Erasure {
         self.step = Step::Idle;
         let found = match answer {
             Answer::Found(QueryResult::Placed(found)) => found,
-            Answer::Found(QueryResult::Statement(Some(page)))
-                if let Some(next) = format5::next_query(placed, &page) =>
-            {
-                self.call(next, RPC_TIMEOUT, group, net);
-                return false;
-            }
-            Answer::Found(QueryResult::Statement(page)) => page.map(|it| it.entries).unwrap_or_default(),
             // The shard serves, and only its archive is slow.
             Answer::Retry(Unavailable::Searching) => return false,
             _ => {

@@ -41,25 +41,13 @@ pub(crate) fn cluster(seed: u64, nodes: usize) -> World {
     world
 }
 
-/// The suite has this module twice, once for each format in service.
 fn young_cluster(seed: u64, nodes: usize) -> World {
-    let formats = if module_path!().contains("format_5") { OLDER_BUILD } else { Formats::OF_THIS_BUILD };
     one_shard::with_accounts(
-        World::of_build(formats, one_shard::shape(nodes), seed, crate::fixtures::trace_level()).unwrap(),
+        World::new(one_shard::shape(nodes), seed, crate::fixtures::trace_level()).unwrap(),
         RIDER,
         GATE,
         1000,
     )
-}
-
-/// For what only logged time gets right.
-fn upgraded_cluster(seed: u64, nodes: usize) -> World {
-    let mut world = young_cluster(seed, nodes);
-    if module_path!().contains("format_5") {
-        upgrade(&mut world);
-    }
-    world.run_for(5 * SECOND).unwrap();
-    world
 }
 
 /// Restarts the nodes in turn with this build, and raises the format.

@@ -120,7 +120,7 @@ fn a_payment_waits_no_longer_than_a_hold_had_left_after_a_power_cut_that_most_no
 
 #[test]
 fn a_hold_that_was_opened_without_most_nodes_keeps_no_payment_waiting_after_an_outage() {
-    let mut world = upgraded_cluster(0, 7);
+    let mut world = cluster(0, 7);
     destroy_most_nodes(&mut world);
     let hold = hold_all(&mut world, 30);
     restart_all(&mut world, |_| {});

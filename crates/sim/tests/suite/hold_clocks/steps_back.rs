@@ -91,5 +91,5 @@ fn a_hold_is_whole_though_a_node_was_cut_off_at_its_opening() {
 
 #[test]
 fn so_is_it_if_that_node_has_missed_a_small_step_back_of_most_clocks() {
-    open_while_a_node_is_cut_off(-800, upgraded_cluster(0, 3));
+    open_while_a_node_is_cut_off(-800, cluster(0, 3));
 }

@@ -271,7 +271,7 @@ fn right_clocks_wait_for_one_look_at_a_store_that_hangs_when_all_nodes_restart()
 #[test]
 fn a_hold_is_whole_though_one_node_restarts_after_a_power_cut_and_a_shared_step() {
     for (seed, node) in (0..8).flat_map(|seed| [0, 1, 2].map(|node| (seed, node))) {
-        let mut world = upgraded_cluster(seed, 3);
+        let mut world = cluster(seed, 3);
         tap_in(&mut world);
         world.run_for(10 * SECOND).unwrap();
         let cut = cut_off_the_store(&mut world);

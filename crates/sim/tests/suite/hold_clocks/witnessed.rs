@@ -288,7 +288,7 @@ fn a_key_that_is_ahead_of_frozen_clocks_waits_for_a_slow_store() {
 /// With the store away, that is just like a run in which no time has passed.
 #[test]
 fn before_that_check_it_dates_early_by_no_more_than_its_freeze_and_shortens_no_hold() {
-    let mut world = thaw_unawares(upgraded_cluster(0, 7));
+    let mut world = thaw_unawares(cluster(0, 7));
     let (frozen_at, cut) = (world.date().minus(60 * SECOND), cut_off_the_store(&mut world));
     let call = send(&mut world, frozen_at, None);
     await_answers(&mut world);
