@@ -61,10 +61,8 @@ impl Node {
             | PeerMessage::ToScribe(_)
             | PeerMessage::Create(_)
             | PeerMessage::CreateSized(..)
-            | PeerMessage::Request(Request {
-                op: Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::KeepForLeader(_)),
-                ..
-            }) if cx.env.disk_stall.must_go_silent() => {}
+            | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)), .. })
+                if cx.env.disk_stall.must_go_silent() => {}
             PeerMessage::Raft(message) => self.receive_raft(from, message, &[]),
             PeerMessage::RaftWithBoots(message, boots) => self.receive_raft(from, message, &boots),
             PeerMessage::Unvouched { from, to } if from == to => {
