@@ -369,8 +369,8 @@ impl Fence {
     }
 
     /// It fails if the state is no longer the last link.
-    pub(crate) async fn add_rebuild(&mut self, rebuilt: wire::Rebuilt, archive: &Archive) -> Result<(), Error> {
-        self.append(self.state.clone().with_rebuild(rebuilt)).await?;
+    pub(crate) async fn add_rebuilds(&mut self, rebuilds: &[wire::Rebuilt], archive: &Archive) -> Result<(), Error> {
+        self.append(self.state.clone().with_rebuilds(rebuilds)).await?;
         archive.keep_link(&self.state).await
     }
 

@@ -9,22 +9,22 @@ impl FenceState {
         self.rebuilt.iter().map(|&(group, tip)| Rebuilt { group, tip }).collect()
     }
 
-    pub(crate) fn with_rebuild(mut self, rebuilt: Rebuilt) -> FenceState {
+    pub(crate) fn with_rebuilds(mut self, rebuilds: &[Rebuilt]) -> FenceState {
         let mut tips = self.rebuilt.into_iter().collect();
-        rebuilt.add_to(&mut tips);
+        rebuilds.iter().for_each(|rebuilt| _ = rebuilt.add_to(&mut tips));
         self.rebuilt = tips.into_iter().collect();
         self
     }
 }
 
 impl Archive {
-    /// Once it succeeds, both the fence and this archive have the record. It is safe to repeat.
-    pub async fn record_rebuild(&self, rebuilt: Rebuilt) -> Result<(), Error> {
+    /// Once it succeeds, both the fence and this archive have the records, which take one link. It is safe to repeat.
+    pub async fn record_rebuilds(&self, rebuilds: &[Rebuilt]) -> Result<(), Error> {
         let mut fence = Fence::find(self).await?;
         loop {
             let known = fence.state().number;
-            match fence.add_rebuild(rebuilt, self).await {
-                // Shards that have lost the same nodes are rebuilt together.
+            match fence.add_rebuilds(rebuilds, self).await {
+                // Other survivors' nodes may be doing the same.
                 Err(Error::FenceChanged(_)) if fence.refresh().await.is_ok() && fence.state().number > known => {}
                 result => return result,
             }

@@ -186,7 +186,7 @@ pub enum ArchiveTask {
     /// Stores these revocations at the fence's place, lists that, and then finds the fence open.
     KeepAtFence(Vec<Fingerprint>),
     /// Stores it at the fence and in the archive.
-    RecordRebuild(wire::Rebuilt),
+    RecordRebuilds(Vec<wire::Rebuilt>),
     /// Reads those that the archive has. `since` is the node's monotonic time.
     FindRebuilds {
         since: Duration,
@@ -258,7 +258,7 @@ pub enum ArchiveResult {
     RevocationsWritten(Result<BTreeSet<Fingerprint>, String>),
     /// All the revocations that were listed there. None if the fence is away, or closed.
     KeptAtFence(Option<BTreeSet<Fingerprint>>),
-    RebuildRecorded(Result<wire::Rebuilt, String>),
+    RebuildsRecorded(Result<Vec<wire::Rebuilt>, String>),
     /// All that had been recorded by `since`, or None if they could not be read. It also comes before the lease that a look gives.
     Rebuilds {
         since: Duration,

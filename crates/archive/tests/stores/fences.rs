@@ -360,17 +360,18 @@ async fn rebuilds_are_recorded_at_the_fence_and_in_the_archive_and_outlast_eithe
         tip: wire::Tip { term: 3, index, digest: Some(7) },
     };
     let mut fence = found(&archive).await;
-    archive.record_rebuild(rebuilt(1, 20)).await.unwrap();
+    archive.record_rebuilds(&[rebuilt(1, 20)]).await.unwrap();
     fence.refresh().await.unwrap();
     fence.change(&moving(Location::Folder(third.clone()))).await.unwrap();
-    let [late, second, together] = [rebuilt(1, 10), rebuilt(2, 5), rebuilt(3, 5)].map(|it| archive.record_rebuild(it));
+    let batches = [vec![rebuilt(1, 10)], vec![rebuilt(2, 5)], vec![rebuilt(3, 5), rebuilt(1, 15)]];
+    let [late, second, together] = batches.each_ref().map(|it| archive.record_rebuilds(it));
     tokio::try_join!(late, second, together).unwrap();
     let all = [rebuilt(1, 20), rebuilt(2, 5), rebuilt(3, 5)];
     fence.refresh().await.unwrap();
     assert_eq!(fence.state().rebuilds(), all);
 
     fs::rename(&third, away).unwrap();
-    assert!(archive.record_rebuild(rebuilt(4, 5)).await.is_err());
+    assert!(archive.record_rebuilds(&[rebuilt(4, 5)]).await.is_err());
     assert_eq!(archive.rebuilds().await.unwrap(), all);
     assert_eq!(Fence::recreate(&archive, &FenceChange::default(), LEASE).await.unwrap().state().rebuilds(), all);
 }

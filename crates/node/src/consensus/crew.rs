@@ -21,6 +21,7 @@ use super::{
     entries::RECALL,
     state::{Bypass, Duty},
 };
+use crate::env::Env;
 
 impl Consensus {
     /// The crew that commits for this leader now.
@@ -67,6 +68,15 @@ impl Consensus {
         crews.iter().filter(move |crew| crew.is_open_after(last_term))
     }
 
+    /// Each member has synced a crew's term before that is recorded. So one that has an earlier term is an old copy, and no operator may
+    /// trust it: it would pass for the member that has all of the crew's commits.
+    pub fn hear_of_crews(&mut self, crews: &[Crew], env: &mut Env) {
+        let has_forgotten = |crew: &Crew| crew.has(self.id()) && crew.term > self.term();
+        if !self.is_vouched_outright() && !self.is_old_copy() && crews.iter().any(has_forgotten) {
+            self.admit_to_being_old(env);
+        }
+    }
+
     /// Whether the archive may vote for this winner, given the crews on its record.
     pub fn do_endorsers_meet(&self, crews: &[Crew]) -> bool {
         let is_met = |crew: &Crew| match () {
@@ -100,6 +110,20 @@ impl Consensus {
     pub fn note_given_up(&mut self, is_given_up: impl Fn(DiskId) -> bool) {
         let voters = self.roster.voters.iter().filter(|voter| is_given_up(voter.disk));
         self.absences.given_up = voters.map(|voter| voter.replica).collect();
+    }
+
+    /// An operator's `trust` is meant for this replica, and names these disks.
+    pub fn hear_of_lost_disks(&mut self, lost: &[DiskId]) {
+        let named = &mut self.absences.named;
+        let voters = self.roster.voters.iter().filter(|it| lost.contains(&it.disk) && !named.contains(&it.replica));
+        named.extend(Vec::from_iter(voters.map(|voter| voter.replica)));
+    }
+
+    /// Whether it is given up for this roster. A disk's fate alone does not show that, since a group may have left the roster behind
+    /// while the disk was sound. If it did so with its scribes, no mark tells of that.
+    pub(super) fn is_given_up_here(&self, voter: ReplicaId) -> bool {
+        let is_excused = self.backing().is_some_and(|it| it.excused.contains(&voter));
+        self.is_given_up(voter) && (self.absences.named.contains(&voter) || is_excused)
     }
 
     /// Such a voter is one of the minority that may be harmed, so it leaves one less among the others. A majority of them shows nothing.

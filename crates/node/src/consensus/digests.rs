@@ -5,12 +5,13 @@
 //! before it, which makes a hash chain.
 //!
 //! It travels in `reject_hint`, which Raft uses only to reject an append. There 0 means unknown, which agrees with any log.
-//! So a snapshot must not leave it unknown: its sender follows the last slice with an append that names where it ends.
+//! So a snapshot must not leave it unknown: its sender follows the last slice with an append that names where it ends, and it is
+//! installed only once that has come.
 
 use raft::eraftpb::{Entry, Message, MessageType};
-use wire::{ReplicaId, Tip};
+use wire::{ReplicaId, SnapshotSlice, Tip};
 
-use super::{Consensus, assurance::Assurance, codec, digest::Digest};
+use super::{Consensus, Position, assurance::Assurance, codec, digest::Digest, state::AwaitedEnd};
 use crate::env::{Env, wal::Record};
 
 /// The place that an append follows, that a heartbeat commits, or at which a voter's log ends.
@@ -83,7 +84,8 @@ impl Consensus {
 
     /// Tells a member the digest of the snapshot that it is being sent, in the packet of the last slice. Its Raft rejects that append.
     pub fn name_snapshot_end(&self, to: ReplicaId, end: Tip, env: &mut Env) {
-        let Some(reject_hint) = end.digest else { return };
+        // A log that has only empty entries has no digest.
+        let reject_hint = end.digest.unwrap_or(0);
         let (msg_type, from, term) = (MessageType::MsgAppend, self.id().0, self.term());
         let (log_term, index, commit) = (end.term, end.index, end.index);
         let mut append =
@@ -94,23 +96,37 @@ impl Consensus {
         self.send((to, self.with_boots(msg_type, envelope)), env);
     }
 
-    /// Gives the snapshot that it has just restarted from the digest that its sender has named, in that term.
-    pub(super) fn adopt_named_end(&mut self, (term, end): (u64, Tip), env: &mut Env) {
-        if term == self.term() && self.raw.raft.raft_log.match_term(end.index, end.term) {
+    /// Call it for each slice of a snapshot.
+    pub fn await_snapshot_end(&mut self, slice: &SnapshotSlice, env: &mut Env) {
+        let Some(end) = &slice.end else { return };
+        self.hear_of_snapshots_roster(&end.roster, env);
+        let (copy, term, end) = (slice.copy, slice.term, Position { index: end.index, term: end.term });
+        if self.snapshot_tips.awaited.is_none_or(|it| (it.copy, it.end) != (copy, end)) {
+            self.snapshot_tips.awaited = Some(AwaitedEnd { copy, term, end, named: None });
+        }
+    }
+
+    /// Where this copy ends, once its sender has said so with the digest.
+    pub fn named_snapshot_end(&self, copy: u64) -> Option<Tip> {
+        self.snapshot_tips.awaited.filter(|awaited| awaited.copy == copy)?.named
+    }
+
+    /// Gives the snapshot that it has just restarted from its digest.
+    pub(super) fn adopt_named_end(&mut self, named: Option<Tip>, env: &mut Env) {
+        if let Some(end) = named {
             self.keep_snapshot_tip(end, env);
         }
     }
 
-    /// Notes where a snapshot on its way may end. The version before names no such end, and the digest then comes with the next
+    /// Notes where a snapshot on its way ends. One that an earlier version has stored may lack its digest, which then comes with the next
     /// append or heartbeat, unless that is from a leader in doubt, which may have another log.
     pub(super) fn learn_digest(&mut self, message: &Message, assurance: Assurance, env: &mut Env) {
         let (log, tip) = (&self.raw.raft.raft_log, tip_in(message));
-        let (term, named) = self.snapshot_tips.named;
-        if message.msg_type == MessageType::MsgAppend
-            && tip.index <= message.commit
-            && (message.term, tip.index) > (term, named.index)
+        if let Some(awaited) = &mut self.snapshot_tips.awaited
+            && message.msg_type == MessageType::MsgAppend
+            && (message.term, tip.term, tip.index) == (awaited.term, awaited.end.term, awaited.end.index)
         {
-            self.snapshot_tips.named = (message.term, tip);
+            awaited.named = Some(tip);
         }
         let base = log.first_index() - 1;
         if self.digest(base).is_none()

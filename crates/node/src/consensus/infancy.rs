@@ -44,7 +44,7 @@ impl Consensus {
     }
 
     /// The same for the roster of a snapshot that it is sent.
-    pub fn hear_of_snapshots_roster(&mut self, roster: &Roster, env: &mut Env) {
+    pub(super) fn hear_of_snapshots_roster(&mut self, roster: &Roster, env: &mut Env) {
         if self.last_index() == 0 && self.is_infant() && roster.voters.iter().any(|it| it.replica == self.id()) {
             self.vouching.revoke(env);
         }

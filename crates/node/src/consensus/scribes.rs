@@ -10,7 +10,7 @@
 //!
 //! A scribe is given a tip only once a majority has synced it, the leader included. So it is ahead of a winner only after a revert.
 //!
-//! Fewer than two will do where an operator has declared that a survivor has forgotten nothing, or has given up the absent voter's disk.
+//! Fewer than two will do where an operator has declared that a survivor has forgotten nothing, or has told this replica that the absent voter's disk is lost.
 //! The scribes are then bypassed, and the fence records that just as for a [crew](super::crew).
 
 use std::borrow::Cow;
@@ -90,7 +90,7 @@ impl Consensus {
 
     /// How many scribes a mark or a crew needs beside it.
     fn scribes_needed(&self) -> usize {
-        let has_lost_voter = || self.roster.voters.iter().any(|voter| self.is_given_up(voter.replica));
+        let has_lost_voter = || self.roster.voters.iter().any(|voter| self.is_given_up_here(voter.replica));
         match () {
             _ if self.backing.has_met_scribes => MEETING,
             _ if self.leads_alone() => 1,

@@ -92,6 +92,8 @@ pub(super) struct Absences {
     pub cut_off: Vec<ReplicaId>,
     /// The voters whose disks an operator has given up.
     pub given_up: Vec<ReplicaId>,
+    /// Those that an operator has named as lost to this very replica.
+    pub named: Vec<ReplicaId>,
     pub next_report: Duration,
 }
 
@@ -261,6 +263,16 @@ pub(super) struct Backing {
 pub(super) struct SnapshotTips {
     pub saving: Tip,
     pub saved: Tip,
-    /// The last committed entry that an append has followed, and that append's term.
-    pub named: (u64, Tip),
+    pub awaited: Option<AwaitedEnd>,
+}
+
+/// The end of the snapshot whose last slice has come most lately.
+#[derive(Clone, Copy)]
+pub(super) struct AwaitedEnd {
+    /// The sender's name for that copy, and its term.
+    pub copy: u64,
+    pub term: u64,
+    pub end: Position,
+    /// The same with its digest, once an append has named it.
+    pub named: Option<Tip>,
 }

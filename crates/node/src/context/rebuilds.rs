@@ -30,8 +30,11 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Rebuilds {
     tips: BTreeMap<GroupId, Tip>,
-    /// Those of this node's own survivors.
-    recordings: BTreeMap<GroupId, Recording>,
+    /// Of this node's own survivors: the tips that wait to be recorded, and those that both stores have, and since when.
+    unrecorded: BTreeMap<GroupId, Tip>,
+    stored: BTreeMap<GroupId, (Tip, Duration)>,
+    is_recording: bool,
+    next_recording: Duration,
     peers: BTreeMap<Addr, Peer>,
     /// What a peer counts as until it is heard: this node itself, as it started.
     stranger: Option<Peer>,
@@ -81,13 +84,6 @@ impl Clocks {
     }
 }
 
-#[derive(Default)]
-struct Recording {
-    next_attempt: Duration,
-    /// The tip that both stores have, and since when.
-    stored: Option<(Tip, Duration)>,
-}
-
 impl Rebuilds {
     /// What every leader of this group must hold.
     pub fn tip(&self, group: GroupId) -> Option<Tip> {
@@ -119,21 +115,38 @@ impl Rebuilds {
 
     /// Has a survivor's rebuild recorded, and returns whether it may go on. It waits for so long that a return to any earlier moment is a leap.
     pub fn record(&mut self, rebuilt: Rebuilt, env: &mut Env) -> bool {
-        let recording = self.recordings.entry(rebuilt.group).or_default();
-        if let Some((_, since)) = recording.stored.filter(|(tip, _)| *tip == rebuilt.tip) {
-            return env.is_due(since + MIN_LEAP);
+        if let Some((_, since)) = self.stored.get(&rebuilt.group).filter(|(tip, _)| *tip == rebuilt.tip) {
+            return env.is_due(*since + MIN_LEAP);
         }
-        if env.now >= recording.next_attempt {
-            recording.next_attempt = env.now + LEASE_RETRY_INTERVAL;
-            env.use_archive(ArchiveTask::RecordRebuild(rebuilt));
-        }
+        rebuilt.add_to(&mut self.unrecorded);
         false
     }
 
-    pub fn recorded(&mut self, rebuilt: Rebuilt, env: &mut Env) {
-        self.learn(rebuilt, env);
-        let stored = &mut self.recordings.entry(rebuilt.group).or_default().stored;
-        *stored = stored.filter(|(tip, _)| tip.index >= rebuilt.tip.index).or(Some((rebuilt.tip, env.now)));
+    /// Call it at the end of each turn. All links compete for the fence's next number, so a node has one on its way, with all that wait.
+    pub fn begin_recording(&mut self, env: &mut Env) {
+        if !self.is_recording && !self.unrecorded.is_empty() && env.is_due(self.next_recording) {
+            let rebuilds = std::mem::take(&mut self.unrecorded).into_iter().map(|(group, tip)| Rebuilt { group, tip });
+            env.use_archive(ArchiveTask::RecordRebuilds(rebuilds.collect()));
+            self.is_recording = true;
+        }
+    }
+
+    pub fn recorded(&mut self, rebuilds: Vec<Rebuilt>, env: &mut Env) {
+        self.is_recording = false;
+        for rebuilt @ Rebuilt { group, tip } in rebuilds {
+            self.learn(rebuilt, env);
+            if self.unrecorded.get(&group) == Some(&tip) {
+                self.unrecorded.remove(&group);
+            }
+            if self.stored.get(&group).is_none_or(|(stored, _)| stored.index < tip.index) {
+                self.stored.insert(group, (tip, env.now));
+            }
+        }
+    }
+
+    /// Whoever still waits will ask again.
+    pub fn not_recorded(&mut self, env: &Env) {
+        (self.is_recording, self.next_recording) = (false, env.now + LEASE_RETRY_INTERVAL);
     }
 
     /// Call it before each event and each turn.

@@ -73,14 +73,17 @@ impl Node {
                 }
             }
             ArchiveResult::LogMarkRead(office, result) => {
-                if let Some(Replica { rebuild, resignation, group, .. }) = self.replicas.get_mut(&office.leader) {
-                    resignation.read(office, &result, group, &mut self.cx.env);
-                    rebuild.log_mark_read(office, &result, group, &mut self.cx.env);
+                if let Some(replica) = self.replicas.get_mut(&office.leader) {
+                    let env = &mut self.cx.env;
+                    result.iter().for_each(|newest| replica.check_itself_against(newest.as_ref(), env));
+                    replica.resignation.read(office, &result, &mut replica.group, env);
+                    replica.rebuild.log_mark_read(office, &result, &replica.group, env);
                 }
                 self.tell_stand_in(office, result, StandIn::read)
             }
             ArchiveResult::LogMarkRuined(office, number, reason) => {
                 if let Some(replica) = self.replicas.get_mut(&office.leader) {
+                    replica.check_itself_against(None, &mut self.cx.env);
                     replica.resignation.found_ruined(office, &mut replica.group, &self.cx.env);
                     replica.rebuild.log_mark_ruined(office, &self.cx.env);
                 }
@@ -116,8 +119,11 @@ impl Node {
             ArchiveResult::WaybillWritten(is_ours) => self.rounds.written(is_ours, self.cx.env.now),
             ArchiveResult::WaybillRead(newest) => self.rounds.read(newest, &self.cx.clock, self.cx.env.now),
             ArchiveResult::RevocationsWritten(result) => self.tokens.archived(result.ok(), &mut self.cx.env),
-            ArchiveResult::RebuildRecorded(Ok(rebuilt)) => self.cx.rebuilds.recorded(rebuilt, &mut self.cx.env),
-            ArchiveResult::RebuildRecorded(Err(reason)) => self.cx.archive.write_failed(reason, &self.cx.env),
+            ArchiveResult::RebuildsRecorded(Ok(rebuilds)) => self.cx.rebuilds.recorded(rebuilds, &mut self.cx.env),
+            ArchiveResult::RebuildsRecorded(Err(reason)) => {
+                self.cx.rebuilds.not_recorded(&self.cx.env);
+                self.cx.archive.write_failed(reason, &self.cx.env)
+            }
             ArchiveResult::Rebuilds { found: None, .. } => {}
             ArchiveResult::Rebuilds { since, found: Some(found) } => {
                 self.hear_of_rebuilds(found);

@@ -23,3 +23,6 @@ pub(super) const REBUILD_RESULT_TTL: Duration = Duration::from_secs(5);
 
 /// How long a survivor waits for all of its scribes, before it goes by those that have answered.
 pub(super) const SCRIBES_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A stranded replica reads the newest log mark once a voter has been silent for this long, and again this often until that succeeds.
+pub(super) const SELF_CHECK_INTERVAL: Duration = Duration::from_secs(1);

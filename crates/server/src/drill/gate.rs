@@ -83,7 +83,7 @@ impl Gate {
                     ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut.map(|()| true)),
                     ArchiveResult::BackupFound(_) => ArchiveResult::BackupFound(cut.map(|()| None)),
                     ArchiveResult::RevocationsWritten(had) => ArchiveResult::RevocationsWritten(cut.and(had)),
-                    ArchiveResult::RebuildRecorded(rebuilt) => ArchiveResult::RebuildRecorded(cut.and(rebuilt)),
+                    ArchiveResult::RebuildsRecorded(rebuilds) => ArchiveResult::RebuildsRecorded(cut.and(rebuilds)),
                     ArchiveResult::Rebuilds { since, .. } => ArchiveResult::Rebuilds { since, found: None },
                     ArchiveResult::SegmentWritten(segment, _) => ArchiveResult::SegmentWritten(segment, false),
                     ArchiveResult::WaybillWritten(_) => ArchiveResult::WaybillWritten(None),

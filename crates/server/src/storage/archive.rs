@@ -471,12 +471,12 @@ impl Store {
             ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) => {
                 unreachable!("a task at the fence was given to the archive's threads")
             }
-            ArchiveTask::RecordRebuild(rebuilt) => {
+            ArchiveTask::RecordRebuilds(rebuilds) => {
                 let record = async {
                     self.check_whereabouts(cluster).await?;
-                    self.archive(cluster)?.record_rebuild(rebuilt).await.map(|()| rebuilt)
+                    self.archive(cluster)?.record_rebuilds(&rebuilds).await.map(|()| rebuilds)
                 };
-                ArchiveResult::RebuildRecorded(self.within(TASK_TIMEOUT, record).await)
+                ArchiveResult::RebuildsRecorded(self.within(TASK_TIMEOUT, record).await)
             }
             ArchiveTask::FindRebuilds { since } => {
                 let find = async { self.archive(cluster)?.rebuilds().await };

@@ -170,11 +170,11 @@ impl World {
             ArchiveTask::LookAtFence { since, .. } => {
                 ArchiveResult::Lease(result.map(|()| self.grant_lease(node, since)))
             }
-            ArchiveTask::RecordRebuild(rebuilt) => {
+            ArchiveTask::RecordRebuilds(rebuilds) => {
                 if result.is_ok() || self.rng.random() {
-                    rebuilt.add_to(&mut self.leases.rebuilt);
+                    rebuilds.iter().for_each(|it| _ = it.add_to(&mut self.leases.rebuilt));
                 }
-                ArchiveResult::RebuildRecorded(result.map(|()| rebuilt))
+                ArchiveResult::RebuildsRecorded(result.map(|()| rebuilds))
             }
             ArchiveTask::FindRebuilds { since } => {
                 ArchiveResult::Rebuilds { since, found: result.is_ok().then(|| self.leases.rebuilds()) }
@@ -352,7 +352,7 @@ impl World {
             | ArchiveTask::ReadWaybill
             | ArchiveTask::WriteRevocations(_)
             | ArchiveTask::KeepAtFence(_)
-            | ArchiveTask::RecordRebuild(_)
+            | ArchiveTask::RecordRebuilds(_)
             | ArchiveTask::FindRebuilds { .. }
             | ArchiveTask::FindBackup(_) => 0,
             ArchiveTask::Replay { .. } | ArchiveTask::Find { .. } => self.archived_rows().take(GROUP_ROWS).count(),
@@ -415,7 +415,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
         ArchiveTask::KeepAtFence(_) => ArchiveResult::KeptAtFence(None),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
-        ArchiveTask::RecordRebuild(_) => ArchiveResult::RebuildRecorded(Err(fenced())),
+        ArchiveTask::RecordRebuilds(_) => ArchiveResult::RebuildsRecorded(Err(fenced())),
         ArchiveTask::FindOwner
         | ArchiveTask::FindRebuilds { .. }
         | ArchiveTask::ReadMarks(..)

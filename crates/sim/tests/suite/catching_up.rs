@@ -354,3 +354,20 @@ fn fragments_are_joined_in_order_though_some_are_lost_repeated_or_overtaken() {
     const WEATHER: Weather = Weather { loss: 0.02, duplication: 0.2, lateness: 0.02, delay: Duration::from_millis(20) };
     lose_a_givers_follower(Some(|_| Fault::Weather(WEATHER)), 20);
 }
+
+/// Bug 1801. Without its digest, the snapshot's last entry would pass for any rival of it.
+#[test]
+fn a_snapshot_waits_until_its_sender_has_named_its_end() {
+    let Cluster { mut world, .. } = Cluster::new(Shape::plain(4), &[]);
+    let holder = world.nodes().find(|&node| !world.replicas(node).is_empty()).unwrap();
+    let loss = world.inject(Fault::NoSnapshotEnds).unwrap();
+    world.take_notes();
+    world.ask(0, Ask::Assign(Party::Node(holder).addr(), wire::Intent::Drain)).unwrap();
+    let is_installed_within = |span, world: &mut World| {
+        world.run_for(span).unwrap();
+        world.take_notes().iter().any(|(_, note)| matches!(note, Note::Restored { .. }))
+    };
+    assert!(!is_installed_within(1500 * MS, &mut world), "a snapshot was installed with no digest");
+    world.heal(loss).unwrap();
+    assert!(is_installed_within(1000 * MS, &mut world), "the snapshot was never installed");
+}

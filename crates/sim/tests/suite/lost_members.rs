@@ -92,6 +92,31 @@ fn trust_frees_a_shard_whose_crew_has_a_member_on_a_copy_from_before_its_replica
     });
 }
 
+/// Bug 2162. Only the crew's record shows that the copy lacks anything: it has the tip of the newest mark.
+#[test]
+fn trust_passes_over_a_member_of_a_crew_that_does_not_know_its_term() {
+    assert_spends_once(|seed| {
+        let mut world = open_account(World::new(Shape::plain(3), seed, trace_level())?);
+        let out = leader(&world);
+        let (old, holder) = ((out + 1) % 3, (out + 2) % 3);
+        world.back_up(old);
+        let unplug = |node| Fault::Crash { node, loses_power: true, damage: None };
+        let absence = world.inject(unplug(out))?;
+        pay_for(2 * SECOND, &mut world)?;
+        let (restore, loss) = (world.inject(roll_back(old))?, world.inject(unplug(holder))?);
+        world.allow_blind_trust(old);
+        world.heal(absence).and_then(|()| world.heal(restore)).and_then(|()| world.run_for(3 * SECOND))?;
+        assert!(world.replicas(old)[0].cannot_be_trusted(), "with seed {seed} status offers the copy for `trust`");
+        for node in [old, out] {
+            world.ask(0, world.trust(node, Prefix::ROOT, true))?;
+        }
+        assert!(!pays(&mut world)?, "with seed {seed} an old copy was trusted");
+        world.heal(loss)?;
+        assert!(pays_within(10 * SECOND, &mut world), "with seed {seed} the shard does not go on with the holder");
+        Ok(world)
+    });
+}
+
 /// Bug 1763. The copy is from before its promotion, so it never campaigns. It comes back after the others' election.
 #[test]
 fn a_member_of_a_crew_that_returns_as_a_learner_is_taken_back_by_a_unanimous_election() {

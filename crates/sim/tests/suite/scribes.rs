@@ -342,6 +342,30 @@ fn or_for_an_operator() {
     });
 }
 
+/// Bug 2161. Its roster may have been left behind before that disk was lost, which only the scribes could show.
+#[test]
+fn but_not_on_a_word_that_was_meant_for_another_shard() {
+    assert_spends_once(|seed| {
+        let (mut world, scribes, voters) = cluster(seed)?;
+        world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle()).and_then(|()| world.run_for(5 * SECOND))?;
+        assert_eq!(scribes_at(&world, voters[0]).len(), 3, "with seed {seed} the payer's shard has no scribes");
+        let lost = vec![world.status(voters[2]).unwrap().disk];
+        let reboot = world.inject(Fault::Crash { node: scribes[0], loses_power: true, damage: None })?;
+        for node in [voters[2], scribes[1], scribes[2]] {
+            crash(&mut world, node)?;
+        }
+        world.heal(reboot).and_then(|()| world.run_for(3 * SECOND))?;
+        let other_shard = wire::Trust { prefix: "0".parse().unwrap(), broken_logs: true, lost };
+        world.ask(0, Ask::TrustWithout(Party::Node(scribes[0]).addr(), other_shard.into()))?;
+        assert!(!pays(&mut world)?, "with seed {seed} the shard has done without its scribes");
+        for node in [voters[0], voters[1]] {
+            world.ask(0, world.trust(node, "1".parse().unwrap(), false))?;
+        }
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve again");
+        Ok(world)
+    });
+}
+
 /// Bug 1501. The operator gives up the only disk that has the payment, which nothing but the scribes show.
 #[test]
 fn trust_for_an_old_copy_and_a_laggard_undoes_no_payment() {

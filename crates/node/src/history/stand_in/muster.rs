@@ -98,6 +98,7 @@ impl Muster {
         let keeps_up = |&member: &ReplicaId| {
             consensus.silence(member, env) < MEMBER_TIMEOUT.min(env.now - since)
                 && consensus.stall(member, env) < MEMBER_TIMEOUT
+                && (consensus.endorses(member) || consensus.matched(member) > 0)
         };
         // A voter that has missed nothing could still be the survivor of a rebuild, so an idle shard waits out a short break.
         let synced = members.iter().map(|&member| consensus.matched(member)).min()?;

@@ -44,7 +44,7 @@ impl Replicas {
         let (id, may_begin) = (slice.to, slice.number == 0 && self.may_begin_copy(&slice, &cx.env));
         self.offer_head_start(from, &slice, &mut cx.env);
         let Some(replica) = self.get_mut(&id) else { return };
-        slice.end.iter().for_each(|end| replica.group.consensus.hear_of_snapshots_roster(&end.roster, &mut cx.env));
+        replica.group.consensus.await_snapshot_end(&slice, &mut cx.env);
         replica.snapshots.incoming.receive_slice(from, slice, kind, may_begin, &replica.group.consensus, &mut cx.env);
         // Its tombstone then refuses the leader's next invitation.
         let replica = &self[&id];

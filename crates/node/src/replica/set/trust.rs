@@ -1,8 +1,8 @@
 //! The operator's last resort for a group that can elect nobody: to vouch for a disk on the operator's own word.
 //!
 //! Little here can check that the operator is right, so as few replicas as possible are trusted. A group that has a
-//! leader replaces its unvouched replicas instead, and none of those is trusted. Nor is one that the other voters have shown to
-//! be an old copy. One whose log ended in a broken record may have lost a payment that it acknowledged, which the operator
+//! leader replaces its unvouched replicas instead, and none of those is trusted. Nor is one that the other voters or the newest log
+//! mark have shown to be an old copy. One whose log ended in a broken record may have lost a payment that it acknowledged, which the operator
 //! cannot know, so it is trusted only on the further word that such a loss is accepted.
 //!
 //! An old copy may lie beside its own replacement, and the operator cannot name one without the other. So a replica is
@@ -16,22 +16,45 @@ use std::collections::BTreeSet;
 
 use ledger::Prefix;
 use routing::Target;
-use wire::{AdminOp, Answer, DiskId, Op, ReplicaId, Roster, Trust};
+use wire::{AdminOp, Answer, DiskId, LogMark, Member, Op, ReplicaId, Roster, Trust};
 
 use super::Replicas;
 use crate::{
+    ArchiveTask, Office,
     cluster::lost_disks::LostDisks,
     consensus::Consensus,
-    context::{Network, RPC_TIMEOUT, RpcTag},
+    context::{Context, Network, RPC_TIMEOUT, RpcTag},
     env::Env,
-    replica::Replica,
+    replica::{Replica, timeouts::SELF_CHECK_INTERVAL},
 };
 
 impl Replica {
+    /// Looks for evidence against its own disk before an operator is asked for a word on it. That is while it lacks a voter.
+    pub(in crate::replica) fn check_itself_if_stranded(&mut self, cx: &mut Context) {
+        let (consensus, env) = (&self.group.consensus, &mut cx.env);
+        let is_silent = |voter: &Member| consensus.silence(voter.replica, env) > SELF_CHECK_INTERVAL;
+        if consensus.is_stranded(env)
+            && self.next_self_check.is_some_and(|due| env.now >= due)
+            && consensus.roster().voters.iter().any(is_silent)
+            && !cx.archive.is_failing()
+        {
+            self.next_self_check = Some(env.now + SELF_CHECK_INTERVAL);
+            let office = Office { group: self.group.id, leader: consensus.id(), term: consensus.term() };
+            env.use_archive(ArchiveTask::ReadLogMark(office));
+        }
+    }
+
+    /// Takes any reading of the newest log mark that this replica has asked for.
+    pub fn check_itself_against(&mut self, newest: Option<&LogMark>, env: &mut Env) {
+        self.next_self_check = None;
+        newest.iter().for_each(|mark| self.group.consensus.hear_of_crews(&mark.crews, env));
+    }
+
     /// Lets it do without the members of a crew that it waits for, if each is on one of the `lost` disks or has vanished from its own.
     /// Returns whether it did.
     fn stop_waiting(&mut self, lost: &[DiskId], env: &Env) -> bool {
         let (awaited, consensus) = (self.stand_in.awaited_crew(&self.group, env), &mut self.group.consensus);
+        consensus.hear_of_lost_disks(lost);
         let has_disk = |it: &ReplicaId| consensus.roster().member(*it).is_none_or(|it| !lost.contains(&it.disk));
         let others = Vec::from_iter(awaited.iter().copied().filter(has_disk));
         let is_freed =

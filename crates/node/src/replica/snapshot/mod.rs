@@ -14,7 +14,7 @@ mod save;
 mod send;
 
 use ledger::Shard;
-use wire::{Note, SnapshotEnd};
+use wire::{Note, SnapshotEnd, Tip};
 
 pub(crate) use self::{file::admits_snapshot, kind::SliceKind};
 use self::{
@@ -99,28 +99,27 @@ impl Snapshots {
     }
 
     /// Restarts the group from the snapshot that it has received, if that is still of use.
-    pub fn install_synced(&mut self, group: &mut Group, env: &mut Env) -> Option<Displaced> {
+    pub fn install_synced(&mut self, end: Tip, group: &mut Group, env: &mut Env) -> Option<Displaced> {
         let mut incoming = std::mem::take(&mut self.incoming);
-        let displaced = incoming.finish(env, |received, env| self.install(received, group, env));
+        let displaced = incoming.finish(env, |received, env| self.install(received, end, group, env));
         self.incoming = incoming;
         displaced
     }
 
-    fn install(&mut self, received: Received, group: &mut Group, env: &mut Env) -> Option<Displaced> {
+    fn install(&mut self, received: Received, end: Tip, group: &mut Group, env: &mut Env) -> Option<Displaced> {
         let Received { leader, term, .. } = received;
-        let position = Position { index: received.end.index, term: received.end.term };
         // Under another leader, this log may have been extended with entries that must not be thrown away.
         if group.consensus.is_contradicted() || group.consensus.term() != term {
             received.abandon(env);
             return None;
         }
-        let displaced = if group.consensus.reaches(position) {
+        let displaced = if group.consensus.reaches(end) {
             received.abandon(env);
             None
         } else {
             Some(self.restart_from(*received.shard, Saved { file: received.file.id, end: received.end }, group, env))
         };
-        group.consensus.report_snapshot(leader, term, position, env);
+        group.consensus.report_snapshot(leader, term, end, env);
         displaced
     }
 

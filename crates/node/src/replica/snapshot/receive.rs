@@ -3,19 +3,14 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Restore, Shard};
-use wire::{Addr, Note, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice};
+use wire::{Addr, Note, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice, Tip};
 
 use super::{
     file::File,
     head_start::{Donor, HeadStart, Step},
     kind::SliceKind,
 };
-use crate::{
-    SnapshotId,
-    consensus::{Consensus, Position},
-    env::Env,
-    group::Group,
-};
+use crate::{SnapshotId, consensus::Consensus, env::Env, group::Group};
 
 struct Receiving {
     sender: (ReplicaId, Addr),
@@ -241,9 +236,10 @@ impl Incoming {
         }
     }
 
-    pub fn abandon_if_silent(&mut self, env: &mut Env) {
+    pub fn abandon_if_silent(&mut self, consensus: &Consensus, env: &mut Env) {
         let is_silent = |receiving: &mut Receiving| {
-            !receiving.is_whole() && env.now - receiving.heard_at > 2 * env.config.limits.abort_after
+            let is_complete = receiving.is_whole() && consensus.named_snapshot_end(receiving.nonce).is_some();
+            !is_complete && env.now - receiving.heard_at > 2 * env.config.limits.abort_after
         };
         if let Some(receiving) = self.receiving.take_if(is_silent) {
             receiving.abandon(env);
@@ -254,11 +250,11 @@ impl Incoming {
         self.receiving.iter_mut().for_each(|it| it.is_synced |= it.file.id == file);
     }
 
-    /// The snapshot and where it ends, once it is whole and on the disk.
-    pub fn synced(&self) -> Option<(&Shard, Position)> {
+    /// The snapshot and where it ends, once it is whole and on the disk, and its sender has named that end.
+    pub fn synced(&self, consensus: &Consensus) -> Option<(&Shard, Tip)> {
         match &self.receiving {
-            Some(Receiving { state: State::Syncing(shard, end), is_synced: true, .. }) => {
-                Some((shard, Position { index: end.index, term: end.term }))
+            Some(Receiving { state: State::Syncing(shard, _), is_synced: true, nonce, .. }) => {
+                Some((shard, consensus.named_snapshot_end(*nonce)?))
             }
             _ => None,
         }
