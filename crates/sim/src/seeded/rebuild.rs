@@ -25,7 +25,8 @@ use crate::{Damage, Failure, Fault, FaultId, Parties, Party, Shape, World};
 /// With no other fault, every rebuild has ended or been refused by then. The shards are so small that a copy takes next to no time.
 const REBUILT_WITHIN: Duration = Duration::from_secs(10);
 
-pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
+/// A cluster at the moment when some shards have lost these nodes, and its operators.
+fn begin(rng: &mut SmallRng, verbosity: u8) -> Result<(World, Load, BTreeSet<usize>, Operators), Failure> {
     let shape = shape::any(rng);
     let nodes = usize::from(shape.replicas) * 2 + pick(rng, &[0, 1, 3]);
     let policy = Policy { min_nodes: pick(rng, &[0, nodes as _]), ..shape.policy };
@@ -42,7 +43,7 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
 
     let (lost, outages) = lose_a_majority(&mut world, &mut load, rng)?;
     let is_calm: bool = rng.random();
-    let mut operators = Operators {
+    let operators = Operators {
         rng: SmallRng::from_rng(rng),
         due: world.now() + span(rng, 1, 2000),
         answering: world.nodes().filter(|node| !lost.contains(node)).collect(),
@@ -51,6 +52,12 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
         outages,
         troubles: (!is_calm).then(Vec::new),
     };
+    Ok((world, load, lost, operators))
+}
+
+pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
+    let (mut world, mut load, lost, mut operators) = begin(rng, verbosity)?;
+    let is_calm = operators.troubles.is_none();
     let length = operators.due - world.now() + if is_calm { REBUILT_WITHIN } else { span(rng, 1500, 12_000) };
     contend(&mut world, &mut load, &mut operators, length)?;
     if is_calm {
@@ -61,6 +68,41 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
             world.inject(Fault::Crash { node, loses_power: true, damage: Some(Damage::Wipe) })?;
         }
     }
+    end(world)
+}
+
+/// The operators give up at some moment after the snapshot, and the lost nodes return for a while. The survivor is restored as they go again.
+pub fn restore_survivor(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
+    let (seed, until_snapshot) = (rng.random(), span(rng, 400, 3200));
+    let at_snapshot = |verbosity| {
+        let (mut world, mut load, lost, operators) = begin(&mut SmallRng::seed_from_u64(seed), verbosity)?;
+        let mut operators = Operators { troubles: None, ..operators };
+        let length = operators.due - world.now() + until_snapshot;
+        contend(&mut world, &mut load, &mut operators, length).map(|()| (world, load, lost, operators))
+    };
+    let (mut world, mut load, lost, mut operators) = at_snapshot(verbosity)?;
+    let asked = operators.asked.iter().map(|(survivor, _)| Party::node_at(&survivor.addr)).choose(rng);
+    let Some(survivor) = asked.or(operators.answering.iter().copied().choose(rng)) else { return end(world) };
+    contend(&mut world, &mut load, &mut operators, pick(rng, &[0, 0, 1]) * span(rng, 1, 3000))?;
+    let restarted = lost.iter().copied().filter(|_| rng.random()).chain([survivor]).collect::<Vec<_>>();
+    let loses_power = rng.random_ratio(1, 3);
+    for node in restarted.into_iter().filter(|_| rng.random_ratio(3, 4)) {
+        operators.outages.push(world.inject(Fault::Crash { node, loses_power, damage: None })?);
+    }
+    operators.outages.into_iter().try_for_each(|outage| world.heal(outage))?;
+    // By then no call of theirs is on its way.
+    contend(&mut world, &mut load, &mut Peace, span(rng, 1500, 6000))?;
+
+    let away = Parties::from_iter(lost.iter().map(|&node| Party::Node(node)));
+    world.inject(Fault::Cut { from: away, to: Parties::NODES.without(away), both_ways: true })?;
+    world.revert_machine(survivor, at_snapshot(0)?.0)?;
+    world.allow_for_revert(survivor);
+    world.stir(survivor);
+    contend(&mut world, &mut load, &mut Peace, span(rng, 3000, 8000))?;
+    end(world)
+}
+
+fn end(mut world: World) -> Result<Report, Failure> {
     world.trace(|| "the calm begins".into());
     world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }])?;
     let rebuilds =
