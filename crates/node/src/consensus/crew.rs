@@ -9,7 +9,7 @@
 //! A recall is an entry that no leader writes while it uses the crew. Once a sound member has that, even a leader that is reverted
 //! to before it can commit nothing more with the crew. So a mark whose tip includes the recall may drop the record.
 //!
-//! One member will do where an operator has declared that it has forgotten nothing, or has given up the other. The crew is then
+//! One member will do where an operator has declared that it has forgotten nothing, or has told the winner that the other is lost. The crew is then
 //! *bypassed*. If that member were reverted later, it could commit with the others again, and would ask no archive. So the fence records
 //! that as it does a rebuild, before the survivor gets a majority, the overruling ends, or the disk is replaced.
 //! Until then each mark carries the crew forward.
@@ -82,7 +82,7 @@ impl Consensus {
         let is_met = |crew: &Crew| match () {
             _ if self.leads_alone() => crew.has(self.id()),
             _ if self.is_overruled() && !self.is_in_doubt() => crew.members.iter().any(|&member| self.endorses(member)),
-            _ => crew.is_met_by(|voter| self.endorses(voter) || self.is_given_up(voter)),
+            _ => crew.is_met_by(|voter| self.endorses(voter) || self.is_written_off(voter)),
         };
         self.backing.is_unopposed || self.open_among(crews).all(is_met)
     }
@@ -119,15 +119,15 @@ impl Consensus {
         named.extend(Vec::from_iter(voters.map(|voter| voter.replica)));
     }
 
-    /// Whether it is given up for this roster. A disk's fate alone does not show that, since a group may have left the roster behind
-    /// while the disk was sound. If it did so with its scribes, no mark tells of that.
-    pub(super) fn is_given_up_here(&self, voter: ReplicaId) -> bool {
+    /// Whether this winner may do without it. A disk's fate alone does not show that: the group may have ended, or left this roster
+    /// behind, while the disk was sound, and with its crew or its scribes it needed no mark for that.
+    pub(super) fn is_written_off(&self, voter: ReplicaId) -> bool {
         let is_excused = self.backing().is_some_and(|it| it.excused.contains(&voter));
         self.is_given_up(voter) && (self.absences.named.contains(&voter) || is_excused)
     }
 
     /// Such a voter is one of the minority that may be harmed, so it leaves one less among the others. A majority of them shows nothing.
-    pub(super) fn is_given_up(&self, voter: ReplicaId) -> bool {
+    fn is_given_up(&self, voter: ReplicaId) -> bool {
         let (lost, excused) = (&self.absences.given_up, self.backing().map_or(&[][..], |it| &it.excused));
         let given_up = || lost.iter().chain(excused.iter().filter(|it| !lost.contains(it)));
         given_up().any(|&it| it == voter) && 2 * given_up().count() < self.roster.old_voters().len()

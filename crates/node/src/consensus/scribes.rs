@@ -90,7 +90,7 @@ impl Consensus {
 
     /// How many scribes a mark or a crew needs beside it.
     fn scribes_needed(&self) -> usize {
-        let has_lost_voter = || self.roster.voters.iter().any(|voter| self.is_given_up_here(voter.replica));
+        let has_lost_voter = || self.roster.voters.iter().any(|voter| self.is_written_off(voter.replica));
         match () {
             _ if self.backing.has_met_scribes => MEETING,
             _ if self.leads_alone() => 1,

@@ -92,7 +92,32 @@ fn trust_frees_a_shard_whose_crew_has_a_member_on_a_copy_from_before_its_replica
     });
 }
 
-/// Bug 2162. Only the crew's record shows that the copy lacks anything: it has the tip of the newest mark.
+/// Bug 2102. The crew may have merged its shard away before that disk was lost, and the other member may be restored.
+#[test]
+fn a_crew_is_not_bypassed_on_a_word_that_was_meant_for_another_shard() {
+    assert_spends_once(|seed| {
+        let mut world = open_account(World::new(Shape::plain(6), seed, trace_level())?);
+        let home = holders(&world);
+        world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle())?;
+        let [out, member, lost] = Vec::from_iter(world.nodes().filter(|it| !home.contains(it)))[..] else { panic!() };
+        let absence = crash(&mut world, out)?;
+        pay_for(2 * SECOND, &mut world)?;
+        let disks = vec![world.status(lost).unwrap().disk];
+        crash(&mut world, lost).and_then(|_| world.heal(absence)).and_then(|()| crash(&mut world, home[0]))?;
+        world.inject(Fault::Crash { node: home[1], loses_power: true, damage: None }).and_then(|it| world.heal(it))?;
+        world.run_for(3 * SECOND)?;
+        let other_shard = wire::Trust { prefix: "0".parse().unwrap(), broken_logs: true, lost: disks };
+        world.ask(0, Ask::TrustWithout(Party::Node(home[1]).addr(), other_shard.into()))?;
+        assert!(!pays(&mut world)?, "with seed {seed} the crew was bypassed");
+        for node in [out, member] {
+            world.ask(0, world.trust(node, "1".parse().unwrap(), false))?;
+        }
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve again");
+        Ok(world)
+    });
+}
+
+/// Bug 2161. Only the crew's record shows that the copy lacks anything: it has the tip of the newest mark.
 #[test]
 fn trust_passes_over_a_member_of_a_crew_that_does_not_know_its_term() {
     assert_spends_once(|seed| {

@@ -342,7 +342,7 @@ fn or_for_an_operator() {
     });
 }
 
-/// Bug 2161. Its roster may have been left behind before that disk was lost, which only the scribes could show.
+/// Bug 2102. Its roster may have been left behind before that disk was lost, which only the scribes could show.
 #[test]
 fn but_not_on_a_word_that_was_meant_for_another_shard() {
     assert_spends_once(|seed| {

@@ -210,6 +210,16 @@ fn what_was_confirmed_outlasts_a_reverted_machine_or_zone() {
 }
 
 #[test]
+#[ignore = "long"]
+fn idle_machines_and_survivors_may_be_restored_with_their_memory() {
+    (0..30).into_par_iter().for_each(|seed| {
+        for faults in [Faults::RestoredSleepers, Faults::RestoredSurvivor] {
+            seeded::run(faults, seed, 0).unwrap_or_else(|failure| panic!("seed {seed} of {faults:?}: {failure}"));
+        }
+    });
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../failed-seeds.txt").lines().map(|line| line.split('#').next().unwrap_or_default());
     let seeds: Vec<u64> = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")).collect();

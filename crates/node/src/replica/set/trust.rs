@@ -54,7 +54,9 @@ impl Replica {
     /// Returns whether it did.
     fn stop_waiting(&mut self, lost: &[DiskId], env: &Env) -> bool {
         let (awaited, consensus) = (self.stand_in.awaited_crew(&self.group, env), &mut self.group.consensus);
-        consensus.hear_of_lost_disks(lost);
+        if !self.is_demoted_elsewhere {
+            consensus.hear_of_lost_disks(lost);
+        }
         let has_disk = |it: &ReplicaId| consensus.roster().member(*it).is_none_or(|it| !lost.contains(&it.disk));
         let others = Vec::from_iter(awaited.iter().copied().filter(has_disk));
         let is_freed =
