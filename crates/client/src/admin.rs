@@ -8,7 +8,7 @@ use types::{Handoff, Prefix, Total};
 use wire::{Addr, BackupName, BackupProgress, Format, NodeStatus, Policy, PolicyEdit, Roster, Route, Unavailable};
 
 use crate::{
-    Ask, Client, Error, Ordered, Reply, Unknown,
+    Ask, Client, Error, Node, Ordered, Reply, Unknown,
     client::{ask, ask_all},
     versions,
 };
@@ -192,7 +192,7 @@ impl Client {
         self.policy().await
     }
 
-    /// Makes the cluster write the newest format that any node supports, and returns it. **No node can then go back to
+    /// Makes the cluster write the newest format that any node supports, and returns it once every node does. **No node can then go back to
     /// a version without that format.** It is refused unless every node that is meant to be on answers, and supports it.
     pub async fn upgrade(&self) -> Result<Format, Error> {
         let (mut newest, nodes) = (Format::V1, self.nodes().await?);
@@ -207,6 +207,19 @@ impl Client {
                 "{name} does not support format {newest}; upgrade or remove it first"
             )));
         }
-        ask!(self, Ask::Upgrade(newest), Reply::Done).map(|()| newest)
+        ask!(self, Ask::Upgrade(newest), Reply::Done)?;
+        // Until a node has heard of it, it acts in the earlier format.
+        let deadline = Instant::now() + self.timeout;
+        let lags = |it: &&Node| it.record.intent.is_on() && it.status.as_ref().is_none_or(|it| it.format < newest);
+        while let Some(Node { record, .. }) = self.nodes().await?.iter().find(lags) {
+            if Instant::now() >= deadline {
+                let name = &record.name;
+                return Err(Error::Conflict(format!(
+                    "the upgrade has been ordered, but {name} does not show format {newest} yet; run it again once {name} is reachable"
+                )));
+            }
+            sleep(ASK_AGAIN).await;
+        }
+        Ok(newest)
     }
 }

@@ -266,20 +266,6 @@ fn a_token_is_told_a_payers_balance_only_if_it_has_a_scope_for_that() {
 }
 
 #[test]
-fn a_token_from_before_the_upgrade_keeps_its_balances_and_is_listed_so() {
-    let bench = Bench::start_before_the_upgrade(1);
-    let (gate, _) = bench.token(grant(&["reserve"], None));
-    assert!(bench.run(["upgrade"]).status.success());
-    let paid = bench.runtime.block_on(bench.client_with(&gate).transfer(crate::harness::top_up(), Wait::Settled));
-    assert!(paid.unwrap().balance.is_some());
-    let (_, list) = bench.http(0, &bench.cluster.admin, "GET /v1/tokens", "");
-    assert!(
-        list["tokens"].as_array().unwrap().iter().any(|it| it["scopes"] == json!(["reserve", "balance"])),
-        "{list}"
-    );
-}
-
-#[test]
 fn holds_and_captures_are_limited_in_frames_too() {
     let bench = start();
     let (payees, max_amount) = (Some([OPERATOR.into()].into()), MAX_FARE.try_into().ok());

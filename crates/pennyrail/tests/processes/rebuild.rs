@@ -131,15 +131,6 @@ fn the_pair_that_a_rebuild_has_done_without_is_not_let_serve_without_the_archive
     });
 }
 
-#[test]
-#[ignore = "long"]
-fn nothing_is_rebuilt_before_the_upgrade() {
-    let mut bench = Bench::start_before_the_upgrade(3);
-    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
-    let said = String::from_utf8(rebuild(&bench, "n1").stdout).unwrap();
-    assert!(said.contains("`pennyrail upgrade`"), "{said}");
-}
-
 /// The first key's shard loses two disks, one after the other, so that no survivor is late. Their nodes then wake up.
 #[test]
 #[ignore = "long"]

@@ -631,43 +631,6 @@ fn capture_again_after_a_salvage() -> bool {
     report["rebuilt"].to_string().contains(&capture.id.to_string())
 }
 
-#[test]
-#[ignore = "long"]
-fn the_retry_of_a_rebuilt_capture_of_format_5_waits_for_its_hold_and_then_ends_it() {
-    assert!((0..5).any(|_| retry_a_capture_before_its_hold()), "no salvage has lost the hold");
-}
-
-/// False if the shard happened to archive the hold before it was lost, which leaves nothing to wait for.
-fn retry_a_capture_before_its_hold() -> bool {
-    let mut bench = with_riders(Bench::start_before_the_upgrade(6));
-    back_up(&bench);
-    let (lost, [from, to]) = two_shards_apart(&mut bench);
-    let [opening, capture] = [(); 2].map(|()| Transfer { from, to, ..top_up() });
-    let hold = format!("hold {from} 1 --expires-in 1h --key {}", opening.id);
-    let pay = format!("pay {from} {to} 1 --hold {} --key {}", opening.id, capture.id);
-    let run = |bench: &Bench, line: &str| bench.run(line.split(' '));
-    [&hold, &pay].into_iter().for_each(|line| drop(said(run(&bench, line))));
-    bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.kill());
-
-    let report = report(&bench, salvage(&bench, &lost.join(",")));
-    let mut new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
-    let account = |new: &Bench| new.runtime.block_on(new.client.account(from)).unwrap().unwrap();
-    let before = account(&new).balance;
-    if new.runtime.block_on(new.client.look_up(from, opening.id)).unwrap().is_some() {
-        println!("the hold has survived");
-        return false;
-    }
-    assert_fails(&run(&new, &format!("{pay} --timeout=1s")), "paused");
-    admit(&new, opening);
-    [&hold, &pay].into_iter().for_each(|line| drop(said(run(&new, line))));
-    assert_eq!((account(&new).balance, account(&new).held), (before, 0));
-
-    forget_at_once(&mut new);
-    eventually(|| new.cluster.statuses().first()?.replicas.iter().all(|it| it.records == 0).then_some(()));
-    assert!(said(run(&new, &pay)).contains("already paid"));
-    true
-}
-
 /// The nodes of one shard, a rider there, and a rider in a shard that has none of those nodes.
 fn two_shards_apart(bench: &mut Bench) -> (Vec<String>, [AccountId; 2]) {
     let routes = eventually(|| {

@@ -11,7 +11,8 @@ const FIRST_NEW_COMMAND: u32 = 40;
 /// The oldest format in service that has a message, and all that it carries.
 fn since(message: &PeerMessage) -> Format {
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
-    let commands = entries.filter(|entry| !entry.changes_roster && !entry.data.is_empty()).flat_map(|entry| {
+    let batches = entries.filter(|it| !it.changes_roster && !it.data.is_empty() && !node::is_about_backing(&it.data));
+    let commands = batches.flat_map(|entry| {
         postcard::from_bytes::<(Timestamp, Vec<Command>)>(&entry.data).expect("a log entry could not be decoded").1
     });
     commands.map(|command| since_command(&command)).fold(Format::V6, Format::max)

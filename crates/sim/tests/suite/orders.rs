@@ -305,25 +305,3 @@ fn a_restore_has_the_tokens_in_the_first_shards_log_and_not_the_old_nodes() {
     let Reply::NodeRecords(Ok(records)) = reply(&mut restored, ADMIN, Ask::NodeRecords) else { panic!("no records") };
     assert!(records.iter().all(|record| record.intent == Intent::Serve), "{records:?}");
 }
-
-/// Format 5 hides the number of replicas in the version.
-#[test]
-fn the_log_takes_over_what_format_5_has_confirmed() {
-    under_each_seed(|seed| {
-        let mut shape = Shape::plain(5);
-        shape.limits.replace_after = 2 * SECOND;
-        let mut world = World::of_build(Formats { oldest: Format::V5, newest: Format::V5 }, shape, seed, 0).unwrap();
-        world.run_for(3 * SECOND).unwrap();
-        let order =
-            Ask::SetReplicasIf(Box::new(PolicyEdit { split_above: Some(ORDERED), ..PolicyEdit::default() }), 4, 1);
-        assert!(confirms(&mut world, order));
-        for node in 0..5 {
-            world.install(node, Formats::OF_THIS_BUILD);
-            let crash = world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
-            world.heal(crash).and_then(|()| world.run_for(2 * SECOND)).unwrap();
-        }
-        assert!(confirms(&mut world, Ask::Upgrade(Format::V6)) && confirms(&mut world, second_edit()));
-        let Reply::Policy(Ok(ordered)) = reply(&mut world, ADMIN, Ask::Policy) else { panic!("no policy") };
-        assert_eq!((ordered.policy.split_above, ordered.policy.min_nodes, ordered.replicas), (ORDERED, 3, 4));
-    });
-}

@@ -416,8 +416,7 @@ pub fn leave_beyond_the_log(world: &mut World, nodes: [usize; 3]) -> Result<Faul
     for node in nodes {
         crash(world, node).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND))?;
     }
-    let has_crews = world.status(nodes[2]).is_some_and(|it| it.format >= Format::V6);
-    let absence = if has_crews { world.inject(Fault::Lag(nodes[2]))? } else { crash(world, nodes[2])? };
+    let absence = world.inject(Fault::Lag(nodes[2]))?;
     for account in 2..2000 {
         world.ask(0, Ask::Open(account.into(), "PNY".parse().unwrap())).and_then(|_| world.run_for(MS))?;
     }

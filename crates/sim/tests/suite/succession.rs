@@ -63,9 +63,8 @@ fn confirm_at_two(world: &mut World) -> [usize; 3] {
     confirm(world, order());
     // The leader goes on asking the third voter for a second.
     world.run_for(1100 * MS).and_then(|()| world.heal(cut)).and_then(|()| world.run_for(100 * MS)).unwrap();
-    // From format 6 on, the log brings it to the third voter.
-    let holders = if world.status(leader).unwrap().format < Format::V6 { 2 } else { 3 };
-    assert_eq!(world.nodes().filter(|&node| has_order(world, node)).count(), holders);
+    // The log brings it to the third voter.
+    assert_eq!(world.nodes().filter(|&node| has_order(world, node)).count(), 3);
     [leader, voter, other]
 }
 

@@ -172,8 +172,8 @@ fn a_drain_that_a_stale_node_confirms_takes_effect() {
 
 /// Four machines can spare one. Two nodes are each asked to drain themselves, while one of them hears nothing for a time.
 /// Gives the replies, and the intents that the nodes are left with.
-fn drain_two_at_once(formats: Formats, seed: u64) -> [(Reply, Intent); 2] {
-    let mut world = World::of_build(formats, Shape { clients: 2, ..Shape::plain(4) }, seed, 0).unwrap();
+fn drain_two_at_once(seed: u64) -> [(Reply, Intent); 2] {
+    let mut world = World::new(Shape { clients: 2, ..Shape::plain(4) }, seed, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     let nodes = [seed as usize % 4, (seed as usize + 1) % 4];
     // A client turns first to the node that it heard last.
@@ -191,24 +191,13 @@ fn drain_two_at_once(formats: Formats, seed: u64) -> [(Reply, Intent); 2] {
 #[test]
 fn of_two_drains_that_together_leave_too_few_machines_one_is_refused() {
     for seed in 0..24 {
-        let mut ends = drain_two_at_once(Formats::OF_THIS_BUILD, seed);
+        let mut ends = drain_two_at_once(seed);
         ends.sort_by_key(|(_, intent)| *intent == Intent::Serve);
         assert!(
             matches!(
                 ends,
                 [(Reply::Done(Ok(())), Intent::Drain), (Reply::Done(Err(Error::Conflict(_))), Intent::Serve)]
             ),
-            "seed {seed}: {ends:?}"
-        );
-    }
-}
-
-#[test]
-fn before_the_upgrade_two_such_drains_are_not_both_confirmed() {
-    for seed in 0..24 {
-        let ends = drain_two_at_once(Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD }, seed);
-        assert!(
-            ends.iter().any(|(reply, _)| matches!(reply, Reply::Done(Err(Error::Conflict(_))))),
             "seed {seed}: {ends:?}"
         );
     }
@@ -356,7 +345,7 @@ fn trio(seed: u64) -> (World, usize) {
     (world, leader)
 }
 
-/// The same, founded by version 0.1.0. Every node now has this one, but the upgrade has not been ordered.
+/// The same, founded by the version before. Every node now has this one, but the upgrade has not been ordered.
 fn trio_before_the_upgrade(seed: u64) -> (World, usize) {
     let old = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
     let mut world = World::of_build(old, Shape { clients: 2, ..Shape::plain(3) }, seed, 0).unwrap();
@@ -422,25 +411,6 @@ fn the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone() {
         world.ask(1, Ask::EditPolicy(Box::new(min_nodes()))).unwrap();
         world.run_for(MS * (seed / 24).pow(2) as u32).unwrap();
         [old, mute].into_iter().for_each(|fault| world.heal(fault).and_then(|()| world.run_for(10 * MS)).unwrap());
-        assert_both_edits_took_effect(&mut world, seed);
-    }
-}
-
-/// A leader's edit is held up until its successor has made another. It arrives just before that one, or just after.
-#[test]
-fn the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone_before_the_upgrade() {
-    for seed in 0..20 {
-        let (mut world, leader) = trio_before_the_upgrade(seed);
-        world.ask(0, Ask::EditPolicy(Box::new(split_above()))).unwrap();
-        let old = stall_at_its_edit(&mut world, &[leader], split_above());
-        // The first caller cannot ask again, so the successor learns nothing of its edit.
-        let mute = Fault::Cut { from: Party::Client(0).into(), to: Parties::NODES, both_ways: false };
-        let mute = world.inject(mute).unwrap();
-        world.ask(1, Ask::EditPolicy(Box::new(min_nodes()))).unwrap();
-        let new = stall_at_its_edit(&mut world, &[(leader + 1) % 3, (leader + 2) % 3], min_nodes());
-        for fault in if seed % 2 == 0 { [old, new, mute] } else { [new, old, mute] } {
-            world.heal(fault).and_then(|()| world.run_for(10 * MS)).unwrap();
-        }
         assert_both_edits_took_effect(&mut world, seed);
     }
 }
@@ -546,30 +516,6 @@ fn assert_a_late_undoing_is_refused(mut world: World, after: Duration) {
     assert_eq!(intent_told_to_the_second_client(&mut world, node), Intent::Drain, "a confirmed drain was undone");
 }
 
-fn cluster_in_the_older_format() -> World {
-    let old = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
-    let mut world = World::of_build(old, Shape { clients: 2, ..Shape::plain(5) }, 0, 0).unwrap();
-    world.run_for(3 * SECOND).unwrap();
-    world
-}
-
-fn cluster_before_the_upgrade() -> World {
-    let mut world = cluster_in_the_older_format();
-    for node in 0..5 {
-        world.install(node, Formats::OF_THIS_BUILD);
-        let outage = kill(&mut world, node, None);
-        world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
-    }
-    world
-}
-
-#[test]
-fn a_late_undoing_of_a_drain_is_refused_before_the_upgrade() {
-    for step in 0..8 {
-        assert_a_late_undoing_is_refused(cluster_before_the_upgrade(), MS / 2 * step);
-    }
-}
-
 /// The leader is held up at each moment of a drain. Where the others have not heard of that, they confirm a release.
 fn assert_a_late_drain_undoes_no_release(cluster: fn() -> World) {
     let mut confirmed = 0;
@@ -603,14 +549,9 @@ fn a_drain_that_timed_out_does_not_undo_a_later_release() {
     assert_a_late_drain_undoes_no_release(|| cluster_with_one_to_hold_up(1).0);
 }
 
-#[test]
-fn a_drain_that_timed_out_does_not_undo_a_later_release_before_the_upgrade() {
-    assert_a_late_drain_undoes_no_release(cluster_before_the_upgrade);
-}
-
 /// The only spare is asked to agree to its release before it has heard that a voter is drained.
-fn assert_a_release_stalls_no_drain(formats: Formats, deaf_for: Duration) {
-    let mut world = World::of_build(formats, Shape::plain(4), 0, 0).unwrap();
+fn assert_a_release_stalls_no_drain(deaf_for: Duration) {
+    let mut world = World::new(Shape::plain(4), 0, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     let (voters, idle): (Vec<_>, Vec<_>) = world.nodes().partition(|node| !world.replicas(*node).is_empty());
     let (from, to) = (Parties::NODES, Parties::node(idle[0]));
@@ -625,14 +566,8 @@ fn assert_a_release_stalls_no_drain(formats: Formats, deaf_for: Duration) {
 #[test]
 fn a_release_that_crosses_a_drain_does_not_stall_it() {
     for deaf_for in [50 * MS, 1500 * MS, 20 * SECOND] {
-        assert_a_release_stalls_no_drain(Formats::OF_THIS_BUILD, deaf_for);
+        assert_a_release_stalls_no_drain(deaf_for);
     }
-}
-
-#[test]
-fn a_release_that_crosses_a_drain_does_not_stall_it_before_the_upgrade() {
-    let old = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
-    assert_a_release_stalls_no_drain(old, 50 * MS);
 }
 
 /// Gives four nodes with three clients, their leader, and the spare.
@@ -733,17 +668,15 @@ fn a_deposed_leaders_release_stalls_no_drain_though_it_is_repeated_while_its_nod
 }
 
 fn assert_a_deposed_leaders_release_stalls_no_drain(is_repeated: bool) {
-    let older = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
-    assert!(count_releases_that_cross_a_drain(older, is_repeated) > 0, "the race was not met");
-    let crossings = count_releases_that_cross_a_drain(Formats::OF_THIS_BUILD, is_repeated);
+    let crossings = count_releases_that_cross_a_drain(is_repeated);
     assert_eq!(crossings, 0, "a leader took up a release that was never committed");
 }
 
-fn count_releases_that_cross_a_drain(formats: Formats, is_repeated: bool) -> usize {
+fn count_releases_that_cross_a_drain(is_repeated: bool) -> usize {
     let mut crossings = 0;
     for step in 0..32 {
         let (mut world, leader, spare) =
-            with_one_spare(World::of_build(formats, Shape { clients: 3, ..Shape::plain(4) }, 0, 0).unwrap());
+            with_one_spare(World::new(Shape { clients: 3, ..Shape::plain(4) }, 0, 0).unwrap());
         let voter = world.nodes().find(|node| ![leader, spare].contains(node)).unwrap();
         world.ask(0, Ask::Assign(Party::Node(spare).addr(), Intent::Released)).unwrap();
         world.run_for(MS / 4 * step).unwrap();

@@ -156,9 +156,9 @@ fn a_returning_zone_gets_its_share_of_shards_that_split_and_merged_without_it() 
 }
 
 /// A shard splits while the first zone's node is stopped. That node returns just after the `next` fault.
-fn assert_a_placeholder_stands_in(formats: Formats, after_power_cuts: usize, next: Fault) {
+fn assert_a_placeholder_stands_in(after_power_cuts: usize, next: Fault) {
     for seed in 1..9 {
-        let mut cluster = Cluster::of_build(formats, Shape { zones: 3, ..shape(3) }, 1, seed).with_accounts();
+        let mut cluster = Cluster::of(Shape { zones: 3, ..shape(3) }, 1, seed).with_accounts();
         for _ in 0..after_power_cuts {
             let cut = Vec::from_iter((0..3).flat_map(|zone| cluster.strike_zone(zone, power_cut)));
             cluster.heal(&cut);
@@ -182,26 +182,15 @@ fn assert_a_placeholder_stands_in(formats: Formats, after_power_cuts: usize, nex
 /// Bugs 618 and 801.
 #[test]
 fn a_shard_made_while_a_zone_was_out_serves_without_the_archive_once_that_zone_is_back() {
-    (0..3).for_each(|cuts| {
-        assert_a_placeholder_stands_in(Formats::OF_THIS_BUILD, cuts, crate::archive_access::cut(Parties::NODES))
-    });
-    (0..3)
-        .for_each(|cuts| assert_a_placeholder_stands_in(OLDER_BUILD, cuts, crate::archive_access::cut(Parties::NODES)));
-}
-
-/// Bug 801. From format 6 on, the zone must have been taken back first.
-#[test]
-fn a_shard_made_while_a_zone_was_out_serves_without_another_once_that_zone_is_back() {
-    (0..3).for_each(|cuts| assert_a_placeholder_stands_in(OLDER_BUILD, cuts, stop(1)));
+    (0..3).for_each(|cuts| assert_a_placeholder_stands_in(cuts, crate::archive_access::cut(Parties::NODES)));
 }
 
 /// The zone that was out has never heard of the new shards. Its vote is needed all the same. An operator steps in only if the
 /// second zone has lost its disks, since the first was recorded as out.
 #[test]
 fn shards_made_while_a_zone_is_out_outlast_the_loss_of_a_second() {
-    let builds = [OLDER_BUILD, Formats::OF_THIS_BUILD];
-    for (first_loses_power, formats) in builds.into_iter().flat_map(|it| [(false, it), (true, it)]) {
-        let mut cluster = Cluster::of_build(formats, Shape { zones: 3, ..shape(6) }, 2, 1).with_accounts();
+    for first_loses_power in [false, true] {
+        let mut cluster = Cluster::of(Shape { zones: 3, ..shape(6) }, 2, 1).with_accounts();
         let first = if first_loses_power { cluster.strike_zone(0, power_cut) } else { cluster.isolate_zone(0) };
         cluster.run(SECOND);
         (0..2).for_each(|_| cluster.split_all());
@@ -212,7 +201,7 @@ fn shards_made_while_a_zone_is_out_outlast_the_loss_of_a_second() {
         // Its placeholders have been made by now, and must outlast a restart.
         let restarts = cluster.strike_zone(0, |node| Fault::Crash { node, loses_power: false, damage: None });
         cluster.heal(&[restarts, second].concat());
-        if formats != OLDER_BUILD && !first_loses_power {
+        if !first_loses_power {
             cluster.run(2 * SECOND);
             cluster.world.rebuild_after_crews().unwrap();
         }
