@@ -183,7 +183,7 @@ impl ChangeEvent {
             Fact::HoldClosed(HoldEnd::Expired) => (ChangeType::HoldClosed, Some(HoldEnding::Expired)),
             Fact::HoldClosed(HoldEnd::Replaced) => (ChangeType::HoldClosed, Some(HoldEnding::Replaced)),
             Fact::PocketMade => (ChangeType::PocketMade, None),
-            Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } => return None,
+            Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } | Fact::Claimed => return None,
         };
         let (entry, transfer) = (record.entry(), record.transfer);
         let (amount, terms) = match r#type {

@@ -283,7 +283,7 @@ impl Payment {
             // Its caller may know the payer only as `cashier:CODE`.
             (Err(PayError::Conflict), payer) if payer.is_cashier() => {
                 let mut problem = Problem::from(PayError::Conflict);
-                problem.detail += &format!(". Its payer is the cashier {payer}");
+                problem.detail += &format!(". Search for the key to find its top-up. This payee's cashier is {payer}");
                 Err(problem)
             }
             (Err(error), _) => Err(error.clone().into()),

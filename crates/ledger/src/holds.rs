@@ -92,7 +92,7 @@ impl Books<'_> {
             }
             self.manner.hold_limit.map_or(Ok(()), |limit| limit.judge(&restrictions, total))?;
             judge_spending(&payer.account, &restrictions, total, terms.hold, &extras.draw)?;
-            Ok(pockets::take(payer.account.balance, &restrictions, total, terms, &extras.draw))
+            Ok(pockets::take(payer.account.balance, &restrictions, total, terms, &extras.draw, &crate::Shares::NONE))
         };
         match self.judge_unless_overdue(self.store.restrictions(payer), judge)? {
             Err(rejection) => Ok(Applied::Paid { outcome: self.reject(transfer, terms, rejection)?, replayed: false }),

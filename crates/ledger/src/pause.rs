@@ -31,6 +31,10 @@ impl Shard {
         is_paused(&self.cursors, payer) && manner.told.is_none() && !is_new_closing()
     }
 
+    pub fn is_paused(&self, payer: AccountId) -> bool {
+        is_paused(&self.cursors, payer.key())
+    }
+
     /// Whether a new request would be reinstated. It is then not judged, so no hold's date bears on it.
     #[inline]
     pub fn reinstates(&self, payer: AccountId, manner: Manner) -> bool {

@@ -53,6 +53,10 @@ types::extensible! {
         pub traces_hold: bool,
         /// It has `up_to` and a cap, and its effects say what is [owed](crate::Effects::owed).
         pub tells_owed: bool,
+        /// Its payer is a [register](crate::AccountId::register), so it only claims its key. Since format 7.
+        pub is_claim: bool,
+        /// It is a refund that names no `draw`, and takes back the very shares that it undoes. Since format 7.
+        pub takes_back_shares: bool,
     }
 }
 

@@ -33,6 +33,13 @@ impl Findings {
         self.pockets.as_deref().unwrap_or(NONE)
     }
 
+    /// Whether these terms are a refund's that could draw on several pockets, and do not say how.
+    pub fn has_shares_to_take_back(&self, terms: &Terms) -> bool {
+        self.pockets().refunded.credited.names().nth(1).is_some()
+            && terms.extras().draw.is_empty()
+            && terms.hold.is_none()
+    }
+
     /// Changes what is known of pockets. A payment of which nothing is known takes no bytes for that.
     pub fn learn_pockets(&mut self, change: impl FnOnce(&mut PocketFindings)) {
         change(self.pockets.get_or_insert_default());
@@ -153,7 +160,28 @@ pub(crate) fn draw_of(terms: &Terms, findings: &Findings) -> Vec<PocketName> {
     }
 }
 
-/// Takes up to this `total`: first from the hold that the request captures, and then from what is available in each pocket that it
+/// The shares that a refund takes back if it pays as much of `amount` as its payer's pockets allow. Like its [`landing`], they are the
+/// end of what is still `refundable`.
+pub(crate) fn taken_back(
+    balance: u64,
+    restrictions: &Restrictions,
+    credited: &Shares,
+    amount: u64,
+    refundable: u64,
+) -> Shares {
+    let due = Vec::from_iter(credited.slice(refundable - amount..refundable).iter());
+    let mut affordable = 0;
+    for (name, share) in due.into_iter().rev() {
+        let available = restrictions.pocket(name, balance).available;
+        affordable += share.min(available);
+        if available < share {
+            break;
+        }
+    }
+    credited.slice(refundable - affordable..refundable)
+}
+
+/// Takes up to this `total`: first from the hold that the request captures or the shares that it takes `back`, and then from what is available in each pocket that it
 /// draws on. It gives no shares if only `main` [could have given](has_a_choice).
 pub(crate) fn take(
     balance: u64,
@@ -161,14 +189,15 @@ pub(crate) fn take(
     total: u64,
     terms: &Terms,
     draw: &[PocketName],
+    back: &Shares,
 ) -> Shares {
     let names = match draw {
         _ if terms.rules().closes => restrictions.all_pockets(balance).map(|pocket| pocket.name).collect(),
         [] => vec![PocketName::MAIN],
         draw => draw.to_vec(),
     };
-    let held = terms.captures_hold().map_or(Shares::NONE, |hold| restrictions.reserved_by(hold));
-    let available = names.into_iter().map(|name| (name, restrictions.pocket(name, balance).available));
+    let held = terms.captures_hold().map_or_else(|| back.clone(), |hold| restrictions.reserved_by(hold));
+    let available = names.into_iter().map(|name| (name, restrictions.pocket(name, balance).available - back.of(name)));
     let mut left = total;
     let mut share_of = |most: u64| {
         let share = most.min(left);

@@ -125,7 +125,7 @@ impl Books<'_> {
             let freed = opening.filter(|_| has_ended).map_or(Shares::NONE, Shares::unless_main);
             let own = draw.iter().copied().chain(freed.names().next().filter(|_| draw.is_empty()).and(Some(MAIN)));
             let reach = Vec::from_iter(Shares::from_iter(freed.names().chain(own).map(|name| (name, 1))).names());
-            let drawn = pockets::take(payer.account.balance, restrictions, total, terms, &reach);
+            let drawn = pockets::take(payer.account.balance, restrictions, total, terms, &reach, &Shares::NONE);
             if drawn.total() != total && pockets::has_a_choice(restrictions, terms, &reach) {
                 return Err(TOO_LITTLE);
             }

@@ -6,7 +6,7 @@
 
 use crate::{
     Amount, Applied, ClearCap, Effects, Fact, Findings, HoldEnd, Instruction, Outcome, PocketName, Record, Refusal,
-    Rejection, Rules, Ruling, Terms, Transfer, TransferId,
+    Rejection, Rules, Ruling, Shares, Terms, Transfer, TransferId,
     books::Books,
     pockets::{self, draw_of},
     spending::{judge_spending, spendable},
@@ -36,8 +36,21 @@ impl Books<'_> {
                 let (draw, balance) = (draw_of(terms, findings), payer.account.balance);
                 let judge = |restrictions: &_| {
                     let (amount, owed) = self.amount_to_pay(payer, restrictions, transfer.amount, terms, &draw)?;
+                    let (amount, owed, back) = match amount {
+                        Some(due) if self.manner.takes_back_shares => {
+                            let credited = &findings.pockets().refunded.credited;
+                            let back =
+                                pockets::taken_back(balance, restrictions, credited, due.get(), before.refundable);
+                            let paid =
+                                Amount::try_from(back.total()).ok().filter(|&it| it == due || terms.rules().up_to);
+                            let paid =
+                                paid.ok_or(Rejection::FundsHeld { sequence: payer.account.sequence, balance })?;
+                            (Some(paid), owed + if self.manner.tells_owed { due.get() - paid.get() } else { 0 }, back)
+                        }
+                        _ => (amount, owed, Shares::NONE),
+                    };
                     let effects = amount.map(|paid| {
-                        let drawn = pockets::take(balance, restrictions, terms.total(paid), terms, &draw);
+                        let drawn = pockets::take(balance, restrictions, terms.total(paid), terms, &draw, &back);
                         let credited = pockets::landing(terms, findings, &drawn, paid.get(), before.refundable);
                         let excess = pockets::excess(restrictions, terms, &draw, &drawn);
                         Effects { drawn, credited, owed, still_held: still_held(restrictions, terms, paid), excess }

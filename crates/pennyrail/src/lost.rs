@@ -149,7 +149,7 @@ impl Backup<'_> {
             Fact::Held => !self.has_outcome(key).await? && self.lost_holds.insert(key),
             Fact::NothingSwept { .. } => !self.has_outcome(key).await?,
             Fact::HoldClosed(_) => shard.has_open_hold(id, key.1) || self.lost_holds.contains(&key),
-            Fact::Rejected(_) | Fact::Refunded | Fact::Closed => false,
+            Fact::Rejected(_) | Fact::Refunded | Fact::Claimed | Fact::Closed => false,
         })
     }
 
@@ -207,6 +207,7 @@ impl Row {
             Fact::HoldClosed(HoldEnd::Captured | HoldEnd::Replaced)
             | Fact::Rejected(_)
             | Fact::Refunded
+            | Fact::Claimed
             | Fact::Closed => return None,
         })
     }

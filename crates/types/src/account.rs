@@ -26,6 +26,8 @@ const DISTRIBUTORS: u64 = 0x4341_5348;
 const DISTRIBUTOR_SALT: u64 = mix(mix(0) ^ 1);
 /// The high word of every courier's id: "COURIER".
 const COURIERS: u64 = 0x434f_5552_4945_0052;
+/// Likewise for every register: "REGISTER".
+const REGISTERS: u64 = 0x5245_4749_5354_4552;
 /// The length of the prefix that one cashier pays. It can never change, or a retried top-up would reach another payer.
 const CASHIER_DEPTH: u8 = 10;
 
@@ -83,6 +85,18 @@ impl AccountId {
         self.0 == CASHIERS
     }
 
+    /// The id under which this key is claimed for one of the cashiers. It depends on their currency and the key alone, and that can
+    /// never change. No account has it.
+    pub fn register(cashier: AccountId, id: crate::TransferId) -> AccountId {
+        let (id, rest) = (u128::from(id), u64::MAX >> CASHIER_DEPTH);
+        let key = mix(mix((id >> 64) as u64) ^ id as u64) & !rest | cashier.key().0 & rest;
+        AccountId(REGISTERS, unmix(key) ^ mix(REGISTERS))
+    }
+
+    pub fn is_register(self) -> bool {
+        self.0 == REGISTERS
+    }
+
     /// The account by whose version a currency's refills number themselves. It holds no money.
     pub fn logbook(currency: Currency) -> AccountId {
         AccountId(LOGBOOKS, u32::from(currency).into())
@@ -124,7 +138,12 @@ impl AccountId {
 
     /// Whether it is the reserve or works for it, so that to use it takes the same authority.
     pub fn serves_reserve(self) -> bool {
-        self.is_reserve() || self.is_cashier() || self.is_logbook() || self.is_distributor() || self.is_loss()
+        self.is_reserve()
+            || self.is_cashier()
+            || self.is_logbook()
+            || self.is_distributor()
+            || self.is_loss()
+            || self.is_register()
     }
 
     /// `mix(mix(high) ^ low)`, over the id's two 64-bit halves. Stored data depends on this: it can never change.
@@ -290,6 +309,16 @@ mod tests {
     }
 
     /// The id comes from a separate implementation.
+    #[test]
+    fn a_keys_register_never_changes_and_is_the_same_for_all_cashiers_of_a_currency() {
+        let registers = |currency: &str, id: u128| {
+            let cashiers = AccountId::cashiers(currency.parse().unwrap());
+            std::collections::BTreeSet::from_iter(cashiers.map(|it| AccountId::register(it, id.into()).to_string()))
+        };
+        assert_eq!(Vec::from_iter(registers("PNY", 7)), ["REGISTER"]);
+        assert!(registers("PNY", 7) != registers("EUR", 7) && registers("PNY", 7) != registers("PNY", 8));
+    }
+
     #[test]
     fn a_payees_cashier_never_changes_and_lies_beside_it() {
         let currency = "PNY".parse().unwrap();

@@ -55,6 +55,9 @@ pub enum Fact {
     PocketMade,
     /// The account's labels were set. Its transfer is like that of a freeze. See [`Record::labelling`]. Since format 6.
     Labelled,
+    /// A top-up's key is taken. Its transfer is from the key's [register](AccountId::register) to the cashier that may use it, and moves
+    /// nothing. Since format 7.
+    Claimed,
 }
 
 /// Why a hold was closed.
@@ -151,6 +154,7 @@ impl Record {
             Fact::Rejected(rejection) => Some(Outcome::Rejected(rejection)),
             Fact::Held => Some(Outcome::Held { expires: self.terms().expiry(self.at) }),
             Fact::NothingSwept { sequence } => Some(Outcome::NothingSwept { sequence }),
+            Fact::Claimed => Some(Outcome::NOT_DUE),
             Fact::Issued(_) | Fact::Credited(_) | Fact::Refunded | Fact::Labelled => None,
             Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) | Fact::Closed => None,
             Fact::PocketMade => None,
@@ -191,7 +195,12 @@ impl Record {
     pub fn is_keyed(&self) -> bool {
         matches!(
             self.fact,
-            Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held | Fact::NothingSwept { .. }
+            Fact::Debited(..)
+                | Fact::Rejected(_)
+                | Fact::Refunded
+                | Fact::Held
+                | Fact::NothingSwept { .. }
+                | Fact::Claimed
         )
     }
 

@@ -119,7 +119,7 @@ impl State {
                 require(was_open || !self.is_known_from_opening, "a hold was closed that was not open")?;
             }
             Fact::Closed => require(!std::mem::replace(&mut self.is_closed, true), "an account was closed twice")?,
-            Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } => {
+            Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } | Fact::Claimed => {
                 return Err("a record that changes nothing came as an event");
             }
             Fact::Issued(_)

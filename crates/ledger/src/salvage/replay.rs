@@ -157,7 +157,7 @@ pub(super) fn replay<E: Evidence>(
                     fit_holds(pieces, id, at, &opened)?;
                 }
             }
-            Fact::Rejected(_) | Fact::Held | Fact::NothingSwept { .. } => {
+            Fact::Rejected(_) | Fact::Held | Fact::NothingSwept { .. } | Fact::Claimed => {
                 if pieces.look_up((id, record.transfer.id), evidence)?.record().is_none() {
                     check_may_spend(pieces, record)?;
                     pieces.widen_window(id.key(), record.at);

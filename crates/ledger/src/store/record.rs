@@ -38,8 +38,9 @@ const HOLD_REPLACED: u64 = 7;
 const POCKET_MADE: u64 = 8;
 const LABELLED: u64 = 9;
 
-/// The detail with which `HELD` stands for the other outcome that is neither an entry nor a rejection.
+/// The details with which `HELD` stands for the other outcomes that are neither entries nor rejections.
 const NOTHING_SWEPT: u64 = 1;
+const CLAIMED: u64 = 2;
 
 /// The reasons for a rejection.
 const INSUFFICIENT_FUNDS: u64 = 0;
@@ -76,6 +77,7 @@ impl StoredRecord {
             Fact::Refunded => (REFUNDED, (0, 0, 0), None),
             Fact::Held => (HELD, (0, 0, 0), None),
             Fact::NothingSwept { sequence } => (HELD, (NOTHING_SWEPT, sequence, 0), None),
+            Fact::Claimed => (HELD, (CLAIMED, 0, 0), None),
             Fact::Closed => (CHANGED, (CLOSED, 0, 0), None),
             Fact::Labelled => (CHANGED, (LABELLED, 0, 0), None),
             Fact::Opened(currency) => (CHANGED, (OPENED, u32::from(currency).into(), 0), None),
@@ -148,6 +150,7 @@ impl StoredRecord {
             CREDITED => Fact::Credited(entry()?),
             DEBITED => Fact::Debited(entry()?, receipt),
             HELD if detail == NOTHING_SWEPT => Fact::NothingSwept { sequence },
+            HELD if detail == CLAIMED => Fact::Claimed,
             HELD => Fact::Held,
             REJECTED => Fact::Rejected(unpack_rejection(detail, sequence, balance)?),
             REFUNDED => Fact::Refunded,

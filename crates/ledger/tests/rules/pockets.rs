@@ -48,13 +48,15 @@ pub fn up_to(Instruction { transfer, terms }: Instruction) -> Instruction {
     Instruction { transfer, terms: terms.clone().with(Rules { up_to: true, ..terms.rules().clone() }) }
 }
 
-/// As a leader of format 6 proposes it, and a follower reads it.
+/// As a leader of format 7 proposes it, and a follower reads it.
 pub fn command(request: &Instruction, findings: Findings, told: Option<Told>) -> Command {
     let terms = &request.terms;
     terms.validate(request.transfer).unwrap();
     let traces_hold = terms.captures_hold().is_some();
     let tells_owed = terms.rules().up_to && !terms.caps().is_empty();
-    let manner = Manner { traces_hold, keeps_breakdown: traces_hold, tells_owed, told, ..Manner::default() };
+    let takes_back_shares = findings.has_shares_to_take_back(terms);
+    let manner =
+        Manner { traces_hold, keeps_breakdown: traces_hold, tells_owed, takes_back_shares, told, ..Manner::default() };
     let command = Command::pay_with(request.clone(), Payee::Holds(pny()), Absence::default(), findings, manner);
     postcard::from_bytes(&postcard::to_stdvec(&command).unwrap()).unwrap()
 }
@@ -174,6 +176,28 @@ fn the_refund_of_a_grant_comes_out_of_its_pocket() {
     send(shard, purchase(1, 10, drawing("promo"))).unwrap();
     assert!(matches!(refund(shard, 2, 40, granted), Err(FundsHeld { .. })));
     assert_eq!(refund(shard, 3, 30, granted).unwrap().drawn.to_string(), "promo=30");
+}
+
+/// Bug 1951. The shop has 100 of its own in `main`.
+#[test]
+fn the_refund_of_a_closing_takes_back_the_very_shares_that_it_gave() {
+    let closed = || {
+        let mut shard = shard();
+        shard.run(make(shop(), "promo")).unwrap();
+        send(&mut shard, Closing { id: key(1), account: card(), sweep_to: shop() }.into()).unwrap();
+        let sweep = shard.remembered_outcome(card(), key(1)).unwrap().transfer;
+        (shard, sweep)
+    };
+    let (mut shard, sweep) = closed();
+    assert_eq!(refund(&mut shard, 2, 140, sweep).unwrap().drawn.to_string(), "main=100 promo=40");
+    assert_eq!(pockets(&shard, shop()), "main=100/100 promo=0/0");
+
+    let (mut shard, sweep) = closed();
+    assert_eq!(refund(&mut shard, 2, 30, sweep).unwrap().drawn.to_string(), "promo=30");
+    let terms = Terms::default().with_extras(drawing("promo"));
+    send(&mut shard, Instruction { transfer: transfer(3, shop(), AccountId::reserve(pny()), 5), terms }).unwrap();
+    assert!(matches!(refund(&mut shard, 4, 20, sweep), Err(FundsHeld { .. })), "cash has become credit");
+    assert_eq!(refund(&mut shard, 5, 5, sweep).unwrap().drawn.to_string(), "promo=5");
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub(crate) struct PendingRequest {
     pub rebuilt: Option<Box<Record>>,
     /// Whether a look-up has shown that the hold which it captures can never be opened again.
     pub has_found_hold: bool,
+    /// Whether its key has been claimed for its cashier.
+    pub is_claimed: bool,
     /// What its token may hold in all, if it opens a hold.
     pub hold_limit: Option<ledger::HoldLimit>,
     /// The check of its token that must pass before it is redirected, once one has begun.
@@ -68,6 +70,7 @@ impl PendingRequest {
             findings: None,
             rebuilt: None,
             has_found_hold: false,
+            is_claimed: false,
             hold_limit: None,
             ticket: None,
         }
@@ -204,6 +207,8 @@ pub(crate) enum RpcTag {
     Original(Box<(Transfer, PendingRequest)>, Wait),
     /// A read of this payee's pockets.
     Pockets(Box<Check>, Wait),
+    /// The claim of this top-up's key.
+    Claim(Box<PendingRequest>, Wait),
     /// The answer is dropped unless the replica still leads in this term.
     Leader {
         replica: ReplicaId,

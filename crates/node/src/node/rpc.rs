@@ -93,6 +93,12 @@ impl Node {
                     self.dispatch(request)
                 }
             }
+            RpcTag::Claim(request, wait) => {
+                drop(wait);
+                if let Some(request) = self.refunds.heard_of_claim(*request, answer, &mut self.cx.env) {
+                    self.dispatch(request)
+                }
+            }
             RpcTag::Pockets(check, wait) => {
                 drop(wait);
                 if let Some(request) = self.refunds.heard_of_pockets(check.1, answer, &mut self.cx.env) {

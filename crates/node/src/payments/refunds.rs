@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use ledger::{Absence, AccountId, Effects, Mark, Original, Payee, Query, QueryResult, Transfer, TransferId};
 use routing::{Target, Work};
-use wire::{Answer, DataOp, Op, Unavailable};
+use wire::{Answer, DataOp, Op, TokenId, Unavailable};
 
 use crate::{
     context::{Network, PENDING_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
@@ -28,7 +28,7 @@ type RefundId = [(AccountId, TransferId); 2];
 #[derive(Default)]
 pub(crate) struct Refunds {
     /// How many requests wait for another shard's answer.
-    asked: usize,
+    pub(super) asked: usize,
     progress: BTreeMap<RefundId, Progress>,
     /// The keys of `progress`, the oldest first.
     by_age: VecDeque<RefundId>,
@@ -84,17 +84,25 @@ impl Refunds {
         net: &mut Network,
     ) {
         let op = DataOp::Search(Query::Outcome { payer: refund.to, id: payment });
-        self.ask(op, request, |request, wait| RpcTag::Original(Box::new((refund, request)), wait), waits, net)
+        self.ask(
+            op,
+            request.token,
+            request,
+            |request, wait| RpcTag::Original(Box::new((refund, request)), wait),
+            waits,
+            net,
+        )
     }
 
     pub fn look_up_pockets(&mut self, payee: AccountId, request: PendingRequest, waits: &mut Waits, net: &mut Network) {
         let tag = |request, wait| RpcTag::Pockets(Box::new((payee, request)), wait);
-        self.ask(DataOp::Read(payee), request, tag, waits, net)
+        self.ask(DataOp::Read(payee), request.token, request, tag, waits, net)
     }
 
-    fn ask(
+    pub(super) fn ask(
         &mut self,
         op: DataOp,
+        token: TokenId,
         request: PendingRequest,
         tag: impl FnOnce(PendingRequest, Wait) -> RpcTag,
         waits: &mut Waits,
@@ -105,7 +113,7 @@ impl Refunds {
             return net.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
         };
         self.asked += 1;
-        let (work, now) = (Work { op: Op::Data(op), token: request.token }, net.env.now);
+        let (work, now) = (Work { op: Op::Data(op), token }, net.env.now);
         let tag = tag(request, wait);
         let call = net.calls.start(now, net.hints.routes(), work, Target::Owner, now + RPC_TIMEOUT, tag);
         net.overlay.hurry(call);

@@ -7,6 +7,7 @@ mod bad_machine;
 mod beats;
 mod bundles;
 mod capacity;
+mod cashiers;
 mod catching_up;
 mod census;
 mod crews;

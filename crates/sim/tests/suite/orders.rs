@@ -7,7 +7,7 @@ use ledger::{AccountId, Key, Prefix};
 use rand::{SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
 use sim::{Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Denial, Format, Formats, Intent, PolicyEdit, Role};
+use wire::{Denial, Intent, PolicyEdit, Role};
 
 use crate::forks::isolate;
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 use client::{Ask, Error, Reply};
 use rayon::prelude::*;
 use sim::{
-    Damage, Fault, Parties, Party, Shape, World,
+    Damage, Fault, Party, Shape,
     seeded::{self, Faults},
 };
-use wire::{Formats, Roster};
+use wire::Roster;
 
 use crate::placement::{Cluster, shape};
 

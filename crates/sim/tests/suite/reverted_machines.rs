@@ -8,7 +8,7 @@ use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
 use sim::{Damage, Failure, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Format, Formats};
+use wire::Formats;
 
 use crate::{
     archive_access::{cut, leader, open_account, pay},

@@ -7,7 +7,7 @@ use client::{Ask, Reply};
 use ledger::{Key, Prefix};
 use rand::{SeedableRng, rngs::SmallRng};
 use sim::{Damage, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Fingerprint, Format, Formats, Grant, Intent, NodesDigest, PolicyEdit, ReplicaStatus, Role, Token};
+use wire::{Fingerprint, Formats, Grant, Intent, NodesDigest, PolicyEdit, ReplicaStatus, Role, Token};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);

@@ -381,23 +381,6 @@ fn a_new_leader_that_missed_an_edit_does_not_undo_it() {
     }
 }
 
-/// Runs until one of these nodes makes an edit, and then holds up all that it writes to the others, from that very step.
-fn stall_at_its_edit(world: &mut World, nodes: &[usize], edit: PolicyEdit) -> FaultId {
-    let (wanted, deadline) = (edit.applied_to(world.shape().policy), world.now() + 2 * SECOND);
-    loop {
-        let stall =
-            |&node: &usize| world.inject(Fault::Stall { from: Parties::node(node), to: Parties::NODES }).unwrap();
-        let mut stalls = Vec::from_iter(nodes.iter().map(stall));
-        assert!(world.step(deadline).unwrap(), "the edit was not made");
-        let editor = nodes.iter().position(|&node| world.status(node).unwrap().policy == wanted);
-        let kept = editor.map(|place| stalls.remove(place));
-        stalls.into_iter().for_each(|fault| world.heal(fault).unwrap());
-        if let Some(fault) = kept {
-            return fault;
-        }
-    }
-}
-
 /// At each moment of an edit, what its leader sends is held up. It arrives at each moment of the successor's edit, or after it.
 #[test]
 fn the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone() {
@@ -514,6 +497,15 @@ fn assert_a_late_undoing_is_refused(mut world: World, after: Duration) {
     let orders = [Intent::Serve, Intent::Drain].map(|intent| Ask::Assign(Party::Node(node).addr(), intent));
     overtake_an_order(&mut world, orders, after, Party::Client(0).into());
     assert_eq!(intent_told_to_the_second_client(&mut world, node), Intent::Drain, "a confirmed drain was undone");
+}
+
+#[test]
+fn a_late_undoing_of_a_drain_is_refused_at_each_moment() {
+    for step in 0..8 {
+        let mut world = World::new(Shape { clients: 2, ..Shape::plain(5) }, 0, 0).unwrap();
+        world.run_for(3 * SECOND).unwrap();
+        assert_a_late_undoing_is_refused(world, MS / 2 * step);
+    }
 }
 
 /// The leader is held up at each moment of a drain. Where the others have not heard of that, they confirm a release.

@@ -9,10 +9,10 @@ use sim::{
     Damage, Fault, FaultId, Parties, Party, Shape,
     seeded::{self, Faults},
 };
-use wire::{Condition, Formats, Intent, Policy, RebuildProgress};
+use wire::{Condition, Intent, Policy, RebuildProgress};
 
 use crate::{
-    hold_clocks::{OLDER_BUILD, held_of},
+    hold_clocks::held_of,
     placement::{Cluster, shape},
 };
 

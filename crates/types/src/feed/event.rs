@@ -33,7 +33,7 @@ impl Record {
             Fact::Closed => 'x',
             Fact::PocketMade => 'p',
             Fact::Labelled => 'l',
-            Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } => return None,
+            Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } | Fact::Claimed => return None,
         };
         let number = self.sequence().map_or(self.transfer.id.into(), u128::from);
         Some(EventId { account: self.account(), kind, number, at: self.at })

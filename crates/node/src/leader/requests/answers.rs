@@ -137,7 +137,8 @@ impl Leader {
 
 /// Turns the result of a command into its caller's answer.
 fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
-    if let Ok(Some((outcome, replayed))) = result.as_ref().map(Applied::outcome) {
+    let is_claim = request.op.payment().is_some_and(|(transfer, _)| transfer.from.is_register());
+    if let (Ok(Some((outcome, replayed))), false) = (result.as_ref().map(Applied::outcome), is_claim) {
         cx.load.record_payment(cx.callers_wait() + cx.batch_timer.wait_at_short_beats(cx.env.now - request.arrival()));
         cx.env.metrics.paid(outcome, replayed, cx.env.now - request.arrival());
     }

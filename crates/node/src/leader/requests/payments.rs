@@ -6,7 +6,7 @@ use ledger::{
     Absence, AccountId, Command, Instruction, Manner, Original, Payee, Query, Record, Shard, Terms, Transfer,
     max_records_of,
 };
-use wire::{Answer, Unavailable};
+use wire::{Answer, Format, Unavailable};
 
 use super::data::has_memory;
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
         overdue::{awaits_expiry, has_holds},
     },
     leader::Leader,
-    payments::timeouts::FUTURE_TOLERANCE,
+    payments::{claims::is_claim, timeouts::FUTURE_TOLERANCE},
     time::Members,
 };
 
@@ -114,8 +114,18 @@ impl Leader {
             let keeps_breakdown = manner.keeps_breakdown || refunded_amount.is_some() || traces_hold;
             let has_found_hold = request.has_found_hold && manner.told.is_some();
             let tells_owed = terms.rules().up_to && !terms.caps().is_empty();
-            let mut manner =
-                Manner { tells_owed, refunded_amount, keeps_breakdown, has_found_hold, traces_hold, ..manner };
+            let is_claim = is_claim(transfer, &cx.env);
+            let takes_back_shares = request.findings().has_shares_to_take_back(terms) && cx.env.format >= Format::V7;
+            let mut manner = Manner {
+                is_claim,
+                takes_back_shares,
+                tells_owed,
+                refunded_amount,
+                keeps_breakdown,
+                has_found_hold,
+                traces_hold,
+                ..manner
+            };
             let (shard, proposals) = (&group.shard, &mut self.proposals);
             if terms.opens_hold().is_some() && shard.is_new(transfer.from, transfer.id, request.absence) {
                 let starts = starts.expect("a hold has not waited for a check of the clocks");
@@ -168,7 +178,8 @@ impl Leader {
         cx: &Context,
     ) -> Option<Unavailable> {
         let (shard, env) = (&group.shard, &cx.env);
-        let others = terms.legs(transfer).map(|leg| leg.to.key()).filter(|&payee| !shard.serves(payee));
+        let others = terms.legs(transfer).map(|leg| leg.to.key());
+        let others = others.filter(|&payee| !shard.serves(payee) && !transfer.from.is_register());
         let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
         let reason = if latest.is_some_and(|latest| date > latest) {
             Unavailable::FutureId

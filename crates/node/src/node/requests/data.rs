@@ -7,6 +7,7 @@ use super::{admission::Sender, dispatch::local_owner};
 use crate::{
     Node,
     context::{Context, LongRead, PendingRequest, View, network},
+    payments::claims::needs_claim,
 };
 
 impl Node {
@@ -50,6 +51,16 @@ impl Node {
             Some(Check::Pockets(payee)) => {
                 self.refunds.look_up_pockets(payee, request, &mut self.cx.waits, network!(self.cx))
             }
+            // In a pause only a listed request is paid, which has had its claim.
+            None if let Some((transfer, _)) = request.op.payment()
+                && needs_claim(transfer, &self.cx.env)
+                && !request.is_claimed
+                && !request.is_unanswered()
+                && !group.shard.is_paused(transfer.from)
+                && group.shard.is_new(transfer.from, transfer.id, request.absence) =>
+            {
+                self.refunds.claim(transfer, request, &mut self.cx.waits, network!(self.cx))
+            }
             None => self.hand_to_leader(group.id, request),
         }
     }
@@ -80,7 +91,7 @@ pub(super) fn problem_of_opening(account: AccountId, currency: Currency) -> Opti
     if account.is_loss() && account != AccountId::loss(currency) {
         return Some("that id is kept for another currency's loss account; choose another");
     }
-    account.is_reserve().then_some("that id is kept for a reserve; choose another")
+    (account.is_reserve() || account.is_register()).then_some("that id is kept for a reserve; choose another")
 }
 
 /// What another shard may have to be asked before a request is proposed.
@@ -100,7 +111,7 @@ fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
         let (_, currency) = op.opening()?;
         return request.checked.is_none().then(|| Check::Account(AccountId::reserve(currency)));
     };
-    if request.checked.is_none() && !shard.serves(transfer.to.key()) {
+    if request.checked.is_none() && !shard.serves(transfer.to.key()) && !transfer.from.is_register() {
         return Some(Check::Account(transfer.to));
     }
     let findings = request.findings();

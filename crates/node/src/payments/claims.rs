@@ -1,0 +1,55 @@
+//! Gives all of a currency's cashiers one space of keys, so that a top-up's key pays once whatever its payee.
+//!
+//! **Invariant:** a cashier judges a new key only once that key's [register](AccountId::register) has logged it for this cashier.
+//!
+//! The key alone chooses the register, so two cashiers meet there. A claim is sent as a payment from the register to the cashier.
+//! It moves nothing, but is remembered, forgotten and looked up like any outcome, and so a second cashier's gets a conflict.
+
+use ledger::{AccountId, Amount, Outcome, Rejection, Transfer};
+use wire::{Answer, DataOp, Format, TokenId, Unavailable};
+
+use super::refunds::Refunds;
+use crate::{
+    context::{Network, PENDING_TIMEOUT, PendingRequest, RpcTag},
+    env::Env,
+    flow::waits::Waits,
+};
+
+/// Whether it is a cashier's top-up. A refill's payments name their cashiers, and may share a key.
+#[inline]
+pub(crate) fn needs_claim(transfer: Transfer, env: &Env) -> bool {
+    transfer.from.is_cashier() && !transfer.to.serves_reserve() && env.format >= Format::V7
+}
+
+#[inline]
+pub(crate) fn is_claim(transfer: Transfer, env: &Env) -> bool {
+    transfer.from.is_register() && env.format >= Format::V7
+}
+
+impl Refunds {
+    pub fn claim(&mut self, top_up: Transfer, request: PendingRequest, waits: &mut Waits, net: &mut Network) {
+        let Transfer { id, from: cashier, .. } = top_up;
+        let claim = Transfer { id, from: AccountId::register(cashier, id), to: cashier, amount: Amount::MIN };
+        let tag = |request, wait| RpcTag::Claim(Box::new(request), wait);
+        self.ask(DataOp::Pay(claim), TokenId::NONE, request, tag, waits, net)
+    }
+
+    /// Returns the request, to be dispatched again, unless its caller has been answered.
+    pub fn heard_of_claim(&mut self, request: PendingRequest, answer: Answer, env: &mut Env) -> Option<PendingRequest> {
+        self.asked -= 1;
+        let answer = match answer {
+            Answer::Paid { outcome: Outcome::Rejected(Rejection::IdempotencyConflict), .. } | Answer::Invalid(_) => {
+                answer
+            }
+            Answer::Paid { .. } => {
+                return Some(PendingRequest { is_claimed: true, deadline: env.now + PENDING_TIMEOUT, ..request });
+            }
+            Answer::Retry(Unavailable::FutureId | Unavailable::Paused | Unavailable::ArchiveBehind)
+            | Answer::Retry(Unavailable::Searching | Unavailable::ArchiveUnreadable) => answer,
+            // The cashier's shard is up, so the caller must not take it for dead.
+            _ => Answer::Retry(Unavailable::Crowded),
+        };
+        env.output.answer(request.caller, answer);
+        None
+    }
+}
