@@ -315,7 +315,7 @@ mod tests {
             let cashiers = AccountId::cashiers(currency.parse().unwrap());
             std::collections::BTreeSet::from_iter(cashiers.map(|it| AccountId::register(it, id.into()).to_string()))
         };
-        assert_eq!(Vec::from_iter(registers("PNY", 7)), ["REGISTER"]);
+        assert_eq!(Vec::from_iter(registers("PNY", 7)), ["52454749-5354-4552-b15c-04b6e7c5f06a"]);
         assert!(registers("PNY", 7) != registers("EUR", 7) && registers("PNY", 7) != registers("PNY", 8));
     }
 

@@ -357,7 +357,7 @@ fn a_leader_that_has_just_been_cut_off_gives_no_events() {
 }
 
 /// Makes a node deaf and mute to all others.
-pub fn isolate(bench: &Bench, node: usize, deaf_to_clients: bool) {
+fn isolate(bench: &Bench, node: usize, deaf_to_clients: bool) {
     let faults = Faults { mute_to: Nodes::All, deaf_to: Nodes::All, deaf_to_clients, ..Faults::default() };
     bench.cluster.nodes[node].remote().set_faults(&faults).unwrap();
 }
