@@ -49,3 +49,17 @@ These are single runs of 12 nodes on one overloaded machine of 32 cores, with fe
 the rest. On small machines with thousands of clients, expect the reserve to take what any one leader takes: see performance.
 A merchant that outgrows its shard needs several accounts, such as one for each station. Choose among them by something stored with the order,
 so that a retry names the same one.
+
+## One space of keys
+
+"The price" above was [bug 2013](../bugs/2013-a-cashiers-key-pays-each-payee.md). Only the last of these was built.
+
+| option | verdict |
+| --- | --- |
+| Choose the cashier by the key, for keys dated after the upgrade. | It needs one commit, but changes who pays. Each HTTP node, command line and library would have to know that date before it met such a key. One that did not, such as a paused node or the library of 0.3.0, would send the first attempt to one cashier, and a plain retry would reach another. That turns a caller's mistake into a double payment with no mistake. A restore from before the upgrade loses the date too. |
+| The same, and the payee's cashier refuses later keys. | Safe, but every program that calls `AccountId::cashier` stops topping up. |
+| Move 1 from the key's cashier to the payee's first. | It needs no new format. But the feed and the statements get a second transfer for each top-up, and a token with `--payees` may not make it. |
+| Use a rejection as the claim. | Likewise, and every top-up would count as a rejection. |
+| **Claim the key at a register, on the server.** | The payer never changes, so every version's retry stays safe, and no caller changes. If a claim is lost, the old rule is all that is left. It costs a second commit. |
+
+A claim is a payment from an id that no account has, so it gets forgetting, look-ups, handoffs, backups and the salvage from the code of outcomes. The ledger gains one branch, on the path of an unknown payer.

@@ -5,7 +5,7 @@ use std::{num::NonZeroU64, sync::Arc, time::Duration};
 use ledger::{
     Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Query, Record, Transfer, TransferId,
 };
-use wire::{Addr, Claim, Fingerprint, Op, Relay, ReplicaId, Token, TokenId};
+use wire::{Addr, Answer, Claim, Fingerprint, Op, Relay, ReplicaId, Token, TokenId};
 
 use super::timeouts::PENDING_TIMEOUT;
 use crate::{ClientId, env::output::Caller, flow::waits::Wait};
@@ -35,7 +35,9 @@ pub(crate) struct PendingRequest {
     pub is_claimed: bool,
     /// What its token may hold in all, if it opens a hold.
     pub hold_limit: Option<ledger::HoldLimit>,
-    /// The check of its token that must pass before it is redirected, once one has begun.
+    /// The first outcome of its key, if the archive has that.
+    pub archived_answer: Option<Box<Answer>>,
+    /// The check of its token that must pass before it is redirected or given that, once one has begun.
     pub ticket: Option<Ticket>,
 }
 
@@ -72,6 +74,7 @@ impl PendingRequest {
             has_found_hold: false,
             is_claimed: false,
             hold_limit: None,
+            archived_answer: None,
             ticket: None,
         }
     }

@@ -15,14 +15,19 @@ impl Node {
         self.enrolment.is_enrolled()
     }
 
-    /// The time by which tokens expire: the date that this node would give an entry. While it has none, no token may outlast its own clock.
+    /// The time by which tokens have expired: the date that this node would give an entry, or else the last on which the clocks agreed.
     pub fn time_for_tokens(&self) -> Timestamp {
-        let clock = &self.cx.clock;
-        clock.date(self.cx.env.now).unwrap_or_else(|| clock.passed().max(clock.wall()))
+        self.cx.clock.date(self.cx.env.now).or(self.cx.clock.agreed()).unwrap_or_default()
     }
 
-    pub(super) fn has_expired(&self, token: TokenId) -> bool {
-        self.tokens.expiry(token).is_some_and(|expiry| expiry <= self.time_for_tokens())
+    /// The answer to a token that has expired, or may have. A node's own clock, unchecked, can only make its caller try again.
+    pub(super) fn refusal_by_expiry(&self, token: TokenId) -> Option<Answer> {
+        let (expiry, clock) = (self.tokens.expiry(token)?, &self.cx.clock);
+        if expiry <= self.time_for_tokens() {
+            return Some(Answer::Denied(Denial::Expired));
+        }
+        let is_in_doubt = clock.date(self.cx.env.now).is_none() && expiry <= clock.passed().max(clock.wall());
+        is_in_doubt.then_some(Answer::Retry(Unavailable::NoOwner))
     }
 
     /// Whether this caller may see and change tokens now.
@@ -45,13 +50,24 @@ impl Node {
 
     /// Whether this request's caller may be told where a shard is. If not, a check of its token is under way.
     pub(super) fn may_redirect(&mut self, request: &mut PendingRequest) -> bool {
-        if request.caller.token() == TokenId::NONE || !self.enrolment.has_credentials() {
+        self.has_passed_check(request.caller.token(), request)
+    }
+
+    /// Gives an answer that has gone through no log, once a quorum has been asked about its token.
+    pub(super) fn answer_once_checked(&mut self, mut request: PendingRequest) {
+        if self.has_passed_check(request.token, &mut request) {
+            let answer = request.archived_answer.expect("the request has no answer");
+            return self.cx.env.output.answer(request.caller, *answer);
+        }
+        self.await_check(request);
+    }
+
+    fn has_passed_check(&mut self, token: TokenId, request: &mut PendingRequest) -> bool {
+        if token == TokenId::NONE || !self.enrolment.has_credentials() {
             return true;
         }
         let ticket = *request.ticket.get_or_insert_with(|| self.token_checks.ticket(&self.tokens, &mut self.cx.env));
-        ticket <= self.token_checks.passed()
-            && !self.tokens.is_revoked(request.caller.token())
-            && !self.awaits_inheritance()
+        ticket <= self.token_checks.passed() && !self.tokens.is_revoked(token) && !self.awaits_inheritance()
     }
 
     /// Whether a quorum must be asked about this request's token. Any operation that has no key must, unless it is named here.
@@ -68,7 +84,7 @@ impl Node {
             _ if self.tokens.is_revoked(token) => false,
             Op::Admin(op) if op.is_trust() => false,
             Op::Data(DataOp::Cluster) => false,
-            Op::Data(DataOp::Routes | DataOp::WhoLeads { .. }) => true,
+            Op::Data(DataOp::Routes | DataOp::WhoLeads { .. } | DataOp::ProbeFrozen(_)) => true,
             // A token that revokes itself would be refused by each node that heard of that from its quorum.
             Op::Admin(op) if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => false,
             // A leader acts on these, or tells a version, before it hears from its quorum.
@@ -121,7 +137,7 @@ impl Node {
         {
             self.admit_checked(caller, request);
         }
-        if passed < self.token_checks.passed() && std::mem::take(&mut self.waiting.has_redirects) {
+        if passed < self.token_checks.passed() && std::mem::take(&mut self.waiting.awaits_token_check) {
             self.retry_waiting();
             self.cx.env.wake_by(self.cx.env.now);
         }

@@ -618,6 +618,11 @@ impl Clock {
         self.estimate.earliest.at(self.own).high.plus(elapsed)
     }
 
+    /// The last date on which the clocks agreed, if the node knows of one.
+    pub fn agreed(&self) -> Option<Timestamp> {
+        self.estimate.passed
+    }
+
     /// The last date on which the clocks agreed, or else the earliest that they show, the store's too.
     pub fn passed(&self) -> Timestamp {
         let store = self.store.time(self.own, self.read_at).map(|it| it.time.low.plus(self.read_at));

@@ -17,7 +17,9 @@ use std::{collections::BTreeMap, time::Duration};
 use ledger::Key;
 use rand::{Rng, seq::IteratorRandom};
 use routing::Target;
-use wire::{Addr, AdminOp, Answer, NodeRecord, NodeStatus, Op, Order, PeerOp, ReplicaStatus, Roster, TokensVersion};
+use wire::{
+    Addr, AdminOp, Answer, NodeRecord, NodeStatus, Op, Order, PeerOp, ReplicaStatus, Roster, Stage, TokensVersion,
+};
 
 use super::timeouts::{DRAW_INTERVAL, ENROLMENT_INTERVAL};
 use crate::{
@@ -193,8 +195,12 @@ pub(crate) fn draw_rosters(groups: &impl Groups, other: Key, hints: &Hints, env:
     own.into_iter().chain(any).cloned().collect()
 }
 
+/// Leaves out the giver of a sealed merge. It serves no key, so a revocation is confirmed without it.
 pub(crate) fn vouched_replicas(status: NodeStatus) -> Vec<ReplicaStatus> {
-    status.replicas.into_iter().filter(|it| it.vouched && (it.marker.is_some() || it.leads_a_load())).collect()
+    let has_given_all =
+        |it: &ReplicaStatus| it.handoff.is_some_and(|(handoff, stage)| !handoff.is_split() && stage >= Stage::Sealed);
+    let counts = |it: &ReplicaStatus| it.vouched && (it.marker.is_some() || it.leads_a_load()) && !has_given_all(it);
+    status.replicas.into_iter().filter(counts).collect()
 }
 
 /// How many of a shard's voters have answered.

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use client::{Ask, PayError, Reply, Unknown, Wait};
-use ledger::{AccountId, Amount, Query, Transfer, TransferId};
-use sim::World;
-use wire::{Denial, Grant, Scope, Token};
+use client::{Ask, Error, PayError, Reply, Unknown, Wait};
+use ledger::{AccountId, Amount, Prefix, Query, Transfer, TransferId};
+use sim::{Fault, Parties, Party, Shape, World};
+use wire::{Denial, Failpoint, Grant, Scope, Stage, Token};
 
 use crate::{
+    fixtures::crowd::shards,
     forks::isolate,
+    hold_clocks::{HOUR_MS, SECOND, kill},
     orders::{cluster, reply},
 };
 
@@ -50,4 +52,66 @@ fn a_token_asks_until_it_expires_at_any_leader_and_another_gets_its_outcome() {
             );
         }
     }
+}
+
+/// Bug 2120.
+#[test]
+fn a_fast_clock_that_starts_first_calls_no_token_expired() {
+    let (mut world, [node, ..]) = cluster(0);
+    let grant = Grant {
+        scopes: [Scope::Read].into(),
+        expires: Some(world.date().plus(3600 * SECOND)),
+        ..Grant::unlimited("gate")
+    };
+    assert!(matches!(
+        reply(&mut world, ADMIN, World::put_token(0, Token { grant, ..World::token(GATE, false) })),
+        Reply::TokenPut(Ok(_))
+    ));
+    world.run_for(3 * SECOND).unwrap();
+    let mut outages = Vec::from_iter((0..4).map(|node| world.inject(kill(node)).unwrap()));
+    world.inject(Fault::Clock { node, skew_ms: 2 * HOUR_MS, rate: 100 }).unwrap();
+    world.heal(outages.remove(node)).and_then(|()| world.run_for(SECOND)).unwrap();
+    let alone = reply(&mut world, GATE, Ask::Read(1.into()));
+    assert!(matches!(alone, Reply::Read(Err(Error::Unknown(_)))), "{alone:?}");
+    outages.into_iter().try_for_each(|it| world.heal(it)).and_then(|()| world.run_for(5 * SECOND)).unwrap();
+    assert_eq!(reply(&mut world, GATE, Ask::Read(1.into())), Reply::Read(Ok(None)));
+}
+
+/// Bug 2100. For all that the giver's nodes know, the merge has ended, and the token has been revoked without them.
+#[test]
+fn the_giver_of_a_sealed_merge_speaks_for_no_token() {
+    let mut world = World::new(Shape::plain(6), 0, 0).unwrap();
+    world.require_tokens();
+    world.run_for(5 * SECOND).and_then(|()| world.ask(0, Ask::Split(Prefix::ROOT))).unwrap();
+    world.run_for(5 * SECOND).unwrap();
+    let mut shards = shards(&world);
+    shards.sort();
+    let [(_, receivers), (giver, givers)] = &shards[..] else { panic!("{shards:?}") };
+    assert!(givers.iter().all(|node| !receivers.contains(node)), "the shards share a node");
+    world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed })).unwrap();
+    world.ask(0, Ask::Merge(*giver)).and_then(|_| world.run_for(SECOND)).unwrap();
+    let shows_status = |world: &mut World| {
+        matches!(reply(world, ADMIN, Ask::Status(Some(Party::Node(givers[0]).addr()))), Reply::Status(Ok(_)))
+    };
+    assert!(shows_status(&mut world));
+    let rest = givers.iter().fold(Parties::NODES, |rest, &node| rest.without(Parties::node(node)));
+    world.inject(Fault::Cut { from: rest, to: Parties::NODES.without(rest), both_ways: true }).unwrap();
+    assert!(!shows_status(&mut world));
+}
+
+/// Bug 2101. It cannot tell this from having been paused while the token was revoked.
+#[test]
+fn a_leader_that_has_just_been_cut_off_gives_no_outcome_from_the_archive() {
+    let (mut world, [leader, ..]) = cluster(0);
+    let fare = Transfer { id: TransferId::new(world.date(), 1), from: 1.into(), to: 2.into(), amount: Amount::MIN };
+    let is_told = |world: &mut World| {
+        matches!(reply(world, ADMIN, Ask::Pay(fare, Wait::Committed)), Reply::Paid(Err(PayError::Rejected { .. })))
+    };
+    assert!(is_told(&mut world));
+    world.run_for(100 * SECOND).unwrap();
+    assert!(world.replicas(leader)[0].records == 0 && is_told(&mut world));
+    let others = Parties::NODES.without(Parties::node(leader));
+    world.inject(Fault::Cut { from: Parties::node(leader), to: others, both_ways: true }).unwrap();
+    world.inject(Fault::Cut { from: Party::Client(0).into(), to: others, both_ways: true }).unwrap();
+    assert!(!is_told(&mut world), "the token may have been revoked");
 }

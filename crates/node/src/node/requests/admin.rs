@@ -29,7 +29,7 @@ impl Node {
         let answer = match op {
             _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
             _ if self.tokens.is_revoked(token) && !self.only_confirms(token, &op) => Answer::Denied(Denial::Revoked),
-            _ if self.has_expired(token) => Answer::Denied(Denial::Expired),
+            _ if let Some(refusal) = self.refusal_by_expiry(token) => refusal,
             AdminOp::Status => return self.show_in_turn(sender, View::Status),
             AdminOp::StatusAndFacts => return self.show_in_turn(sender, View::StatusAndFacts),
             AdminOp::Paused => self.paused_shards(),

@@ -15,7 +15,7 @@ impl Node {
         let answer = match op {
             _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
-            _ if self.has_expired(sender.token) => Answer::Denied(Denial::Expired),
+            _ if let Some(refusal) = self.refusal_by_expiry(sender.token) => refusal,
             DataOp::Routes => return self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, View::Routes)),
             DataOp::Cluster => Answer::Cluster(self.cluster()),
             DataOp::WhoLeads { key, known } => {
@@ -30,6 +30,9 @@ impl Node {
         self.refunds.share_progress(&mut request);
         if let Some(refusal) = self.refusal_by_token(&mut request) {
             return self.cx.env.output.answer(request.caller, refusal);
+        }
+        if request.archived_answer.is_some() {
+            return self.answer_once_checked(request);
         }
         let group = match local_owner(&request, Shard::serves, &self.replicas, &self.cx) {
             Ok(group) => group,

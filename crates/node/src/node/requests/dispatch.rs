@@ -84,14 +84,16 @@ impl Node {
                 Some(wait) => return self.relay(request, Target::Owner, Some(wait)),
                 None => Answer::Retry(Unavailable::Crowded),
             },
-            Diversion::Redirect(_) if !self.may_redirect(&mut request) => {
-                self.waiting.has_redirects = true;
-                return self.waiting.requests.push((request, None));
-            }
+            Diversion::Redirect(_) if !self.may_redirect(&mut request) => return self.await_check(request),
             Diversion::Redirect(route) => Answer::Redirect(route),
             Diversion::Retry(reason) => Answer::Retry(reason),
         };
         self.cx.env.output.answer(request.caller, answer);
+    }
+
+    pub(crate) fn await_check(&mut self, request: PendingRequest) {
+        self.waiting.awaits_token_check = true;
+        self.waiting.requests.push((request, None));
     }
 
     pub(super) fn hand_to_leader(&mut self, group: GroupId, request: PendingRequest) {

@@ -20,7 +20,7 @@ pub(crate) struct Waiting {
     /// Requests that have nowhere to go just now.
     pub(super) requests: Vec<(PendingRequest, Option<Wait>)>,
     /// Whether any of them waits only for the check of its token.
-    pub(crate) has_redirects: bool,
+    pub(crate) awaits_token_check: bool,
     /// Requests that have been passed on to another node.
     pub(super) relayed: usize,
     /// A gateway's answers, which wait for `next_answers` so that each client gets several in a frame.
