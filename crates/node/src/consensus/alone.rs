@@ -85,12 +85,13 @@ impl Consensus {
         self.is_resigning() || self.leads_alone() && is_about_election
     }
 
-    /// The newest log mark has this term, which is later than the one in which it led alone.
+    /// The newest log mark has this term, and outranks it as the one that led alone.
     pub fn end_solitude(&mut self, marked_term: u64, env: &Env) {
         assert!(self.is_resigning(), "a replica resigned that had not ceased to lead alone");
         let is_relieved = std::mem::replace(&mut self.solitude, Solitude::None) == Solitude::Relieved;
-        // The new term is what has its vote logged afresh.
-        self.step_down_to(marked_term.max(self.term() + 1));
+        // Until this is logged, a restart only makes it resign again.
+        self.raw.raft.vote = self.id().0;
+        self.step_down_to(marked_term);
         if is_relieved {
             // Its followers would ignore an ordinary campaign for a while.
             let (msg_type, to, term) = (MessageType::MsgTimeoutNow, self.id().0, self.term());

@@ -8,6 +8,7 @@ mod peer_clocks;
 mod pending;
 mod placing;
 pub(crate) mod rebuilds;
+pub(crate) mod returns;
 mod scouts;
 mod stopwatches;
 mod timeouts;
@@ -56,6 +57,7 @@ pub(crate) struct Context {
     pub archive: Archive,
     pub lease: lease::Leaseholder,
     pub rebuilds: rebuilds::Rebuilds,
+    pub returns: returns::Returns,
     pub load: NodeLoad,
     pub quotas: MemoryQuotas,
     pub batch_timer: BatchTimer,

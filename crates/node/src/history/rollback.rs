@@ -8,6 +8,9 @@
 //! A shard must serve without its archive. So requests wait for the comparison only if the leader is
 //! [in doubt](crate::consensus::Consensus::is_in_doubt), and then for as long as it takes: no timer ends a doubt.
 //!
+//! Machines that are all restored with their memory keep their leader, and its comparison. So it is made again whenever the node may have
+//! [gone back](crate::context::returns). Requests wait for that one only briefly, since the node may just as well have been paused.
+//!
 //! A split's new group has nothing to compare until it is activated, which may take for ever. It makes an *early* comparison, which
 //! asks only whether its keys have a mark from after the split. To pass that lets it be repaired, and never lets it serve.
 
@@ -16,7 +19,7 @@ use std::time::Duration;
 use ledger::{ArchiveMark, Command, Marker, Prefix, Shard};
 use wire::Unavailable;
 
-use super::timeouts::MARKS_RETRY_INTERVAL;
+use super::timeouts::{MARKS_RETRY_INTERVAL, RECHECK_TIMEOUT};
 use crate::{
     ArchiveTask,
     env::Env,
@@ -32,6 +35,8 @@ pub(crate) struct RollbackCheck {
     state: State,
     /// Whether the latest read of the marks failed.
     has_failed: bool,
+    /// Until then requests wait for a repeated comparison.
+    awaited_until: Option<Duration>,
 }
 
 enum State {
@@ -73,6 +78,7 @@ pub(crate) fn read_marks(group: &Group, env: &mut Env) {
 impl RollbackCheck {
     /// Reads the marks when a leader begins, and again whenever keys may have come to it from another shard.
     pub fn tick(&mut self, group: &Group, env: &mut Env) {
+        self.awaited_until.take_if(|until| env.now >= *until);
         let (marker, consensus) = (group.shard.marker(), &group.consensus);
         let is_kept_from_repair = consensus.is_in_doubt() && !consensus.is_doubt_deferred() || consensus.is_overruled();
         if marker.is_none() && !is_kept_from_repair {
@@ -90,6 +96,14 @@ impl RollbackCheck {
         }
     }
 
+    /// Compares again, unless it has yet to pass.
+    pub fn repeat(&mut self, is_awaited: bool, group: &Group, env: &mut Env) {
+        if matches!(self.state, State::Passed(_)) {
+            (self.state, self.awaited_until) = (State::default(), is_awaited.then(|| env.now + RECHECK_TIMEOUT));
+            self.tick(group, env);
+        }
+    }
+
     /// Makes the shard outdated if one of its members has committed entries that it lacks. They stand for a mark that it never reaches.
     pub fn condemn_if_forked(&mut self, proposals: &mut Proposals, group: &Group) {
         let unreachable = ArchiveMark { prefix: Prefix::ROOT, number: u64::MAX };
@@ -103,7 +117,7 @@ impl RollbackCheck {
     /// `marks` is None if they could not be read.
     pub fn read(&mut self, marks: Option<&[ArchiveMark]>, proposals: &mut Proposals, shard: &Shard, env: &Env) {
         let State::Reading(marker) = self.state else { return };
-        self.has_failed = marks.is_none();
+        (self.has_failed, self.awaited_until) = (marks.is_none(), None);
         self.state = match (marks, marker) {
             (None, _) => State::Due(env.now + MARKS_RETRY_INTERVAL),
             (Some(marks), None) => {
@@ -136,7 +150,8 @@ impl RollbackCheck {
         // The receiver of a split has nothing to compare until it has taken its parcels. Its doubt lasts beyond them.
         let is_waiting =
             group.consensus.is_in_doubt() && group.shard.served().is_some() || group.consensus.leads_alone();
-        (is_waiting || matches!(self.state, State::Suspect)).then(|| self.reason_to_wait())
+        (is_waiting || self.awaited_until.is_some() || matches!(self.state, State::Suspect))
+            .then(|| self.reason_to_wait())
     }
 
     /// What a request that needs the comparison is told until then.

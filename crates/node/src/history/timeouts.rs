@@ -31,3 +31,6 @@ pub(super) const CREW_PAUSES: RangeInclusive<Duration> = Duration::from_millis(1
 
 /// A leader that lacks its scribes lets another voter try, but no more often than this.
 pub(super) const SCRIBES_TURN: Duration = Duration::from_secs(10);
+
+/// How long requests wait for a comparison that is repeated after a gap. The pause that looks the same may be part of a failover.
+pub(super) const RECHECK_TIMEOUT: Duration = Duration::from_millis(400);

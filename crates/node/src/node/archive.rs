@@ -35,7 +35,7 @@ impl Node {
             }
             ArchiveResult::StoreTime { since, shown } => {
                 self.cx.lease.hear_store(shown.clone());
-                self.cx.clock.hear_store(since, shown)
+                self.hear_store(since, shown)
             }
             ArchiveResult::FirstStart(clocks) => self.cx.lease.recall_first_start(clocks),
             ArchiveResult::FenceTakesWrites(takes) => self.cx.lease.is_fence_unwritable = !takes,

@@ -154,7 +154,7 @@ impl Node {
             PeerMessage::LookForMe(question) => cx.lease.hear_scouts_question(from, question),
             PeerMessage::Looked(report) => {
                 if let Some(since) = cx.lease.hear_report(&report, cx.env.now, &mut cx.hints) {
-                    cx.clock.hear_store(since, Some(report.earliest..=report.latest));
+                    self.hear_store(since, Some(report.earliest..=report.latest));
                 }
             }
             PeerMessage::MemoryQuota(quota) => cx.quotas.hear(from, quota, &mut cx.env),

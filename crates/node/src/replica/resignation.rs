@@ -1,7 +1,7 @@
 //! Ends a survivor's right to lead alone, in the archive, where no snapshot of its machine can bring it back.
 //!
 //! **Invariant:** a replica that has [led alone](crate::consensus::Consensus::leads_alone) takes no further part until the newest log mark
-//! has a later term. So a copy of it from that time can store no mark, and commit nothing.
+//! has a later term, or another leader in that term. So a copy of it from that time can store no mark, and commit nothing.
 //!
 //! Say that n1 is saved while it leads alone, and n2 and n3 then return. What all three commit needs no mark, so without this one a
 //! restored n1 would find nothing against itself, and would rebuild the shard without those payments.
@@ -41,7 +41,7 @@ impl Resignation {
         match result {
             _ if !matches!(*self, Resignation::Reading(own) if own == office) => {}
             Err(_) => *self = Resignation::Due(env.now + REBUILD_RETRY_INTERVAL),
-            Ok(Some(newest)) if newest.term >= office.term => self.end(newest.term, group, env),
+            Ok(Some(newest)) if newest.outranks(office.term - 1, office.leader) => self.end(newest.term, group, env),
             Ok(newest) => {
                 let number = newest.as_ref().map_or(0, |it| it.number + 1);
                 let (tip, crews) = newest.clone().map_or_else(Default::default, |it| (it.tip, it.crews));

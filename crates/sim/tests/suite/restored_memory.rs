@@ -172,3 +172,62 @@ fn a_restored_survivor_does_not_resume_a_rebuild_that_was_overtaken() {
 fn nor_does_it_begin_one_on_an_order_that_it_remembers() {
     assert_an_overtaken_rebuild_stays_ended(|seed| (550 + 100 * (seed as u32 / 2)) * MS);
 }
+
+/// Bug 2001's fix must not let two survivors depose each other for ever.
+#[test]
+fn of_two_survivors_that_are_asked_at_the_same_moments_one_rebuilds_the_shard() {
+    assert_spends_once(|seed| {
+        let mut world = open_account(World::new(Shape { replicas: 5, ..Shape::plain(8) }, seed, trace_level())?);
+        let (holders, _) = holders_and_spares(&world);
+        holders[2..].iter().try_for_each(|&node| crash(&mut world, node).map(drop))?;
+        world.run_for(2 * SECOND)?;
+        let survivors = world.wrecks(world.nodes()).remove(0).survivors;
+        for _ in 0..60 {
+            survivors.iter().try_for_each(|survivor| world.ask_survivor(survivor).map(drop))?;
+            world.run_for(100 * MS)?;
+        }
+        assert!(pays(&mut world)?, "with seed {seed} the shard is not rebuilt");
+        Ok(world)
+    });
+}
+
+/// Every machine goes back with its memory, to before a payment that the archive has by now. That is beyond the fault model.
+fn restore_all(seed: u64, are_clocks_set: bool) -> Result<World, Failure> {
+    let mut world = cluster(3, seed)?;
+    let saved_at = world.now();
+    assert!(pays(&mut world)?);
+    world.run_for(30 * SECOND)?;
+    world.allow_forks();
+    for node in 0..3 {
+        world.revert_machine(node, cluster(3, seed)?)?;
+        if are_clocks_set {
+            world.set_clock_forward(node, world.now() - saved_at)?;
+        }
+    }
+    Ok(world)
+}
+
+#[test]
+fn a_shard_whose_machines_are_all_restored_answers_nothing_once_their_clocks_are_set() {
+    assert_spends_once(|seed| {
+        let mut world = restore_all(seed, true)?;
+        let read = world.ask(0, Ask::Read(1.into()))?;
+        assert!(!pays(&mut world)?, "with seed {seed} it pays");
+        assert!(
+            !matches!(world.calls()[read].reply, Some((_, client::Reply::Read(Ok(_))))),
+            "with seed {seed} it reads"
+        );
+        assert!(world.replicas(0)[0].outdated, "with seed {seed}");
+        Ok(world)
+    });
+}
+
+#[test]
+fn if_their_clocks_are_not_set_it_stops_at_the_next_look_at_the_fence() {
+    assert_spends_once(|seed| {
+        let mut world = restore_all(seed, false)?;
+        world.run_for(2 * SECOND)?;
+        assert!(!pays(&mut world)? && world.replicas(0)[0].outdated, "with seed {seed} it still serves");
+        Ok(world)
+    });
+}

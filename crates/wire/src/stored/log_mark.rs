@@ -30,6 +30,13 @@ types::extensible! {
     }
 }
 
+impl LogMark {
+    /// Whether this leader of this term must store no successor of it.
+    pub fn outranks(&self, term: u64, leader: ReplicaId) -> bool {
+        self.term > term || self.term == term && self.leader != leader
+    }
+}
+
 types::extensible! {
     /// Voters that commit by themselves in one term, since a log mark has recorded that the others are out.
     #[derive(Clone, Debug, Default, PartialEq, Eq)]

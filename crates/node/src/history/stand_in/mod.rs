@@ -255,8 +255,7 @@ impl StandIn {
         let (owes_check, lacks_crew) =
             (self.owes_check(group), self.lacks_crew(group) || group.consensus.lacks_scribes());
         let consensus = &mut group.consensus;
-        let is_outranked =
-            |mark: &LogMark| mark.term > office.term || mark.term == office.term && mark.leader != office.leader;
+        let is_outranked = |mark: &LogMark| mark.outranks(office.term, office.leader);
         let is_plain = may_store && !consensus.is_in_doubt() && !consensus.is_overruled();
         let may_follow = |mark: &LogMark| !is_outranked(mark) && consensus.holds(mark.tip);
         match (&self.state, self.newest()) {
