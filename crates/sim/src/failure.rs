@@ -36,6 +36,8 @@ pub enum Failure {
     BadBackup(BackupName, String),
     #[error("a wrong cut in the shipped log, at waybill {0}: {1}")]
     BadCut(u64, String),
+    #[error("from {0:?} on, a payment was in no whole cut of the shipped log for {1:?}")]
+    StaleCut(Duration, Duration),
     #[error("a packet in format {0} holds a message or a command of a later one")]
     EarlyCommand(Format),
     #[error("n{0} restarted in an earlier format than it had reached")]

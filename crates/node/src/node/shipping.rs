@@ -1,16 +1,18 @@
 //! Shows the node's replicas to its dock, and hands the archive's results about the shipped log to whoever asked.
 
+use std::sync::Arc;
+
 use wire::{Poll, SegmentId, Shipped};
 
 use crate::{
-    Node, consensus::GENESIS, context::Context, env::profile::Work, group::Groups, replica::Replica,
-    shipping::dock::Berth,
+    Node, consensus::GENESIS, context::Context, env::{output::Caller, profile::Work}, group::Groups, replica::Replica,
+    shipping::dock::{Berth, Storage},
 };
 
 impl Node {
     pub fn shipped(&self) -> Shipped {
-        let (now, cut) = (self.cx.env.now, self.rounds.newest_cut().or(self.dock.newest_cut));
-        Shipped { cut_age: cut.map(|it| it.at(now)), expected_for: self.rounds.expected_for(now) }
+        let (now, cuts) = (self.cx.env.now, self.rounds.newest_cut().into_iter().chain(self.dock.newest_cut));
+        Shipped { cut_age: cuts.map(|it| it.at(now)).min(), expected_for: self.rounds.expected_for(now) }
     }
 
     /// The age of the newest whole cut that a poll has told of, and the number of a later waybill.
@@ -18,15 +20,26 @@ impl Node {
         Some((self.dock.newest_cut?.at(self.cx.env.now), self.dock.next_waybill))
     }
 
+    pub(super) fn take_poll(&mut self, caller: Caller, poll: Arc<Poll>) {
+        if !matches!(&caller, Caller::Node(node, _) if *node == self.cx.env.config.addr) {
+            self.rounds.charge.hear_rival(poll.waybill, self.cx.env.now);
+        }
+        self.dock.take(caller, poll, &self.cx.env);
+    }
+
     pub(super) fn serve_polls(&mut self) {
         for held in self.dock.take_due(&mut self.cx.env) {
             // Payments slow down once history is far behind, so that comes first on a link that cannot carry both.
             let most = self.cx.env.config.limits.unarchived_records / 2;
-            let may_store = self.cx.archive.is_reached()
-                && self.replicas.with_lead(true).all(|it| it.shard.served_unarchived() <= most);
+            let storage = match self.replicas.with_lead(true).any(|it| it.shard.served_unarchived() > most) {
+                _ if !self.cx.archive.is_reached() => Storage::Unreached,
+                true => Storage::Yielding,
+                false => Storage::Open,
+            };
+            let may_store = storage == Storage::Open;
             let berths =
                 Vec::from_iter(self.replicas.values_mut().filter_map(|it| it.berth(&held.1, may_store, &mut self.cx)));
-            self.dock.serve(held, &berths, may_store, &mut self.cx.env);
+            self.dock.serve(held, &berths, storage, &mut self.cx.env);
             self.cx.env.profiler.charge(Work::Archive);
         }
     }
@@ -52,8 +65,9 @@ impl Replica {
         let leading = leader.as_mut().and_then(|leader| leader.answer_poll(poll, may_store, group, &mut cx.env));
         if let Some(duty) = poll.duties.get(&group.id) {
             let tip = duty.trail.map_or(GENESIS.index, |(tip, _)| tip.index);
-            // Entries beyond a gap continue no trail, and would use up the memory that a fresh base needs for its own.
-            let shipped = if group.consensus.term_at(tip).is_some() { tip } else { tip.max(group.applied.index) };
+            // Entries beyond a gap that no replica can fill would use up the memory that a fresh base needs for its own.
+            let is_useless = duty.must_copy && group.consensus.term_at(tip).is_none();
+            let shipped = if is_useless { tip.max(group.applied.index) } else { tip };
             let copy_end = leader.as_ref().and_then(|leader| leader.shipping.copy_end());
             group.consensus.note_shipped(copy_end.map_or(shipped, |end| end.min(shipped)));
             // The cut comes next, and a leader on this node needs room to keep it.

@@ -93,7 +93,7 @@ impl Node {
         self.census.tick(network!(cx));
         self.leavers.tick(leads_first_key, &cx.peers, network!(cx));
         self.backups.tick(leads_first_key, &cx.clock, network!(cx));
-        self.rounds.tick(leads_first_key, cx.archive.is_reached(), &cx.clock, network!(cx));
+        self.rounds.tick(&self.replicas, cx.archive.is_reached(), &cx.clock, network!(cx));
         if self.enrolment.has_credentials() && self.cluster().is_some() {
             self.tokens.archive(!self.replicas.is_empty(), &mut self.cx.env);
         }

@@ -1,14 +1,15 @@
 //! Answers polls, and stores the entries of all of a node's replicas together. It only passes on the bytes that their logs hold.
 //!
-//! **Invariant:** a leg has only applied entries, follows its trail's tip or its own base with no gap, and is reported only once it
-//! is durable. So any replica may ship one: a follower does so when a new leader's memory does not reach back far enough.
+//! **Invariant:** what a replica ships (a *leg*) has only committed entries, continues what the archive has with no gap, and is reported
+//! only once it is durable. So any replica may ship one. If the archive's log ends at entry 90, and the leader n1 has restarted from a
+//! snapshot of entry 100 or cannot reach the archive, then its follower n2 ships the entries from 91 up to the cut.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledger::{Command, GroupId};
 use rand::Rng;
-use wire::{Answer, Base, Birth, Duty, Leg, LegPart, LogReport, Poll, RaftEntry, ReplicaId, SegmentId, Tip};
+use wire::{Answer, Base, Birth, Duty, Format, Leg, LegPart, LogReport, Poll, RaftEntry, ReplicaId, SegmentId, Tip};
 
 use super::{Age, SEGMENT_BYTES, lead::Leading};
 use crate::{
@@ -30,6 +31,10 @@ const UNIT_BYTES: u64 = 128;
 const MAX_IDLE_ENTRIES: u64 = 64;
 /// A longer entry holds more than cuts.
 const MAX_IDLE_ENTRY_BYTES: usize = 48;
+/// Segments that take longer than this, and so many times as long as the last ones did, are shipped by other nodes too. The second
+/// limit keeps a store that is slow for everybody from being sent everything twice.
+const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+const STALL_FACTOR: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Dock {
@@ -40,6 +45,8 @@ pub(crate) struct Dock {
     legs: BTreeMap<ReplicaId, Cargo>,
     storing: Option<Storing>,
     limit: FileLimit,
+    /// How long the last segments took that were stored.
+    last_took: Duration,
     /// As the last poll has told.
     pub newest_cut: Option<Age>,
     /// That cut is in a waybill before this one.
@@ -69,6 +76,15 @@ struct Storing {
     has_failed: bool,
 }
 
+/// Whether a node may store segments.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Storage {
+    Open,
+    /// History is far behind, and needs the link to the archive.
+    Yielding,
+    Unreached,
+}
+
 /// One replica, as the dock sees it.
 pub(crate) struct Berth<'a> {
     pub group: &'a Group,
@@ -94,20 +110,30 @@ impl Dock {
         &mut self,
         (caller, poll, deadline): (Caller, Arc<Poll>, Duration),
         berths: &[Berth],
-        may_store: bool,
+        storage: Storage,
         env: &mut Env,
     ) {
         let is_logging = berths.iter().flat_map(|it| &it.leading).any(|it| it.report.is_logging);
         if let Some(cut) = poll.cut {
             if self.storing.is_none() && (!is_logging || env.is_due(deadline)) {
-                self.ship((poll.waybill, cut), &poll, berths, may_store, env);
+                self.ship((poll.waybill, cut), &poll, berths, storage, env);
             }
             if (is_logging || self.storing.is_some()) && !env.is_due(deadline) {
                 return self.held.push((caller, poll, deadline));
             }
         }
-        let reports = berths.iter().map(|it| (it.group.id, it.group.consensus.id(), self.report(it, &poll)));
+        let is_stalled = env.format >= Format::V6/*7*/ && self.is_stalled(&poll, storage, env.now);
+        let report = |berth| LogReport { is_stalled, ..self.report(berth, &poll) };
+        let reports = berths.iter().map(|it| (it.group.id, it.group.consensus.id(), report(it)));
         env.output.answer(caller, Answer::Logs(reports.collect::<Vec<(GroupId, _, _)>>()));
+    }
+
+    fn is_stalled(&self, poll: &Poll, storage: Storage, now: Duration) -> bool {
+        let has_failed = poll.cut.map(|cut| (poll.waybill, cut)) == Some(self.round)
+            && storage != Storage::Yielding
+            && self.legs.values().any(|it| it.has_failed);
+        let timeout = STALL_TIMEOUT.max(self.last_took * STALL_FACTOR);
+        has_failed || self.storing.as_ref().is_some_and(|it| now > it.since + timeout)
     }
 
     fn report(&self, berth: &Berth, poll: &Poll) -> LogReport {
@@ -128,10 +154,11 @@ impl Dock {
             leg: shipped.filter(|it| !it.has_failed && self.storing.is_none()).map(|it| it.leg.clone()),
             is_storing: plan.is_some() && self.storing.is_some(),
             lead: berth.leading.as_ref().map(|it| it.report.clone()),
+            is_stalled: false,
         }
     }
 
-    fn ship(&mut self, round: (u64, u64), poll: &Poll, berths: &[Berth], may_store: bool, env: &mut Env) {
+    fn ship(&mut self, round: (u64, u64), poll: &Poll, berths: &[Berth], storage: Storage, env: &mut Env) {
         if std::mem::replace(&mut self.round, round) != round {
             self.legs.clear();
         }
@@ -152,7 +179,7 @@ impl Dock {
         for (replica, mut shipped, entries) in cargo {
             match is_inline {
                 true => shipped.leg.parts.extend((!entries.is_empty()).then_some(LegPart::Inline(entries))),
-                false if may_store => shipped.leg.parts = packer.add(entries, env),
+                false if storage == Storage::Open => shipped.leg.parts = packer.add(entries, env),
                 false => shipped.has_failed = true,
             }
             self.legs.insert(replica, shipped);
@@ -169,7 +196,9 @@ impl Dock {
             shipped.has_failed |= !is_durable && shipped.leg.segments().any(|it| it == segment);
         }
         if let Some(Storing { bytes, since, has_failed, .. }) = self.storing.take_if(|it| it.segments.is_empty()) {
-            self.limit.note(bytes / UNIT_BYTES, env.now.saturating_sub(since), !has_failed);
+            let took = env.now.saturating_sub(since);
+            self.limit.note(bytes / UNIT_BYTES, took, !has_failed);
+            self.last_took = if has_failed { self.last_took } else { took };
         }
     }
 }
@@ -204,7 +233,10 @@ impl Berth<'_> {
         if lead.is_some_and(|it| it.report.is_logging) {
             return None;
         }
-        let through = lead.and_then(|it| it.report.stand.as_ref()).map(|it| it.tip.index);
+        // The leader has applied its stand, so a follower whose log has that entry need not wait to hear that it is committed.
+        let consensus = &self.group.consensus;
+        let told = duty.stand.filter(|&it| consensus.term_at(it.index).is_some() && consensus.holds(it));
+        let through = lead.and_then(|it| it.report.stand.as_ref()).map(|it| it.tip).or(told).map(|it| it.index);
         let copy = lead.filter(|it| it.report.has_logged).and_then(|it| it.base);
         let copy = copy.filter(|&(_, end)| Some(end.index) <= through && self.group.continues(end));
         let (base, after) = copy.map(|(base, end)| (Some(base), end)).or_else(|| self.continuation(duty))?;

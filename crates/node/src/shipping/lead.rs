@@ -5,8 +5,8 @@
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
-use ledger::{Command, Shard};
-use wire::{Base, Duty, LeadReport, Poll, SegmentId, Stand, Tip};
+use ledger::{Command, Shard, Timestamp};
+use wire::{Base, Duty, Format, LeadReport, Poll, SegmentId, Stand, Tip};
 
 use super::{CUT_STRIDE, copy::BaseCopy};
 use crate::{
@@ -86,6 +86,7 @@ impl Lead {
             voters: roster.joint.is_none().then(|| roster.voters.iter().map(|voter| voter.replica).collect()),
             is_copying: self.copy.is_some(),
             copy_bytes: group.shard.copy_bytes(),
+            present: if env.format >= Format::V6/*7*/ { group.shard.present().date() } else { Timestamp::default() },
             ..LeadReport::default()
         };
         // Only a commit shows that a fresh base is of the live log.

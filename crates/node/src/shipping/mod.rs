@@ -1,9 +1,10 @@
 //! Ships every group's log to the archive, so that the ledger can be rolled forward to a recent cut when no node is left.
 //!
-//! The first shard's leader runs the `rounds`, and `tally` says whether a round's cut is whole. Each node's `dock` stores its
+//! The node in `charge` runs the `rounds`, and `tally` says whether a round's cut is whole. Each node's `dock` stores its
 //! replicas' entries. A `lead` knows where its shard stood at a cut, and makes a `copy` when a trail needs a fresh base. `replay`
 //! reads it all back.
 
+mod charge;
 mod copy;
 pub(crate) mod dock;
 pub(crate) mod lead;

@@ -1,4 +1,4 @@
-//! Writes the waybills. It runs on the node that leads the first key.
+//! Writes the waybills. It runs on the node that is in [charge](super::charge).
 //!
 //! **Invariant:** a waybill continues the one before it, and names only durable legs. Each number can be taken once, so two nodes that
 //! both think that they lead cannot fork the log.
@@ -15,9 +15,9 @@ use std::{
 
 use ledger::{GroupId, Timestamp};
 use routing::Target;
-use wire::{Addr, Answer, Base, Duty, PeerOp, Poll, TokenList, TokensVersion, Trail, Waybill, WholeCut};
+use wire::{Addr, Answer, Base, Duty, Format, PeerOp, Poll, TokenList, TokensVersion, Trail, Waybill, WholeCut};
 
-use super::{Age, CUT_STRIDE, tally::Tally};
+use super::{Age, CUT_STRIDE, charge::Charge, tally::Tally};
 use crate::{
     ArchiveTask, Tokens,
     context::{Network, RpcTag},
@@ -42,6 +42,7 @@ const MAX_BYTES_PER_LOGGED: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Rounds {
+    pub charge: Charge,
     stage: Stage,
     /// None until the archive has been asked.
     head: Option<Head>,
@@ -88,6 +89,8 @@ enum Stage {
 struct Round {
     began: Timestamp,
     cut: Option<u64>,
+    /// Whether a poll with that cut has ended, so that the leaders' stands are those of the cut.
+    has_stands: bool,
     /// The nodes that have answered before the cut was drawn. Its number is new to all of their shards.
     early: BTreeSet<Addr>,
     calm_polls: u32,
@@ -106,14 +109,18 @@ pub(crate) struct Surroundings<'a> {
 }
 
 impl Rounds {
-    /// `is_in_charge`: this node leads the first key.
-    pub fn tick(&mut self, is_in_charge: bool, reaches_archive: bool, clock: &Clock, net: &mut Network) {
+    pub fn tick(&mut self, groups: &impl Groups, reaches_archive: bool, clock: &Clock, net: &mut Network) {
         let Some(interval) = net.env.config.limits.cut_interval.filter(|_| net.env.ships_log()) else { return };
         self.first_tick.get_or_insert(net.env.now);
+        let is_in_charge = self.charge.review(groups, interval, net.env.now);
         match &mut self.stage {
             Stage::Reading | Stage::Writing(_, true) => {}
             // Two rounds at once would each have the nodes store their segments again, and wait for the other's.
             _ if !is_in_charge => (self.stage, self.head, self.tally) = Default::default(),
+            // Replicas no longer have the entries after an old head's tips, and would be told to begin afresh.
+            _ if self.head.as_ref().is_some_and(|head| self.charge.has_heard_beyond(head.number + 1)) => {
+                (self.stage, self.head, self.tally) = Default::default()
+            }
             Stage::Due(_) | Stage::Polling(_) => {}
             _ if net.env.now < self.next || !reaches_archive => {}
             Stage::Writing(waybill, is_sent) => {
@@ -126,7 +133,7 @@ impl Rounds {
             }
             Stage::Resting => {
                 (self.began, self.next) = (net.env.now, net.env.now + interval);
-                self.stage = Stage::Due(Round { began: clock.time(net.env.now), ..Round::default() }.into());
+                self.stage = Stage::Due(Round { began: passed(clock), ..Round::default() }.into());
             }
         }
     }
@@ -136,7 +143,7 @@ impl Rounds {
         self.stage = Stage::Resting;
         let Some((number, waybill)) = newest else { return };
         let head = waybill.map_or(Head { number, ..Head::default() }, |it| Head::of(&it, None));
-        let age = |cut: WholeCut| Duration::from_millis(clock.time(now).0.saturating_sub(cut.began.0));
+        let age = |cut: WholeCut| Duration::from_millis(passed(clock).0.saturating_sub(cut.began.0));
         self.newest_cut = head.newest_cut.map(|cut| Age { age: age(cut), as_of: now });
         (self.head, self.next) = (Some(head), Duration::ZERO);
     }
@@ -172,7 +179,7 @@ impl Rounds {
         self.newest_cut = Some(Age { age: Duration::ZERO, as_of: self.began });
     }
 
-    /// None unless this node is in charge.
+    /// None unless this node is in charge. It may be stuck, and have been relieved.
     pub fn newest_cut(&self) -> Option<Age> {
         self.newest_cut.filter(|_| self.head.is_some())
     }
@@ -210,9 +217,13 @@ impl Rounds {
         for (&group, reports) in &self.tally.0 {
             let trail = self.head().trails.get(&group);
             let shipper = reports.shipper(trail).filter(|_| round.cut.is_some());
+            // A follower waits until it can be told where the cut is.
+            let is_ready = |id: &_| round.has_stands || reports.leader().is_none_or(|it| it.0 == *id);
+            let follows = shipper.is_some_and(|(_, it)| it.lead.is_none()) && net.env.format >= Format::V6/*7*/;
             let duty = Duty {
                 trail: trail.map(|trail| (trail.tip, trail.since)),
-                shipper: shipper.map(|(id, _)| id).filter(|_| !reports.is_shipped()),
+                shipper: shipper.map(|(id, _)| id).filter(is_ready).filter(|_| !reports.is_shipped()),
+                stand: reports.stand().filter(|_| follows && round.has_stands).map(|stand| stand.tip),
                 must_log: round.cut.is_some() && !reports.is_unanimous(),
                 must_copy: renewed == Some(group) || shipper.is_some_and(|(_, it)| it.can_continue == Some(false)),
             };
@@ -300,9 +311,11 @@ impl Rounds {
     fn end_poll(&mut self, mut round: Round, cut: u64, before: &Tally, around: Surroundings, net: &mut Network) {
         let (number, mut trails) = (self.head().number + 1, self.extended_trails());
         let whole = self.tally.whole_cut(before, &trails, &round.early);
+        let whole = whole.filter(|_| self.tally.is_informed(&net.env.config.addr));
         let is_logging = self.tally.reports().flat_map(|it| &it.lead).any(|lead| lead.is_logging);
         let is_at_work = self.tally.reports().any(|it| it.is_storing)
             || whole.is_none() && is_logging && net.env.now < self.began + LOGGING_TIMEOUT;
+        round.has_stands = true;
         round.calm_polls += u32::from(!is_at_work);
         if is_at_work || whole.is_none() && round.calm_polls < MAX_CALM_POLLS {
             return self.stage = Stage::Due(round.into());
@@ -322,7 +335,7 @@ impl Rounds {
         let waybill = Arc::new(Waybill {
             format: net.env.format,
             number,
-            time: around.clock.time(net.env.now),
+            time: around.clock.latest().unwrap_or(passed(around.clock)).max(self.tally.present()),
             newest_cut: cut.or(head.newest_cut),
             trails,
             cluster_config: net.env.present_config(),
@@ -352,6 +365,11 @@ impl Rounds {
         }
         trails
     }
+}
+
+/// A time that has passed. The earliest wall clock in reach may be minutes off, either way.
+fn passed(clock: &Clock) -> Timestamp {
+    clock.kept().unwrap_or_else(|| clock.passed())
 }
 
 impl Head {

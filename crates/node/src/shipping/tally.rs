@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{GroupId, Prefix};
+use ledger::{GroupId, Key, Prefix, Timestamp};
 use wire::{Addr, LeadReport, Leg, LogReport, ReplicaId, Stand, Trail};
 
 use crate::audit::coverage::gaps;
@@ -31,7 +31,7 @@ impl Reports {
         leaders.max_by_key(|(_, report, lead)| (lead.has_logged, report.term))
     }
 
-    fn stand(&self) -> Option<&Stand> {
+    pub fn stand(&self) -> Option<&Stand> {
         self.leader()?.2.stand.as_ref()
     }
 
@@ -45,13 +45,14 @@ impl Reports {
         voters.iter().all(|voter| self.0.get(voter).is_some_and(|(_, report)| agrees(report)))
     }
 
-    /// The leader if it can continue the trail, or else whoever can take it furthest.
+    /// The leader if it can continue the trail, or else whoever can take it furthest. One whose node is stalled comes after any other.
     pub fn shipper(&self, trail: Option<&Trail>) -> Option<(ReplicaId, &LogReport)> {
         let leader = self.leader().map(|(id, report, _)| (id, report));
         let adds =
             |it: &LogReport| it.can_continue == Some(true) && trail.is_none_or(|trail| it.applied > trail.tip.index);
         let others = self.0.iter().map(|(&id, (_, report))| (id, report)).filter(|(_, report)| adds(report));
-        leader.filter(|it| it.1.can_continue == Some(true)).or(others.max_by_key(|it| it.1.applied)).or(leader)
+        let able = leader.filter(|it| it.1.can_continue == Some(true)).into_iter().chain(others);
+        able.max_by_key(|&(id, it)| (!it.is_stalled, leader.is_some_and(|it| it.0 == id), it.applied)).or(leader)
     }
 
     pub fn leg(&self) -> Option<&Leg> {
@@ -83,6 +84,19 @@ impl Tally {
 
     pub fn stands(&self) -> impl Iterator<Item = &Stand> {
         self.0.values().filter_map(Reports::stand)
+    }
+
+    /// Whether this node's replica has applied the first key's stand, and so knows the tokens and the policy at the cut.
+    pub fn is_informed(&self, node: &Addr) -> bool {
+        self.0.values().any(|reports| {
+            let stand = reports.stand().filter(|it| it.serves.is_some_and(|keys| keys.contains(Key(0))));
+            stand.is_some_and(|stand| reports.0.values().any(|(at, it)| at == node && it.applied >= stand.tip.index))
+        })
+    }
+
+    /// The latest date of any leader's records.
+    pub fn present(&self) -> Timestamp {
+        self.reports().flat_map(|it| &it.lead).map(|lead| lead.present).max().unwrap_or_default()
     }
 
     pub fn serves_every_key(&self) -> bool {

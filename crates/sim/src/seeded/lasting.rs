@@ -65,11 +65,15 @@ pub(super) fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Fail
         Fault::Archive { nodes: it, delay: Duration::ZERO, failing: 1.0 },
         Fault::Clock { node, skew_ms: pick(rng, &[-86_400_000, 86_400_000]), rate: 100 },
     ];
-    let lead = span(rng, 100, 4000);
+    let (start, lead) = (world.now(), span(rng, 100, 4000));
     let mut blow = Blow { due: world.now() + lead, fault: pick(rng, &[&disabling[..], &partial].concat()) };
     let length = lead + world.shape().limits.replace_after + TO_MEND;
     contend(&mut world, &mut load, &mut blow, length)?;
 
+    // Leaders that keep only a few entries need fresh copies after any delay, and only they can write those.
+    if world.shape().limits.tail_bytes >= 1 << 20 {
+        world.check_freshness(start, |_| false)?;
+    }
     let relies_on_it = |it: &ReplicaStatus| {
         disabling.contains(&blow.fault)
             && it.role == Role::Leader

@@ -1,7 +1,7 @@
 //! One fault at a time, on a good network, so that the time promises are owed. They are checked for each call, which
 //! is stricter than for each range.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use check::{Outage, Time, TimedHandoff};
 use client::Ask;
@@ -108,6 +108,8 @@ impl Timely {
             }
             longest[delay as usize] = took.max(longest[delay as usize]);
         }
+        let has_power_cut = |wait: &Range<Time>| self.power_cuts.iter().any(|it| it.from < wait.end && wait.start < it.until);
+        world.check_freshness(self.start, has_power_cut)?;
         Ok(longest)
     }
 

@@ -2,21 +2,25 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
+use check::Time;
 use ledger::{FileId, GroupId, HashSecret, Invalid, Outcome, Restored, Shard, Timestamp};
 use node::{ArchiveResult, ArchiveTask, Follower, ledger_at};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{BackupName, Base, LegPart, Manifest, PartId, SegmentId, ShardCopy, TokenList, Waybill};
+use wire::{BackupName, Base, Format, LegPart, Manifest, PartId, SegmentId, ShardCopy, TokenList, Waybill};
 
 use super::{Call, World, clock::DAWN};
 use crate::{Failure, Path};
 
 /// In the calm, a cut with every payment is owed within this time.
 const SHIPPED_WITHIN: Duration = Duration::from_secs(20);
+/// Promise 40: while every shard serves and the archive keeps up, a payment is in a whole cut within this time.
+const MAX_EXPOSURE: Duration = Duration::from_secs(5);
 const SECRET: HashSecret = HashSecret::new(0);
 
 pub struct Shipped {
@@ -30,13 +34,15 @@ pub struct Shipped {
     named_files: BTreeSet<FileId>,
     /// The newest whole cut.
     ledger: Option<Restored>,
+    /// For each whole cut: from the first payment that the one before it lacked, until it was stored.
+    exposures: Vec<Range<Time>>,
     /// A stream of its own, so that it leaves the course of other faults alone.
     pub rng: SmallRng,
 }
 
 impl Shipped {
     pub fn new(seed: u64) -> Shipped {
-        let (segments, waybills, stored, followers, named_files, ledger) = Default::default();
+        let (segments, waybills, stored, followers, named_files, ledger, exposures) = Default::default();
         Shipped {
             segments,
             waybills,
@@ -44,6 +50,7 @@ impl Shipped {
             followers,
             named_files,
             ledger,
+            exposures,
             rng: SmallRng::seed_from_u64(seed ^ 1 << 61),
         }
     }
@@ -142,6 +149,12 @@ impl World {
                     return Err(Failure::BadCut(waybill.number, format!("it lacks {call:?}")));
                 }
                 check_payees(&ledger).map_err(bad)?;
+                if waybill.format >= Format::V6/*7*/ && ledger.shards().iter().any(|it| it.present().date() > waybill.time) {
+                    return Err(bad(Invalid("it has a record from after its time")));
+                }
+                if self.latest_date(self.now).is_some_and(|latest| cut.began > latest) {
+                    return Err(bad(Invalid("it names a time that has not come")));
+                }
                 if !ledger
                     .shards()
                     .iter()
@@ -150,6 +163,7 @@ impl World {
                 {
                     return Err(bad(Invalid("a standby would lack a file of history")));
                 }
+                self.shipped.exposures.extend(self.exposure());
                 self.shipped.ledger = Some(ledger);
             }
             self.shipped.followers = followers;
@@ -180,6 +194,21 @@ impl World {
                 lacks && paid.at < time.into()
             })
         })
+    }
+
+    /// From the first payment that the newest whole cut lacks, until now.
+    fn exposure(&self) -> Option<Range<Time>> {
+        Some(self.first_lacking(self.shipped.ledger.as_ref()?, self.now)?.paid()?.at..self.now.into())
+    }
+
+    /// Fails if a payment from this time on has waited too long for a whole cut, unless that wait is `excused`.
+    pub fn check_freshness(&self, since: Duration, excused: impl Fn(&Range<Time>) -> bool) -> Result<(), Failure> {
+        let waits = self.shipped.exposures.iter().cloned().chain(self.exposure());
+        let mut waits = waits.map(|it| it.start.max(since.into())..it.end).filter(|it| !excused(it));
+        match waits.find(|it| it.end.since(it.start) > MAX_EXPOSURE) {
+            Some(Range { start, end }) => Err(Failure::StaleCut(start.since(Time(0)), end.since(start))),
+            None => Ok(()),
+        }
     }
 
     /// Waits for a whole cut with every payment that has been committed, and returns how long that took.

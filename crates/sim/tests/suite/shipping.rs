@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::{Ask, Wait};
 use ledger::{AccountId, Key, Prefix, Transfer, TransferId};
 use node::Limits;
-use sim::{Fault, Parties, Party, Shape, World};
+use sim::{Fault, FaultId, Parties, Party, Shape, World};
 use wire::{Base, Failpoint, Role, Stage};
 
 use crate::fixtures::{ask_at_once, fund, trace_level};
@@ -228,5 +228,92 @@ fn a_deposed_leaders_round_does_not_keep_its_successors_from_ending() {
         rush(&mut world, 80);
         let (waybills, segments) = (world.waybills().len() - before.0, world.segments_shipped() - before.1);
         assert!(segments <= 6 * (waybills + 2), "{waybills} waybills and {segments} segments in turn {turn}");
+    }
+}
+
+/// Pays each millisecond, so that the replicas have seldom applied the same entries, and a round's entries need a segment.
+fn rush_for(world: &mut World, span: Duration) {
+    let end = world.now() + span;
+    while world.now() < end {
+        let from = world.calls().len() as u128 % ACCOUNTS + 1;
+        pay(world, from, from % ACCOUNTS + 1);
+        world.run_for(MS).unwrap();
+    }
+}
+
+/// One shard, with its leader first.
+fn three_nodes() -> (World, [usize; 3]) {
+    let mut world = World::new(Shape::plain(3), 1, trace_level()).unwrap();
+    fund(&mut world, 1..=ACCOUNTS, 1_000_000, ask_at_once);
+    world.run_for(5 * SECOND).unwrap();
+    world.await_whole_cut().unwrap();
+    let leader = leader_of(&world, Key(0));
+    (world, [0, 1, 2].map(|it| (leader + it) % 3))
+}
+
+fn kill(world: &mut World, node: usize) -> FaultId {
+    world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap()
+}
+
+/// While nothing is shipped, a follower saves a snapshot, restarts, and then takes the lead. Only the third replica can continue the trail.
+#[test]
+fn whole_cuts_go_on_under_a_leader_whose_log_begins_after_the_trails_tip() {
+    let (mut world, [old, new, third]) = three_nodes();
+    // Once these are forgotten, a snapshot is smaller than the log.
+    rush_for(&mut world, 2 * SECOND);
+    world.run_for(100 * SECOND).unwrap();
+    let outage = world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+    for (node, log_bytes) in [(new, 1), (new, u64::MAX), (old, u64::MAX)] {
+        rush_for(&mut world, SECOND);
+        world.set_limits(Limits { log_bytes, ..Limits::default() });
+        let lag = (node == old).then(|| world.inject(Fault::Lag(third)).unwrap());
+        rush_for(&mut world, 5 * MS);
+        let crash = kill(&mut world, node);
+        lag.into_iter().for_each(|lag| world.heal(lag).unwrap());
+        rush_for(&mut world, 50 * MS);
+        world.heal(crash).unwrap();
+    }
+    rush_for(&mut world, SECOND);
+    world.heal(outage).unwrap();
+    let (start, before) = (world.now(), world.waybills().len());
+    rush_for(&mut world, 8 * SECOND);
+    assert_eq!(leader_of(&world, Key(0)), new);
+    world.check_freshness(start, |_| false).unwrap();
+    let broken = world.waybills()[before..].iter().filter(|it| it.whole_cut().is_none()).count();
+    assert_eq!((broken, copies_since(&world, before)), (0, 0));
+}
+
+/// Its store refuses it, or gives no answer. It may be the node that writes the waybills.
+#[test]
+fn whole_cuts_go_on_while_one_leader_cannot_reach_the_archive() {
+    for (key, delay) in [Key(0), Key(u64::MAX)].into_iter().flat_map(|key| [(key, MS), (key, 600 * SECOND)]) {
+        let mut world = cluster(1, Limits::default());
+        let (node, start, before) = (leader_of(&world, key), world.now(), world.waybills().len());
+        rush_for(&mut world, SECOND);
+        let outage = world.inject(Fault::Archive { nodes: Parties::node(node), delay, failing: 1.0 }).unwrap();
+        rush_for(&mut world, 7 * SECOND);
+        world.heal(outage).unwrap();
+        rush_for(&mut world, 3 * SECOND);
+        world.check_freshness(start, |_| false).unwrap_or_else(|it| panic!("with {key:?} and {delay:?}: {it}"));
+        assert_eq!(copies_since(&world, before), 0);
+    }
+}
+
+/// No majority of the clocks agrees, and the earliest in reach is five minutes behind. Or else they have all stepped back.
+#[test]
+fn waybills_are_dated_like_their_entries_though_clocks_are_behind() {
+    for all_step_back in [false, true] {
+        let (mut world, [_, down, late]) = three_nodes();
+        if all_step_back {
+            world.inject(Fault::TimeServer { skew_ms: -60_000, callers: false, store: true }).unwrap();
+        } else {
+            let [_, crash] = [down, late].map(|node| kill(&mut world, node));
+            world.inject(Fault::Clock { node: late, skew_ms: -300_000, rate: 100 }).unwrap();
+            world.heal(crash).unwrap();
+        }
+        pay_for(&mut world, 6 * SECOND);
+        let (newest, now) = (world.waybills().last().unwrap(), world.date());
+        let times = [newest.newest_cut.unwrap().began, newest.time];
+        assert!(times.iter().all(|it| (now.minus(3 * SECOND)..now.plus(SECOND)).contains(it)), "{times:?} at {now:?}");
     }
 }

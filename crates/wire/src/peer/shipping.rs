@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use types::{GroupId, Handoff, Prefix};
+use types::{GroupId, Handoff, Prefix, Timestamp};
 
 use crate::{Leg, ReplicaId, Tip};
 
@@ -31,6 +31,8 @@ types::extensible! {
         pub must_log: bool,
         /// Its leader must make a fresh base.
         pub must_copy: bool,
+        /// The leader's stand, at which a follower's leg is to end. Since format 7.
+        pub stand: Option<Tip>,
     }
 }
 
@@ -51,6 +53,8 @@ types::extensible! {
         /// Whether such a leg is being written.
         pub is_storing: bool,
         pub lead: Option<LeadReport>,
+        /// Whether its node has failed to store a leg for this cut, or has long awaited the archive's answer. Since format 7.
+        pub is_stalled: bool,
     }
 }
 
@@ -67,6 +71,8 @@ types::extensible! {
         pub is_copying: bool,
         /// Roughly what a copy would take.
         pub copy_bytes: u64,
+        /// No record of its shard has a later date, but for those from before a step back of the clocks. Since format 7.
+        pub present: Timestamp,
     }
 }
 

@@ -26,7 +26,7 @@ impl Node {
             _ if matches!(sender.caller, Caller::Client(..)) => Answer::Invalid("only a node may ask that".into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
             PeerOp::Capacity => return self.answer_survey(sender.caller, self.cx.env.now + HOME_TIMEOUT),
-            PeerOp::Poll(poll) => return self.dock.take(sender.caller, poll, &self.cx.env),
+            PeerOp::Poll(poll) => return self.take_poll(sender.caller, poll),
             PeerOp::Keep(order) => return self.enrollers.keep(sender.caller, *order, network!(mut self.cx)),
             PeerOp::KeepForLeader(order) => {
                 return self.format5_orders.keep_for_leader(
