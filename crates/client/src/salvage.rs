@@ -45,17 +45,38 @@ pub struct LatestReplica {
     pub group: GroupId,
     /// That of its last entry.
     pub term: u64,
+    /// That of its last entry.
+    pub index: u64,
+    /// The last entry that it has applied.
+    pub applied: u64,
     /// Whether it votes in every roster that its log has. The others can commit without a replica that does not, and leave no mark.
     pub is_voter: bool,
     /// Whether it has scribes, and one has a tip of a later term, or none is left to tell.
     pub may_scribes_be_ahead: bool,
+    lacks_shipped: bool,
 }
 
 impl LatestReplica {
+    /// Whether the group's shipped log, which ends with this entry, may have what this replica cannot prove.
+    pub fn needs_shipped(&self, tip: wire::Tip) -> bool {
+        self.ends_before(tip) || !self.has_majority && self.applied < tip.index
+    }
+
+    /// Takes note of the last entry that its group has shipped. Replicas whose logs lack that are no majority, however many.
+    pub fn compare_with_shipped(&mut self, tip: wire::Tip) {
+        self.lacks_shipped = self.ends_before(tip);
+        self.has_majority &= !self.lacks_shipped;
+    }
+
+    fn ends_before(&self, tip: wire::Tip) -> bool {
+        (self.term, self.index) < (tip.term, tip.index)
+    }
+
     /// Whether the group, whose newest log mark this is, may have committed other entries in the place of this replica's last ones.
     /// That takes a later term, and a commit without this replica needs the scribes, the archive, or a crew that it has recorded.
     pub fn may_be_overwritten(&self, mark: Option<wire::LogMark>) -> bool {
         !self.is_voter
+            || self.lacks_shipped
             || self.may_scribes_be_ahead
             || mark.is_some_and(|mark| mark.tip.term > self.term || mark.crews.iter().any(|crew| crew.term > self.term))
     }
@@ -118,7 +139,7 @@ impl Survivors {
     /// One for each group. It is final once every node has halted.
     pub fn latest_replicas(&self) -> Vec<LatestReplica> {
         let of = |group: Group| {
-            let (node, latest, &LogEnd { last: (term, _), .. }) = group.latest();
+            let (node, latest, &LogEnd { last: (term, index), .. }) = group.latest();
             let shown = || self.0.iter().map(|survivor| &survivor.scribing);
             let scribes = Vec::from_iter(shown().flat_map(|it| it.scribes_of(latest.replica)));
             let pages = scribes.iter().flat_map(|scribe| shown().filter_map(|it| it.page(scribe.post)));
@@ -129,7 +150,10 @@ impl Survivors {
                 replica: latest.replica,
                 has_majority: group.has_majority(),
                 group: latest.group,
+                lacks_shipped: false,
                 term,
+                index,
+                applied: latest.applied,
                 is_voter: group.rosters().all(|roster| roster.voters.iter().any(|it| it.replica == latest.replica)),
             }
         };

@@ -1,7 +1,7 @@
 //! A salvage may have lost freezes, closings and caps' counts in the ranges that it exposes, so it *pauses* those.
 //! Any other restore can begin paused, or an operator pauses every range later, in order to send its lost requests again.
 //!
-//! **Invariant:** a paused account gets no new outcome but a closing's or an admitted key's, until an operator resumes it.
+//! **Invariant:** a paused account gets no new outcome but an admitted key's, until an operator resumes it.
 //! The pause moves with its keys, as a cursor does.
 //!
 //! An *admitted* key is one that had been confirmed, by the operator's word. It is [reinstated](crate::reinstate).
@@ -22,13 +22,11 @@ fn is_paused(cursors: &Cursors, key: Key) -> bool {
 }
 
 impl Shard {
-    /// Whether a new transfer must wait for the pause to end, or for its key to be admitted. So must a closing whose key is older than
-    /// the pause, since it may have been confirmed with another amount.
+    /// Whether a new transfer must wait for the pause to end, or for its key to be admitted. So must a closing, whatever its
+    /// key's date, since it may have been confirmed with another amount.
     #[inline]
-    pub fn pause_defers(&self, transfer: Transfer, terms: &Terms, manner: Manner) -> bool {
-        let payer = transfer.from.key();
-        let is_new_closing = || terms.rules().closes && transfer.id.date().0 > self.cursors.get(PAUSES, payer) / 2;
-        is_paused(&self.cursors, payer) && manner.told.is_none() && !is_new_closing()
+    pub fn pause_defers(&self, transfer: Transfer, manner: Manner) -> bool {
+        is_paused(&self.cursors, transfer.from.key()) && manner.told.is_none()
     }
 
     /// Whether a new request would be reinstated. It is then not judged, so no hold's date bears on it.
@@ -67,6 +65,7 @@ impl Books<'_> {
         is_paused(self.cursors, key)
     }
 
+    /// A leader proposes no unlisted closing in a pause that it has applied. Older logs have such closings, which must pass as they did.
     #[inline(always)]
     pub(crate) fn pause_defers(&self, payer: Key, terms: &Terms) -> bool {
         self.is_paused(payer) && !terms.rules().closes && self.manner.told.is_none() && !self.manner.passes_pause

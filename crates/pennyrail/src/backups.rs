@@ -52,7 +52,7 @@ enum Command {
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
         keep: u32,
     },
-    /// List, as CSV, the archived requests that came after a backup, and that restoring it would lose
+    /// List, as CSV, the requests in the archive that came after a backup, and that restoring it would lose
     Lost { name: BackupName },
     /// List, as CSV, each account's last sequence number in a backup. Restoring it loses the entries beyond that
     Cut { name: BackupName },
@@ -81,9 +81,14 @@ async fn check(archive: &Archive, name: BackupName) -> Result<()> {
     Ok(writeln!(stdout(), "{}\nFiles of history checked: {}.", restore::summary(&backup), HumanCount(files))?)
 }
 
+/// How many of the newest files a restore of so many shards looks for.
+pub fn recent_files(shards: usize) -> usize {
+    RECENT_FILES + RECENT_FILES_PER_SHARD * shards
+}
+
 /// Fails if a restore would leave recent statements or keys without an answer. The new cluster checks the rest while it serves.
 pub async fn check_before_restore(archive: &Archive, backup: &AuditedBackup) -> Result<()> {
-    let count = RECENT_FILES + RECENT_FILES_PER_SHARD * backup.outlines.len();
+    let count = recent_files(backup.outlines.len());
     match archive.check_recent_history(backup.manifest.name, backup.links.iter().copied(), count).await {
         Ok(_) if !archive.files_that_salvage_lacked(backup.manifest.name).await?.is_empty() => anyhow::bail!(
             "the salvage that made this backup lacked files of history, so it may have lost payments that they hold. If they are back, run \

@@ -1,4 +1,4 @@
-//! `pennyrail backups lost`: the archived requests that came after a backup.
+//! `pennyrail backups lost`: the requests that came after a backup, as far as the files of history and the shipped log have them.
 //!
 //! **Invariant:** a row that names a command has all that its request had, and each has what its caller was told, so that the list
 //! can be [reinstated](ledger::Told). What is lost is decided by the backup's own state, and by no clock.
@@ -9,20 +9,21 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use archive::Archive;
 use ledger::{
     Absence, AccountId, Cap, Fact, HoldEnd, Outcome, Progress, Query, Record, Restored, Shard, Terms, Timestamp,
-    Transfer, TransferId, in_causal_order,
+    Transfer, TransferId, WholeFile, in_causal_order,
 };
 use serde::Serialize;
+use server::roll::Latest;
 use wire::BackupName;
 
 use crate::restore;
 
 /// The fields of a [`Row`], which are printed even if there is none.
 const HEADER: &str = "time,key,from,to,amount,fees,currency,sequence,request,reference,fee,refund_of,partial,hold,up_to,cap,\
-                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held,excess,labels";
+                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held,excess,labels,if_version";
 
 /// One request. Where a column has the name of an option, it has that option's value.
 #[derive(Default, Serialize)]
@@ -70,6 +71,8 @@ struct Row {
     excess: Option<String>,
     /// All that the account was given, as a JSON object.
     labels: Option<String>,
+    /// The version that a freeze, a thaw or a change of labels followed. Without it an old row would undo a later change.
+    if_version: Option<u64>,
 }
 
 pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
@@ -78,7 +81,16 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
     for file in archive.files_beyond(links.iter().copied()).await? {
         files.push(archive.whole_file(file).await?);
     }
-    let gaps = archive.gaps_beyond(&links, &files).await?;
+    let mut gaps = BTreeSet::from_iter(archive.gaps_beyond(&links, &files).await?);
+    let Latest { followers, damage } = Latest::replay(archive, |_, _| true, &|_, _, _| ()).await?;
+    let mut latest_links = Vec::new();
+    for (_, mut follower) in followers.into_values() {
+        let shard = follower.shard().context("a shipped shard has not been loaded")?;
+        latest_links.extend(shard.links());
+        files.extend(WholeFile::remembered_by(shard));
+    }
+    // No later file names the newest.
+    gaps.extend(archive.files_missing(&links, &latest_links).await?);
     let mut records = in_causal_order(files);
     // A payment needs its payee's opening, which only their dates would put before it.
     records.sort_by_key(|it| {
@@ -90,7 +102,7 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
         _ => None,
     }));
 
-    let mut backup = Backup { archive, accounted_for: ledger.unacknowledged(), ledger, lost_holds: BTreeSet::new() };
+    let mut backup = Backup { archive, accounted_for: ledger.unacknowledged(), ledger, listed: BTreeSet::new() };
     let mut out = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
     out.write_record(HEADER.split(','))?;
     for record in records {
@@ -106,10 +118,13 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
          callers' records",
         Vec::from_iter(gaps.iter().map(ToString::to_string)).join(", ")
     );
+    if let Some(error) = damage {
+        bail!("this list may lack the last requests, since {error}. Add them from your callers' records");
+    }
     ensure!(
         !archive.is_standbys().await?,
         "this list is incomplete, since a standby's copy lacks the primary's last requests. If the primary's archive has survived, run \
-         this there, with its newest backup"
+         this there, with a backup from before the promoted cut"
     );
     Ok(())
 }
@@ -119,7 +134,8 @@ struct Backup<'a> {
     ledger: Restored,
     /// The payments whose credits need no rows: the backup has their receipts, or they have a row already.
     accounted_for: BTreeSet<(AccountId, TransferId)>,
-    lost_holds: BTreeSet<(AccountId, TransferId)>,
+    /// The holds, and the closings of empty accounts, that have rows.
+    listed: BTreeSet<(AccountId, TransferId)>,
 }
 
 impl Backup<'_> {
@@ -146,9 +162,8 @@ impl Backup<'_> {
             Fact::PocketMade => record.terms().extras().into.is_some_and(|name| !shard.has_pocket(id, name)),
             Fact::Frozen | Fact::Thawed => record.version() > account.map(|it| it.version),
             Fact::Labelled => record.labelling().is_some_and(|it| it.version > shard.labelling(id).version),
-            Fact::Held => !self.has_outcome(key).await? && self.lost_holds.insert(key),
-            Fact::NothingSwept { .. } => !self.has_outcome(key).await?,
-            Fact::HoldClosed(_) => shard.has_open_hold(id, key.1) || self.lost_holds.contains(&key),
+            Fact::Held | Fact::NothingSwept { .. } => !self.has_outcome(key).await? && self.listed.insert(key),
+            Fact::HoldClosed(_) => shard.has_open_hold(id, key.1) || self.listed.contains(&key),
             Fact::Rejected(_) | Fact::Refunded | Fact::Closed => false,
         })
     }
@@ -168,7 +183,8 @@ impl Row {
     fn of(record: &Record, end: Option<HoldEnd>) -> Option<Row> {
         let Transfer { id, from, to, amount } = record.transfer;
         let currency = record.currency().map(|it| it.to_string());
-        let row = Row { time: rfc3339(record.at), from: from.to_string(), currency, ..Row::default() };
+        let if_version = record.version().or(record.labelling().map(|it| it.version)).map(|it| it.saturating_sub(1));
+        let row = Row { time: rfc3339(record.at), from: from.to_string(), currency, if_version, ..Row::default() };
         let (key, amount, terms) = (Some(id.to_string()), Some(amount.get()), record.terms());
         Some(match record.fact {
             Fact::Issued(_) => Row { request: "currency", amount, ..row },

@@ -6,13 +6,13 @@ use std::{
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use archive::{Archive, Error};
 use indicatif::HumanCount;
-use ledger::{Shard, Timestamp};
-use server::roll::{Rolled, Stopped};
+use ledger::{Key, Link, Shard, Timestamp};
+use server::roll::{NamedFiles, Rolled, Stopped};
 
-use crate::{lost::rfc3339, remote::audit, restore};
+use crate::{backups::recent_files, lost::rfc3339, remote::audit, restore};
 
 /// Between two lines of progress, where there is no terminal for a bar.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,13 +39,26 @@ pub async fn run(archive: &Archive, until: Option<SystemTime>) -> Result<()> {
             _ = writeln!(stderr(), "{done}/{total} {what}");
         }
     };
-    let rolled = Rolled::replay(archive, target, &progress).await.map_err(explain)?;
+    let mut rolled = Rolled::replay(archive, target, &progress).await.map_err(explain)?;
     let (began, shards) = (rolled.cut.began, rolled.ledger.shards());
     let accounts = HumanCount(shards.iter().map(Shard::accounts).sum());
-    let mut lines = vec![format!("The cut is sound. Accounts: {accounts}. Shards: {}.", shards.len())];
+    let (links, shards) = (Vec::from_iter(shards.iter().flat_map(Shard::links)), shards.len());
+    let mut lines = vec![format!("The cut is sound. Accounts: {accounts}. Shards: {shards}.")];
     lines.extend(rolled.ledger.totals().iter().map(audit::line));
+    let named_files = std::mem::take(&mut rolled.named_files);
     let name = rolled.write(archive, &progress).await?;
     bar.finish_and_clear();
+    // A bucket's replica gets its objects in any order, so it may have a waybill and lack a file that this names.
+    match archive.check_recent_history(name, links, recent_files(shards)).await {
+        Err(error @ Error::LacksHistory(..)) => bail!(
+            "{error}. {}. Or put the file back, or give it up by restoring that backup with --skip-history-check",
+            match last_cut_with_history(archive, &named_files).await? {
+                Some(time) => format!("To roll to the last cut before that, give --until {}", rfc3339(time)),
+                None => "Try an earlier time with --until".into(),
+            }
+        ),
+        checked => checked?,
+    };
 
     let (began, ended_at) = (rfc3339(began), rfc3339(ended));
     lines.push(format!("Requests from {began} on may be lost. The backup has all that were confirmed before that, and none from after {ended_at}."));
@@ -59,6 +72,13 @@ pub async fn run(archive: &Archive, until: Option<SystemTime>) -> Result<()> {
         lines.push(format!("The log goes on to {}, but no later cut is whole. {warning}.", rfc3339(later.time)));
     }
     Ok(writeln!(stdout(), "{}\n{name}", lines.join("\n"))?)
+}
+
+/// The time of the last whole cut before any missing file was named.
+async fn last_cut_with_history(archive: &Archive, named: &NamedFiles) -> Result<Option<Timestamp>> {
+    let link = |&file| (Key(0), Link { file, level: 0, start: 0, dates: None, times: None });
+    let missing = archive.files_missing(&[], &Vec::from_iter(named.keys().map(link))).await?;
+    Ok(missing.iter().filter_map(|file| named.get(file).copied()).min().flatten())
 }
 
 fn explain(Stopped { error, passed }: Stopped) -> anyhow::Error {

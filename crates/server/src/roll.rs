@@ -10,10 +10,10 @@ use std::{
 use archive::{Archive, Error};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use ledger::{GroupId, HashSecret, Invalid, Key, Link, Outline, Restored, Shard, Timestamp};
+use ledger::{FileId, GroupId, HashSecret, Invalid, Key, Link, Outline, Restored, Shard, Timestamp};
 use node::{Follower, ledger_at};
 use tokio::task::spawn_blocking;
-use wire::{BackupName, Formats, Leg, Manifest, SegmentId, Token, TokenList, Waybill, WholeCut};
+use wire::{BackupName, Formats, Leg, Manifest, SegmentId, Tip, Token, TokenList, Waybill, WholeCut};
 
 use crate::{new_backup::write_shards, restore::Progress};
 
@@ -30,7 +30,11 @@ pub struct Rolled {
     pub cut: WholeCut,
     pub ledger: Restored,
     tokens: Vec<Arc<Token>>,
+    /// Each file of history that the replayed entries name, with the time of the last whole cut that does not need it.
+    pub named_files: NamedFiles,
 }
+
+pub type NamedFiles = BTreeMap<FileId, Option<Timestamp>>;
 
 /// Why a roll has failed.
 pub struct Stopped {
@@ -45,6 +49,51 @@ pub(crate) struct Replay {
     followers: BTreeMap<GroupId, Follower>,
     /// The last waybill that they have taken.
     number: u64,
+    /// None if nobody wants them. A standby's would grow for ever.
+    named_files: Option<NamedFiles>,
+}
+
+/// The latest states that the shipped log has, whether or not they make a whole cut.
+#[derive(Default)]
+pub struct Latest {
+    /// Each with the entry that it has reached.
+    pub followers: BTreeMap<GroupId, (Tip, Follower)>,
+    /// Why they end before the log does, if they do.
+    pub damage: Option<Error>,
+}
+
+impl Latest {
+    /// Replays the trails that are `wanted`, given their tips, up to the last waybill before any damage.
+    pub async fn replay(
+        archive: &Archive,
+        wanted: impl Fn(GroupId, Tip) -> bool,
+        progress: Progress<'_>,
+    ) -> Result<Latest, Error> {
+        let (mut number, mut damage) = (archive.newest_waybill().await?.0, None);
+        // One more is missing where the log has been trimmed.
+        let mut may_pass_over = true;
+        while number > 0 {
+            let mut target = match archive.waybill(number).await {
+                Err(error @ Error::BadLog(_)) if std::mem::take(&mut may_pass_over) => {
+                    (number, damage) = (number - 1, damage.or(Some(error)));
+                    continue;
+                }
+                Err(Error::BadLog(_)) => break,
+                waybill => waybill?,
+            };
+            target.trails.retain(|&group, trail| wanted(group, trail.tip));
+            let mut replay = Replay::default();
+            match replay.follow(archive, &target, &mut None, progress).await {
+                Ok(()) => {
+                    let with_tip = |(group, it)| (group, (target.trails[&group].tip, it));
+                    return Ok(Latest { followers: replay.followers.into_iter().map(with_tip).collect(), damage });
+                }
+                Err(error @ Error::BadLog(_)) => (number, damage) = (replay.number, damage.or(Some(error))),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Latest { damage, ..Latest::default() })
+    }
 }
 
 impl Replay {
@@ -56,7 +105,21 @@ impl Replay {
         passed: &mut Option<Timestamp>,
         progress: Progress<'_>,
     ) -> Result<(), Error> {
+        self.follow(archive, target, passed, progress).await?;
+        *passed = None;
+        node::check_cut(target, &self.followers).map_err(unsound)
+    }
+
+    /// The same, for any waybill. After an error, `number` is the last that it has passed.
+    async fn follow(
+        &mut self,
+        archive: &Archive,
+        target: &Waybill,
+        passed: &mut Option<Timestamp>,
+        progress: Progress<'_>,
+    ) -> Result<(), Error> {
         let first = target.trails.values().map(|trail| trail.since).min().unwrap_or(target.number).max(self.number + 1);
+        self.number = first - 1;
         let waybills =
             stream::iter(first..=target.number).map(|number| archive.waybill(number)).buffered(WAYBILLS_AHEAD);
         let fetch = async |waybill: Result<Waybill, Error>| {
@@ -76,11 +139,14 @@ impl Replay {
                 follow(archive, group, follower, leg.clone(), segments.clone())
             }));
             followers.extend(stream::iter(steps).buffer_unordered(crate::cores()).try_collect::<Vec<_>>().await?);
+            for file in followers.values_mut().flat_map(|it| std::mem::take(&mut it.named_files)) {
+                self.named_files.iter_mut().for_each(|named| _ = named.entry(file).or_insert(*passed));
+            }
+            self.number = waybill.number;
             *passed = waybill.whole_cut().map(|_| waybill.time).or(*passed);
             progress("waybills replayed", waybill.number + 1 - first, target.number + 1 - first);
         }
-        (self.number, *passed) = (target.number, None);
-        node::check_cut(target, followers).map_err(unsound)
+        Ok(())
     }
 
     /// The accounts and the shards that it has. While a range is being handed over, its accounts may count twice.
@@ -95,8 +161,10 @@ impl Replay {
         let TokenList::Here(tokens) = archive.waybill(target.tokens_in()).await?.tokens else {
             return Err(unsound(Invalid("a waybill lacks the tokens")));
         };
-        let audit =
-            move || ledger_at(&target, self.followers).map(|ledger| Rolled { waybill: target, cut, ledger, tokens });
+        let named_files = self.named_files.unwrap_or_default();
+        let audit = move || {
+            ledger_at(&target, self.followers).map(|ledger| Rolled { waybill: target, cut, ledger, tokens, named_files })
+        };
         spawn_blocking(audit).await.expect("auditing a cut has panicked").map_err(unsound)
     }
 }
@@ -104,7 +172,7 @@ impl Replay {
 impl Rolled {
     /// `target` must have a whole cut. All of its shards are held in memory.
     pub async fn replay(archive: &Archive, target: Waybill, progress: Progress<'_>) -> Result<Rolled, Stopped> {
-        let (mut replay, mut passed) = (Replay::default(), None);
+        let (mut replay, mut passed) = (Replay { named_files: Some(NamedFiles::new()), ..Replay::default() }, None);
         let rolled = match replay.advance(archive, &target, &mut passed, progress).await {
             Ok(()) => replay.finish(archive, target).await,
             Err(error) => Err(error),
@@ -120,7 +188,7 @@ impl Rolled {
 
     /// Writes the backup, unless an earlier roll has. Its name is the time before which it has every confirmed request.
     pub async fn write(self, archive: &Archive, progress: Progress<'_>) -> Result<BackupName, Error> {
-        let Rolled { waybill: Waybill { cluster_config, policy, .. }, cut, ledger, tokens } = self;
+        let Rolled { waybill: Waybill { cluster_config, policy, .. }, cut, ledger, tokens, .. } = self;
         let (taken, mut name) = (archive.backups().await?, BackupName(cut.began));
         while taken.contains(&name) {
             let is_same = archive.manifest(name).await.is_ok_and(|manifest| manifest.cut == cut.number);

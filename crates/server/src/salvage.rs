@@ -16,6 +16,7 @@ use ledger::{
     Ending, Evidence, Excerpt, FileId, GroupId, Key, Link, NO_STATE, Provenance, Remnant, SalvageReport, Salvaged,
     Shard, Timestamp, Total, Wanted, WholeFile,
 };
+use node::Follower;
 use tokio::{runtime::Handle, task::block_in_place};
 use wire::{BackupName, Format, Manifest, Origin, StoredCopy};
 
@@ -23,6 +24,7 @@ use crate::{
     copies::{read_copy, usable},
     new_backup::write_shards,
     restore::Progress,
+    roll::Latest,
 };
 
 /// The files of history that are fetched at once, for each core.
@@ -99,15 +101,19 @@ impl Plan {
         times.sort();
         let name = BackupName(*times.get(times.len() / 2).context("no node of the cluster answers")?);
         let ended = name.0.max(Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64));
-        let (latest, informed) = (halted.latest_replicas(), halted.0.iter().max_by_key(|node| node.policy_version));
+        let (mut latest, informed) = (halted.latest_replicas(), halted.0.iter().max_by_key(|node| node.policy_version));
         let status = &informed.context("no node of the cluster answers")?.status;
         let cluster_config = status.cluster_config.context("a halted node has no cluster")?;
 
         let count = |done| progress("replicas copied", done as u64, latest.len() as u64);
         let copies = client.copy_remnants(name, &latest, count).await?;
         let tokens = client.salvage_tokens(&halted).await?;
+        let wanted = |group, tip| latest.iter().all(|it| it.group != group || it.needs_shipped(tip));
+        let Latest { followers, damage } = Latest::replay(&archive.patient(), wanted, progress).await?;
+        damage.into_iter().for_each(|error| tracing::warn!("{error}, so its later entries are not used"));
         let mut provenances = Vec::new();
-        for replica in &latest {
+        for replica in &mut latest {
+            followers.get(&replica.group).into_iter().for_each(|&(tip, _)| replica.compare_with_shipped(tip));
             let may_be_overwritten = !replica.has_majority
                 && match archive.patient().newest_log_mark(replica.group).await {
                     Err(Error::RuinedLogMark(..)) => true,
@@ -120,6 +126,7 @@ impl Plan {
         let lacks_state = backup.is_none() && self.without_backup && !halted.hold_every_key();
         let mut evidence = Stored {
             archive,
+            shipped: followers.into_values().map(|(_, follower)| follower).collect(),
             copies: provenances.into_iter().zip(copies.clone()).collect(),
             backup,
             without_backup: self.without_backup,
@@ -211,6 +218,7 @@ async fn is_intact(place: &Archive, backup: BackupName) -> Result<bool, Error> {
 /// The evidence, as the archive holds it.
 struct Stored<'a> {
     archive: &'a Archive,
+    shipped: Vec<Follower>,
     copies: Vec<(Provenance, StoredCopy)>,
     backup: Option<(Archive, Manifest)>,
     without_backup: bool,
@@ -226,10 +234,12 @@ impl Evidence for Stored<'_> {
 
     fn remnants(&mut self) -> Result<Vec<Remnant>> {
         let depth = self.cluster_config.max_depth;
+        let mut remnants = Vec::from_iter(self.shipped.iter_mut().filter_map(Follower::remnant));
         Handle::current().block_on(async {
             let read =
                 |&(provenance, copy): &(_, StoredCopy)| read_copy(self.archive, copy, provenance, 0, depth, &drop);
-            Ok(stream::iter(&self.copies).map(read).buffered(crate::cores()).try_collect().await?)
+            remnants.extend(stream::iter(&self.copies).map(read).buffered(crate::cores()).try_collect::<Vec<_>>().await?);
+            Ok(remnants)
         })
     }
 

@@ -60,6 +60,20 @@ crate::extensible! {
     }
 }
 
+impl Instruction {
+    /// A request that the record of this rebuilt debit answers as a replay. No credit shows the first one's rules, but its effects show
+    /// the least that those allowed.
+    pub fn as_sent_again(&self) -> Instruction {
+        let (Instruction { transfer, terms }, effects) = (self.terms.request(self.transfer), self.terms.effects());
+        let mut extras = Extras { keep_rest: effects.still_held > 0, ..terms.extras().clone() };
+        if terms.refund_of.is_none() && !terms.rules().closes {
+            extras.into = effects.credited.names().next();
+            extras.draw = effects.drawn.names().filter(|_| terms.hold.is_none()).collect();
+        }
+        Instruction { transfer, terms: terms.with_extras(extras) }
+    }
+}
+
 impl Breakdown {
     /// The payment as far as its credits show it, given the transfer and the terms of any one.
     pub fn payment(&self, leg: Transfer, terms: &Terms) -> Instruction {

@@ -49,7 +49,7 @@ pub use peer::packet::{
     RaftMessage, ScoutsReport, SnapshotEnd, SnapshotSlice,
 };
 pub use peer::scribing::{FromScribe, ToScribe};
-pub use peer::shipping::{Duty, LeadReport, LogReport, Poll, Shipped, Stand};
+pub use peer::shipping::{Duty, LeadReport, LogReport, Poll, Reach, Shipped, Stand};
 pub use request::{Op, Relay, Request, Response};
 pub use stored::backup::{
     BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy, StoredCopy,

@@ -29,7 +29,7 @@ use self::{baseline::Baseline, pieces::Pieces};
 pub use self::{order::in_causal_order, window::Exposure};
 use crate::{
     AccountId, BACKUP_CUT_STRIDE, Command, Contents, Currency, Excerpt, FileId, GroupId, HashSecret, Instruction,
-    Invalid, Key, Link, Restore, Restored, Row, Shard, Timestamp, Wanted,
+    Invalid, Key, Link, Prefix, Restore, Restored, Row, Shard, Timestamp, Wanted,
 };
 
 /// Why a restored cluster cannot be salvaged. Only that backup has the records that had not been archived at its cut.
@@ -51,7 +51,7 @@ pub struct Remnant {
 /// Where a remnant comes from. The most reliable comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Provenance {
-    /// It is a state that the shard once had, as in a backup. Its tail is not used.
+    /// It is a state that the shard once had, as in a backup or the shipped log. Its tail is not used.
     Past,
     /// It has the latest log of a minority, so it may lack committed entries, and its tail may have been overwritten.
     Minority,
@@ -84,11 +84,26 @@ impl From<&Contents> for WholeFile {
     }
 }
 
+impl WholeFile {
+    /// The records that a shard has in memory, as if they had been archived after all others.
+    pub fn remembered_by(shard: &Shard) -> Vec<WholeFile> {
+        let mut eras = BTreeMap::<_, Vec<_>>::new();
+        for history in shard.store.buckets(Prefix::ROOT).map(|bucket| &bucket.history) {
+            for (position, stored, _) in history.range(history.positions()) {
+                let row = Row { record: history.record(position, &stored), previous: None };
+                eras.entry(stored.time().era()).or_default().push(row);
+            }
+        }
+        eras.into_iter().map(|(era, rows)| WholeFile { era, mark: u64::MAX, rows }).collect()
+    }
+}
+
 /// What a salvage reads. Each call must give the same whenever it is repeated, or more records.
 pub trait Evidence {
     type Error: From<Invalid>;
 
-    /// One for each group that has a surviving replica.
+    /// One for each group that has a surviving replica. Before those come the states of the shipped log that are later than what their
+    /// groups' survivors have applied, since the first of two that rank alike is taken.
     fn remnants(&mut self) -> Result<Vec<Remnant>, Self::Error>;
 
     /// Whether a [scan](Evidence::scan) goes back to the empty ledger: the cluster began so, or the scan shows what it has inherited too.

@@ -6,7 +6,7 @@ use wire::{Poll, SegmentId, Shipped};
 
 use crate::{
     Node, consensus::GENESIS, context::Context, env::{output::Caller, profile::Work}, group::Groups, replica::Replica,
-    shipping::dock::{Berth, Storage},
+    shipping::dock::Berth,
 };
 
 impl Node {
@@ -31,15 +31,11 @@ impl Node {
         for held in self.dock.take_due(&mut self.cx.env) {
             // Payments slow down once history is far behind, so that comes first on a link that cannot carry both.
             let most = self.cx.env.config.limits.unarchived_records / 2;
-            let storage = match self.replicas.with_lead(true).any(|it| it.shard.served_unarchived() > most) {
-                _ if !self.cx.archive.is_reached() => Storage::Unreached,
-                true => Storage::Yielding,
-                false => Storage::Open,
-            };
-            let may_store = storage == Storage::Open;
+            let may_store = self.cx.archive.is_reached()
+                && self.replicas.with_lead(true).all(|it| it.shard.served_unarchived() <= most);
             let berths =
                 Vec::from_iter(self.replicas.values_mut().filter_map(|it| it.berth(&held.1, may_store, &mut self.cx)));
-            self.dock.serve(held, &berths, storage, &mut self.cx.env);
+            self.dock.serve(held, &berths, may_store, &mut self.cx.env);
             self.cx.env.profiler.charge(Work::Archive);
         }
     }

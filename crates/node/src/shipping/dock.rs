@@ -9,9 +9,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use ledger::{Command, GroupId};
 use rand::Rng;
-use wire::{Answer, Base, Birth, Duty, Format, Leg, LegPart, LogReport, Poll, RaftEntry, ReplicaId, SegmentId, Tip};
+use wire::{Answer, Base, Birth, Duty, Format, Leg, LegPart, LogReport, Poll, RaftEntry, Reach, ReplicaId, SegmentId, Tip};
 
-use super::{Age, SEGMENT_BYTES, lead::Leading};
+use super::{Age, SEGMENT_BYTES, lead::Leading, probe::{PROBE_INTERVAL, Probe}};
 use crate::{
     ArchiveTask,
     consensus::GENESIS,
@@ -31,10 +31,6 @@ const UNIT_BYTES: u64 = 128;
 const MAX_IDLE_ENTRIES: u64 = 64;
 /// A longer entry holds more than cuts.
 const MAX_IDLE_ENTRY_BYTES: usize = 48;
-/// Segments that take longer than this, and so many times as long as the last ones did, are shipped by other nodes too. The second
-/// limit keeps a store that is slow for everybody from being sent everything twice.
-const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
-const STALL_FACTOR: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Dock {
@@ -45,8 +41,7 @@ pub(crate) struct Dock {
     legs: BTreeMap<ReplicaId, Cargo>,
     storing: Option<Storing>,
     limit: FileLimit,
-    /// How long the last segments took that were stored.
-    last_took: Duration,
+    probe: Probe,
     /// As the last poll has told.
     pub newest_cut: Option<Age>,
     /// That cut is in a waybill before this one.
@@ -76,15 +71,6 @@ struct Storing {
     has_failed: bool,
 }
 
-/// Whether a node may store segments.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Storage {
-    Open,
-    /// History is far behind, and needs the link to the archive.
-    Yielding,
-    Unreached,
-}
-
 /// One replica, as the dock sees it.
 pub(crate) struct Berth<'a> {
     pub group: &'a Group,
@@ -110,33 +96,34 @@ impl Dock {
         &mut self,
         (caller, poll, deadline): (Caller, Arc<Poll>, Duration),
         berths: &[Berth],
-        storage: Storage,
+        may_store: bool,
         env: &mut Env,
     ) {
         let is_logging = berths.iter().flat_map(|it| &it.leading).any(|it| it.report.is_logging);
         if let Some(cut) = poll.cut {
             if self.storing.is_none() && (!is_logging || env.is_due(deadline)) {
-                self.ship((poll.waybill, cut), &poll, berths, storage, env);
+                self.ship((poll.waybill, cut), &poll, berths, may_store, env);
             }
-            if (is_logging || self.storing.is_some()) && !env.is_due(deadline) {
+            if env.format >= Format::V6/*7*/ && self.needs_probe(&poll, env.now) {
+                self.probe.start(poll.waybill, env);
+            }
+            let is_at_work = is_logging || self.storing.is_some() || self.probe.reach(env.now) == Reach::Trying;
+            if is_at_work && !env.is_due(deadline) {
                 return self.held.push((caller, poll, deadline));
             }
         }
-        let is_stalled = env.format >= Format::V6/*7*/ && self.is_stalled(&poll, storage, env.now);
-        let report = |berth| LogReport { is_stalled, ..self.report(berth, &poll) };
-        let reports = berths.iter().map(|it| (it.group.id, it.group.consensus.id(), report(it)));
+        let reports = berths.iter().map(|it| (it.group.id, it.group.consensus.id(), self.report(it, &poll, env.now)));
         env.output.answer(caller, Answer::Logs(reports.collect::<Vec<(GroupId, _, _)>>()));
     }
 
-    fn is_stalled(&self, poll: &Poll, storage: Storage, now: Duration) -> bool {
-        let has_failed = poll.cut.map(|cut| (poll.waybill, cut)) == Some(self.round)
-            && storage != Storage::Yielding
-            && self.legs.values().any(|it| it.has_failed);
-        let timeout = STALL_TIMEOUT.max(self.last_took * STALL_FACTOR);
-        has_failed || self.storing.as_ref().is_some_and(|it| now > it.since + timeout)
+    fn needs_probe(&self, poll: &Poll, now: Duration) -> bool {
+        self.storing.as_ref().is_some_and(|it| now >= it.since + PROBE_INTERVAL)
+            || self.legs.values().any(|it| it.has_failed)
+            || self.probe.reach(now) == Reach::Stalled
+            || poll.duties.values().any(|duty| duty.must_probe)
     }
 
-    fn report(&self, berth: &Berth, poll: &Poll) -> LogReport {
+    fn report(&self, berth: &Berth, poll: &Poll, now: Duration) -> LogReport {
         let (group, duty) = (berth.group, poll.duties.get(&berth.group.id));
         let start = duty.and_then(|duty| berth.continuation(duty));
         let plan = poll.cut.and_then(|_| berth.plan(duty?));
@@ -154,11 +141,11 @@ impl Dock {
             leg: shipped.filter(|it| !it.has_failed && self.storing.is_none()).map(|it| it.leg.clone()),
             is_storing: plan.is_some() && self.storing.is_some(),
             lead: berth.leading.as_ref().map(|it| it.report.clone()),
-            is_stalled: false,
+            reach: self.probe.reach(now),
         }
     }
 
-    fn ship(&mut self, round: (u64, u64), poll: &Poll, berths: &[Berth], storage: Storage, env: &mut Env) {
+    fn ship(&mut self, round: (u64, u64), poll: &Poll, berths: &[Berth], may_store: bool, env: &mut Env) {
         if std::mem::replace(&mut self.round, round) != round {
             self.legs.clear();
         }
@@ -179,7 +166,7 @@ impl Dock {
         for (replica, mut shipped, entries) in cargo {
             match is_inline {
                 true => shipped.leg.parts.extend((!entries.is_empty()).then_some(LegPart::Inline(entries))),
-                false if storage == Storage::Open => shipped.leg.parts = packer.add(entries, env),
+                false if may_store => shipped.leg.parts = packer.add(entries, env),
                 false => shipped.has_failed = true,
             }
             self.legs.insert(replica, shipped);
@@ -189,6 +176,7 @@ impl Dock {
     }
 
     pub fn segment_written(&mut self, segment: SegmentId, is_durable: bool, env: &Env) {
+        self.probe.segment_written(segment, is_durable, env.now);
         let Some(storing) = self.storing.as_mut().filter(|it| it.segments.contains(&segment)) else { return };
         storing.segments.retain(|it| *it != segment);
         storing.has_failed |= !is_durable;
@@ -196,9 +184,7 @@ impl Dock {
             shipped.has_failed |= !is_durable && shipped.leg.segments().any(|it| it == segment);
         }
         if let Some(Storing { bytes, since, has_failed, .. }) = self.storing.take_if(|it| it.segments.is_empty()) {
-            let took = env.now.saturating_sub(since);
-            self.limit.note(bytes / UNIT_BYTES, took, !has_failed);
-            self.last_took = if has_failed { self.last_took } else { took };
+            self.limit.note(bytes / UNIT_BYTES, env.now.saturating_sub(since), !has_failed);
         }
     }
 }

@@ -8,6 +8,7 @@ mod charge;
 mod copy;
 pub(crate) mod dock;
 pub(crate) mod lead;
+mod probe;
 pub(crate) mod replay;
 pub(crate) mod rounds;
 mod tally;

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ledger::{Command, FileId, GroupId, HashSecret, Invalid, Restore, Restored, Shard, Timestamp};
+use ledger::{Command, FileId, GroupId, HashSecret, Invalid, Provenance, Remnant, Restore, Restored, Shard, Timestamp};
 use wire::{Base, Leg, LegPart, SegmentId, Waybill};
 
 use crate::group::Batch;
@@ -18,6 +18,8 @@ pub struct Follower {
     state: State,
     /// The last entry that it has applied, or that its base stands for.
     index: u64,
+    /// The files of history that its entries have named, until the driver takes them.
+    pub named_files: BTreeSet<FileId>,
 }
 
 enum State {
@@ -33,7 +35,7 @@ impl Follower {
             Base::Birth(split) => State::Ready(Shard::waiting(split, max_depth, secret).into()),
             Base::Copy { .. } => State::Loading(Restore::new(max_depth, secret).into()),
         };
-        Some(Follower { state, index: leg.after })
+        Some(Follower { state, index: leg.after, named_files: BTreeSet::new() })
     }
 
     pub fn load(&mut self, slices: &[Bytes]) -> Result<(), Invalid> {
@@ -61,6 +63,7 @@ impl Follower {
             };
             for entry in entries.ok_or(Invalid("a segment lacks entries"))? {
                 let batch = decode(entry)?;
+                batch.commands.iter().for_each(|command| command.note_files(&mut self.named_files));
                 shard.apply_all(batch.at, batch.commands, drop);
             }
         }
@@ -75,7 +78,13 @@ impl Follower {
 
     /// A second follower, so that one can be given up for a cut.
     pub fn duplicate(&mut self) -> Option<Follower> {
-        Some(Follower { state: State::Ready(self.shard()?.duplicate().into()), index: self.index })
+        let state = State::Ready(self.shard()?.duplicate().into());
+        Some(Follower { state, index: self.index, named_files: BTreeSet::new() })
+    }
+
+    /// A copy of its shard, for a salvage.
+    pub fn remnant(&mut self) -> Option<Remnant> {
+        Some(Remnant { shard: self.shard()?.duplicate(), tail: Vec::new(), provenance: Provenance::Past })
     }
 }
 
@@ -92,7 +101,7 @@ pub fn note_files(entry: &[u8], files: &mut BTreeSet<FileId>) -> Result<(), Inva
 pub fn check_cut(waybill: &Waybill, followers: &BTreeMap<GroupId, Follower>) -> Result<(), Invalid> {
     for (group, trail) in waybill.trails.iter().filter(|(_, trail)| trail.digest.is_some()) {
         match followers.get(group) {
-            Some(Follower { state: State::Ready(shard), index }) if *index == trail.tip.index => {
+            Some(Follower { state: State::Ready(shard), index, .. }) if *index == trail.tip.index => {
                 if trail.digest != Some(shard.digest_of_records()) {
                     return Err(Invalid("a replayed shard differs from its leader's"));
                 }

@@ -15,7 +15,7 @@ use std::{
 
 use ledger::{GroupId, Timestamp};
 use routing::Target;
-use wire::{Addr, Answer, Base, Duty, Format, PeerOp, Poll, TokenList, TokensVersion, Trail, Waybill, WholeCut};
+use wire::{Addr, Answer, Base, Duty, Format, PeerOp, Poll, Reach, TokenList, TokensVersion, Trail, Waybill, WholeCut};
 
 use super::{Age, CUT_STRIDE, charge::Charge, tally::Tally};
 use crate::{
@@ -133,7 +133,7 @@ impl Rounds {
             }
             Stage::Resting => {
                 (self.began, self.next) = (net.env.now, net.env.now + interval);
-                self.stage = Stage::Due(Round { began: passed(clock), ..Round::default() }.into());
+                self.stage = Stage::Due(Round { began: passed(clock, net.env.now), ..Round::default() }.into());
             }
         }
     }
@@ -143,7 +143,7 @@ impl Rounds {
         self.stage = Stage::Resting;
         let Some((number, waybill)) = newest else { return };
         let head = waybill.map_or(Head { number, ..Head::default() }, |it| Head::of(&it, None));
-        let age = |cut: WholeCut| Duration::from_millis(passed(clock).0.saturating_sub(cut.began.0));
+        let age = |cut: WholeCut| Duration::from_millis(passed(clock, now).0.saturating_sub(cut.began.0));
         self.newest_cut = head.newest_cut.map(|cut| Age { age: age(cut), as_of: now });
         (self.head, self.next) = (Some(head), Duration::ZERO);
     }
@@ -224,6 +224,7 @@ impl Rounds {
                 trail: trail.map(|trail| (trail.tip, trail.since)),
                 shipper: shipper.map(|(id, _)| id).filter(is_ready).filter(|_| !reports.is_shipped()),
                 stand: reports.stand().filter(|_| follows && round.has_stands).map(|stand| stand.tip),
+                must_probe: reports.is_stalled(),
                 must_log: round.cut.is_some() && !reports.is_unanimous(),
                 must_copy: renewed == Some(group) || shipper.is_some_and(|(_, it)| it.can_continue == Some(false)),
             };
@@ -313,7 +314,7 @@ impl Rounds {
         let whole = self.tally.whole_cut(before, &trails, &round.early);
         let whole = whole.filter(|_| self.tally.is_informed(&net.env.config.addr));
         let is_logging = self.tally.reports().flat_map(|it| &it.lead).any(|lead| lead.is_logging);
-        let is_at_work = self.tally.reports().any(|it| it.is_storing)
+        let is_at_work = self.tally.reports().any(|it| it.is_storing || whole.is_none() && it.reach == Reach::Trying)
             || whole.is_none() && is_logging && net.env.now < self.began + LOGGING_TIMEOUT;
         round.has_stands = true;
         round.calm_polls += u32::from(!is_at_work);
@@ -335,7 +336,7 @@ impl Rounds {
         let waybill = Arc::new(Waybill {
             format: net.env.format,
             number,
-            time: around.clock.latest().unwrap_or(passed(around.clock)).max(self.tally.present()),
+            time: around.clock.latest().unwrap_or(around.clock.time(net.env.now)).max(self.tally.present()),
             newest_cut: cut.or(head.newest_cut),
             trails,
             cluster_config: net.env.present_config(),
@@ -367,9 +368,11 @@ impl Rounds {
     }
 }
 
-/// A time that has passed. The earliest wall clock in reach may be minutes off, either way.
-fn passed(clock: &Clock) -> Timestamp {
-    clock.kept().unwrap_or_else(|| clock.passed())
+/// A time that has passed. One slow clock does not take it behind the last that the others agreed on, and a step of all clocks does not
+/// take it beyond the count.
+fn passed(clock: &Clock, now: Duration) -> Timestamp {
+    let by_walls = clock.time(now).max(clock.passed());
+    clock.kept().map_or(by_walls, |kept| kept.min(by_walls))
 }
 
 impl Head {

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{GroupId, Key, Prefix, Timestamp};
-use wire::{Addr, LeadReport, Leg, LogReport, ReplicaId, Stand, Trail};
+use wire::{Addr, LeadReport, Leg, LogReport, Reach, ReplicaId, Stand, Trail};
 
 use crate::audit::coverage::gaps;
 
@@ -45,14 +45,20 @@ impl Reports {
         voters.iter().all(|voter| self.0.get(voter).is_some_and(|(_, report)| agrees(report)))
     }
 
-    /// The leader if it can continue the trail, or else whoever can take it furthest. One whose node is stalled comes after any other.
+    /// The leader if it can continue the trail, or else whoever can take it furthest. A stalled leader gives way to a prompt follower.
     pub fn shipper(&self, trail: Option<&Trail>) -> Option<(ReplicaId, &LogReport)> {
         let leader = self.leader().map(|(id, report, _)| (id, report));
         let adds =
             |it: &LogReport| it.can_continue == Some(true) && trail.is_none_or(|trail| it.applied > trail.tip.index);
         let others = self.0.iter().map(|(&id, (_, report))| (id, report)).filter(|(_, report)| adds(report));
-        let able = leader.filter(|it| it.1.can_continue == Some(true)).into_iter().chain(others);
-        able.max_by_key(|&(id, it)| (!it.is_stalled, leader.is_some_and(|it| it.0 == id), it.applied)).or(leader)
+        let follower = others.max_by_key(|(_, it)| (it.reach == Reach::Prompt, it.applied));
+        let is_relieved = self.is_stalled() && follower.is_some_and(|(_, it)| it.reach == Reach::Prompt);
+        leader.filter(|it| it.1.can_continue == Some(true) && !is_relieved).or(follower).or(leader)
+    }
+
+    /// Whether the archive does not answer the leader's node.
+    pub fn is_stalled(&self) -> bool {
+        self.leader().is_some_and(|(_, report, _)| report.reach == Reach::Stalled)
     }
 
     pub fn leg(&self) -> Option<&Leg> {

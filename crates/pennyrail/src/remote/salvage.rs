@@ -64,11 +64,6 @@ fn windows(outcome: &Outcome) -> impl Iterator<Item = [String; 3]> {
 }
 
 fn as_json(outcome @ Outcome { manifest, report, .. }: &Outcome) -> Value {
-    let payment = |Instruction { transfer, terms }: &Instruction| {
-        let fees = terms.fees.iter().map(|fee| json!({ "to": fee.to.to_string(), "amount": fee.amount }));
-        let [key, from, to] = [transfer.id.to_string(), transfer.from.to_string(), transfer.to.to_string()];
-        json!({ "key": key, "from": from, "to": to, "amount": transfer.amount, "fees": Value::from_iter(fees) })
-    };
     let exposed =
         windows(outcome).zip(&report.exposed).map(|([prefix, since, until], it)| {
 json!({ "prefix": prefix, "since": since, "until": until, "undecided_before": it.undecided_before.map(date) }) });
@@ -92,6 +87,30 @@ json!({ "prefix": prefix, "since": since, "until": until, "undecided_before": it
         "unreadable_files": Value::from_iter(report.unreadable.iter().map(ToString::to_string)),
         "losses": Value::from_iter(report.losses.iter().map(payment)),
     })
+}
+
+/// With the fields of the HTTP API that a resend needs.
+fn payment(made: &Instruction) -> Value {
+    let Instruction { transfer, terms } = made.as_sent_again();
+    let ledger::Extras { draw, into, keep_rest, .. } = terms.extras();
+    let fees = terms.fees.iter().map(|fee| json!({ "to": fee.to.to_string(), "amount": fee.amount }));
+    let mut payment = json!({
+        "key": transfer.id.to_string(),
+        "from": transfer.from.to_string(),
+        "to": transfer.to.to_string(),
+        "amount": made.transfer.amount,
+        "fees": Value::from_iter(fees),
+        "reference": terms.reference.as_ref().map(ToString::to_string),
+        "refund_of": terms.refund_of.map(|it| it.to_string()),
+        "partial": terms.refund_of.map(|_| true),
+        "hold": terms.captures_hold().map(|it| it.to_string()),
+        "keep_rest": keep_rest.then_some(true),
+        "draw": (!draw.is_empty()).then(|| Value::from_iter(draw.iter().map(|it| it.as_str()))),
+        "into": into.map(String::from),
+        "closes": terms.rules().closes.then_some(true),
+    });
+    payment.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
+    payment
 }
 
 fn advanced(outcome: &Outcome, loss: AccountId) -> u64 {

@@ -12,6 +12,7 @@ use server::drill::Faults;
 use crate::{
     backups::{archive, back_up, backups, rehearse, said},
     harness::{Bench, assert_fails, eventually},
+    roll::await_cut,
     rollback::{history, wait_until_archived},
 };
 
@@ -35,7 +36,7 @@ fn command(row: &Row) -> Vec<String> {
         _ if row["up_to"].is_empty() => words.extend(columns(&["from", "to", "amount"])),
         _ => words.extend(columns(&["from", "to", "up_to"]).into_iter().chain(["--up-to".into()])),
     }
-    for name in ["key", "reference", "refund_of", "hold", "cap", "if_sequence"] {
+    for name in ["key", "reference", "refund_of", "hold", "cap", "if_sequence", "if_version"] {
         let value = &row[name];
         words.extend((!value.is_empty()).then(|| option(name, value.strip_prefix('\'').unwrap_or(value))));
     }
@@ -229,4 +230,35 @@ fn the_list_fails_and_names_a_file_that_the_archive_lacks() {
     assert_eq!(rows_of(&said(backups(&archive(&bench), &["lost", &name]))).len(), 3);
     std::fs::remove_file(&middle).unwrap();
     assert_fails(&backups(&archive(&bench), &["lost", &name]), middle.file_stem().unwrap().to_str().unwrap());
+}
+
+#[test]
+#[ignore = "long"]
+fn the_list_names_the_newest_file_too() {
+    let mut bench = Bench::start(1);
+    wait_until_archived(&bench);
+    let (name, before) = (back_up(&bench), history(&bench));
+    bench.pay(1);
+    wait_until_archived(&bench);
+    await_cut(&bench);
+    bench.cluster.nodes[0].kill();
+    let newest = history(&bench).into_iter().find(|file| !before.contains(file)).unwrap();
+    std::fs::remove_file(&newest).unwrap();
+    assert_fails(&backups(&archive(&bench), &["lost", &name]), newest.file_stem().unwrap().to_str().unwrap());
+}
+
+/// A promoted standby has more than the backup from which the list begins, so some rows are old.
+#[test]
+fn the_list_has_what_was_only_shipped_and_an_old_row_undoes_no_later_change() {
+    let bench = Bench::start(1);
+    said(bench.run(["open", "11", "PNY"]));
+    let name = back_up(&bench);
+    for change in ["freeze 11", "thaw 11", "label 11 tier=silver", "freeze 11", "label 11 tier=gold"] {
+        said(bench.run(change.split(' ')));
+    }
+    await_cut(&bench);
+    let rows = rows_of(&said(backups(&archive(&bench), &["lost", &name])));
+    let listed = Vec::from_iter(rows.iter().map(|row| format!("{} {}", row["request"], row["if_version"])));
+    assert_eq!(listed, ["freeze 0", "thaw 1", "label 0", "freeze 2", "label 1"]);
+    assert!(!bench.run(command(&rows[1])).status.success(), "an old thaw has undone a later freeze");
 }

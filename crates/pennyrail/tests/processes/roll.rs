@@ -15,6 +15,7 @@ use crate::{
     backups::{archive, back_up, backups, contents, forgetful, rehearse, said},
     harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up},
     leases::copy,
+    rollback::{history, wait_until_archived},
     tokens::grant,
 };
 
@@ -26,7 +27,7 @@ fn roll(archive: &Path, args: &[&str]) -> (String, SystemTime) {
 }
 
 /// Waits until the archive has a whole cut with all that has been confirmed, and then gives the time.
-fn await_cut(bench: &Bench) -> String {
+pub fn await_cut(bench: &Bench) -> String {
     let began = SystemTime::now();
     eventually(|| {
         let asked = began.elapsed().unwrap();
@@ -169,6 +170,28 @@ fn a_copy_of_the_archive_is_rolled_and_damage_names_the_time_that_can_be_reached
     let advice = String::from_utf8(refusal.stderr).unwrap();
     let (name, _) = roll(&archive(&old), &["--until", advice.trim().rsplit(' ').next().unwrap()]);
     assert_eq!(rehearse(&old, &name, 1).balance(), 1);
+}
+
+/// A bucket's replica gets its objects in any order.
+#[test]
+#[ignore = "long"]
+fn a_roll_that_lacks_a_file_of_history_names_the_last_cut_before_that() {
+    let mut old = Bench::start(1);
+    wait_until_archived(&old);
+    let before = history(&old);
+    old.pay(1);
+    await_cut(&old);
+    old.pay(1);
+    wait_until_archived(&old);
+    await_cut(&old);
+    wipe(&mut old);
+    history(&old).iter().filter(|file| !before.contains(file)).for_each(|file| fs::remove_file(file).unwrap());
+
+    let refusal = backups(&archive(&old), &["roll"]);
+    assert_fails(&refusal, "lacks history that it needs");
+    let advice = String::from_utf8(refusal.stderr).unwrap();
+    let until = advice.split_whitespace().skip_while(|word| *word != "--until").nth(1).unwrap();
+    rehearse(&old, &roll(&archive(&old), &["--until", until.trim_end_matches('.')]).0, 1);
 }
 
 #[test]

@@ -99,6 +99,8 @@ fn a_salvage_under_load_keeps_what_healthy_shards_confirm_and_its_lost_nodes_can
         bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.kill());
         bench.cluster.nodes[lagging].start().unwrap();
         thread::sleep(Duration::from_secs(1));
+        // With the shipped log, there might be no debit left to rebuild.
+        fs::rename(archive(&bench).join("log"), bench.dir.path().join("away")).unwrap();
         let output = bench.run(words(&bench, &lost.join(",")));
         is_done.store(true, Relaxed);
         (output, load.join().unwrap())
@@ -217,6 +219,21 @@ fn a_shard_with_no_replica_left_is_salvaged_from_its_backup_and_the_archive() {
     let new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
     assert!(new.runtime.block_on(new.client.transfer_batch(&[later], Wait::Settled)).remove(0).unwrap().replayed);
     assert_eq!(new.balance(), 4);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_keeps_the_payments_that_only_the_shipped_log_has() {
+    let mut bench = Bench::start(3);
+    bench.pay(1);
+    eventually(|| bench.cluster.statuses().iter().all(|node| node.replicas.len() == 1).then_some(()));
+    bench.cluster.nodes[2].kill();
+    bench.pay(4);
+    crate::roll::await_cut(&bench);
+    bench.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes[2].start().unwrap();
+    let report = eventually(|| Some(salvage(&bench, "n1,n2")).filter(|it| it.status.success()));
+    assert_eq!(rehearse(&bench, said(report).lines().last().unwrap(), 1).balance(), 5);
 }
 
 #[test]

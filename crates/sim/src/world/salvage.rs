@@ -7,6 +7,7 @@ use ledger::{
     Ending, Evidence, Excerpt, FileId, GroupId, HashSecret, Invalid, Key, Link, Outcome, Provenance, Rejection,
     Remnant, RemnantReader, Restored, SalvageReport, Salvaged, Shard, Transfer, Wanted, WholeFile,
 };
+use node::Follower;
 use rand::{Rng, rngs::SmallRng};
 use wire::{Addr, BackupName, Manifest, PartId, SalvageAnswer, SalvageStep, ShardCopy, StoredCopy};
 
@@ -52,7 +53,10 @@ impl World {
         let halted = self.survivors(true)?;
         self.leases.is_halted = true;
         let (name, mut copies) = (BackupName(self.date()), Vec::new());
-        for latest in halted.latest_replicas() {
+        let mut shipped = self.shipped_shards()?;
+        for mut latest in halted.latest_replicas() {
+            shipped.retain(|&group, &mut (tip, _)| group != latest.group || latest.needs_shipped(tip));
+            shipped.get(&latest.group).into_iter().for_each(|&(tip, _)| latest.compare_with_shipped(tip));
             if let SalvageAnswer::Copied(copy) =
                 self.take_step(&latest.node, SalvageStep::Copy(name, latest.replica))?
             {
@@ -66,11 +70,13 @@ impl World {
             copies.extend(backup.shards.iter().map(|shard| (Provenance::Past, backup.copy(shard), backup.cut)));
         }
         let ending = Ending { cluster: self.cluster.0, max_depth: self.shape.max_depth, now: name.0 };
+        let shipped = shipped.into_values().map(|(_, follower)| follower).collect();
         let Salvaged { ledger, cut, report } =
-            ledger::salvage(&mut Stored { world: self, copies }, ending, || GroupId(rng.random()))
+            ledger::salvage(&mut Stored { world: self, shipped, copies }, ending, || GroupId(rng.random()))
                 .map_err(|why| Failure::BadBackup(name, why.0.into()))?;
         self.trace(|| format!("{report:#?}"));
         self.check_no_answer_is_displaced(&ledger)?;
+        self.check_nothing_shipped_is_lost(&ledger)?;
 
         let mut shards = Vec::new();
         for mut shard in ledger.into_shards() {
@@ -87,6 +93,21 @@ impl World {
             .insert(name, Manifest { format, name, cluster_config, cut, shards, policy, tokens: Vec::new() });
         self.backups.salvaged.insert(name);
         Ok((name, report))
+    }
+
+    fn check_nothing_shipped_is_lost(&mut self, ledger: &Restored) -> Result<(), Failure> {
+        let shipped = self.shipped_shards()?.into_values().filter_map(|(_, mut follower)| follower.remnant());
+        for file in shipped.flat_map(|remnant| WholeFile::remembered_by(&remnant.shard)) {
+            for record in file.rows.into_iter().map(|row| row.record).filter(|it| it.outcome().is_some()) {
+                let Transfer { from, id, .. } = record.transfer;
+                let kept = ledger.owner(from).remembered_outcome(from, id);
+                let has_entry = record.sequence().is_none_or(|sequence| ledger.has_entry(from, sequence));
+                if !has_entry || kept.is_some_and(|kept| kept.is_rebuilt() || kept.outcome() != record.outcome()) {
+                    return Err(Failure::Misrecorded(format!("a salvage has lost {record:?}, which had been shipped")));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A salvage may lose an outcome, which its caller can then have reinstated. But it must not give that key another.
@@ -110,6 +131,7 @@ impl World {
 
 struct Stored<'a> {
     world: &'a World,
+    shipped: Vec<Follower>,
     /// Each with the cut at which it ends, which is 0 for a replica's.
     copies: Vec<(Provenance, StoredCopy, u64)>,
 }
@@ -131,7 +153,8 @@ impl Evidence for Stored<'_> {
     type Error = Invalid;
 
     fn remnants(&mut self) -> Result<Vec<Remnant>, Invalid> {
-        self.read_copies(false)
+        let copies = self.read_copies(false)?;
+        Ok(self.shipped.iter_mut().filter_map(Follower::remnant).chain(copies).collect())
     }
 
     fn has_whole_history(&self) -> bool {

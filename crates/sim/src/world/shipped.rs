@@ -12,7 +12,7 @@ use check::Time;
 use ledger::{FileId, GroupId, HashSecret, Invalid, Outcome, Restored, Shard, Timestamp};
 use node::{ArchiveResult, ArchiveTask, Follower, ledger_at};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{BackupName, Base, Format, LegPart, Manifest, PartId, SegmentId, ShardCopy, TokenList, Waybill};
+use wire::{BackupName, Base, Format, LegPart, Manifest, PartId, SegmentId, ShardCopy, Tip, TokenList, Waybill};
 
 use super::{Call, World, clock::DAWN};
 use crate::{Failure, Path};
@@ -111,6 +111,14 @@ impl Shipped {
 impl World {
     pub fn waybills(&self) -> &[Arc<Waybill>] {
         &self.shipped.waybills
+    }
+
+    /// Each group's shard, as the last entry that was shipped has left it.
+    pub(super) fn shipped_shards(&mut self) -> Result<BTreeMap<GroupId, (Tip, Follower)>, Failure> {
+        self.follow_shipped_log()?;
+        let Shipped { waybills, followers, .. } = &mut self.shipped;
+        let trails = waybills.last().into_iter().flat_map(|waybill| &waybill.trails);
+        Ok(trails.filter_map(|(&group, it)| Some((group, (it.tip, followers.get_mut(&group)?.duplicate()?)))).collect())
     }
 
     pub fn segments_shipped(&self) -> usize {

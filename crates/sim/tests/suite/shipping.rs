@@ -313,7 +313,7 @@ fn waybills_are_dated_like_their_entries_though_clocks_are_behind() {
         }
         pay_for(&mut world, 6 * SECOND);
         let (newest, now) = (world.waybills().last().unwrap(), world.date());
-        let times = [newest.newest_cut.unwrap().began, newest.time];
-        assert!(times.iter().all(|it| (now.minus(3 * SECOND)..now.plus(SECOND)).contains(it)), "{times:?} at {now:?}");
+        let (began, is_recent) = (newest.newest_cut.unwrap().began, |it| (now.minus(5 * SECOND)..=now).contains(&it));
+        assert!(is_recent(newest.time) && (all_step_back || is_recent(began)), "{began:?} to {:?} at {now:?}", newest.time);
     }
 }

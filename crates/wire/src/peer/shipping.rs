@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use serde::{Deserialize, Serialize};
 use types::{GroupId, Handoff, Prefix, Timestamp};
 
 use crate::{Leg, ReplicaId, Tip};
@@ -33,6 +34,8 @@ types::extensible! {
         pub must_copy: bool,
         /// The leader's stand, at which a follower's leg is to end. Since format 7.
         pub stand: Option<Tip>,
+        /// Its leader's node is [stalled](Reach::Stalled), so the others must find out whether they are. Since format 7.
+        pub must_probe: bool,
     }
 }
 
@@ -53,9 +56,20 @@ types::extensible! {
         /// Whether such a leg is being written.
         pub is_storing: bool,
         pub lead: Option<LeadReport>,
-        /// Whether its node has failed to store a leg for this cut, or has long awaited the archive's answer. Since format 7.
-        pub is_stalled: bool,
+        /// Its node's. Since format 7.
+        pub reach: Reach,
     }
+}
+
+/// How the archive has lately answered a node's write of nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Reach {
+    #[default]
+    Untried,
+    Trying,
+    Prompt,
+    /// It has failed, or is slow.
+    Stalled,
 }
 
 types::extensible! {

@@ -42,8 +42,8 @@ fn a_lost_closing_sweeps_what_it_first_did_and_waits_until_it_is_listed() {
     for swept in [0, 15] {
         let shard = &mut paused_with_rebuilt(vec![payment(&opening(3, 20))], vec![]);
         let new = Transfer { id: TransferId::new(Timestamp(NOW.0 + 3_600_000), 1), ..closing.transfer };
-        let defers = [closing.transfer, new].map(|it| shard.pause_defers(it, &closing.terms, Manner::default()));
-        assert_eq!(defers, [true, false]);
+        let defers = [closing.transfer, new].map(|it| shard.pause_defers(it, Manner::default()));
+        assert_eq!(defers, [true, true]);
         send(shard, listed(&closing, paid(swept))).unwrap();
         let card = shard.account(under("0", 0)).unwrap().unwrap();
         assert_eq!((card.closed, card.held, card.balance), (true, 0, 20 - swept));
