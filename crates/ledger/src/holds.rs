@@ -57,7 +57,7 @@ impl Books<'_> {
         let end_of = |HoldStart { moment, date }| {
             let is_sound =
                 self.timelines.covers(transfer.from, moment.timeline) && self.at.date() <= date.plus(MAX_OPENING_DELAY);
-            let span = expires.0 - date.min(self.at.date()).0;
+            let span = expires.0.saturating_sub(date.min(self.at.date()).0);
             is_sound.then_some(Moment { count: moment.count.saturating_add(span as Millis), ..moment })
         };
         let end = self.manner.hold_start.map(|start| end_of(start).ok_or(Refusal::Untimely)).transpose()?;

@@ -53,6 +53,8 @@ types::extensible! {
         pub traces_hold: bool,
         /// It has `up_to` and a cap, and its effects say what is [owed](crate::Effects::owed).
         pub tells_owed: bool,
+        /// If it is a hold that is reinstated, it expires when its caller was told. Since format 7.
+        pub keeps_expiry: bool,
     }
 }
 

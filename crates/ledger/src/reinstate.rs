@@ -8,8 +8,8 @@
 //! the hold that it captures or replaces. Its key then stays unused.
 
 use crate::{
-    Amount, Applied, Effects, Fact, Findings, Hold, HoldEnd, Lifetime, PocketName, Refusal, Rejection, Ruling, Shares,
-    Terms, Told, Transfer, TransferId,
+    Amount, Applied, Effects, Extras, Fact, Findings, Hold, HoldEnd, Lifetime, PocketName, Refusal, Rejection, Ruling,
+    Shares, Terms, Told, Transfer, TransferId,
     books::Books,
     pockets,
     rules::still_held,
@@ -92,7 +92,10 @@ impl Books<'_> {
             }
             check_funds(payer, &restrictions, &drawn.or_main(total))?;
         }
-        let terms = &terms.clone().with_effects(Effects { drawn, ..Effects::NONE });
+        // No list makes a hold last longer than it asks for.
+        let expires = told.expires.filter(|&it| self.manner.keeps_expiry && it < lifetime.end(self.at.date()));
+        let extras = Extras { expires, effects: Effects { drawn, ..Effects::NONE }, ..terms.extras().clone() };
+        let terms = &terms.clone().with_extras(extras);
         let outcome = self.open_hold(payer, transfer, terms, lifetime)?;
         ended.into_iter().for_each(|end| _ = self.close_holds(transfer.from, end, |hold| hold.id == transfer.id));
         Ok(Applied::paid(outcome, false, Ruling::NONE, terms.effects()))

@@ -163,7 +163,13 @@ impl Replay {
         };
         let named_files = self.named_files.unwrap_or_default();
         let audit = move || {
-            ledger_at(&target, self.followers).map(|ledger| Rolled { waybill: target, cut, ledger, tokens, named_files })
+            ledger_at(&target, self.followers).map(|ledger| Rolled {
+                waybill: target,
+                cut,
+                ledger,
+                tokens,
+                named_files,
+            })
         };
         spawn_blocking(audit).await.expect("auditing a cut has panicked").map_err(unsound)
     }

@@ -238,7 +238,8 @@ impl Evidence for Stored<'_> {
         Handle::current().block_on(async {
             let read =
                 |&(provenance, copy): &(_, StoredCopy)| read_copy(self.archive, copy, provenance, 0, depth, &drop);
-            remnants.extend(stream::iter(&self.copies).map(read).buffered(crate::cores()).try_collect::<Vec<_>>().await?);
+            remnants
+                .extend(stream::iter(&self.copies).map(read).buffered(crate::cores()).try_collect::<Vec<_>>().await?);
             Ok(remnants)
         })
     }

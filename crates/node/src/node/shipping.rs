@@ -5,7 +5,12 @@ use std::sync::Arc;
 use wire::{Poll, SegmentId, Shipped};
 
 use crate::{
-    Node, consensus::GENESIS, context::Context, env::{output::Caller, profile::Work}, group::Groups, replica::Replica,
+    Node,
+    consensus::GENESIS,
+    context::Context,
+    env::{output::Caller, profile::Work},
+    group::Groups,
+    replica::Replica,
     shipping::dock::Berth,
 };
 
@@ -24,7 +29,7 @@ impl Node {
         if !matches!(&caller, Caller::Node(node, _) if *node == self.cx.env.config.addr) {
             self.rounds.charge.hear_rival(poll.waybill, self.cx.env.now);
         }
-        self.dock.take(caller, poll, &self.cx.env);
+        self.dock.take(caller, poll, &mut self.cx.env);
     }
 
     pub(super) fn serve_polls(&mut self) {

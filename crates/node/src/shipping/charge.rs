@@ -19,6 +19,7 @@ pub(crate) struct Charge {
     quiet_since: Duration,
     /// The waybill that the last such poll was for.
     rivals_waybill: u64,
+    leads: bool,
 }
 
 impl Charge {
@@ -32,6 +33,10 @@ impl Charge {
         std::mem::take(&mut self.rivals_waybill) > waybill
     }
 
+    pub(super) fn is_deputy(&self) -> bool {
+        !self.leads
+    }
+
     /// Whether this node is in charge. A poll is due in each `interval`.
     pub(super) fn review(&mut self, groups: &impl Groups, interval: Duration, now: Duration) -> bool {
         // One that has lost its leader may only be cut off from that, and would disturb its rounds.
@@ -40,11 +45,12 @@ impl Charge {
             let mut followers = consensus.roster().voters.iter().filter(|it| it.replica != leader);
             followers.position(|it| it.replica == consensus.id())
         });
+        self.leads = groups.first_led().is_some();
         match rank {
-            Some(rank) if groups.first_led().is_none() => now > self.quiet_since + (interval + LATENESS) * (rank as u32 + 1),
+            Some(rank) if !self.leads => now > self.quiet_since + (interval + LATENESS) * (rank as u32 + 1),
             _ => {
                 self.quiet_since = now;
-                groups.first_led().is_some()
+                self.leads
             }
         }
     }

@@ -9,9 +9,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use ledger::{Command, GroupId};
 use rand::Rng;
-use wire::{Answer, Base, Birth, Duty, Format, Leg, LegPart, LogReport, Poll, RaftEntry, Reach, ReplicaId, SegmentId, Tip};
+use wire::{
+    Answer, Base, Birth, Duty, Format, Leg, LegPart, LogReport, Poll, RaftEntry, Reach, ReplicaId, SegmentId, Tip,
+};
 
-use super::{Age, SEGMENT_BYTES, lead::Leading, probe::{PROBE_INTERVAL, Probe}};
+use super::{
+    Age, SEGMENT_BYTES,
+    lead::Leading,
+    probe::{PROBE_INTERVAL, Probe},
+};
 use crate::{
     ArchiveTask,
     consensus::GENESIS,
@@ -31,6 +37,8 @@ const UNIT_BYTES: u64 = 128;
 const MAX_IDLE_ENTRIES: u64 = 64;
 /// A longer entry holds more than cuts.
 const MAX_IDLE_ENTRY_BYTES: usize = 48;
+/// For so long a poll makes those for earlier waybills stale. Not for ever, since the archive may have lost its newest objects.
+const RIVAL_TTL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Dock {
@@ -42,6 +50,8 @@ pub(crate) struct Dock {
     storing: Option<Storing>,
     limit: FileLimit,
     probe: Probe,
+    /// The waybill of the last poll that was taken, and when that was.
+    latest: (u64, Duration),
     /// As the last poll has told.
     pub newest_cut: Option<Age>,
     /// That cut is in a waybill before this one.
@@ -79,7 +89,12 @@ pub(crate) struct Berth<'a> {
 }
 
 impl Dock {
-    pub fn take(&mut self, caller: Caller, poll: Arc<Poll>, env: &Env) {
+    pub fn take(&mut self, caller: Caller, poll: Arc<Poll>, env: &mut Env) {
+        // Replicas have dropped the entries after such a poll's tips. It would find a gap, and have them drop the rest.
+        if poll.waybill < self.latest.0 && env.now < self.latest.1 + RIVAL_TTL {
+            return env.output.answer(caller, Answer::Logs(Vec::new()));
+        }
+        self.latest = (poll.waybill, env.now);
         self.newest_cut = poll.cut_age.map(|age| Age { age, as_of: env.now }).or(self.newest_cut);
         self.next_waybill = poll.cut_age.map_or(self.next_waybill, |_| poll.waybill);
         self.held.push((caller, poll, env.now + PENDING_TIMEOUT));
@@ -104,7 +119,7 @@ impl Dock {
             if self.storing.is_none() && (!is_logging || env.is_due(deadline)) {
                 self.ship((poll.waybill, cut), &poll, berths, may_store, env);
             }
-            if env.format >= Format::V6/*7*/ && self.needs_probe(&poll, env.now) {
+            if env.format >= Format::V7 && self.needs_probe(&poll, env.now) {
                 self.probe.start(poll.waybill, env);
             }
             let is_at_work = is_logging || self.storing.is_some() || self.probe.reach(env.now) == Reach::Trying;

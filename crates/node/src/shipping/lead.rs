@@ -63,6 +63,7 @@ impl Lead {
             is_sealed: shard.giving().is_some_and(|giving| giving.is_sealed()),
             taking: shard.taking().map(|taking| taking.handoff()),
             digest: shard.digest_of_records(),
+            present: shard.present().date(),
         });
         stand.clone()
     }
@@ -86,7 +87,6 @@ impl Lead {
             voters: roster.joint.is_none().then(|| roster.voters.iter().map(|voter| voter.replica).collect()),
             is_copying: self.copy.is_some(),
             copy_bytes: group.shard.copy_bytes(),
-            present: if env.format >= Format::V6/*7*/ { group.shard.present().date() } else { Timestamp::default() },
             ..LeadReport::default()
         };
         // Only a commit shows that a fresh base is of the live log.
@@ -105,6 +105,7 @@ impl Lead {
             }
             _ => report.stand = Some(self.stand_at(group.applied.index, group)),
         }
+        report.stand.iter_mut().filter(|_| env.format < Format::V7).for_each(|it| it.present = Timestamp::default());
         Leading { report, base }
     }
 

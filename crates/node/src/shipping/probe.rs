@@ -14,23 +14,23 @@ use crate::{ArchiveTask, env::Env};
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// Several times what a store takes for a small object.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(600);
-/// A prompt answer counts for so long, which is from one round to the next.
-const PROMPT_TTL: Duration = Duration::from_millis(1500);
+/// A prompt answer counts until the next one is late. So none from before a leader's upload began outlasts that one's probe.
+const PROMPT_TTL: Duration = PROBE_INTERVAL.saturating_add(PROBE_TIMEOUT);
 
 #[derive(Default)]
 pub(super) struct Probe {
     /// With when it went to the driver.
     writing: Option<(SegmentId, Duration)>,
-    /// When the last one ended, and whether it was stored in time.
-    ended: Option<(Duration, bool)>,
+    /// When the last one ended, and what it has shown. One that was stored late shows nothing.
+    ended: Option<(Duration, Reach)>,
 }
 
 impl Probe {
     pub fn reach(&self, now: Duration) -> Reach {
         match (self.writing, self.ended) {
             (Some((_, since)), _) if now > since + PROBE_TIMEOUT => Reach::Stalled,
-            (_, Some((_, false))) => Reach::Stalled,
-            (_, Some((at, true))) if now < at + PROMPT_TTL => Reach::Prompt,
+            (_, Some((_, Reach::Stalled))) => Reach::Stalled,
+            (_, Some((at, Reach::Prompt))) if now < at + PROMPT_TTL => Reach::Prompt,
             (Some(_), _) => Reach::Trying,
             (None, _) => Reach::Untried,
         }
@@ -47,7 +47,8 @@ impl Probe {
 
     pub fn segment_written(&mut self, segment: SegmentId, is_durable: bool, now: Duration) {
         if let Some((_, since)) = self.writing.take_if(|it| it.0 == segment) {
-            self.ended = Some((now, is_durable && now <= since + PROBE_TIMEOUT));
+            let if_stored = if now <= since + PROBE_TIMEOUT { Reach::Prompt } else { Reach::Untried };
+            self.ended = Some((now, if is_durable { if_stored } else { Reach::Stalled }));
         }
     }
 }

@@ -145,7 +145,9 @@ impl Rounds {
         let head = waybill.map_or(Head { number, ..Head::default() }, |it| Head::of(&it, None));
         let age = |cut: WholeCut| Duration::from_millis(passed(clock, now).0.saturating_sub(cut.began.0));
         self.newest_cut = head.newest_cut.map(|cut| Age { age: age(cut), as_of: now });
-        (self.head, self.next) = (Some(head), Duration::ZERO);
+        // If the store was slow, so was the write that has kept the leader silent. That may be about to poll again.
+        let is_late_deputy = now > self.next && self.charge.is_deputy();
+        (self.head, self.next) = (Some(head), if is_late_deputy { now + HURRIED_INTERVAL } else { Duration::ZERO });
     }
 
     /// `is_ours` is None if the write has failed, and false if another node has taken the number.
@@ -219,7 +221,7 @@ impl Rounds {
             let shipper = reports.shipper(trail).filter(|_| round.cut.is_some());
             // A follower waits until it can be told where the cut is.
             let is_ready = |id: &_| round.has_stands || reports.leader().is_none_or(|it| it.0 == *id);
-            let follows = shipper.is_some_and(|(_, it)| it.lead.is_none()) && net.env.format >= Format::V6/*7*/;
+            let follows = shipper.is_some_and(|(_, it)| it.lead.is_none()) && net.env.format >= Format::V7;
             let duty = Duty {
                 trail: trail.map(|trail| (trail.tip, trail.since)),
                 shipper: shipper.map(|(id, _)| id).filter(is_ready).filter(|_| !reports.is_shipped()),
@@ -371,7 +373,7 @@ impl Rounds {
 /// A time that has passed. One slow clock does not take it behind the last that the others agreed on, and a step of all clocks does not
 /// take it beyond the count.
 fn passed(clock: &Clock, now: Duration) -> Timestamp {
-    let by_walls = clock.time(now).max(clock.passed());
+    let by_walls = clock.earliest().unwrap_or(clock.time(now)).max(clock.passed());
     clock.kept().map_or(by_walls, |kept| kept.min(by_walls))
 }
 

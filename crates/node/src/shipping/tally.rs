@@ -100,9 +100,9 @@ impl Tally {
         })
     }
 
-    /// The latest date of any leader's records.
+    /// The latest date of any stand's records.
     pub fn present(&self) -> Timestamp {
-        self.reports().flat_map(|it| &it.lead).map(|lead| lead.present).max().unwrap_or_default()
+        self.stands().map(|stand| stand.present).max().unwrap_or_default()
     }
 
     pub fn serves_every_key(&self) -> bool {

@@ -70,10 +70,7 @@ pub(super) fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Fail
     let length = lead + world.shape().limits.replace_after + TO_MEND;
     contend(&mut world, &mut load, &mut blow, length)?;
 
-    // Leaders that keep only a few entries need fresh copies after any delay, and only they can write those.
-    if world.shape().limits.tail_bytes >= 1 << 20 {
-        world.check_freshness(start, |_| false)?;
-    }
+    world.check_freshness(start, |_| false)?;
     let relies_on_it = |it: &ReplicaStatus| {
         disabling.contains(&blow.fault)
             && it.role == Role::Leader

@@ -108,7 +108,8 @@ impl Timely {
             }
             longest[delay as usize] = took.max(longest[delay as usize]);
         }
-        let has_power_cut = |wait: &Range<Time>| self.power_cuts.iter().any(|it| it.from < wait.end && wait.start < it.until);
+        let has_power_cut =
+            |wait: &Range<Time>| self.power_cuts.iter().any(|it| it.from < wait.end && wait.start < it.until);
         world.check_freshness(self.start, has_power_cut)?;
         Ok(longest)
     }

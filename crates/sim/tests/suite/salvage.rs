@@ -47,7 +47,7 @@ fn a_salvage_replays_the_archive_and_rebuilds_debits() {
     assert!(reports.into_iter().chain(later).flat_map(|it| it.rebuilt).any(|payment| !payment.terms.fees.is_empty()));
 }
 
-/// In these a retry closed an account or counted against a cap, a refund outlived its payment, a fare was rebuilt, or a consumer needed thousands of pages.
+/// In these a retry closed an account or counted against a cap, a refund outlived its payment, a fare or a partial capture was rebuilt, or a consumer needed thousands of pages.
 #[test]
 #[ignore = "long"]
 fn the_seeds_that_once_failed_pass() {
@@ -57,5 +57,8 @@ fn the_seeds_that_once_failed_pass() {
     for seed in [9_000_385, 9_003_032, 9_003_569] {
         reports(Faults::MisdatedSalvage, seed..seed + 1);
     }
-    reports(Faults::UnarchivedSalvage, 60_000_087..60_000_088);
+    for seed in [60_000_087, 70_000_264, 70_000_290] {
+        reports(Faults::UnarchivedSalvage, seed..seed + 1);
+    }
+    reports(Faults::FindingSalvage, 70_000_211..70_000_212);
 }

@@ -314,6 +314,6 @@ fn waybills_are_dated_like_their_entries_though_clocks_are_behind() {
         pay_for(&mut world, 6 * SECOND);
         let (newest, now) = (world.waybills().last().unwrap(), world.date());
         let (began, is_recent) = (newest.newest_cut.unwrap().began, |it| (now.minus(5 * SECOND)..=now).contains(&it));
-        assert!(is_recent(newest.time) && (all_step_back || is_recent(began)), "{began:?} to {:?} at {now:?}", newest.time);
+        assert!(is_recent(newest.time) && is_recent(began), "{began:?} to {:?} at {now:?}", newest.time);
     }
 }

@@ -68,7 +68,7 @@ pub enum Reach {
     Untried,
     Trying,
     Prompt,
-    /// It has failed, or is slow.
+    /// It has failed, or is overdue.
     Stalled,
 }
 
@@ -85,8 +85,6 @@ types::extensible! {
         pub is_copying: bool,
         /// Roughly what a copy would take.
         pub copy_bytes: u64,
-        /// No record of its shard has a later date, but for those from before a step back of the clocks. Since format 7.
-        pub present: Timestamp,
     }
 }
 
@@ -101,6 +99,8 @@ types::extensible! {
         pub taking: Option<Handoff>,
         /// Of its records.
         pub digest: u64,
+        /// No record has a later date, but for those from before a step back of the clocks. Since format 7.
+        pub present: Timestamp,
     }
 }
 

@@ -70,12 +70,13 @@ fn a_hold_whose_date_has_passed_is_reinstated_as_expired() {
 }
 
 #[test]
-#[should_panic(expected = "it outlasts its first answer")]
-fn known_bug_1031_a_hold_that_is_reinstated_while_open_expires_when_it_first_would_have() {
+fn a_hold_that_is_reinstated_while_open_expires_when_it_first_would_have() {
     let (shard, hold) = (&mut paused_with_rebuilt(vec![], vec![]), opening(9, 5));
     let expires = Timestamp(NOW.0 + 3_600_000);
-    send(shard, listed(&hold, Told { expires: Some(expires), ..Told::default() })).unwrap();
+    let told = Some(Told { expires: Some(expires), ..Told::default() });
+    send(shard, payment_as(&hold, Manner { told, keeps_expiry: true, ..Manner::default() })).unwrap();
     assert_eq!(shard.open_holds(hold.transfer.from)[0].expires, expires, "it outlasts its first answer");
+    assert_eq!(send(shard, payment(&hold)), Ok((true, 0, 5)));
 }
 
 #[test]

@@ -150,6 +150,7 @@ impl Leader {
         let manner = Manner {
             keeps_breakdown: !terms.fees.is_empty(),
             told,
+            keeps_expiry: told.is_some_and(|it| it.expires.is_some()) && cx.env.format >= wire::Format::V7,
             is_first_funding: transfer.is_first_funding() && terms.is_empty() && told.is_none(),
             ..Manner::default()
         };

@@ -53,6 +53,10 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     let (lost, returns) = (lose_a_majority(&mut old, &mut load, faults, rng)?, rng.random_ratio(1, 3));
     outage.into_iter().try_for_each(|fault| old.heal(fault))?;
     contend(&mut old, &mut load, &mut Peace, span(rng, 1, 4000))?;
+    // Without it a salvage loses more, and has more to rebuild.
+    if old.fingerprint().is_multiple_of(2) {
+        old.hide_shipped_log();
+    }
     if rng.random_ratio(1, 3) {
         interrupt_a_salvage(&mut old, &mut load, rng)?;
     }
