@@ -73,6 +73,10 @@ impl Plan {
             for place in fence.iter().map(Fence::place).chain([&archive]) {
                 place.check_store().await?;
             }
+            // No link can be added while the fence's second place is away.
+            if let Some(fence) = &fence {
+                fence.place().is_barred(fence.state()).await?;
+            }
             if let Some(config) = survivors.0.iter().find_map(|node| node.status.cluster_config) {
                 let backup =
                     latest_backup(&archive, config.origin).await.context("the latest backup cannot be read")?;

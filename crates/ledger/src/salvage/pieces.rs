@@ -98,7 +98,7 @@ impl Pieces {
     ) -> Result<Pieces, Setback<E::Error>> {
         let mut dates = Vec::from_iter(remnants.iter().map(|it| Dates::of(&it.shard)));
         let (mut pieces, replicas) = (Pieces::default(), remnants.len());
-        let committed = remnants.iter_mut().enumerate().map(|(source, it)| pieces.apply_tail(source, it, baseline.cut));
+        let committed = remnants.iter_mut().enumerate().map(|(source, it)| pieces.apply_tail(source, it, baseline));
         let mut committed = committed.collect::<Result<Vec<_>, _>>()?;
         for shard in past_states(&remnants, evidence, max_depth).map_err(Setback::Failed)? {
             dates.push(Dates::of(&shard));
@@ -143,15 +143,17 @@ impl Pieces {
         &mut self,
         source: usize,
         remnant: &mut Remnant,
-        baseline_cut: u64,
+        baseline: &Baseline,
     ) -> Result<Cursors, Setback<E>> {
         let Remnant { shard, tail, provenance } = remnant;
         // The backup has records that such a state lacks, and that a tail which was overwritten would not bring.
-        let is_before_baseline = |shard: &Shard| shard.served().is_some() && shard.cut_number() < baseline_cut;
+        let is_before_baseline = |shard: &Shard| shard.served().is_some() && shard.cut_number() < baseline.cut;
         let mut committed = None;
         if *provenance == Provenance::Majority {
             tail.drain(..).for_each(|(at, commands)| shard.apply_all(at, commands, drop));
-        } else if *provenance == Provenance::Minority && !tail.is_empty() {
+        }
+        baseline.pass_cut_on(shard, *provenance == Provenance::Majority);
+        if *provenance == Provenance::Minority && !tail.is_empty() {
             self.unproven_tails.insert(source);
             // A delivery to a deposed leader leaves out what its successor has acknowledged, so the tail's cursors may pass
             // receipts that it has not credited. Only those that a closing parcel brings are kept.

@@ -1255,6 +1255,29 @@ fn a_salvages_cut_is_after_the_backups_though_no_replica_is_left() {
     assert!(cluster.salvage().unwrap().cut > 3 * BACKUP_CUT_STRIDE);
 }
 
+/// No replica has logged a roll's cut if its shard was idle, nor a later one if every node has since restarted.
+#[test]
+fn a_rolled_backup_displaces_no_replica_that_is_as_late() {
+    for (provenance, pays) in
+        [(Provenance::Majority, false), (Provenance::Majority, true), (Provenance::Minority, true)]
+    {
+        let mut cluster = Cluster::new(0, SUPPLY);
+        cluster.commit(0, Command::BeginEra(1)).unwrap();
+        let mut shard = cluster.groups[0].shard.duplicate();
+        cluster.groups[0].log.push((Timestamp(0), Command::Cut(640)));
+        cluster.remnants.clear();
+        cluster.keep(0, Provenance::Past);
+        if pays {
+            cluster.now.0 += 1000;
+            shard.apply(cluster.now, payment(&transfer(100, 1.into(), 2.into(), 3).into())).unwrap();
+        }
+        cluster.restored.push(Remnant { shard, tail: vec![], provenance });
+        let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+        assert_eq!(ledger.shards()[0].balance(2.into()), if pays { 13 } else { 10 });
+        assert_eq!(report.exposed.is_empty(), provenance == Provenance::Majority);
+    }
+}
+
 #[test]
 fn a_replayed_freeze_is_an_event_though_every_surviving_state_is_from_before_the_feed() {
     let Salvaged { ledger, .. } = salvaged_from_era_0(vec![], vec![Command::BeginEra(1), set_frozen(true)]);

@@ -171,6 +171,18 @@ fn a_salvage_that_is_not_called_for_changes_nothing() {
 
 #[test]
 #[ignore = "long"]
+fn a_salvage_halts_nothing_while_the_fences_second_place_is_away() {
+    let mut bench = Bench::start(3);
+    let [first, second, away] = ["first", "second", "away"].map(|name| bench.dir.path().join(name));
+    let places = ["--move-to", first.to_str().unwrap(), "--second-place", second.to_str().unwrap()];
+    eventually(|| crate::leases::fence(&archive(&bench), &places).status.success().then_some(()));
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    fs::rename(&second, &away).unwrap();
+    assert_fails(&salvage(&bench, "n2,n3"), "this has changed nothing");
+}
+
+#[test]
+#[ignore = "long"]
 fn a_salvage_that_was_interrupted_can_be_run_again_after_a_reboot() {
     let mut bench = Bench::start(3);
     bench.pay(5);
