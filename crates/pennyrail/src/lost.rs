@@ -164,7 +164,7 @@ impl Backup<'_> {
             Fact::Labelled => record.labelling().is_some_and(|it| it.version > shard.labelling(id).version),
             Fact::Held | Fact::NothingSwept { .. } => !self.has_outcome(key).await? && self.listed.insert(key),
             Fact::HoldClosed(_) => shard.has_open_hold(id, key.1) || self.listed.contains(&key),
-            Fact::Rejected(_) | Fact::Refunded | Fact::Closed => false,
+            Fact::Rejected(_) | Fact::Refunded | Fact::Claimed | Fact::Closed => false,
         })
     }
 
@@ -223,6 +223,7 @@ impl Row {
             Fact::HoldClosed(HoldEnd::Captured | HoldEnd::Replaced)
             | Fact::Rejected(_)
             | Fact::Refunded
+            | Fact::Claimed
             | Fact::Closed => return None,
         })
     }
