@@ -6,6 +6,8 @@
 
 **Fixed in part.** The list of `resume --only` takes `expires_at`, and a hold whose date has passed comes back as expired.
 
-**Open** for a hold that is sent again before that date. It is late by the time between its two openings. Its money is safe, and a release frees it. [The decision](../decisions/reinstating.md#what-is-left) says what a fix needs.
+**Fixed** in format 7 for a hold that is sent again before that date. Its record keeps the date in `Extras::expires`, which a salvage already used, so no new field of a record was needed. It never lasts longer than it asks for.
 
-**The tests** are `a_hold_whose_date_has_passed_*` and `known_bug_1031_*`.
+**Open** for a hold that a salvage rebuilds from history or from its capture. It has its first `expires_at`, but its money is held for its whole lifetime again. Shortening that by dates was considered and dropped: the clocks may have jumped, and `a_hold_that_only_history_has_is_counted_afresh_*` guards against just that. A hold in the shipped log is no longer rebuilt, so this is now rare.
+
+**The tests** are `a_hold_whose_date_has_passed_*` and `a_hold_that_is_reinstated_while_open_*`, which was the known bug's.

@@ -29,7 +29,7 @@ Bug 556 rejected letting a listed key pass freezes, because one wrong line would
 ## What is left
 
 - A reinstated request has another sequence number, balance and date, since rebuilt debits come before it. So has a partial refund's `refundable`, if it overtakes another (find 1154).
-- A hold whose `expires_at` has passed comes back as expired. One that is still open gets its whole lifetime again. Its answer is its record's date plus the lifetime that was asked for, so an earlier end needs a new field in every stored form of a record. To end it early without that would make its answer untrue.
+- A hold whose `expires_at` has passed comes back as expired. Until format 7, one that was still open got its whole lifetime again (bug 1031).
 - Without the caller's record nothing can tell what it was told. `remainders.rs` has the two histories.
 - A cluster that is paused in format 5 must be upgraded before `resume --only`. `pause/format5.rs` only replays older logs.
 - The simulator reinstates only after a salvage, and with no fault meanwhile. It lends nothing, and does not require that a refused request could not have gone on.

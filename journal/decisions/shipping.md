@@ -37,6 +37,20 @@ A sealed range could be finished by giving the receiver the giver's parcels. Tak
 - **Polls beside a seal.** With machines that become 1,000 times slower at the seal, 7 of 15 seeds were activated within 2 s without shipping, and 2 with it. Polling silent nodes less changed nothing. Nor did putting off a round for a second while a seal is near, which would have cost that second at every split. Holding each poll while the node has a sealed range gave 5.
 - **Seeds as the test of planted bugs.** About a hundred seeds caught none of four bugs about durability and the place of a cut, since their load is light and their segments few. One script with slow segments and late polls catches all four.
 
+## While one node cannot reach the archive
+
+Bug 2008 showed that one leader's outage stopped all whole cuts for 30 s.
+
+| option | outcome |
+| --- | --- |
+| Hand the lead over sooner | Not built. A node cannot quickly tell its own outage from everybody's, and an election in an outage may need the archive. Payments must not wait for shipping. |
+| Send the bytes to a peer, which writes them | Not built. Segments of 4 MiB would share the links with Raft, and a base's parts and the read of a waybill need the same again. |
+| A follower ships once the leader's upload has taken 1.5 s, and four times as long as its last | Built in the commit "Keep whole cuts going through a change of leader, or one node's outage". Behind a shared link of 10 KB a second, all three replicas then sent the same entries. 9,751 of 12,000 records were still unarchived after 100 s, where none had been. |
+| **A follower ships only if the leader's empty probe stalls, and its own does not** | On a link that is slow for both, both stall. At first a probe that was stored late still counted as stalled, and 5,626 records were left. |
+| **A follower of the first shard runs the rounds while no poll comes** | It needs no message, so it works in format 6. |
+
+Deputies made rival rounds common, and that showed an older fault. A round that began from an old waybill found a gap everywhere, and had the replicas drop their entries for a fresh base. Nodes now ignore a poll for an earlier waybill than one that they have just had.
+
 ## What it costs
 
 One run, of the dev profile on 4 shared cores: `small-rush` at about 40% of its rates, with 1,040,000 accounts, 6 nodes and a folder for the archive, under `perf record`. The shares are of all samples, the drill's own included, whose threads may share names with the nodes'.
@@ -53,7 +67,6 @@ One run, of the dev profile on 4 shared cores: `small-rush` at about 40% of its 
 
 ## Not done
 
-- A salvage does not start from the shipped log.
 - Nothing is compressed or skipped. Ids are random, and parcels could be made again from the giver's log.
 - Nodes do not notice that an older object has been lost. Rolls beyond it then fail until every trail has a later base.
 - A poll names every replica, so its cost at the first shard's leader grows with the cluster. It has been run with 16 shards at most.

@@ -2295,3 +2295,12 @@ Nobody else has read these.
 
 - `a_consumer_from_now_misses_no_payment_*` had never passed, since it also counted the earlier events of bug 636. It counts the 200 of the restored ledger.
 - The tests in `rollback.rs` sent `status` and `trust` only to the first node, even if they had just stopped it. That failed 21 runs of 72 on a busy machine. They now ask a node that runs, and assert the same.
+
+## The shipped log in salvages, and closings in a pause
+
+| change | why |
+| --- | --- |
+| The salvage's judge sends a rebuilt payment as the report has it, and a capture that kept a rest no longer counts as a release | It had dropped `keep_rest` (bug 1930). It still demands a replay. |
+| Half of the seeds of salvages have the shipped log, and half do not | With it there is less to rebuild. Those that have it must also keep all that it holds. |
+| `a_salvage_under_load_*` moves the shipped log away before its salvage | It asserts that some debit is rebuilt, which the log would now and then prevent. Its assertions are unchanged. |
+| `a_lost_closing_sweeps_*` expects a closing with a new key to wait too | It had asserted the cause of bug 2010. |

@@ -57,6 +57,17 @@ fn a_rebuilt_capture_leaves_what_it_had_kept_of_its_hold() {
 }
 
 #[test]
+fn a_rebuilt_payment_is_a_replay_as_the_report_has_it() {
+    let (sale, part) = (purchase(3, 12, drawing("promo main")), capture(5, 3, 4, keeping()));
+    let shard = &mut after_losing(&[&granted(8), &sale, &hold(4, 10, "", None), &part]);
+    for first in [sale, part] {
+        let debit = shard.remembered_outcome(card(), first.transfer.id).unwrap();
+        let reported = Instruction { transfer: debit.transfer, terms: debit.terms().clone() };
+        assert_eq!(retry(shard, &reported.as_sent_again()), Ok(debit.effects().clone()));
+    }
+}
+
+#[test]
 fn the_retry_of_a_rebuilt_fare_counts_it_under_each_cap_once() {
     let fare = up_to(purchase(3, 28, capped(&[("day", 1, 25), ("week", 1, 90)])));
     let shard = &mut after_losing(&[&fare]);
