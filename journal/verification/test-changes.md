@@ -2302,5 +2302,5 @@ Nobody else has read these.
 | --- | --- |
 | The salvage's judge sends a rebuilt payment as the report has it, and a capture that kept a rest no longer counts as a release | It had dropped `keep_rest` (bug 1930). It still demands a replay. |
 | Half of the seeds of salvages have the shipped log, and half do not | With it there is less to rebuild. Those that have it must also keep all that it holds. |
-| `a_salvage_under_load_*` moves the shipped log away before its salvage | It asserts that some debit is rebuilt, which the log would now and then prevent. Its assertions are unchanged. |
+| `a_salvage_under_load_*` and `a_search_after_a_salvage_*` move the shipped log away before their salvages | They assert that some debit is rebuilt, or some payment lost, which the log prevents. Their assertions are unchanged. |
 | `a_lost_closing_sweeps_*` expects a closing with a new key to wait too | It had asserted the cause of bug 2010. |

@@ -36,6 +36,11 @@ fn salvage(bench: &Bench, lost: &str) -> Output {
     bench.run_as_nodes(words(bench, lost))
 }
 
+/// Later waybills may be written, but they lead to no base.
+fn lose_shipped_log(bench: &Bench) {
+    fs::rename(archive(bench).join("log"), bench.dir.path().join("lost-log")).unwrap();
+}
+
 /// The report of the backup whose name is the output's last line.
 pub fn report(bench: &Bench, output: Output) -> Value {
     let path = archive(bench).join("backups").join(said(output).lines().last().unwrap()).join("salvage.json");
@@ -100,7 +105,7 @@ fn a_salvage_under_load_keeps_what_healthy_shards_confirm_and_its_lost_nodes_can
         bench.cluster.nodes[lagging].start().unwrap();
         thread::sleep(Duration::from_secs(1));
         // With the shipped log, there might be no debit left to rebuild.
-        fs::rename(archive(&bench).join("log"), bench.dir.path().join("away")).unwrap();
+        lose_shipped_log(&bench);
         let output = bench.run(words(&bench, &lost.join(",")));
         is_done.store(true, Relaxed);
         (output, load.join().unwrap())
@@ -902,6 +907,7 @@ fn a_search_after_a_salvage_shows_just_the_payments_that_the_ledger_has() {
     let (lost, _) = two_shards_apart(&mut bench);
     bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.wipe().unwrap());
     gone.iter().for_each(|file| fs::remove_file(file).unwrap());
+    lose_shipped_log(&bench);
     let report = report(&bench, salvage(&bench, &lost.join(",")));
     let new = crate::backups::rehearse_with(&bench, report["name"].as_str().unwrap(), 1, true);
     let look_up = |it: Transfer| new.runtime.block_on(new.client.look_up(it.from, it.id)).ok().flatten();

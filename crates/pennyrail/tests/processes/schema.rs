@@ -30,7 +30,7 @@ pub fn schema() -> BTreeSet<String> {
         wire::{Incomplete, RebuildProgress},
         wire::{ToScribe, FromScribe},
         wire::{StandingOrder, Subject},
-        wire::{Base, LegPart, TokenList},
+        wire::{Base, LegPart, TokenList, Reach},
         wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest, Waybill}
     );
     // An extensible record has a line for each field, so that a new field changes no line.

@@ -76,7 +76,7 @@ fn a_hold_that_is_reinstated_while_open_expires_when_it_first_would_have() {
     let told = Some(Told { expires: Some(expires), ..Told::default() });
     send(shard, payment_as(&hold, Manner { told, keeps_expiry: true, ..Manner::default() })).unwrap();
     assert_eq!(shard.open_holds(hold.transfer.from)[0].expires, expires, "it outlasts its first answer");
-    assert_eq!(send(shard, payment(&hold)), Ok((true, 0, 5)));
+    assert_eq!(shard.run(payment(&hold)).unwrap().outcome(), Some((Outcome::Held { expires }, true)));
 }
 
 #[test]
