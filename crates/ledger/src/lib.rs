@@ -8,6 +8,7 @@ mod backup;
 mod books;
 mod command;
 mod command_codec;
+mod cost;
 mod cut;
 mod feed;
 mod finding;
@@ -42,6 +43,7 @@ mod undecided;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};
+pub use cost::Cost;
 pub use cut::{Cut, InFlight};
 pub use feed::{FeedProgress, Replay};
 pub use finding::{Errand, FindProgress, Recall};
@@ -65,7 +67,7 @@ pub use salvage::{
 pub use secret::HashSecret;
 pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};
-pub use store::{Garbage, MAX_OPENERS, OpenHold, max_records_of};
+pub use store::{ACCOUNT_BYTES, Garbage, MAX_OPENERS, OpenHold, max_records_of};
 pub use timeline::{Anchor, HoldStart, Moment, TimeStep, Timekeeper, Timeline, TimelineId, Timelines};
 pub use timers::TimedHold;
 pub use types::*;

@@ -68,11 +68,6 @@ impl Copies {
 }
 
 impl Shard {
-    /// Roughly what a snapshot would take now.
-    pub fn copy_bytes(&self) -> u64 {
-        24 * self.accounts() + 64 * (self.records() + self.receipts())
-    }
-
     /// The copy keeps changes in memory between slices, so it must be either driven to its end or cancelled.
     pub fn start_copy(&mut self) -> CopyId {
         self.copies.started += 1;
@@ -164,7 +159,7 @@ impl Restore {
 
     /// The [size](Shard::size) of what it has taken so far.
     pub fn size(&self) -> u64 {
-        self.store.counts().accounts + self.store.counts().restrictions
+        self.store.counts().size()
     }
 
     pub fn into_garbage(self) -> Garbage {

@@ -67,8 +67,8 @@ pub struct Limits {
     pub remembered_records: u64,
     /// Unarchived records on one shard, at which it refuses new transfers: the budget for the archive's outages.
     pub unarchived_records: u64,
-    /// The same on all of a node's replicas together, at which the shards that it votes in refuse new transfers, unless they
-    /// hold less than an even part of it. See [`max_unarchived`].
+    /// The same on all of a node's replicas together, with their receipts, at which the shards that it votes in refuse new
+    /// transfers, unless they hold less than an even part of it. See [`max_unarchived`].
     pub max_unarchived: u64,
     /// The most nodes on the panel of a check of the clocks, as far as the limit on open files goes.
     pub max_polled: usize,
@@ -77,9 +77,14 @@ pub struct Limits {
     /// Accounts beyond which replicas are not consolidated on a node. A slow machine of 2 cores hands over half of these
     /// in about 5 seconds, which is as long as a steep rise in load allows.
     pub consolidated_accounts: u64,
-    /// Accounts on one node, at which no shard with a replica there opens another, or a hold. Here and in placement, holds
-    /// and freezes [count as accounts](ledger::Shard::size). See [`max_accounts`](crate::max_accounts).
+    /// Accounts on one node, at which no shard with a replica there opens another, or a hold. Here and in placement, all
+    /// that lasts [counts as accounts](ledger::Shard::size). See [`max_accounts`](crate::max_accounts).
     pub max_accounts: u64,
+    /// Replicas on one node, at which it takes no part in a further split.
+    pub max_replicas: usize,
+    /// The bytes that the process may hold before it is *pressed for memory*. Its shards then take nothing that lasts, and keep
+    /// few records and receipts.
+    pub max_resident: u64,
     /// The transfers and reads a second that this machine can lead, if its operator has said. Placement then goes by
     /// that, and not by how busy the node is.
     pub capacity: Option<u32>,
@@ -104,6 +109,11 @@ pub fn max_unarchived(memory_bytes: u64) -> u64 {
 /// A shard remembers so many records if its voters have room for as many unarchived ones.
 const MIN_REMEMBERED_RECORDS: u64 = 1_000_000;
 
+/// A replica takes about a quarter of this while it holds nothing. A node may always have some, as it may some records.
+const MEMORY_PER_REPLICA: u64 = 1 << 20;
+/// A process with less memory than this has no room to give way in, so its limits on replicas and resident bytes are those of this much.
+const MIN_MEMORY_BYTES: u64 = 256 << 20;
+
 impl Limits {
     /// The records that a shard remembers, given its even `part` of a voter's `max_unarchived`. A node's shards together use a
     /// quarter of that limit, so that splitting them adds nothing to its memory, its snapshots or its log.
@@ -116,6 +126,8 @@ impl Limits {
     pub fn fit_to(&mut self, memory_bytes: u64) {
         let usual = Limits::default();
         self.max_accounts = crate::max_accounts(memory_bytes);
+        self.max_replicas = (memory_bytes.max(MIN_MEMORY_BYTES) / MEMORY_PER_REPLICA) as usize;
+        self.max_resident = memory_bytes.max(MIN_MEMORY_BYTES) / 8 * 7;
         self.max_unarchived = max_unarchived(memory_bytes);
         self.remembered_records = (self.max_unarchived / 8).max(MIN_REMEMBERED_RECORDS);
         self.unarchived_records = (self.max_unarchived / 2).max(usual.unarchived_records);
@@ -142,6 +154,8 @@ impl Default for Limits {
             file_rows: 1 << 18,
             consolidated_accounts: 24_000_000,
             max_accounts: u64::MAX,
+            max_replicas: usize::MAX,
+            max_resident: u64::MAX,
             // The flag `--capacity`, in `crates/pennyrail/src/serve.rs`, says what this gains and when to set it. It is
             // off because the operator must measure it. See journal/decisions/night.md.
             capacity: None,

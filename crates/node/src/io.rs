@@ -82,6 +82,8 @@ pub enum Event {
     Notice(bool),
     /// The room on the disk. The less there is, the more often it must be sent.
     DiskSpace(wire::DiskSpace),
+    /// The bytes of memory that the process holds, and that the kernel cannot take back.
+    Resident(u64),
     /// The load on the HTTP server. It is only shown in the status. Moving shards would not relieve it.
     HttpStatus(Box<wire::HttpStatus>),
     /// How long the oldest input of this turn has waited, in sockets and between threads. It is sent before every turn.

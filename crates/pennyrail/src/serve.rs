@@ -189,6 +189,7 @@ impl Args {
             .or_else(server::memory_bytes)
             .context("the size of this machine's memory is hidden; give --memory")?;
         config.limits.fit_to(config.memory_bytes);
+        crate::heap::keep_under(config.limits.max_resident);
         config.limits.max_polled = server::max_polled();
         config.limits.capacity = self.capacity;
         config.limits.retry_window = self.retry_window.unwrap_or(config.limits.retry_window);

@@ -83,6 +83,8 @@ pub struct NodeLoad {
     /// The accounts in all of its replicas.
     pub accounts: u64,
     pub is_short_of_disk: bool,
+    /// Whether the process holds nearly all of its memory, whatever its replicas count.
+    pub is_pressed_for_memory: bool,
     /// When it was asked to stop.
     pub stopping: Option<Duration>,
     /// It hands over one lead at a time, and sees the effect before this time comes.
@@ -209,7 +211,7 @@ impl NodeLoad {
     pub fn condition(&self, intent: Intent, limits: &Limits) -> Condition {
         if self.stopping.is_some() || matches!(intent, Intent::Drain | Intent::Released) {
             Condition::Leaving
-        } else if self.accounts >= limits.max_accounts {
+        } else if self.is_out_of_memory(limits.max_accounts) {
             Condition::OutOfMemory
         } else if let Some(slow) = self.health.condition() {
             slow
@@ -220,6 +222,10 @@ impl NodeLoad {
         } else {
             Condition::Fit
         }
+    }
+
+    pub fn is_out_of_memory(&self, max_accounts: u64) -> bool {
+        self.accounts >= max_accounts || self.is_pressed_for_memory
     }
 
     fn is_overworked(&self) -> bool {

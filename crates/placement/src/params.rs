@@ -32,7 +32,7 @@ pub const SLOW_SHARE: f32 = 0.2;
 pub const ASSUMED_CAPACITY: u32 = 12_000;
 /// A stated capacity assumes that the node also follows others, and so applies this many transfers for each that it leads.
 pub const APPLIED_PER_LED: u32 = 3;
-/// Memory for each account. It takes under 64 bytes, and the rest is left for its history and for an incoming copy.
+/// Memory for each account. It counts as 32 bytes, as does so much of anything else that lasts. The rest is left for its history and for an incoming copy.
 pub const BYTES_PER_ACCOUNT: u64 = 128;
 /// A node refuses more accounts when it has only this much memory for each. That is a third more accounts than
 /// [`BYTES_PER_ACCOUNT`] allows, so a node that has grown too full can move a replica away before any caller is refused.

@@ -34,6 +34,9 @@ pub(crate) struct Bucket {
     pub(super) labelled: Labelled,
     /// The slots of the reserves and the accounts that serve them. It is derived. There are few, so an audit reads them.
     pub(super) reserves: Vec<u32>,
+    /// Its parts of the store's [counts](super::Counts) of these names.
+    pub(super) long_ids: u64,
+    pub(super) receipt_terms: u64,
 }
 
 /// How much of a bucket's history has left it.

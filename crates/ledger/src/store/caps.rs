@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::footprint::{allocated, listed};
 use crate::{Amount, Cap, CapName, CapTotal, Rejection};
 
 /// No caller can give a period this high. A count from here on is a bit set of the rebuilt debits that have been counted, by their
@@ -44,8 +45,11 @@ impl Caps {
         self.0.as_deref().map_or(&[], |all| all)
     }
 
-    pub fn names(&self) -> usize {
-        self.all().len()
+    /// The memory that they take.
+    pub(super) fn bytes(&self) -> usize {
+        let list = if self.all().len() > 1 { listed(self.all()) } else { 0 };
+        let names = self.all().len() * CapName::MAX_BYTES;
+        self.0.as_deref().map_or(0, |all| allocated(size_of_val(all)) + list + names)
     }
 
     fn of_caps(&self) -> impl Iterator<Item = &Counts> {

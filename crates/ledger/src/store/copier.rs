@@ -12,14 +12,14 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Bucket, Change, PREFETCHED, Part, Place, Store, accounts::Base, combine, run};
+use super::{Bucket, Change, PREFETCHED, Part, Place, Store, accounts::Base, footprint::RECORD_BYTES, run};
 use crate::{Invalid, Key, Prefix, Terms};
 
 /// The backlog is cut at this size, so that a copier that was left waiting makes many batches, not a huge one.
 const BACKLOG_BYTES: usize = 2 << 20;
 /// A record of history counts as this many accounts in the size of a step, since it is larger and costs more to index.
 const RECORD_WEIGHT: u32 = 3;
-/// Only openers and the longest terms make a longer change.
+/// Only openers, labels, and the longest terms and restrictions make a longer change.
 const USUAL_CHANGE_BYTES: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +31,13 @@ pub(crate) struct Copier {
     overflow: VecDeque<(Bytes, usize)>,
     backlog: Vec<u8>,
     changes: usize,
+}
+
+/// What is left of one step.
+struct Room {
+    records: u32,
+    /// Whether a long change counts by its size.
+    weighs: bool,
 }
 
 /// One item of a batch. A [run]'s own bytes follow its piece.
@@ -144,13 +151,18 @@ impl Copier {
         self.overflow.push_back((std::mem::take(&mut self.backlog).into(), std::mem::take(&mut self.changes)));
     }
 
-    /// The backlog, and then up to `records` more of the walk.
+    /// The backlog, and then up to `records` more of the walk. A long change counts as several.
     pub fn step(&mut self, store: &Store, records: u32) -> Batch {
-        self.step_over(store, records, None)
+        self.take_step(store, Room { records, weighs: true }, None)
     }
 
+    /// Likewise for a parcel, where each change counts as one: replicas of every version must pack the same.
     /// With `sound`, the step patches an earlier copy of a frozen prefix: it replaces every bucket but those.
-    pub fn step_over(&mut self, store: &Store, mut records: u32, sound: Option<&BTreeSet<u32>>) -> Batch {
+    pub fn step_over(&mut self, store: &Store, records: u32, sound: Option<&BTreeSet<u32>>) -> Batch {
+        self.take_step(store, Room { records, weighs: false }, sound)
+    }
+
+    fn take_step(&mut self, store: &Store, mut room: Room, sound: Option<&BTreeSet<u32>>) -> Batch {
         if let Some((changes, _)) = self.overflow.pop_front() {
             return Batch { changes, check: None };
         }
@@ -160,8 +172,8 @@ impl Copier {
             if sound.is_some() && !is_sound && part == Part::Header {
                 self.write(&Piece::Change(Change::Clear(store.prefix_of(store.key(bucket)))));
             }
-            if let Some(contents) = store.shelves[bucket].bucket().filter(|_| !is_sound)
-                && let ControlFlow::Break(part) = self.walk(contents, store.key(bucket), part, &mut records)
+            if let Some(contents) = store.shelves.bucket(bucket).filter(|_| !is_sound)
+                && let ControlFlow::Break(part) = self.walk(contents, store.key(bucket), part, &mut room)
             {
                 self.next = Some(Place { bucket, part });
                 break;
@@ -174,7 +186,7 @@ impl Copier {
     }
 
     /// Copies a bucket from one place on. If `room` runs out first, it breaks with the first place not copied.
-    fn walk(&mut self, bucket: &Bucket, key: Key, from: Part, room: &mut u32) -> ControlFlow<Part> {
+    fn walk(&mut self, bucket: &Bucket, key: Key, from: Part, room: &mut Room) -> ControlFlow<Part> {
         self.walk_changes(bucket.head(key, from), room)?;
         let (total, positions) = (bucket.accounts.len() as u32, bucket.history.positions());
         let (slot, position) = match from {
@@ -189,22 +201,22 @@ impl Copier {
             | Part::Fingerprint(_) => (total, positions.end),
         };
 
-        let count = (total - slot).min(*room);
+        let count = (total - slot).min(room.records);
         if count > 0 {
             self.write(&Piece::Accounts { key, base: bucket.accounts.base(), first: slot, count, total });
             bucket.accounts.copy(slot..slot + count, &mut self.backlog);
-            *room -= count;
+            room.records -= count;
         }
         if slot + count < total {
             return ControlFlow::Break(Part::Account(slot + count));
         }
 
-        let count = (positions.end - position).min(room.div_ceil(RECORD_WEIGHT).into()) as u32;
+        let count = (positions.end - position).min(room.records.div_ceil(RECORD_WEIGHT).into()) as u32;
         let end = position + u64::from(count);
         if count > 0 {
             self.write(&Piece::Records { key, first: position, count });
             bucket.history.copy(position..end, &mut self.backlog);
-            *room = room.saturating_sub(count.saturating_mul(RECORD_WEIGHT));
+            room.records = room.records.saturating_sub(count.saturating_mul(RECORD_WEIGHT));
         }
         if end < positions.end {
             return ControlFlow::Break(Part::Record(end));
@@ -212,11 +224,14 @@ impl Copier {
         self.walk_changes(bucket.tail(key, from), room)
     }
 
-    fn walk_changes(&mut self, changes: impl Iterator<Item = (Part, Change)>, room: &mut u32) -> ControlFlow<Part> {
+    fn walk_changes(&mut self, changes: impl Iterator<Item = (Part, Change)>, room: &mut Room) -> ControlFlow<Part> {
         for (part, change) in changes {
-            let Some(left) = room.checked_sub(1) else { return ControlFlow::Break(part) };
-            *room = left;
+            let Some(left) = room.records.checked_sub(1) else { return ControlFlow::Break(part) };
+            let before = self.backlog.len();
             self.write(&Piece::Change(change));
+            let bytes = self.backlog.len() - before;
+            let more = if room.weighs && bytes > USUAL_CHANGE_BYTES { bytes / RECORD_BYTES } else { 0 };
+            room.records = left.saturating_sub(more as u32);
         }
         ControlFlow::Continue(())
     }
@@ -302,12 +317,13 @@ impl Store {
 
     /// The number and the digest of each of the prefix's buckets.
     pub fn bucket_digests(&self, prefix: Prefix) -> impl Iterator<Item = (u32, u64)> {
-        self.numbers(prefix).map(|number| (number as u32, self.shelves[number].digest.0))
+        self.numbers(prefix).map(|number| (number as u32, self.shelves.get(number).map_or(0, |it| it.digest.0)))
     }
 
     fn check(&self, prefix: Prefix, buckets: usize) -> Option<Check> {
-        let shelves = self.shelves[self.numbers(prefix)].get(..buckets)?;
-        Some(Check { buckets, digest: combine(shelves) })
+        let numbers = self.numbers(prefix);
+        let digest = || self.shelves.digest(numbers.start..numbers.start + buckets);
+        (buckets <= numbers.len()).then(|| Check { buckets, digest: digest() })
     }
 }
 

@@ -12,6 +12,7 @@ use super::{
     chunks::Copied,
     dates::DateSpan,
     fingerprints::{Fingerprints, date_of, fingerprint},
+    terms::{label_bytes, weight},
 };
 use crate::{
     AccountId, Amount, Currency, FeedTime, HashSecret, Key, Link, Receipt, Stream, Terms, Timestamp, TransferId, digest,
@@ -39,7 +40,7 @@ impl Store {
         let number = self.number(key);
         let Store { secret, shelves, counts, streams, currencies, expiries, timed, changed, watched, .. } = self;
         let changed = watched.contains(&number).then_some(changed);
-        let Shelf { bucket, digest, latest } = &mut shelves[number];
+        let Shelf { bucket, digest, latest } = shelves.entry(number);
         let bucket = bucket.get_or_insert_with(Bucket::new);
         Editor { key, number, secret, bucket, digest, latest, counts, streams, currencies, expiries, timed, changed }
     }
@@ -149,11 +150,8 @@ impl Editor<'_> {
     #[inline]
     pub fn open(&mut self, account: StoredAccount) -> Found {
         let slot = self.bucket.accounts.push(self.secret, &account);
-        self.bucket.reserves.extend(account.id.serves_reserve().then_some(slot));
-        self.counts.accounts += 1;
         self.currencies.insert(account.currency);
-        *self.digest += account.digest();
-        self.note(Part::Account(slot), |_| Change::Account(account));
+        self.count_opened(slot, account);
         Found { key: self.key, slot, account }
     }
 
@@ -161,13 +159,20 @@ impl Editor<'_> {
     pub(super) fn open_copied(&mut self, base: Base, rows: Copied, accounts: &[StoredAccount]) {
         let first = self.bucket.accounts.len() as u32;
         self.bucket.accounts.append(self.secret, base, rows, accounts);
-        self.counts.accounts += accounts.len() as u64;
         self.currencies.extend(self.bucket.accounts.balances.iter().map(|&(currency, _)| currency));
-        for (slot, &account) in (first..).zip(accounts) {
-            self.bucket.reserves.extend(account.id.serves_reserve().then_some(slot));
-            *self.digest += account.digest();
-            self.note(Part::Account(slot), |_| Change::Account(account));
+        (first..).zip(accounts).for_each(|(slot, &account)| self.count_opened(slot, account));
+    }
+
+    #[inline(always)]
+    fn count_opened(&mut self, slot: u32, account: StoredAccount) {
+        self.bucket.reserves.extend(account.id.serves_reserve().then_some(slot));
+        self.counts.accounts += 1;
+        if u128::from(account.id) > u64::MAX.into() {
+            self.bucket.long_ids += 1;
+            self.counts.long_ids += 1;
         }
+        *self.digest += account.digest();
+        self.note(Part::Account(slot), |_| Change::Account(account));
     }
 
     /// The account must not have changed since it was found.
@@ -216,6 +221,7 @@ impl Editor<'_> {
     pub(super) fn set_terms(&mut self, position: u64, terms: Box<Terms>) {
         self.note(Part::Terms(position), |key| Change::Terms(key, position, terms.clone()));
         replace(self.digest, None, Some((position, &terms)));
+        self.counts.largest = self.counts.largest.max(label_bytes(&terms) as u64);
         self.counts.subtract_history(self.bucket);
         let old = self.bucket.history.terms.insert(position, terms);
         self.counts.add_history(self.bucket);
@@ -240,7 +246,8 @@ impl Editor<'_> {
         new.iter().flat_map(Restrictions::hold_additions).for_each(|it| replace(self.digest, None, Some((id, it))));
         replace(self.digest, None, new.as_ref().and_then(Restrictions::of_rules).map(|it| (id, it)));
         replace(self.digest, None, new.as_ref().and_then(|new| new.pockets.if_any()).map(|it| (id, it)));
-        self.counts.restrictions -= restricted.weight;
+        self.counts.largest = self.counts.largest.max(new.as_ref().map_or(0, Restrictions::bytes));
+        self.counts.restrictions -= restricted.bytes;
         let old = restricted.replace(account, new);
         old.iter().flat_map(|old| &old.timers).for_each(|timer| replace(self.digest, Some((id, timer)), None));
         old.iter().flat_map(Restrictions::delays).for_each(|delay| replace(self.digest, Some((id, delay)), None));
@@ -248,7 +255,7 @@ impl Editor<'_> {
         replace(self.digest, old.as_ref().and_then(Restrictions::of_rules).map(|it| (id, it)), None);
         replace(self.digest, old.as_ref().and_then(|old| old.pockets.if_any()).map(|it| (id, it)), None);
         replace(self.digest, old.map(|old| (id, old)), None);
-        self.counts.restrictions += restricted.weight;
+        self.counts.restrictions += restricted.bytes;
         self.expiries.extend(restricted.firsts_due().map(|due| (due, number)));
     }
 
@@ -256,9 +263,10 @@ impl Editor<'_> {
     pub fn label(&mut self, account: AccountId, labels: super::StoredLabels) {
         self.note(Part::Labels(account), |_| Change::Labels(account, labels.clone().into()));
         replace(self.digest, None, Some((account, &labels)));
-        self.counts.labels -= self.bucket.labelled.weight;
+        self.counts.largest = self.counts.largest.max(labels.bytes());
+        self.counts.labels -= self.bucket.labelled.bytes;
         let old = self.bucket.labelled.replace(account, labels);
-        self.counts.labels += self.bucket.labelled.weight;
+        self.counts.labels += self.bucket.labelled.bytes;
         replace(self.digest, old.map(|old| (account, old)), None);
     }
 
@@ -299,7 +307,11 @@ impl Editor<'_> {
         let old = outbox.insert(receipt);
         if let Some(terms) = terms {
             replace(self.digest, None, Some((receipt, &terms)));
-            replace(self.digest, old.zip(outbox.terms.insert(number, terms)), None);
+            let (added, replaced) = (weight(&terms), outbox.terms.insert(number, terms));
+            for sum in [&mut self.bucket.receipt_terms, &mut self.counts.receipt_terms] {
+                *sum = *sum + added - replaced.as_deref().map_or(0, weight);
+            }
+            replace(self.digest, old.zip(replaced), None);
         }
         self.counts.receipts += u64::from(old.is_none());
         *self.digest += receipt.digest().wrapping_sub(old.map_or(0, |old| old.digest()));
@@ -310,7 +322,12 @@ impl Editor<'_> {
         let stream = Stream(self.key);
         let Some(outbox) = self.bucket.outboxes.get_mut(&stream) else { return };
         outbox.remove(numbers, |old @ &Receipt { number, .. }, terms| {
-            replace(self.digest, terms.map(|terms| (old, terms)), None);
+            if let Some(terms) = terms {
+                let freed = weight(&terms);
+                self.bucket.receipt_terms -= freed;
+                self.counts.receipt_terms -= freed;
+                replace(self.digest, Some((old, terms)), None);
+            }
             self.counts.receipts -= 1;
             *self.digest -= old.digest();
             if let Some(changed) = &mut self.changed {

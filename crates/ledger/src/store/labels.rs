@@ -4,11 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Store, accounts::MAX_NUMBER};
-use crate::{AccountId, Labelling};
-
-/// What a node allows for each account, in bytes.
-const ACCOUNT_BYTES: usize = 96;
+use super::{Store, accounts::MAX_NUMBER, footprint::in_tree};
+use crate::{AccountId, Labelling, Labels};
 
 /// An account that has never been labelled has the default, which is not stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,8 +18,8 @@ pub(crate) struct StoredLabels {
 #[derive(Default)]
 pub(super) struct Labelled {
     pub accounts: BTreeMap<AccountId, StoredLabels>,
-    /// How many accounts they count as in a node's memory.
-    pub weight: u64,
+    /// The memory that they take.
+    pub bytes: u64,
 }
 
 impl StoredLabels {
@@ -31,16 +28,22 @@ impl StoredLabels {
         (1..=MAX_NUMBER).contains(&self.labelling.version)
     }
 
-    fn weight(&self) -> u64 {
-        1 + self.labelling.labels.bytes().div_ceil(ACCOUNT_BYTES) as u64
+    /// The memory that it takes.
+    pub(super) fn bytes(&self) -> u64 {
+        (in_tree::<(AccountId, StoredLabels)>() + self.labelling.labels.bytes()) as u64
+    }
+
+    /// Whether it would take more with these labels.
+    pub fn would_grow(&self, labels: &Labels) -> bool {
+        labels.bytes() > self.labelling.labels.bytes()
     }
 }
 
 impl Labelled {
     /// Gives those that the account had.
     pub fn replace(&mut self, account: AccountId, new: StoredLabels) -> Option<StoredLabels> {
-        self.weight += new.weight();
-        self.accounts.insert(account, new).inspect(|old| self.weight -= old.weight())
+        self.bytes += new.bytes();
+        self.accounts.insert(account, new).inspect(|old| self.bytes -= old.bytes())
     }
 }
 

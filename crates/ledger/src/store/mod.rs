@@ -13,9 +13,11 @@ mod caps;
 mod change;
 mod chunks;
 mod copier;
+mod counts;
 mod dates;
 mod editor;
 mod fingerprints;
+mod footprint;
 mod garbage;
 mod history;
 mod index;
@@ -26,11 +28,12 @@ mod prefetch;
 mod record;
 mod restrictions;
 mod run;
+mod shelves;
 mod table;
 mod tape;
 mod terms;
 
-use std::{collections::BTreeSet, num::Wrapping, ops::Range};
+use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -40,14 +43,23 @@ pub(crate) use self::{
     cache::fetch_all,
     caps::Caps,
     copier::{Batch, Copier},
+    counts::Counts,
     labels::StoredLabels,
     pockets::Pockets,
     prefetch::{PREFETCHED, PREFETCHED_BUCKETS},
     record::StoredRecord,
     restrictions::{Due, Restrictions, Timer},
+    terms::{max_records_of_labels, max_records_of_pocket},
 };
-use self::{bucket::Part, change::Change, openers::Openers};
-pub use self::{garbage::Garbage, openers::MAX_OPENERS, restrictions::OpenHold, terms::max_records_of};
+use self::{
+    bucket::Part,
+    change::Change,
+    openers::Openers,
+    shelves::{Shelf, Shelves},
+};
+pub use self::{
+    footprint::ACCOUNT_BYTES, garbage::Garbage, openers::MAX_OPENERS, restrictions::OpenHold, terms::max_records_of,
+};
 use crate::{
     Absence, AccountId, Currency, FeedTime, HashSecret, Key, KeyRange, Link, Outbox, Prefix, Record, Stream, TransferId,
 };
@@ -63,7 +75,7 @@ pub(crate) struct Store {
     depth: u8,
     /// Keys the buckets' indexes.
     secret: HashSecret,
-    shelves: Vec<Shelf>,
+    shelves: Shelves,
     streams: BTreeSet<Stream>,
     /// Of every account that has been in the store, so that no search is made for any other.
     currencies: BTreeSet<Currency>,
@@ -78,52 +90,6 @@ pub(crate) struct Store {
     garbage: Garbage,
 }
 
-/// The place of one bucket. Every change of the bucket needs all three fields, so they share a cache line or two.
-#[derive(Default)]
-struct Shelf {
-    bucket: Option<Box<Bucket>>,
-    /// Outside the bucket, so that those of any prefix can be added up in microseconds.
-    digest: Wrapping<u64>,
-    /// The latest feed time of its records, so that the feed visits only the buckets that have news. It is derived.
-    latest: FeedTime,
-}
-
-impl Shelf {
-    #[inline(always)]
-    fn bucket(&self) -> Option<&Bucket> {
-        self.bucket.as_deref()
-    }
-}
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Counts {
-    pub accounts: u64,
-    /// The weight of their holds, freezes and caps, in accounts.
-    pub restrictions: u64,
-    /// Likewise of their labels.
-    pub labels: u64,
-    pub receipts: u64,
-    /// This and the next include the weight of the records' terms.
-    pub records: u64,
-    pub unarchived: u64,
-    /// Records added since this store was made, whether or not they are still in it.
-    pub appended: u64,
-    /// Those of forgotten ids, and one more for each bucket that keeps them.
-    pub fingerprints: u64,
-}
-
-impl Counts {
-    fn add_history(&mut self, bucket: &Bucket) {
-        self.records += bucket.records();
-        self.unarchived += bucket.unarchived();
-    }
-
-    fn subtract_history(&mut self, bucket: &Bucket) {
-        self.records -= bucket.records();
-        self.unarchived -= bucket.unarchived();
-    }
-}
-
 impl Store {
     /// Whether the payer surely has no outcome for this id.
     pub(crate) fn is_new(&self, payer: crate::AccountId, id: TransferId, absence: Absence) -> bool {
@@ -135,7 +101,7 @@ impl Store {
         Store {
             depth,
             secret,
-            shelves: std::iter::repeat_with(Shelf::default).take(1 << depth).collect(),
+            shelves: Shelves::default(),
             streams: BTreeSet::new(),
             currencies: BTreeSet::new(),
             expiries: BTreeSet::new(),
@@ -164,43 +130,40 @@ impl Store {
     }
 
     pub fn digest(&self) -> u64 {
-        combine(&self.shelves)
+        self.shelves.digest(self.numbers(Prefix::ROOT))
     }
 
     #[inline(always)]
     pub fn bucket(&self, key: Key) -> Option<&Bucket> {
-        self.shelves[self.number(key)].bucket()
+        self.shelves.bucket(self.number(key))
     }
 
     pub fn buckets(&self, prefix: Prefix) -> impl Iterator<Item = &Bucket> {
-        self.shelves[self.numbers(prefix)].iter().filter_map(Shelf::bucket)
+        self.shelves.buckets(self.numbers(prefix)).map(|(_, bucket)| bucket)
     }
 
     /// The first bucket of `prefix` that holds anything and is not below `from`, with its lowest key.
     pub fn first_bucket(&self, prefix: Prefix, from: Key) -> Option<(Key, &Bucket)> {
-        let mut numbers = self.number(from.max(prefix.first()))..self.numbers(prefix).end;
-        numbers.find_map(|number| Some((self.key(number), self.shelves[number].bucket()?)))
+        let numbers = self.number(from.max(prefix.first()))..self.numbers(prefix).end;
+        self.shelves.buckets(numbers).next().map(|(number, bucket)| (self.key(number), bucket))
     }
 
     /// Every bucket that holds anything, with its lowest key.
     pub fn keyed_buckets(&self) -> impl Iterator<Item = (Key, &Bucket)> {
-        self.shelves.iter().enumerate().filter_map(|(number, shelf)| Some((self.key(number), shelf.bucket()?)))
+        self.shelves.buckets(self.numbers(Prefix::ROOT)).map(|(number, bucket)| (self.key(number), bucket))
     }
 
     /// The buckets of these keys that have a record from this feed time on, each with its lowest key.
     pub fn buckets_since(&self, keys: KeyRange, since: FeedTime) -> impl Iterator<Item = (Key, &Bucket)> {
         let numbers = self.number(keys.first)..self.number(keys.last) + 1;
-        let recent = self.shelves[numbers.clone()].iter().zip(numbers).filter(move |(shelf, _)| shelf.latest >= since);
-        recent.filter_map(|(_, number)| Some((self.key(number), self.shelves[number].bucket()?)))
+        let recent = self.shelves.among(numbers).filter(move |(_, shelf)| shelf.latest >= since);
+        recent.filter_map(|(number, shelf)| Some((self.key(number), shelf.bucket.as_deref()?)))
     }
 
     /// No record of these keys is after this.
     pub fn latest(&self, keys: KeyRange) -> FeedTime {
-        self.shelves[self.number(keys.first)..=self.number(keys.last)]
-            .iter()
-            .map(|shelf| shelf.latest)
-            .max()
-            .unwrap_or_default()
+        let shelves = self.shelves.among(self.number(keys.first)..self.number(keys.last) + 1);
+        shelves.map(|(_, shelf)| shelf.latest).max().unwrap_or_default()
     }
 
     /// The prefix of this key's bucket.
@@ -276,15 +239,14 @@ impl Store {
         self.streams.retain(|stream| !prefix.contains(stream.0));
         self.timed.retain(|&(key, _)| !prefix.contains(key));
         for number in numbers.clone() {
-            let Some(bucket) = std::mem::take(&mut self.shelves[number]).bucket else { continue };
+            let Some(bucket) = self.shelves.take(number) else { continue };
             bucket.restricted.firsts_due().for_each(|due| _ = self.expiries.remove(&(due, number)));
-            self.counts.accounts -= bucket.accounts.len() as u64;
-            self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();
-            self.counts.restrictions -= bucket.restricted.weight;
-            self.counts.labels -= bucket.labelled.weight;
-            self.counts.fingerprints -= bucket.fingerprints.as_ref().map_or(0, |it| 1 + it.len());
-            self.counts.subtract_history(&bucket);
+            self.counts.subtract(&bucket);
             self.garbage.push(bucket);
+        }
+        // A patch clears thousands of single buckets, and fills each again.
+        if numbers.len() > 1 {
+            self.shelves.shrink();
         }
         if !self.watched.is_empty() {
             self.changed.push((Place { bucket: numbers.start, part: Part::Header }, Change::Clear(prefix)));
@@ -297,13 +259,14 @@ impl Store {
     }
 
     pub fn into_garbage(mut self) -> Garbage {
-        self.shelves.into_iter().filter_map(|shelf| shelf.bucket).for_each(|bucket| self.garbage.push(bucket));
+        self.shelves.into_buckets().for_each(|bucket| self.garbage.push(bucket));
         self.garbage
     }
 
     #[inline(always)]
     fn number(&self, key: Key) -> usize {
-        ((u128::from(key.0) * self.shelves.len() as u128) >> 64) as usize
+        // In two steps, since a store of one bucket would shift by a whole word.
+        (key.0 >> 1 >> (63 - self.depth)) as usize
     }
 
     fn numbers(&self, prefix: Prefix) -> Range<usize> {
@@ -314,10 +277,4 @@ impl Store {
     fn key(&self, number: usize) -> Key {
         Key((number as u64).checked_shl(64 - u32::from(self.depth)).unwrap_or(0))
     }
-}
-
-/// The digest of a run of buckets. A link or a header does not name its bucket, so each bucket has its own odd weight:
-/// a plain sum would stay the same if one of them were filed under another bucket.
-fn combine(shelves: &[Shelf]) -> u64 {
-    shelves.iter().zip((1..).step_by(2)).map(|(it, weight)| it.digest * Wrapping(weight)).sum::<Wrapping<u64>>().0
 }

@@ -5,7 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{OpenHold, Restrictions};
+use super::{
+    OpenHold, Restrictions,
+    footprint::{allocated, listed},
+};
 use crate::{Amount, Pocket, PocketName, Shares, TransferId};
 
 /// One word, since every account that has a hold or a freeze carries it.
@@ -80,7 +83,9 @@ impl Pockets {
         self.0.iter_mut().for_each(|it| it.holds.retain(|(hold, _)| *hold != id));
         shares.named().for_each(|(pocket, _)| self.add(pocket, 0));
         if shares.named().count() > 0 {
-            self.0.get_or_insert_default().holds.push((id, shares));
+            let holds = &mut self.0.get_or_insert_default().holds;
+            holds.reserve_exact(1);
+            holds.push((id, shares));
         }
     }
 
@@ -88,9 +93,11 @@ impl Pockets {
         self.0.iter_mut().for_each(|it| it.holds.retain(|(id, _)| open.iter().any(|hold| hold.id == *id)));
     }
 
-    /// As a number of accounts, like [`Restrictions`]'s own. Their lists take one, and so does each hold or three pockets.
-    pub(super) fn weight(&self) -> usize {
-        usize::from(self.0.is_some()) + self.balances().len() / 3 + self.holds().len()
+    /// The memory that they take.
+    pub(super) fn bytes(&self) -> usize {
+        let shares = |(_, it): &(_, Shares)| allocated(it.iter().count() * size_of::<(PocketName, u64)>());
+        let lists = listed(self.balances()) + listed(self.holds()) + self.holds().iter().map(shares).sum::<usize>();
+        self.0.as_ref().map_or(0, |_| allocated(size_of::<Contents>()) + lists)
     }
 
     /// Whether a ledger could have made it, for an account with these holds.

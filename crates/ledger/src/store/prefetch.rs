@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::{Bucket, Guess, Shelf, Sought, Store, accounts, cache::fetch_all, history};
+use super::{Bucket, Guess, Sought, Store, accounts, cache::fetch_all, history};
 use crate::{Key, TransferId};
 
 /// Accounts to prefetch at once: enough to keep memory busy, and few enough to stay in the cache.
@@ -74,7 +74,7 @@ impl Store {
     /// For finding out whether the accounts at these keys have any restrictions.
     pub fn prefetch_restrictions(&self, keys: impl Iterator<Item = Key> + Clone) {
         if self.counts.restrictions > 0 {
-            keys.clone().for_each(|key| fetch_all(&self.shelves[self.number(key)].bucket));
+            keys.clone().for_each(|key| self.fetch_shelf(key));
             keys.filter_map(|key| self.bucket(key)).for_each(|bucket| fetch_all(&bucket.restricted.filter));
         }
     }
@@ -110,10 +110,16 @@ impl Store {
     /// For a walk that has come to the bucket at this key, and reads these `records` of each bucket.
     pub fn prefetch_ahead(&self, key: Key, records: impl Fn(&Bucket) -> Range<u64>) {
         if self.number(key).is_multiple_of(PREFETCHED_BUCKETS) {
-            let buckets = self.shelves[self.number(key)..].iter().take(PREFETCHED_BUCKETS).filter_map(Shelf::bucket);
+            let buckets =
+                self.shelves.buckets(self.number(key)..self.number(key) + PREFETCHED_BUCKETS).map(|(_, it)| it);
             fetch_whole_buckets(buckets.clone());
             buckets.for_each(|bucket| bucket.history.records.prefetch(records(bucket)));
         }
+    }
+
+    #[inline(always)]
+    fn fetch_shelf(&self, key: Key) {
+        self.shelves.get(self.number(key)).inspect(|&shelf| fetch_all(shelf));
     }
 
     #[inline(always)]
@@ -123,7 +129,7 @@ impl Store {
         batch: &mut Batch<Wanted<'a>>,
         fetch_bucket: impl Fn(&Bucket),
     ) {
-        accounts.iter().for_each(|account| fetch_all(&self.shelves[self.number(account.key)]));
+        accounts.iter().for_each(|account| self.fetch_shelf(account.key));
         for Sought { id, key, guess } in accounts {
             if let Some(bucket) = self.bucket(*key) {
                 fetch_bucket(bucket);

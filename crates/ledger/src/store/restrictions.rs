@@ -15,7 +15,12 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Caps, Change, Found, Pockets, Store, StoredAccount, accounts::MAX_NUMBER, cache::fetch};
+use super::{
+    Caps, Change, Found, Pockets, Store, StoredAccount,
+    accounts::MAX_NUMBER,
+    cache::fetch,
+    footprint::{allocated, in_tree, listed},
+};
 use crate::{
     Account, AccountId, Amount, Hold, Key, Lifetime, Millis, Moment, Prefix, TimedHold, Timestamp, TransferId,
 };
@@ -202,14 +207,12 @@ impl Restrictions {
         self.version <= MAX_NUMBER && self.holds.len() <= Hold::MAX_OPEN
     }
 
-    /// How many accounts it counts as in a node's memory, where each is allowed 96 bytes. It takes about that much itself,
-    /// and so does a first hold with its place among the expiries. Each further hold takes less, and a timer under twice as much.
-    /// Every hold has a timer for its first moments, so one counts only once an age has been logged for it. Each cap's name counts as one.
-    fn weight(&self) -> u64 {
-        (1 + self.holds.len()
-            + self.caps.names()
-            + self.pockets.weight()
-            + 2 * self.timers.iter().filter(|timer| !timer.age.is_zero()).count()) as u64
+    /// The memory that it takes, with its places in the indexes.
+    pub(super) fn bytes(&self) -> u64 {
+        let own = allocated(size_of::<Restrictions>()) + in_tree::<(AccountId, Box<Restrictions>)>();
+        let holds = listed(&self.holds) + usize::from(!self.holds.is_empty()) * in_tree::<(Due, AccountId)>();
+        let timers = listed(&self.timers) + usize::from(!self.timers.is_empty()) * in_tree::<(Key, AccountId)>();
+        (own + holds + timers + self.caps.bytes() + self.pockets.bytes()) as u64
     }
 
     /// When the first hold of each scale is due.
@@ -232,8 +235,8 @@ pub(super) struct Restricted {
     /// Boxed, since the nodes of a tree are only part full.
     accounts: BTreeMap<AccountId, Box<Restrictions>>,
     expiries: BTreeSet<(Due, AccountId)>,
-    /// The sum of the weights of `accounts`.
-    pub weight: u64,
+    /// The memory that `accounts` take.
+    pub bytes: u64,
 }
 
 impl Restricted {
@@ -263,13 +266,16 @@ impl Restricted {
 
     /// Sets or drops the account's restrictions, and gives those that it had.
     pub fn replace(&mut self, account: &Found, mut new: Option<Restrictions>) -> Option<Restrictions> {
-        new.iter_mut().for_each(|new| new.timers.shrink_to_fit());
+        if let Some(new) = &mut new {
+            new.holds.shrink_to_fit();
+            new.timers.shrink_to_fit();
+        }
         let (id, (word, bit)) = (account.account.id, place_of(account.slot));
         self.bitmap.resize(self.bitmap.len().max(word + 1), 0);
         self.bitmap[word] = if new.is_some() { self.bitmap[word] | bit } else { self.bitmap[word] & !bit };
         let old = self.accounts.remove(&id).map(|old| *old);
-        self.weight += new.as_ref().map_or(0, Restrictions::weight);
-        self.weight -= old.as_ref().map_or(0, Restrictions::weight);
+        self.bytes += new.as_ref().map_or(0, Restrictions::bytes);
+        self.bytes -= old.as_ref().map_or(0, Restrictions::bytes);
         old.iter().flat_map(Restrictions::firsts_due).for_each(|due| _ = self.expiries.remove(&(due, id)));
         self.expiries.extend(new.iter().flat_map(Restrictions::firsts_due).map(|due| (due, id)));
         self.accounts.extend(new.map(|new| (id, Box::new(new))));
@@ -311,6 +317,11 @@ impl Store {
         bucket.and_then(|bucket| bucket.restricted.accounts.get(&account)).map_or(&NONE, |restrictions| restrictions)
     }
 
+    /// Whether the account has any, so that one more takes no further memory.
+    pub fn is_restricted(&self, account: AccountId) -> bool {
+        *self.restrictions_of(account) != NONE
+    }
+
     /// The account as its owner sees it.
     pub fn show(&self, account: Found) -> Account {
         let StoredAccount { id, currency, balance, sequence, .. } = account.account;
@@ -335,7 +346,7 @@ impl Store {
     pub fn with_due_holds(&self, prefix: Prefix, now: Due) -> impl Iterator<Item = AccountId> {
         let (numbers, [first, _]) = (self.numbers(prefix), now.scale());
         let due = self.expiries.range((first, 0)..=(now, usize::MAX)).filter(move |(_, it)| numbers.contains(it));
-        let buckets = due.filter_map(|&(_, number)| self.shelves[number].bucket());
+        let buckets = due.filter_map(|&(_, number)| self.shelves.bucket(number));
         let range = (first, AccountId::from(0))..=(now, u128::MAX.into());
         buckets.flat_map(move |it| it.restricted.expiries.range(range.clone())).map(|&(_, id)| id)
     }

@@ -5,10 +5,8 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
-use crate::{Breakdown, CapName, Extras, Fee, Rules, Terms};
-
-/// The memory that a record takes, with its share of the index.
-const RECORD_BYTES: usize = 64;
+use super::footprint::RECORD_BYTES;
+use crate::{Breakdown, CapName, Extras, Fee, Labels, PocketName, Rules, Terms};
 
 /// That of any terms: their box, and their place in a tree whose nodes are half full. It leaves out two words, so that all versions
 /// give the same terms the same weight.
@@ -28,6 +26,8 @@ pub(super) struct TermsTable {
     archived: u64,
     pub weight: u64,
     pub unarchived_weight: u64,
+    /// The part of `weight` that is labels, in bytes.
+    pub label_bytes: u64,
 }
 
 /// The most that a transfer with these terms adds to the history, in records: its payer's and its payees', and their terms.
@@ -48,11 +48,21 @@ pub fn max_records_of(terms: &Terms) -> u64 {
     }
 }
 
+/// What a change of labels adds to the history, in records.
+pub(crate) fn max_records_of_labels(labels: &Labels) -> u64 {
+    1 + (TERMS_BYTES + labels.bytes()).div_ceil(RECORD_BYTES) as u64
+}
+
+/// Likewise for a new pocket.
+pub(crate) fn max_records_of_pocket(name: PocketName) -> u64 {
+    1 + weight(&Terms::default().with_extras(Extras { into: Some(name), ..Extras::default() }))
+}
+
 fn breakdown_bytes(fees: &[Fee]) -> usize {
     BREAKDOWN_BYTES + size_of_val(fees)
 }
 
-fn weight(terms: &Terms) -> u64 {
+pub(super) fn weight(terms: &Terms) -> u64 {
     let reference = terms.reference.as_ref().map_or(0, |reference| reference.as_str().len());
     let rules = terms.rules.as_ref().map_or(0, |it| RULES_BYTES + it.extras.as_deref().map_or(0, Extras::bytes));
     let traces = terms.breakdown.as_ref().map_or(0, |it| {
@@ -60,8 +70,11 @@ fn weight(terms: &Terms) -> u64 {
         effects + it.traces.opening_extras.as_deref().map_or(0, Extras::bytes)
     });
     let fees = terms.fees.len() * size_of::<Fee>() + terms.breakdown.as_ref().map_or(0, |it| breakdown_bytes(&it.fees));
-    let labels = terms.labels.as_ref().map_or(0, |labels| labels.bytes());
-    (TERMS_BYTES + reference + rules + fees + traces + labels).div_ceil(RECORD_BYTES) as u64
+    (TERMS_BYTES + reference + rules + fees + traces + label_bytes(terms)).div_ceil(RECORD_BYTES) as u64
+}
+
+pub(super) fn label_bytes(terms: &Terms) -> usize {
+    terms.labels.as_deref().map_or(0, Labels::bytes)
 }
 
 impl TermsTable {
@@ -77,6 +90,7 @@ impl TermsTable {
     /// Gives those that were there.
     pub fn insert(&mut self, position: u64, terms: Box<Terms>) -> Option<Box<Terms>> {
         self.weight += weight(&terms);
+        self.label_bytes += label_bytes(&terms) as u64;
         self.unarchived_weight += if position >= self.archived { weight(&terms) } else { 0 };
         self.by_position.insert(position, terms).inspect(|old| self.subtract(position, old))
     }
@@ -107,6 +121,7 @@ impl TermsTable {
 
     fn subtract(&mut self, position: u64, terms: &Terms) {
         self.weight -= weight(terms);
+        self.label_bytes -= label_bytes(terms) as u64;
         self.unarchived_weight -= if position >= self.archived { weight(terms) } else { 0 };
     }
 }

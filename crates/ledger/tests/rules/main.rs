@@ -5,6 +5,7 @@ mod backups;
 mod fares;
 mod finding;
 mod floods;
+mod footprint;
 mod freezing;
 mod handoffs;
 mod history;

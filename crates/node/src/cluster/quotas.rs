@@ -18,12 +18,18 @@ use crate::env::{Env, wal::Record};
 const REVIEWS_PER_REPEAT: u64 = 5;
 /// A quota is logged again once it has changed by one part in this many.
 const LOGGED_PRECISION: u64 = 64;
+/// A node that holds so many times its limit on accounts is overfull. Freezes, and copies of its own replicas, may take it that far.
+const MAX_LIMITS_HELD: u64 = 2;
+/// A node that is pressed for memory offers one part in this many of its room for records, so that its shards free the rest.
+const PRESSED_PARTS: u64 = 4;
 
 /// What some replicas hold together.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Held {
     pub replicas: u64,
+    /// Their [size](ledger::Shard::size).
     pub accounts: u64,
+    /// What waits to leave them: their unarchived records, and their [receipts](ledger::Shard::weighed_receipts).
     pub unarchived: u64,
 }
 
@@ -36,48 +42,80 @@ impl Held {
             (i128::from(held) + left).max(0) as u64
         };
         let limits = &env.config.limits;
+        let is_overfull = env.is_pressed_for_memory || all.accounts / MAX_LIMITS_HELD > limits.max_accounts;
+        let (unarchived, parts) = match env.is_pressed_for_memory {
+            true => (0, replicas * PRESSED_PARTS),
+            false => (bound(self.unarchived, all.unarchived, limits.max_unarchived), replicas),
+        };
         MemoryQuota {
             replicas: self.replicas,
-            accounts: bound(self.accounts, all.accounts, limits.max_accounts),
-            unarchived: bound(self.unarchived, all.unarchived, limits.max_unarchived),
-            even_part: limits.max_unarchived / replicas,
+            accounts: if is_overfull { 0 } else { bound(self.accounts, all.accounts, limits.max_accounts).max(1) },
+            unarchived,
+            even_part: limits.max_unarchived / parts,
         }
     }
 }
 
-/// What a shard must do for want of memory. Each number is of the unarchived records that the shard serves.
+/// How much room a node has for what lasts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fullness {
+    Roomy,
+    /// It takes only what protects money, and copies of what it holds.
+    Full,
+    /// It takes nothing.
+    Overfull,
+}
+
+/// What a shard must do for want of memory. Each number but the last is of the unarchived records that the shard serves.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Restraint {
-    pub refuses_accounts: bool,
+    pub fullness: Fullness,
     /// From here it writes its file early, so that a working archive keeps it from refusing.
     pub file_at: u64,
     pub transfers_until: u64,
     pub credits_until: u64,
+    pub freezes_until: u64,
+    /// From so many [weighed receipts](ledger::Shard::weighed_receipts) on, it lets no further backlog grow.
+    pub receipts_until: u64,
 }
 
 impl Restraint {
-    const NONE: Restraint =
-        Restraint { refuses_accounts: false, file_at: u64::MAX, transfers_until: u64::MAX, credits_until: u64::MAX };
+    const NONE: Restraint = Restraint {
+        fullness: Fullness::Roomy,
+        file_at: u64::MAX,
+        transfers_until: u64::MAX,
+        credits_until: u64::MAX,
+        freezes_until: u64::MAX,
+        receipts_until: u64::MAX,
+    };
 
-    /// Files are early from a quarter of the node's limit, transfers stop at the limit, and credits at twice that. A shard
-    /// with less than an even part goes on, so that a busy one does not stop a quiet one.
+    /// Files are early from a quarter of the node's limit. Transfers and backlogs of receipts stop at the limit, credits at twice that,
+    /// and freezes at three times. A shard with less than an even part goes on, so that a busy one does not stop a quiet one.
     fn of(held: Held, quota: MemoryQuota) -> Restraint {
         let parts = quota.even_part.saturating_mul(held.replicas);
         let from = |threshold: u64, bound: u64| if held.unarchived >= threshold { bound } else { u64::MAX };
         Restraint {
-            refuses_accounts: held.replicas > 0 && held.accounts >= quota.accounts,
+            fullness: match quota.accounts {
+                _ if held.replicas == 0 || held.accounts < quota.accounts => Fullness::Roomy,
+                0 => Fullness::Overfull,
+                _ => Fullness::Full,
+            },
             file_at: from(quota.unarchived.saturating_sub(parts - parts / 4), quota.even_part / 4),
             transfers_until: from(quota.unarchived, quota.even_part),
             credits_until: from(quota.unarchived.saturating_add(parts), quota.even_part),
+            freezes_until: from(quota.unarchived.saturating_add(parts.saturating_mul(2)), quota.even_part),
+            receipts_until: from(quota.unarchived, quota.even_part / 2),
         }
     }
 
     fn and(self, other: &Restraint) -> Restraint {
         Restraint {
-            refuses_accounts: self.refuses_accounts || other.refuses_accounts,
+            fullness: self.fullness.max(other.fullness),
             file_at: self.file_at.min(other.file_at),
             transfers_until: self.transfers_until.min(other.transfers_until),
             credits_until: self.credits_until.min(other.credits_until),
+            freezes_until: self.freezes_until.min(other.freezes_until),
+            receipts_until: self.receipts_until.min(other.receipts_until),
         }
     }
 }
@@ -114,7 +152,11 @@ impl MemoryQuotas {
     }
 
     /// What the memory of all its voters asks of a shard.
+    #[inline]
     pub fn restraint(&self, roster: &Roster) -> Restraint {
+        if self.restraints.is_empty() {
+            return Restraint::NONE;
+        }
         let restraints = roster.voters.iter().filter_map(|voter| self.restraints.get(&voter.addr));
         restraints.fold(Restraint::NONE, Restraint::and)
     }
@@ -139,9 +181,9 @@ impl MemoryQuotas {
         })
     }
 
-    /// Whether that node, which is this one or another voter, has no room for more accounts.
-    pub fn is_full(&self, node: &Addr) -> bool {
-        self.restraints.get(node).is_some_and(|it| it.refuses_accounts)
+    /// That of this node, or of another voter.
+    pub fn fullness(&self, node: &Addr) -> Fullness {
+        self.restraints.get(node).map_or(Fullness::Roomy, |it| it.fullness)
     }
 
     pub fn hear(&mut self, from: &Addr, quota: MemoryQuota, env: &mut Env) {
@@ -220,7 +262,7 @@ mod tests {
         let refuses = |quotas: &mut MemoryQuotas, replicas, accounts, env: &Env| {
             let held = Held { replicas, accounts, unarchived: 0 };
             quotas.weigh(held, &BTreeMap::from([(&voter, held)]), env);
-            quotas.restraints.get(&voter).is_some_and(|it| it.refuses_accounts)
+            quotas.fullness(&voter) > Fullness::Roomy
         };
         let quota = |replicas, accounts| MemoryQuota { replicas, accounts, unarchived: 1000, even_part: 100 };
         assert!(!refuses(&mut quotas, 1, 100, &env));

@@ -13,6 +13,9 @@ use crate::{
     flow::shares::Shares,
 };
 
+/// About the most memory that one takes: a file of history that it has decoded, or a page of the feed with the longest labels.
+const MAX_ERRAND_BYTES: u64 = 32 << 20;
+
 pub(crate) struct Errands<Q> {
     /// Each counts against the share of the token that began it.
     jobs: BTreeMap<Q, (Job, Claim)>,
@@ -43,8 +46,10 @@ impl<Q: Ord> Errands<Q> {
         None
     }
 
-    /// Notes that an errand begins for this request, unless its token has its share of `limit`. The caller must then be refused.
-    pub fn begin(&mut self, query: Q, request: PendingRequest, limit: usize) -> Result<(), Caller> {
+    /// Notes that an errand begins for this request, unless its token has its share of `limit`, or of as many as the node has
+    /// memory for. The caller must then be refused.
+    pub fn begin(&mut self, query: Q, request: PendingRequest, limit: usize, env: &Env) -> Result<(), Caller> {
+        let limit = (env.spare_memory_bytes / MAX_ERRAND_BYTES).clamp(1, limit as u64) as usize;
         let Some(claim) = self.shares.claim(request.token, self.jobs.len(), limit) else { return Err(request.caller) };
         self.jobs.insert(query, (Job::Running(vec![request]), claim));
         Ok(())

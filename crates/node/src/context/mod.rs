@@ -99,7 +99,7 @@ impl Context {
     /// Whether this node, or another that it has heard from lately, can hold no more accounts.
     pub fn is_out_of_memory(&self, node: &Addr) -> bool {
         if *node == self.env.config.addr {
-            self.load.accounts >= self.env.config.limits.max_accounts
+            self.load.is_out_of_memory(self.env.config.limits.max_accounts)
         } else {
             self.peers.report(node).is_some_and(|report| report.condition == Condition::OutOfMemory)
         }

@@ -48,6 +48,10 @@ pub(crate) struct Env {
     pub free_bytes: u64,
     /// Whether that was hardly enough for a checkpoint.
     pub is_short_of_disk: bool,
+    /// Whether the process has reached [`Limits::max_resident`](crate::Limits::max_resident).
+    pub is_pressed_for_memory: bool,
+    /// How far it was below that, at the last measure.
+    pub spare_memory_bytes: u64,
     pub output: Output,
     /// Shards that have ended, and are not freed yet.
     pub garbage: Garbage,
@@ -87,6 +91,8 @@ impl Env {
             disk_stall: DiskStall::default(),
             free_bytes: u64::MAX,
             is_short_of_disk: false,
+            is_pressed_for_memory: false,
+            spare_memory_bytes: u64::MAX,
             output: Output::default(),
             garbage: Garbage::default(),
             metrics: Metrics::default(),

@@ -28,7 +28,7 @@ impl Replays {
         match shard.read_feed(query, env.cluster_config().cluster.0, &mut cost) {
             FeedProgress::Done(answer) => env.output.answer(request.caller, Answer::Feed(answer.into())),
             FeedProgress::NotHere => env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner)),
-            FeedProgress::Unfinished(replay) => match self.0.begin(query, request, MAX_REPLAYS) {
+            FeedProgress::Unfinished(replay) => match self.0.begin(query, request, MAX_REPLAYS, env) {
                 Ok(()) => env.use_archive(ArchiveTask::Replay { query, replay }),
                 Err(caller) => env.output.answer(caller, searching),
             },

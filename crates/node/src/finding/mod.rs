@@ -27,7 +27,7 @@ impl Finder {
             FindProgress::NotHere => cx.returned.push(request),
             FindProgress::NotYet => env.output.answer(request.caller, Answer::Retry(Unavailable::Searching)),
             FindProgress::Invalid(why) => env.output.answer(request.caller, Answer::Invalid(why.to_string())),
-            FindProgress::Unfinished(errand) => match self.0.begin(query.clone(), request, MAX_ERRANDS) {
+            FindProgress::Unfinished(errand) => match self.0.begin(query.clone(), request, MAX_ERRANDS, env) {
                 Ok(()) => env.use_archive(ArchiveTask::Find { query: query.into(), errand }),
                 Err(caller) => env.output.answer(caller, Answer::Retry(Unavailable::SearchesFull)),
             },

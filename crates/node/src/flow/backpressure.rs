@@ -10,6 +10,14 @@ use wire::Share;
 
 use crate::config::Limits;
 
+/// What one shard holds for all others.
+#[derive(Clone, Copy)]
+pub(crate) struct Outboxes {
+    pub receipts: u64,
+    /// Whether they take all the memory that its voters can spare.
+    pub is_short: bool,
+}
+
 /// The limits on one kind of backlog, in that backlog's own units.
 #[derive(Clone, Copy)]
 pub(crate) struct Bounds {
@@ -23,8 +31,10 @@ impl Bounds {
     /// Receipts that a shard holds for one other shard. The soft limit is about half a second of deliveries. The hard
     /// limit is that shard's [`Share`] of the outbox, so that one shard's outage leaves room for the others' receipts.
     /// A merge can leave an outbox with no room at all, so every shard may always have about one full delivery waiting.
-    pub fn receipts(in_outbox: u64, limits: &Limits) -> Bounds {
-        let free = Share::capacity_for(limits.outbox_receipts as usize).saturating_sub(in_outbox as usize);
+    /// That is all that an outbox may have if its nodes are short of memory.
+    pub fn receipts(Outboxes { receipts, is_short }: Outboxes, limits: &Limits) -> Bounds {
+        let capacity = if is_short { 0 } else { Share::capacity_for(limits.outbox_receipts as usize) };
+        let free = capacity.saturating_sub(receipts as usize);
         let hard = (Share::max_held(free) as u64).max(limits.outbox_receipts.div_ceil(512));
         Bounds { soft: (limits.outbox_receipts / 32).max(1), hard, silence: Duration::from_millis(500) }
     }

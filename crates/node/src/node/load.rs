@@ -12,12 +12,15 @@ use crate::{
     replica::{Replica, set::Replicas},
 };
 
+/// A node is pressed for memory until it is under its limit by one part in this many, so that its quotas do not flap.
+const RELIEF_PARTS: u64 = 16;
+
 /// Adds up what the replicas hold, in all and with each node that votes beside this one. If it `tells`, those nodes hear
 /// what room is left.
 pub(super) fn weigh_memory(replicas: &Replicas, tells: bool, cx: &mut Context) {
     let (mut all, mut shared) = (Held::default(), BTreeMap::<&Addr, Held>::new());
     for Replica { group, .. } in replicas.values() {
-        let (accounts, unarchived) = (group.shard.size(), group.shard.unarchived());
+        let (accounts, unarchived) = (group.shard.size(), group.shard.unarchived() + group.shard.weighed_receipts());
         let add_to = |held: &mut Held| {
             held.replicas += 1;
             held.accounts += accounts;
@@ -34,6 +37,15 @@ pub(super) fn weigh_memory(replicas: &Replicas, tells: bool, cx: &mut Context) {
     if tells {
         cx.quotas.review(all, &shared, &mut cx.env);
     }
+}
+
+/// Takes a new measure of the process's memory. It is the backstop for whatever the replicas' counts leave out.
+pub(super) fn note_resident(bytes: u64, cx: &mut Context) {
+    let limit = cx.env.config.limits.max_resident;
+    let margin = if cx.env.is_pressed_for_memory { limit / RELIEF_PARTS } else { 0 };
+    cx.env.is_pressed_for_memory = bytes >= limit - margin;
+    cx.env.spare_memory_bytes = limit.saturating_sub(bytes);
+    cx.load.is_pressed_for_memory = cx.env.is_pressed_for_memory;
 }
 
 /// While a link loses packets, sends the probes that tell which end is at fault.

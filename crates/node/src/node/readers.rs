@@ -53,6 +53,11 @@ impl Node {
             (Some(replica), &Op::Data(DataOp::Search(query))) => {
                 self.cx.search_at_cost(query, request, &replica.group.shard)
             }
+            // A page of a list or of the feed may take megabytes, and no payment waits for one.
+            (Some(_), _) if self.cx.env.is_pressed_for_memory => {
+                self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::SearchesFull));
+                0
+            }
             (Some(replica), Op::Data(DataOp::Find(query))) => {
                 self.finder.read((**query).clone(), request, &replica.group.shard, &mut self.cx)
             }

@@ -27,7 +27,7 @@ use crate::{
     cluster::{gossip::Hints, overlay::Overlay},
     context::{LeaderRpc, Network, SeenPayees},
     env::Env,
-    flow::backpressure::{Backpressure, Bounds},
+    flow::backpressure::{Backpressure, Bounds, Outboxes},
     group::Group,
     payments::proposals::{Proposals, Waiter},
 };
@@ -158,19 +158,20 @@ impl ReceiptSender {
         }
     }
 
-    /// Counts a new transfer's receipts for these keys, unless one may not be added to an outbox that holds `in_outbox`. They do not
+    /// Counts a new transfer's receipts for these keys, unless one may not be added to the shard's outboxes. They do not
     /// count against each other, or a transfer with more of them than a limit allows would wait for ever.
     pub fn admit(
         &mut self,
         mut payees: impl Iterator<Item = Key> + Clone,
-        in_outbox: u64,
+        held: Outboxes,
         env: &Env,
     ) -> Result<(), Unavailable> {
         // Otherwise no queue can be near a limit. The margin leaves each a turn below its own, in which its credit is reset.
-        let is_near = in_outbox + self.unqueued >= Bounds::receipts(in_outbox, &env.config.limits).soft() / 2;
+        let is_near =
+            held.is_short || held.receipts + self.unqueued >= Bounds::receipts(held, &env.config.limits).soft() / 2;
         let all = payees.clone();
         if is_near {
-            payees.try_for_each(|payee| self.check_room(payee, in_outbox, env))?;
+            payees.try_for_each(|payee| self.check_room(payee, held, env))?;
         }
         for payee in all {
             self.unqueued += 1;
@@ -182,16 +183,17 @@ impl ReceiptSender {
         Ok(())
     }
 
-    fn check_room(&mut self, payee: Key, in_outbox: u64, env: &Env) -> Result<(), Unavailable> {
-        let bounds = Bounds::receipts(in_outbox, &env.config.limits);
+    fn check_room(&mut self, payee: Key, held: Outboxes, env: &Env) -> Result<(), Unavailable> {
+        let bounds = Bounds::receipts(held, &env.config.limits);
         let Some(prefix) = prefix_of(payee, &self.prefixes) else {
-            return if in_outbox + self.unqueued < bounds.hard() { Ok(()) } else { Err(Unavailable::Unreachable) };
+            return if held.receipts + self.unqueued < bounds.hard() { Ok(()) } else { Err(Unavailable::Unreachable) };
         };
         let queues = self.streams.values().filter_map(|queues| queues.by_prefix.get(&prefix));
         let backlog = queues.map(|queue| queue.len() as u64).sum();
         let backpressure = self.backpressure.entry(prefix).or_default();
         let in_flight = backpressure.in_flight(backlog, self.unqueued) + self.uncounted;
-        let fits = backlog + in_flight < Bounds::receipts(in_outbox + in_flight, &env.config.limits).hard();
+        let held = Outboxes { receipts: held.receipts + in_flight, ..held };
+        let fits = backlog + in_flight < Bounds::receipts(held, &env.config.limits).hard();
         match fits && backpressure.room(backlog, bounds, env.now) != Some(0) {
             true => Ok(()),
             false if backpressure.is_silent(bounds, env.now) => Err(Unavailable::Unreachable),

@@ -30,6 +30,8 @@ const MAX_PUT_OFF_LOG_PER_SNAPSHOT: u64 = 5;
 /// other nodes may share.
 const MEMORY_PER_PUT_OFF_BYTE: u64 = 4;
 const FREE_PER_PUT_OFF_BYTE: u64 = 16;
+/// However large the snapshots are, a checkpoint is due once the log would take one part in this many of a starting process.
+const RESIDENT_PER_LOG_BYTE: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Checkpoint {
@@ -59,7 +61,8 @@ impl Checkpoint {
             let early_limit = MIN_LOG_BYTES.min(limit / LOG_PER_SNAPSHOT).max(snapshot_bytes / LOG_PER_SNAPSHOT);
             let bytes = cx.env.wal.bytes();
             let is_put_off = || self.log_pace.is_fast(cx.env.now) && has_room_to_grow(snapshot_bytes, &cx.env);
-            let is_due = bytes > limit.max(snapshot_bytes) && !is_put_off();
+            let most = (cx.env.config.limits.max_resident / RESIDENT_PER_LOG_BYTE).max(MIN_LOG_BYTES);
+            let is_due = bytes > limit.max(snapshot_bytes) && !is_put_off() || bytes > most;
             if is_due || bytes > early_limit && cx.env.is_short_of_disk {
                 self.restate(replicas, tokens, lost_disks, cx);
             }

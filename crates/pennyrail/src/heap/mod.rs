@@ -14,7 +14,7 @@ mod recycler;
 use std::{
     cell::LazyCell,
     hint::black_box,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
     thread,
     time::Duration,
 };
@@ -53,10 +53,19 @@ pub static IS_OVERLOADED: AtomicBool = AtomicBool::new(false);
 /// in small pages is about a fifth dearer. See journal/decisions/festival.md.
 pub static LOGS_FAST: AtomicBool = AtomicBool::new(false);
 
+/// From so many resident bytes on, the process gives back all that is free, however busy it is.
+static MAX_KEPT_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
+const TIGHT_ROUNDS_BETWEEN_PURGES: usize = 4;
+
+/// Keeps the process from reaching this limit with memory that it has freed.
+pub fn keep_under(limit: u64) {
+    MAX_KEPT_BYTES.store(limit / 4 * 3, Ordering::Relaxed);
+}
+
 /// For the processes that somebody waits for: nodes, and the clients of a drill.
 pub fn keep_warm() {
     // Otherwise whichever thread next allocates gives back all that has been free for a second.
-    // SAFETY: the option may be set at any time, and no other thread runs yet.
+    // SAFETY: the option may be set at any time.
     unsafe { mi_option_set(PURGE_DELAY_OPTION, i32::MAX.into()) };
     pad_c_heaps();
     let _ = disable_transparent_huge_pages(true);
@@ -69,8 +78,7 @@ pub fn keep_warm() {
             let _ = disable_transparent_huge_pages(resident < IDLE_BYTES);
             if resident < IDLE_BYTES {
                 if round % IDLE_ROUNDS_BETWEEN_PURGES == 0 {
-                    // SAFETY: any thread may ask for this at any time.
-                    unsafe { mi_collect(true) };
+                    purge();
                 }
                 thread::sleep(IDLE_INTERVAL);
             } else {
@@ -79,7 +87,13 @@ pub fn keep_warm() {
                     code::collapse(page);
                     code_bytes += shared_bytes().saturating_sub(before);
                 }
-                if !IS_OVERLOADED.load(Ordering::Relaxed) {
+                if resident as u64 >= MAX_KEPT_BYTES.load(Ordering::Relaxed) {
+                    // A huge page would bring back what lies free around the block that touches it.
+                    let _ = disable_transparent_huge_pages(true);
+                    if round % TIGHT_ROUNDS_BETWEEN_PURGES == 0 {
+                        purge();
+                    }
+                } else if !IS_OVERLOADED.load(Ordering::Relaxed) {
                     tend((resident / 4).min(MAX_RESERVE_BYTES), round == 0 && !LOGS_FAST.load(Ordering::Relaxed));
                     let _ = disable_transparent_huge_pages(true);
                 }
@@ -94,7 +108,7 @@ pub fn keep_warm() {
 fn pad_c_heaps() {
     #[cfg(target_env = "gnu")]
     for option in [libc::M_TOP_PAD, libc::M_MMAP_THRESHOLD] {
-        // SAFETY: these options may be set at any time, and no other thread runs yet.
+        // SAFETY: these options may be set at any time.
         unsafe { libc::mallopt(option, 32 << 20) };
     }
 }
@@ -105,8 +119,7 @@ fn tend(reserve_bytes: usize, purges: bool) {
     let reserve = black_box(Vec::<u8>::with_capacity(reserve_bytes));
     let start = reserve.as_ptr().addr().next_multiple_of(4096);
     if purges {
-        // SAFETY: any thread may ask for this at any time.
-        unsafe { mi_collect(true) };
+        purge();
     }
     drop(reserve);
     for address in (start..start + reserve_bytes - HUGE_PAGE_BYTES).step_by(HUGE_PAGE_BYTES) {
@@ -114,6 +127,12 @@ fn tend(reserve_bytes: usize, purges: bool) {
         // SAFETY: this advice changes no byte, whoever owns the pages by now, and fails if they are not mapped.
         let _ = unsafe { madvise(address, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) };
     }
+}
+
+/// Gives what is free back to the system.
+fn purge() {
+    // SAFETY: any thread may ask for this at any time.
+    unsafe { mi_collect(true) };
 }
 
 fn resident_bytes() -> usize {

@@ -93,6 +93,32 @@ fn a_failed_sync_or_a_full_disk_stops_the_node_with_advice_and_loses_nothing() {
     }
 }
 
+/// The node runs on a small disk in memory, is killed, and starts again once something has taken the last byte.
+#[test]
+#[ignore = "needs unshare"]
+fn a_node_starts_on_a_disk_that_has_filled_up() {
+    const SCRIPT: &str = r#"
+        mount -t tmpfs -o size=32m none "$0" && exec 3<&0 || exit
+        "$@" <&3 &
+        for _ in $(seq 300); do [ -s "$0/head" ] && [ -s "$0/reserve" ] || sleep 0.1; done
+        kill -KILL $! && wait
+        cat /dev/zero > "$0/filler"
+        touch "$0.filled" && exec "$@"
+    "#;
+    let mut bench = Bench::start(3);
+    bench.pay(10);
+    let node = &mut bench.cluster.nodes[2];
+    node.wipe().unwrap();
+    fs::create_dir_all(&node.data).unwrap();
+    node.command.splice(..0, ["unshare", "-rm", "sh", "-c", SCRIPT, node.data.to_str().unwrap()].map(String::from));
+    node.start().unwrap();
+    eventually(|| node.data.with_extension("filled").exists().then_some(()));
+    eventually(|| node.remote().status().ok().filter(|it| it.replicas.iter().any(|replica| replica.vouched)));
+    bench.await_every_replica();
+    bench.cluster.nodes[0].kill();
+    assert_eq!(bench.balance(), 10);
+}
+
 #[test]
 fn nothing_is_acknowledged_on_a_sync_that_failed() {
     let mut bench = Bench::with_faulty_disks(1);

@@ -23,6 +23,8 @@ pub(crate) fn watch(folder: PathBuf, to_loop: InboxSender) -> io::Result<()> {
         loop {
             // A disk that cannot be measured fails the node's next write, which says more.
             let space = measure(&folder).inspect(|&space| to_loop.post(Message::Event(Event::DiskSpace(space))));
+            // Without the reserve, only a start on a full disk needs its operator.
+            let _ = space.as_ref().map(|space| super::reserve::keep(&folder, space.free_bytes));
             let pause = space.map_or(Duration::MAX, |space| Duration::from_millis(space.free_bytes >> 22));
             thread::sleep(pause.clamp(MEASURE_INTERVAL[0], MEASURE_INTERVAL[1]));
         }

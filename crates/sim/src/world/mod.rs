@@ -421,6 +421,11 @@ impl World {
         used
     }
 
+    /// Tells the node how much memory its process holds.
+    pub fn measure_memory(&mut self, node: usize, bytes: u64) {
+        self.hosts[node].tell(self.now, node::Event::Resident(bytes));
+    }
+
     /// The names in the node's folder.
     pub fn files(&self, node: usize) -> Vec<String> {
         self.hosts[node].folder.list().expect("a fake folder can always be listed")

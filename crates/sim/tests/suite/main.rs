@@ -57,6 +57,7 @@ mod reservations;
 mod restores;
 mod reverted_machines;
 mod rollback;
+mod room;
 mod salvage;
 mod scouts;
 mod scribes;

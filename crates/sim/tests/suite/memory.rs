@@ -13,7 +13,7 @@ const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 10;
 
 /// One shard, whose riders have money.
-fn cluster(limits: Limits, capacity: Capacity) -> World {
+pub fn cluster(limits: Limits, capacity: Capacity) -> World {
     cluster_with_clients(1, limits, capacity)
 }
 
@@ -58,13 +58,13 @@ fn pay(world: &World, number: u128, terms: Terms) -> Ask {
 
 #[test]
 fn a_full_node_opens_no_more_holds_until_some_are_closed_and_still_pays() {
-    let mut world = cluster(Limits { max_accounts: 40, ..Limits::default() }, Capacity::default());
+    let mut world = cluster(Limits { max_accounts: 114, ..Limits::default() }, Capacity::default());
     let (date, amount) = (world.date(), 1.try_into().unwrap());
     let hold =
         |n| Hold { id: TransferId::new(date, n), account: (n % RIDERS).into(), amount, expires_in: Lifetime::MAX };
 
     let opened = (0..8 * RIDERS).take_while(|&n| succeeds(&mut world, Ask::Hold(hold(n)))).count();
-    assert_eq!(opened, 19, "11 accounts, and 10 of them with holds, leave room for 19");
+    assert_eq!(opened, 19, "11 accounts leave 3,296 bytes. A first hold takes 272 of those, and a second 64");
     let refused = world.calls().len() - 1;
     assert!(succeeds(&mut world, Ask::Hold(hold(0))), "a retry takes no memory");
     let payment = pay(&world, 100, Terms::default());
@@ -98,7 +98,7 @@ fn eight_shards(memory_bytes: u64, limits: Limits) -> (World, Vec<AccountId>) {
     eight_shards_of(Shape { memory_bytes, limits, ..Shape::plain(3) })
 }
 
-fn eight_shards_of(shape: Shape) -> (World, Vec<AccountId>) {
+pub fn eight_shards_of(shape: Shape) -> (World, Vec<AccountId>) {
     let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
     let mut run = |ask| world.ask(0, ask).and_then(|_| world.settle()).unwrap();
     run(Ask::Issue(currency, 1_000_000.try_into().unwrap()));
@@ -113,7 +113,7 @@ fn eight_shards_of(shape: Shape) -> (World, Vec<AccountId>) {
     (world, payers)
 }
 
-fn transfer(world: &mut World, from: AccountId, to: AccountId, amount: u64) -> usize {
+pub fn transfer(world: &mut World, from: AccountId, to: AccountId, amount: u64) -> usize {
     let (id, amount) = (TransferId::new(world.date(), world.calls().len() as _), amount.try_into().unwrap());
     world.ask(0, Ask::Pay(Transfer { id, from, to, amount }, Wait::Committed)).unwrap()
 }
@@ -308,11 +308,11 @@ fn restart(world: &mut World, node: usize) {
     world.run_for(1000 * MS).and_then(|()| world.heal(stop)).and_then(|()| world.run_for(2000 * MS)).unwrap();
 }
 
-fn held(world: &World, node: usize, count: fn(&ReplicaStatus) -> u64) -> u64 {
+pub fn held(world: &World, node: usize, count: fn(&ReplicaStatus) -> u64) -> u64 {
     world.replicas(node).iter().map(count).sum()
 }
 
-fn open_accounts(world: &mut World, accounts: Range<u128>) {
+pub fn open_accounts(world: &mut World, accounts: Range<u128>) {
     for account in accounts {
         world.ask(0, Ask::Open(account.into(), "PNY".parse().unwrap())).and_then(|_| world.run_for(50 * MS)).unwrap();
     }

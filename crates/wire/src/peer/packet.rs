@@ -187,8 +187,9 @@ pub struct Jumps {
 pub struct MemoryQuota {
     /// How many such shards the sender counts.
     pub replicas: u64,
-    /// Holds and freezes count as accounts.
+    /// All that lasts counts as accounts, by its memory. At 0 the sender has no room even for a freeze.
     pub accounts: u64,
+    /// Receipts count as records too.
     pub unarchived: u64,
     /// The sender's limit on unarchived records, divided by the number of all its replicas.
     pub even_part: u64,

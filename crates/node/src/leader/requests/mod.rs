@@ -11,6 +11,7 @@ mod answers;
 mod data;
 mod payments;
 mod peer;
+mod room;
 
 use ledger::{AccountId, Command};
 use wire::{Answer, Op, Unavailable};

@@ -4,11 +4,10 @@
 
 use ledger::{
     Absence, AccountId, Command, Instruction, Manner, Original, Payee, Query, Record, Shard, Terms, Transfer,
-    max_records_of,
 };
 use wire::{Answer, Format, Unavailable};
 
-use super::data::has_memory;
+use super::room::{admit_lasting, outboxes};
 use crate::{
     context::{Context, PendingRequest},
     group::Group,
@@ -178,6 +177,7 @@ impl Leader {
         cx: &Context,
     ) -> Option<Unavailable> {
         let (shard, env) = (&group.shard, &cx.env);
+        let cost = shard.cost_of_payment(transfer.from, terms);
         let others = terms.legs(transfer).map(|leg| leg.to.key()).filter(|&payee| !shard.serves(payee));
         let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
         let reason = if latest.is_some_and(|latest| date > latest) {
@@ -194,12 +194,11 @@ impl Leader {
             && awaits_expiry(transfer, terms, &mut self.proposals, shard, &cx.clock)
         {
             Unavailable::Crowded
-        } else if takes_memory(transfer.from, terms, shard) && !has_memory(group, cx) {
-            Unavailable::OutOfMemory
-        } else if let Err(reason) = self.receipts.admit(others, shard.receipts(), env) {
+        } else if let Err(reason) = admit_lasting(cost, group, cx)
+            .and_then(|()| self.receipts.admit(others, outboxes(group, cx), env))
+            .and_then(|()| self.admit_records(cost, group, cx))
+        {
             reason
-        } else if !self.archiving.admits(max_records_of(terms), group, &cx.archive, &cx.quotas, env) {
-            Unavailable::ArchiveBehind
         } else {
             return None;
         };
@@ -233,10 +232,4 @@ fn command_for(
 fn rebuilt_debit(request: &PendingRequest, shard: &Shard) -> Option<Box<Record>> {
     let (Transfer { from, id, .. }, _) = request.op.payment()?;
     shard.remembered_outcome(from, id).filter(Record::is_rebuilt).map(Box::new).or_else(|| request.rebuilt.clone())
-}
-
-/// Whether the transfer opens a hold, or is the payer's first under a cap's name.
-#[inline]
-fn takes_memory(payer: AccountId, terms: &Terms, shard: &Shard) -> bool {
-    terms.opens_hold().is_some() || terms.caps().iter().any(|cap| !shard.has_cap(payer, &cap.name))
 }

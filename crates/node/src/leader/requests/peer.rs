@@ -4,6 +4,7 @@ use ledger::{Command, Handoff, Step};
 use wire::{Answer, Op, PeerOp, Unavailable};
 
 use crate::{
+    cluster::quotas::Fullness,
     context::{Context, PendingRequest},
     group::Group,
     leader::Leader,
@@ -88,12 +89,13 @@ impl Leader {
     }
 }
 
-/// Whether a voter of the receiver is on a full node. One that also holds the giver gets its memory back when the handoff ends.
+/// Whether a voter of the receiver is on a full node. One that also holds the giver gets its memory back when the handoff ends,
+/// so it goes on until it is overfull.
 fn overfills_a_node(handoff: Handoff, receiver: &Group, cx: &Context) -> bool {
     let giver = cx.hints.routes().get(handoff.moving().first());
     let gives =
         |node: &wire::Addr| giver.is_some_and(|route| route.roster.voters.iter().any(|voter| voter.addr == *node));
-    let is_full = |node| cx.quotas.is_full(node) && !gives(node);
+    let is_full = |node| cx.quotas.fullness(node) > if gives(node) { Fullness::Full } else { Fullness::Roomy };
     receiver.has_voter_short_of_disk(&cx.peers, &cx.env)
         || receiver.consensus.roster().voters.iter().any(|voter| is_full(&voter.addr))
 }

@@ -33,11 +33,19 @@ impl Replicas {
 
     /// Whether that replica may hold so many accounts, beside all the others.
     pub(super) fn has_room_for(&self, origin: &Create, accounts: u64, env: &Env) -> bool {
+        // Even an empty replica takes memory, and only a split makes one more.
+        if matches!(origin.birth, Birth::Split(_))
+            && !self.contains_key(&origin.member.replica)
+            && (self.len() >= env.config.limits.max_replicas || env.is_pressed_for_memory)
+        {
+            return false;
+        }
         let others = self.values().filter(|it| it.group.consensus.id() != origin.member.replica);
         let mut sizes = sizes_by_shard(others);
         let replaced = sizes.remove(&source(origin)).unwrap_or(0);
         accounts.saturating_sub(replaced) <= replaced / MIN_PARTS_PER_GROWTH
-            || sizes.into_values().fold(accounts, u64::saturating_add) <= env.config.limits.max_accounts
+            || !env.is_pressed_for_memory
+                && sizes.into_values().fold(accounts, u64::saturating_add) <= env.config.limits.max_accounts
     }
 
     pub fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, kind: SliceKind, cx: &mut Context) {
@@ -56,7 +64,7 @@ impl Replicas {
         let under_way = || self.values().filter(|replica| replica.snapshots.incoming.is_under_way());
         let copies = under_way().chain(self.get(&slice.to)).map(Replica::expected_size);
         let peak = self.values().map(|it| it.group.shard.size()).chain(copies).fold(0, u64::saturating_add);
-        if peak <= env.config.limits.max_accounts {
+        if peak <= env.config.limits.max_accounts && !env.is_pressed_for_memory {
             return under_way().count() < MAX_COPIES;
         }
         // A finished copy takes room until its twin has gone. Without a leader that could take for ever.
