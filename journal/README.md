@@ -60,6 +60,7 @@ Older entries also use these words:
 - [upgrades.md](decisions/upgrades.md): one format number that travels ahead of its bytes, and a rolling upgrade under load.
 - [hung-disks.md](decisions/hung-disks.md): telling one hung disk from three, and a flaky test that was right.
 - [store.md](decisions/store.md): how a shard keeps its records, so that no step grows with it.
+- [counting-bytes.md](decisions/counting-bytes.md): a true cost for all that a caller can make a node hold, with no change of format.
 - [keyed-hashes.md](decisions/keyed-hashes.md): tables that a caller cannot flood, and digests that outlive a compiler.
 - [log.md](decisions/log.md): the shared log, torn tails, and the threads around it.
 - [clients.md](decisions/clients.md): finding the leader, and loading forty million accounts.

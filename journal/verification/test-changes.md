@@ -2295,3 +2295,12 @@ Nobody else has read these.
 
 - `a_consumer_from_now_misses_no_payment_*` had never passed, since it also counted the earlier events of bug 636. It counts the 200 of the restored ledger.
 - The tests in `rollback.rs` sent `status` and `trust` only to the first node, even if they had just stopped it. That failed 21 runs of 72 on a busy machine. They now ask a node that runs, and assert the same.
+
+## Holds and caps are weighed by their bytes
+
+Three tests pinned the old weights, which were bug 2032.
+
+- `transcripts` folded `Shard::size` into the numbers that pin what replicas of two versions must agree on. That is a node's own estimate, and replicas need not agree on it. It now folds in the count of accounts.
+  The new numbers were taken from the ledger of `0765af22`, with no other change, where the old ones also passed.
+- `a_full_node_opens_no_more_holds_until_some_are_closed_and_still_pays` has a limit of 114 accounts in place of 40. It still expects exactly 19 holds.
+- `an_account_has_few_names_of_caps_which_count_as_memory_until_it_is_closed` expects the new sizes, as exactly as it did the old.

@@ -28,3 +28,14 @@ fn resident_bytes() -> Option<u64> {
     let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?.trim().strip_suffix(" kB")?;
     Some(kibibytes.parse::<u64>().ok()? << 10)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_counts_the_memory_that_has_been_touched() {
+        let block = std::hint::black_box(vec![1u8; 64 << 20]);
+        assert!((block.len() as u64..1 << 36).contains(&resident_bytes().unwrap()));
+    }
+}
