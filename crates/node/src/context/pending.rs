@@ -5,7 +5,7 @@ use std::{num::NonZeroU64, sync::Arc, time::Duration};
 use ledger::{
     Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Query, Record, Transfer, TransferId,
 };
-use wire::{Addr, Claim, Fingerprint, Op, Relay, ReplicaId, Token, TokenId};
+use wire::{Addr, Answer, Claim, Fingerprint, Op, Relay, ReplicaId, Token, TokenId};
 
 use super::timeouts::PENDING_TIMEOUT;
 use crate::{ClientId, env::output::Caller, flow::waits::Wait};
@@ -31,9 +31,13 @@ pub(crate) struct PendingRequest {
     pub rebuilt: Option<Box<Record>>,
     /// Whether a look-up has shown that the hold which it captures can never be opened again.
     pub has_found_hold: bool,
+    /// Whether its key has been claimed for its cashier.
+    pub is_claimed: bool,
     /// What its token may hold in all, if it opens a hold.
     pub hold_limit: Option<ledger::HoldLimit>,
-    /// The check of its token that must pass before it is redirected, once one has begun.
+    /// The first outcome of its key, if the archive has that.
+    pub archived_answer: Option<Box<Answer>>,
+    /// The check of its token that must pass before it is redirected or given that, once one has begun.
     pub ticket: Option<Ticket>,
 }
 
@@ -68,7 +72,9 @@ impl PendingRequest {
             findings: None,
             rebuilt: None,
             has_found_hold: false,
+            is_claimed: false,
             hold_limit: None,
+            archived_answer: None,
             ticket: None,
         }
     }
@@ -204,6 +210,8 @@ pub(crate) enum RpcTag {
     Original(Box<(Transfer, PendingRequest)>, Wait),
     /// A read of this payee's pockets.
     Pockets(Box<Check>, Wait),
+    /// The claim of this top-up's key.
+    Claim(Box<PendingRequest>, Wait),
     /// The answer is dropped unless the replica still leads in this term.
     Leader {
         replica: ReplicaId,

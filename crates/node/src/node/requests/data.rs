@@ -7,6 +7,7 @@ use super::{admission::Sender, dispatch::local_owner};
 use crate::{
     Node,
     context::{Context, LongRead, PendingRequest, View, network},
+    payments::claims::needs_claim,
 };
 
 impl Node {
@@ -14,7 +15,7 @@ impl Node {
         let answer = match op {
             _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
-            _ if self.has_expired(sender.token) => Answer::Denied(Denial::Expired),
+            _ if let Some(refusal) = self.refusal_by_expiry(sender.token) => refusal,
             DataOp::Routes => return self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, View::Routes)),
             DataOp::Cluster => Answer::Cluster(self.cluster()),
             DataOp::WhoLeads { key, known } => {
@@ -29,6 +30,9 @@ impl Node {
         self.refunds.share_progress(&mut request);
         if let Some(refusal) = self.refusal_by_token(&mut request) {
             return self.cx.env.output.answer(request.caller, refusal);
+        }
+        if request.archived_answer.is_some() {
+            return self.answer_once_checked(request);
         }
         let group = match local_owner(&request, Shard::serves, &self.replicas, &self.cx) {
             Ok(group) => group,
@@ -49,6 +53,16 @@ impl Node {
             }
             Some(Check::Pockets(payee)) => {
                 self.refunds.look_up_pockets(payee, request, &mut self.cx.waits, network!(self.cx))
+            }
+            // In a pause only a listed request is paid, which has had its claim.
+            None if let Some((transfer, _)) = request.op.payment()
+                && needs_claim(transfer, &self.cx.env)
+                && !request.is_claimed
+                && !request.is_unanswered()
+                && !group.shard.is_paused(transfer.from)
+                && group.shard.is_new(transfer.from, transfer.id, request.absence) =>
+            {
+                self.refunds.claim(transfer, request, &mut self.cx.waits, network!(self.cx))
             }
             None => self.hand_to_leader(group.id, request),
         }
@@ -80,7 +94,7 @@ pub(super) fn problem_of_opening(account: AccountId, currency: Currency) -> Opti
     if account.is_loss() && account != AccountId::loss(currency) {
         return Some("that id is kept for another currency's loss account; choose another");
     }
-    account.is_reserve().then_some("that id is kept for a reserve; choose another")
+    (account.is_reserve() || account.is_register()).then_some("that id is kept for a reserve; choose another")
 }
 
 /// What another shard may have to be asked before a request is proposed.
@@ -100,7 +114,7 @@ fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
         let (_, currency) = op.opening()?;
         return request.checked.is_none().then(|| Check::Account(AccountId::reserve(currency)));
     };
-    if request.checked.is_none() && !shard.serves(transfer.to.key()) {
+    if request.checked.is_none() && !shard.serves(transfer.to.key()) && !transfer.from.is_register() {
         return Some(Check::Account(transfer.to));
     }
     let findings = request.findings();
