@@ -18,6 +18,7 @@ use crate::{
     listings::await_listing,
     object::Object,
     sealed::{self, seal},
+    store::Overwrite::Same,
 };
 
 pub(crate) const FOLDER: &str = "backups";
@@ -47,14 +48,16 @@ impl Archive {
 
     /// For a backup that a roll makes. That may be in a copy of the archive, or after a restore has fenced it.
     pub async fn write_rolled_part(&self, part: PartId, slices: Vec<Bytes>) -> Result<(), Error> {
-        self.store.replace_insistently(&part_path(part), compute(move || seal(&part_path(part), &slices)).await).await
+        self.store
+            .replace_insistently(Same, &part_path(part), compute(move || seal(&part_path(part), &slices)).await)
+            .await
     }
 
     /// Completes such a backup. Its name must have been free when the roll chose it.
     pub async fn write_rolled_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
         await_listing(|| self.size_of_parts(manifest), |size| matches!(size, Err(Error::BadBackup(..)))).await?;
         let path = manifest_path(manifest.name);
-        self.store.replace_insistently(&path, seal(&path, manifest)).await
+        self.store.replace_insistently(Same, &path, seal(&path, manifest)).await
     }
 
     /// Every backup, complete or not, in the order of their names.

@@ -6,14 +6,15 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::Mutex,
 };
 
 use futures_util::future::try_join_all;
 use ledger::{Excerpt, FileId, Key, Link, Timestamp, Wanted};
 use wire::BackupName;
 
-use crate::{Archive, Error};
+use crate::{Archive, Error, lock};
 
 /// The files that are checked at once, of about 12 MB at most.
 const MAX_FILES: usize = 16;
@@ -88,6 +89,20 @@ impl Archive {
             Ok(unshared(&self.check_file(file, is_new.then_some(Scrutiny::Contents), buckets).await?))
         };
         walk(unshared(links), visit, drop).await.map(drop).map_err(|error| blame(backup, error))
+    }
+
+    /// Those of the files that these links lead to which are missing, or whose index or forks are damaged. It asks the store,
+    /// whatever is cached.
+    pub async fn unreadable_files(&self, links: Vec<(Key, Link)>) -> Result<BTreeSet<FileId>, Error> {
+        let (archive, unreadable) = (&self.patient(), &Mutex::new(BTreeSet::new()));
+        let visit = |file, is_new: bool, buckets| async move {
+            match archive.check_file(file, is_new.then_some(Scrutiny::Index), buckets).await {
+                Err(Error::Missing(file) | Error::Damaged(file, _)) => _ = lock(unreadable).insert(file),
+                visited => return visited,
+            }
+            Ok(Vec::new())
+        };
+        walk(links, visit, drop).await.map(|_| lock(unreadable).clone())
     }
 
     /// The files that these links lead to. It reads only forks, and passes over those that are lost.

@@ -91,7 +91,14 @@ pub enum Error {
     )]
     AncestorUnread(Location, String, Box<Error>),
     #[error("the object `{1}` at {0} is damaged; delete it")]
-    DamagedNote(Location, &'static str),
+    DamagedNote(Location, String),
+    #[error("the note `{1}` at {0} has just been changed by another process")]
+    NoteChanged(Location, &'static str),
+    #[error(
+        "the cluster whose archive is at {0} has been founded already, and this folder is from before that. Empty it, and run `pennyrail \
+         node --join` on it"
+    )]
+    Founded(Location),
     #[error(
         "the revocations of an earlier cluster cannot be read: {0}. If it is gone for good, delete the line, and revoke again every token \
          that was revoked there"
@@ -145,6 +152,7 @@ impl Error {
                 "an earlier cluster's archive cannot be found"
             }
             Error::NoStandby(_) | Error::UnfitForCopy(_) => "the place is not a standby's copy",
+            Error::Founded(_) => "the cluster has been founded already",
             Error::NameTaken(_) => "a backup has the name of another",
             Error::NoBackup(..) | Error::BadBackup(..) | Error::LacksHistory(..) => {
                 "a backup is missing, incomplete or damaged"
@@ -167,6 +175,7 @@ impl Error {
             | Error::LinkNotCopied(_)
             | Error::MoveUnfinished(..)
             | Error::DamagedNote(..)
+            | Error::NoteChanged(..)
             | Error::WrongSuccessor(_)
             | Error::UnfitPlace(..)
             | Error::UnnamedPlace(..)

@@ -21,7 +21,13 @@ use std::{
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Error, Location, OWNER, SecondPlace, clock::Shown, compute, store::Store, variables};
+use crate::{
+    Archive, Error, Location, OWNER, SecondPlace,
+    clock::Shown,
+    compute,
+    store::{Overwrite::Same, Store},
+    variables,
+};
 
 const FOLDER: &str = "leases";
 
@@ -107,7 +113,7 @@ impl FenceState {
     }
 
     /// With all of the change but its place.
-    fn changed(mut self, change: &FenceChange) -> FenceState {
+    pub(crate) fn changed(mut self, change: &FenceChange) -> FenceState {
         self.lease = change.lease.unwrap_or(self.lease);
         self.longest = self.longest.max(self.lease);
         self
@@ -151,20 +157,33 @@ impl Fence {
         archive.create_link(&first).await
     }
 
-    /// The same for a replacement, of which no node can have run. An earlier attempt of its restore may have begun the chain with
-    /// other leases, and one more link then gives these.
+    /// The same for a replacement, of which no node can have run. An earlier attempt of its restore may have begun the chain, and
+    /// may have a link on its way. So this one adds a link that shortens no wait, and then gives the fence.
     pub async fn found_replacement(
         archive: &Archive,
         place: Option<&Location>,
         lease: Duration,
-        awaited: BTreeMap<u64, Duration>,
-    ) -> Result<(), Error> {
+        mut awaited: BTreeMap<u64, Duration>,
+    ) -> Result<Option<Fence>, Error> {
         let Some(earlier) = archive.claim_other(place.unwrap_or(&archive.location)).await?.link(1).await? else {
-            return Fence::found(archive, place, lease, awaited).await;
+            return Fence::found(archive, place, lease, awaited).await.map(|()| None);
         };
         Fence::found(archive, place, earlier.lease, earlier.awaited).await?;
         let mut fence = Fence::find_original(archive).await?;
-        fence.append(FenceState { lease, longest: lease, awaited, ..fence.state.clone() }).await
+        for (&cluster, &earlier) in &fence.state.awaited {
+            awaited.entry(cluster).and_modify(|lease| *lease = earlier.max(*lease)).or_insert(earlier);
+        }
+        let change = FenceChange { lease: Some(lease), ..FenceChange::default() };
+        fence.add_link(FenceState { awaited, ..fence.state.clone().changed(&change) }).await?;
+        fence.spread().await.map(|()| Some(fence))
+    }
+
+    /// Takes a replacement's wait from the link that has closed the fence of `replaced`. That link cannot change, so this is right
+    /// however late it arrives.
+    pub(crate) async fn await_only(&mut self, replaced: u64, closing: &FenceState) -> Result<(), Error> {
+        let successor = closing.successor.as_ref().map(|(cluster, _)| *cluster);
+        assert_eq!(successor, Some(self.place.cluster), "a wait was taken from a link that does not lead here");
+        self.append(FenceState { awaited: closing.leases(replaced), ..self.state.clone() }).await
     }
 
     /// Begins the chain of a cluster that an earlier version has founded. If that restored it, it applied no revocations.
@@ -385,10 +404,16 @@ impl Fence {
     async fn append(&mut self, next: FenceState) -> Result<(), Error> {
         self.check_open()?;
         if next != self.state {
-            self.place.bar(&self.state).await?;
-            self.link_to(next).await?;
+            self.add_link(next).await?;
         }
         self.spread().await
+    }
+
+    /// It takes the next number even if it changes nothing, so a link that is still on its way can no longer arrive.
+    pub(crate) async fn add_link(&mut self, next: FenceState) -> Result<(), Error> {
+        self.check_open()?;
+        self.place.bar(&self.state).await?;
+        self.link_to(next).await
     }
 
     /// The second place must give no more leases for the present link.
@@ -439,7 +464,7 @@ impl Archive {
                 Err(Error::Foreign(self.location.clone()))
             }
             Ok(None) => self.create_link(link).await,
-            Err(Error::DamagedLink(..)) => self.store.replace(&path(link.number), self.encode(link).into()).await,
+            Err(Error::DamagedLink(..)) => self.store.replace(Same, &path(link.number), self.encode(link).into()).await,
             Err(error) => Err(error),
         }
     }

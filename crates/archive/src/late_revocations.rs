@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::timeout;
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Fence, Location, fence::Place, revocations::LINEAGE_TIMEOUT};
+use crate::{Archive, Error, Fence, Location, fence::Place, revocations::LINEAGE_TIMEOUT, store::Overwrite::Unordered};
 
 const LIVE_ARCHIVE: &str = "leases/archive";
 const REPLACED: &str = "leases/replaced";
@@ -40,7 +40,8 @@ impl Fence {
         if self.place().names_archive(archive).await.unwrap_or(false) {
             return Ok(());
         }
-        self.place().write_note(LIVE_ARCHIVE, &archive.describe().await?).await
+        // Nodes write it again whenever it differs.
+        self.place().write_note(Unordered, LIVE_ARCHIVE, &archive.describe().await?).await
     }
 }
 
@@ -57,8 +58,10 @@ impl Archive {
             // It is the original, but its mark may be missing or stale, and the end of the wait goes by that.
             place.adopt_copy().await?;
         }
-        self.write_note(REPLACED, &places).await?;
-        self.write_note(REPLACED_ARCHIVES, &archives).await
+        // Attempts differ only if the old fence has moved between them. An earlier value then names a place that is not closed, which
+        // does not count.
+        self.write_note(Unordered, REPLACED, &places).await?;
+        self.write_note(Unordered, REPLACED_ARCHIVES, &archives).await
     }
 
     /// The place of a replaced cluster's fence. None if it was gone, or an earlier version made the restore.

@@ -19,6 +19,7 @@ mod filter;
 mod fingerprints;
 mod fitness;
 mod folder;
+mod founding;
 mod gateway;
 mod hedging;
 mod index;
@@ -34,6 +35,7 @@ mod missing;
 mod moves;
 mod notes;
 mod object;
+mod orders;
 mod origin;
 mod packs;
 mod pages;
@@ -81,10 +83,11 @@ pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
 pub use lookout::{Bearings, Lookout, Verdict};
 pub use mirror::{Mirror, Step};
+pub use orders::Orders;
 pub use second::SecondPlace;
 pub use shipped::LOG_BLOCK;
 pub use signs_of_life::{LogCover, SignOfLife};
-pub use standby::{HeldCut, Promotion, StandbyOrder, StandbyReport, StandbyStage};
+pub use standby::{HeldCut, LooseEnd, Promotion, StandbyOrder, StandbyReport, StandbyStage};
 pub use succession::{FencePlan, Succession};
 
 /// Holds the id of the cluster that the archive belongs to.
@@ -144,7 +147,7 @@ impl Archive {
     }
 
     fn connect(location: Location, cluster: u64, variables: Vec<(String, String)>) -> Result<Archive, Error> {
-        let store = location.connect(Some(cluster), variables::at(&location, &variables))?;
+        let store = location.connect(Some(cluster), &variables)?;
         Ok(Archive::in_store(store, location, cluster, variables))
     }
 

@@ -19,7 +19,10 @@ use bytes::Bytes;
 use ledger::FileId;
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Location, OWNER, environment, owner_in, path, store::Store};
+use crate::{
+    Archive, Error, Location, OWNER, environment, owner_in, path,
+    store::{Overwrite, Store},
+};
 
 const ANCESTORS: &str = "ancestors";
 const INHERITED_DAYS: &str = "inherited-days";
@@ -160,7 +163,7 @@ impl Archive {
 
     /// Tries a write beside the object `fence`, since a copy of an archive is often read-only.
     pub async fn check_fenceable(&self) -> Result<(), Error> {
-        self.store.replace_insistently(&TRIAL.into(), self.owner.clone()).await?;
+        self.store.replace_insistently(Overwrite::Same, &TRIAL.into(), self.owner.clone()).await?;
         // A restore needs no right to delete.
         _ = self.store.delete(&TRIAL.into()).await;
         Ok(())
@@ -203,14 +206,15 @@ impl Archive {
                 Ok(()) | Err(Error::NoArchive(_)) => self.store_revocations(&Vec::from_iter(revoked)).await?,
                 Err(error) => return Err(error),
             };
-            self.store.replace(&FENCE.into(), fence.into()).await?;
+            // An earlier value leads to the same cluster by a longer way.
+            self.store.replace(Overwrite::Unordered, &FENCE.into(), fence.into()).await?;
         }
         Ok(())
     }
 
     async fn disown(&self, successor: u64) -> Result<(), Error> {
         let owner = Bytes::from(format!("{:016x}\n{REPLACED_BY}{successor:016x}\n", self.cluster));
-        self.store.replace_insistently(&OWNER.into(), owner).await
+        self.store.replace_insistently(Overwrite::Same, &OWNER.into(), owner).await
     }
 }
 
@@ -237,7 +241,7 @@ impl Ancestors {
         if let Some((_, store)) = stores().iter().find(|(known, _)| known == location) {
             return Ok(store.clone());
         }
-        let store = location.connect(None, self.variables.clone())?;
+        let store = location.connect(None, &self.variables)?;
         stores().push((location.clone(), store.clone()));
         Ok(store)
     }

@@ -33,11 +33,8 @@ impl Location {
     }
 
     /// A folder takes requests only while it holds the archive of `cluster`, or with none, of any cluster.
-    pub(crate) fn connect(
-        &self,
-        cluster: Option<u64>,
-        variables: impl IntoIterator<Item = (String, String)>,
-    ) -> Result<Store, Error> {
+    /// A bucket is reached with [its own variables](crate::variables), whichever way has led to it.
+    pub(crate) fn connect(&self, cluster: Option<u64>, variables: &[(String, String)]) -> Result<Store, Error> {
         #[cfg(test)]
         if let Some(store) = crate::simulation::store::connect(self) {
             return Ok(store);
@@ -50,7 +47,7 @@ impl Location {
                 Err(error) => return Err(Error::Unreachable(format!("{self}: {error}"))),
             },
             Location::Bucket { endpoint, bucket, prefix } => {
-                Store::bucket(s3_settings(endpoint.as_deref(), bucket, variables)?, prefix)?
+                Store::bucket(s3_settings(endpoint.as_deref(), bucket, crate::variables::at(self, variables))?, prefix)?
             }
         })
     }

@@ -17,14 +17,14 @@ use bytes::Bytes;
 use object_store::path::Path;
 use wire::BackupName;
 
-use crate::{Archive, Error, FenceState};
+use crate::{Archive, Error, FenceState, store::Overwrite::Same};
 
 const ANNOUNCED: &str = "leases/announced";
 
 impl Archive {
     pub(crate) async fn announce_lease(&self, link: u64, lease: Duration) -> Result<(), Error> {
         let path = format!("{ANNOUNCED}/{link}-{}", lease.as_nanos().div_ceil(1_000_000));
-        self.store.replace(&path.into(), Bytes::from("\n")).await
+        self.store.replace(Same, &path.into(), Bytes::from("\n")).await
     }
 
     /// A backup does not wait for an operator to mend the fence.

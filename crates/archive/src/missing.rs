@@ -4,7 +4,7 @@
 use ledger::FileId;
 use object_store::path::Path;
 
-use crate::{Archive, Error, file_named};
+use crate::{Archive, Error, file_named, store::Overwrite::Same};
 
 const FOLDER: &str = "missing";
 
@@ -20,7 +20,7 @@ impl Archive {
     }
 
     pub async fn note_missing(&self, file: FileId) -> Result<(), Error> {
-        self.store.replace(&path(file), Default::default()).await
+        self.store.replace(Same, &path(file), Default::default()).await
     }
 
     pub async fn note_found(&self, file: FileId) -> Result<(), Error> {

@@ -3,10 +3,13 @@
 //! Each move gives the archive a higher *generation*, and then notes that at the fence's place, which all nodes share.
 //!
 //! **Invariant:** once a move has succeeded, every earlier place of the archive has a lower generation than the fence's note.
+//!
+//! These notes have no versions, since nodes of earlier formats read them. A write that arrives only after the next move to the same
+//! place undoes that move's note.
 
 use std::time::Duration;
 
-use crate::{Archive, Error, Fence, HISTORY, Location, fence::Place, vacancy::is_same};
+use crate::{Archive, Error, Fence, HISTORY, Location, fence::Place, store::Overwrite::Unordered, vacancy::is_same};
 
 /// Both are beside the links, which every node may read.
 const OWN: &str = "leases/generation";
@@ -55,7 +58,7 @@ impl Archive {
     ) -> Result<(), Error> {
         for second in Vec::from_iter(seconds) {
             let latest = self.other(self.parse(&first.address)?).await?.generation(LATEST).await?;
-            let note = async { self.second_place(second).await?.write_note(LATEST, &latest).await };
+            let note = async { self.second_place(second).await?.write_note(Unordered, LATEST, &latest).await };
             note.await.map_err(|why| Error::SecondPlaceUnreached(second.address.clone(), why.into()))?;
         }
         Ok(())
@@ -105,9 +108,9 @@ impl Archive {
         }
         let from = present.filter(|present| !is_same(&present.location, location));
         let from = from.map(|from| from.location.absolute()).transpose()?;
-        place.write_note(MOVING_FROM, &from.map(|from| from.to_string())).await?;
+        place.write_note(Unordered, MOVING_FROM, &from.map(|from| from.to_string())).await?;
         for (keeper, name) in [(if is_copy { &place } else { self }, OWN), (&place, LATEST)] {
-            keeper.write_note(name, &(latest + 1)).await?;
+            keeper.write_note(Unordered, name, &(latest + 1)).await?;
         }
         Ok(place)
     }
@@ -122,7 +125,7 @@ impl Archive {
             self.take_revocations(&from).await
         };
         take.await.map_err(|why| Error::MoveUnfinished(self.location.clone(), MOVING_FROM, why.into()))?;
-        self.write_note(MOVING_FROM, &None::<String>).await
+        self.write_note(Unordered, MOVING_FROM, &None::<String>).await
     }
 
     /// Whether it is more than a fence's place.

@@ -13,30 +13,36 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::{Excerpt, FileId, Key, Link, Wanted};
 use wire::BackupName;
 
-use crate::{Archive, Error, file_named, sealed};
+use crate::{Archive, Error, file_named, sealed, store::Overwrite::Same};
 
 const LINKS: &str = "origin-links";
 const GIVEN_UP: &str = "given-up";
 
 impl Archive {
-    /// Notes that this archive's cluster begins with this backup of `source`, which has these links.
+    /// Notes that this archive's cluster begins with this backup of `source`, which has these links. The attempts of a promotion
+    /// have different backups, so this must come only after the [founding](Archive::note_founding) that has won.
     pub async fn note_origin(&self, source: &Archive, backup: BackupName, links: &[(Key, Link)]) -> Result<(), Error> {
+        self.inherit_losses_of(source, backup).await?;
+        self.store.replace(Same, &LINKS.into(), sealed::seal(&LINKS.into(), &links)).await
+    }
+
+    /// Takes what `source`, and the salvage that made this backup, say of lost files.
+    pub async fn inherit_losses_of(&self, source: &Archive, backup: BackupName) -> Result<(), Error> {
+        self.give_up(source, source.files_that_salvage_lacked(backup).await?).await
+    }
+
+    async fn give_up(&self, source: &Archive, more: impl IntoIterator<Item = String>) -> Result<(), Error> {
         let mut given_up: BTreeSet<String> = source.read_note(GIVEN_UP).await?;
-        given_up.extend(source.files_that_salvage_lacked(backup).await?);
+        given_up.extend(more);
         if !given_up.is_empty() {
-            self.write_note(GIVEN_UP, &given_up).await?;
+            self.write_note(Same, GIVEN_UP, &given_up).await?;
         }
-        self.inherit_remade_forks(source).await?;
-        self.store.replace(&LINKS.into(), sealed::seal(&LINKS.into(), &links)).await
+        self.inherit_remade_forks(source).await
     }
 
     /// Gives a standby's copy what the primary's archive says of lost files.
     pub(crate) async fn inherit_losses(&self, primary: &Archive) -> Result<(), Error> {
-        let given_up: BTreeSet<String> = primary.read_note(GIVEN_UP).await?;
-        if !given_up.is_empty() {
-            self.write_note(GIVEN_UP, &given_up).await?;
-        }
-        self.inherit_remade_forks(primary).await
+        self.give_up(primary, []).await
     }
 
     /// None if the note is missing or damaged.

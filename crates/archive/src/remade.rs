@@ -13,7 +13,7 @@ use ledger::{
     digest,
 };
 
-use crate::{Archive, Error, compute, file, file_named, index::Index, path};
+use crate::{Archive, Error, compute, file, file_named, index::Index, path, store::Overwrite};
 
 const REMADE: &str = "remade-forks";
 /// The files that are fetched at once.
@@ -67,7 +67,8 @@ impl Archive {
             note.insert((lost.to_string(), id.to_string()));
         }
         if has_made_any {
-            self.write_note(REMADE, &note).await?;
+            // An earlier value lacks some forks. What needs those gets "try again", as it did before they were remade.
+            self.write_note(Overwrite::Unordered, REMADE, &note).await?;
         }
         Ok(has_made_any)
     }
@@ -268,6 +269,6 @@ impl Archive {
     /// Notes the remade forks of the archive that this one's cluster is restored from.
     pub(crate) async fn inherit_remade_forks(&self, source: &Archive) -> Result<(), Error> {
         let note: Note = source.read_note(REMADE).await?;
-        if note.is_empty() { Ok(()) } else { self.write_note(REMADE, &note).await }
+        if note.is_empty() { Ok(()) } else { self.write_note(Overwrite::Same, REMADE, &note).await }
     }
 }

@@ -16,7 +16,7 @@ use object_store::path::Path;
 use tokio::time::timeout;
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Fence, Location, lineage::Ancestors};
+use crate::{Archive, Error, Fence, Location, lineage::Ancestors, store::Overwrite::Same};
 
 const FOLDER: &str = "revoked";
 /// At once. A restore copies every revocation that was ever made.
@@ -50,7 +50,7 @@ impl Fence {
 
     /// Fails unless the place takes a write, as a revocation and a restore need, and can store these.
     pub async fn try_writes(&self, unstored: &[Fingerprint]) -> Result<(), Error> {
-        self.place().store.replace(&TRIAL.into(), Bytes::from("\n")).await?;
+        self.place().store.replace(Same, &TRIAL.into(), Bytes::from("\n")).await?;
         self.place().store_revocations(unstored).await.map(drop)
     }
 }
@@ -67,12 +67,21 @@ impl Archive {
         Fence::find(self).await?.place().take_revocations(self).await
     }
 
-    /// Adds those at the place that this archive last knew its fence to be. It writes nothing.
-    pub async fn gather_at_fence(&self, revoked: &mut BTreeSet<Fingerprint>) -> Result<(), Error> {
-        if let Some(place) = self.latest_link().await?.and_then(|link| link.address().parse().ok()) {
-            revoked.extend(self.other(place).await?.own_revocations().await?);
+    /// Adds those at the last place of this archive's fence. If that is closed, it gives the archive of the cluster that has
+    /// replaced this one. A promotion, or a restore from a replica, says that nowhere else. It writes nothing.
+    async fn gather_at_fence(&self, revoked: &mut BTreeSet<Fingerprint>) -> Result<Option<Location>, Error> {
+        let Some(mut link) = self.latest_link().await? else { return Ok(None) };
+        loop {
+            let place = self.other(self.parse(link.address())?).await?;
+            if let Some(next) = place.link(link.number + 1).await? {
+                link = next;
+                continue;
+            }
+            revoked.extend(place.own_revocations().await?);
+            // An operator edits the object `fence` if that archive moves.
+            let named = link.successor.map(|(_, address)| self.parse(&address)).transpose()?;
+            return Ok(place.successor().await?.map(|it| it.location).or(named));
         }
-        Ok(())
     }
 
     /// Whether this place has been given the revocations of every ancestor.
@@ -83,7 +92,7 @@ impl Archive {
     /// `revoked` must include those of every ancestor.
     pub async fn inherit(&self, revoked: &BTreeSet<Fingerprint>) -> Result<(), Error> {
         self.store_revocations(&Vec::from_iter(revoked.iter().copied())).await?;
-        self.write_note(INHERITED, &true).await
+        self.write_note(Same, INHERITED, &true).await
     }
 
     /// For a cluster that an earlier version has restored.
@@ -138,7 +147,7 @@ impl Archive {
 
     /// A restore does this in archives that are fenced, and in copies, which refuse a node's way of writing.
     pub(crate) async fn store_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
-        self.add_revocations(revoked, async |path| self.store.replace(&path, Bytes::new()).await).await
+        self.add_revocations(revoked, async |path| self.store.replace(Same, &path, Bytes::new()).await).await
     }
 
     async fn add_revocations<F: Future<Output = Result<(), Error>>>(
@@ -187,7 +196,14 @@ impl Archive {
         let mut add = |link| links.extend((!links.contains(&link)).then_some(link));
         Ancestors::list(&self.store).await?.into_iter().for_each(&mut add);
         revoked.extend(self.own_revocations().await?);
-        self.successor().await?.into_iter().for_each(|successor| add(successor.location));
+        let successor = match self.successor().await? {
+            Some(successor) => Some(successor.location),
+            None => {
+                let at_fence = timeout(LINEAGE_TIMEOUT, self.gather_at_fence(revoked)).await;
+                at_fence.unwrap_or(Err(Error::TimedOut(LINEAGE_TIMEOUT)))?
+            }
+        };
+        successor.into_iter().for_each(add);
         Ok(())
     }
 

@@ -5,6 +5,7 @@
 //!
 //! **Invariant:** while a link's second place is the cluster's, and has no bar for it, that link is the last. So a lease from there
 //! means all that one from the first place does. The price is that a change of the fence, a restore's too, needs both places.
+//! A suspension is the exception: the second place says nothing of such a link, so ending one needs only the first.
 
 use std::{collections::BTreeSet, pin::pin, time::Duration};
 
@@ -13,7 +14,7 @@ use object_store::path::Path;
 use tokio::time::{sleep, timeout};
 use wire::Fingerprint;
 
-use crate::{Archive, Error, FenceState, Location, fence::Place, vacancy::is_same};
+use crate::{Archive, Error, FenceState, Location, fence::Place, store::Overwrite::Same, vacancy::is_same};
 
 /// For one look there. The first place may be back meanwhile, so this is well under a lease.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,9 +50,10 @@ impl Archive {
 
     /// Comes before the next link is written.
     pub(crate) async fn bar(&self, link: &FenceState) -> Result<(), Error> {
-        let Some(named) = &link.second else { return Ok(()) };
-        let bar =
-            async { self.second_place(named).await?.store.replace_insistently(&bar(link), Bytes::from("\n")).await };
+        let Some(named) = link.second.as_ref().filter(|_| !link.lease.is_zero()) else { return Ok(()) };
+        let bar = async {
+            self.second_place(named).await?.store.replace_insistently(Same, &bar(link), Bytes::from("\n")).await
+        };
         bar.await.map_err(|why| Error::SecondPlaceUnreached(named.address.clone(), why.into()))
     }
 
@@ -65,7 +67,7 @@ impl Archive {
     /// Makes the link's second place give no lease for any link. That is for when the first is gone, and with it the last number.
     pub(crate) async fn shut_second(&self, link: &FenceState) -> Result<(), Error> {
         let Some(named) = &link.second else { return Ok(()) };
-        let shut = async { self.second_place(named).await?.store.replace(&SHUT.into(), Bytes::from("\n")).await };
+        let shut = async { self.second_place(named).await?.store.replace(Same, &SHUT.into(), Bytes::from("\n")).await };
         let shut = timeout(SHUT_TIMEOUT, shut).await.unwrap_or(Err(Error::TimedOut(SHUT_TIMEOUT)));
         shut.map_err(|why| Error::SecondPlaceUnreached(named.address.clone(), why.into()))
     }
@@ -85,7 +87,7 @@ impl Archive {
         self.store.forget_clock();
         let (bar, shut) = (bar(link), SHUT.into());
         let (bar, shut, ()) = tokio::try_join!(self.store.get(&bar), self.store.get(&shut), self.verify())?;
-        Ok(bar.is_none() && shut.is_none() && self.is_at(named, false).await?)
+        Ok(bar.is_none() && shut.is_none() && !link.lease.is_zero() && self.is_at(named, false).await?)
     }
 }
 

@@ -13,6 +13,7 @@ use crate::{
     Archive, Error, compute,
     folder::Pace,
     sealed::{self, seal},
+    store::Overwrite,
 };
 
 const WAYBILLS: &str = "log/waybills";
@@ -55,12 +56,17 @@ impl Archive {
     /// For a standby's copy, which has one writer and may be mended.
     pub(crate) async fn write_copied_waybill(&self, waybill: &Waybill) -> Result<(), Error> {
         let path = waybill_path(waybill.number);
-        self.store.replace_insistently(&path, seal(&path, waybill)).await
+        // One that is late was made for an earlier aim, so it has every leg that a later one needs.
+        self.store.replace_insistently(Overwrite::Unordered, &path, seal(&path, waybill)).await
     }
 
     pub(crate) async fn write_copied_segment(&self, id: SegmentId, contents: Vec<Bytes>) -> Result<(), Error> {
         self.store
-            .replace_insistently(&segment_path(id), compute(move || seal(&segment_path(id), &contents)).await)
+            .replace_insistently(
+                Overwrite::Same,
+                &segment_path(id),
+                compute(move || seal(&segment_path(id), &contents)).await,
+            )
             .await
     }
 

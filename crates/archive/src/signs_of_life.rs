@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Archive, Error, Fence, fence::Place, notes::encode_note};
+use crate::{Archive, Error, Fence, fence::Place, notes::encode_note, store::Overwrite::Dated};
 
 const SHIPPING: &str = "leases/shipping";
 const SERVING: &str = "leases/serving";
@@ -131,7 +131,7 @@ impl Fence {
 
 impl Archive {
     async fn write_sign(&self, name: &str, sign: SignOfLife) -> Result<(), Error> {
-        self.store.replace_insistently(&name.into(), encode_note(&sign)).await
+        self.store.replace_insistently(Dated, &name.into(), encode_note(&sign)).await
     }
 
     async fn sign_of_life(&self) -> Result<SignOfLife, Error> {

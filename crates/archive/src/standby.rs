@@ -4,7 +4,9 @@
 //! | --- | --- | --- |
 //! | `standby/status` | the standby, each second | its [report](StandbyReport). It also tells such a copy from an archive |
 //! | `standby/order` | an operator's command, each second | what that [asks](StandbyOrder) |
-//! | `standby/progress` | the [mirror](crate::mirror) | where it is to go on |
+//! | `standby/progress-versions/N` | the [mirror](crate::mirror) | where it is to go on |
+//! | `standby/checked` | the standby, once | that it has found the copy's history whole |
+//! | `standby/promoted` | the standby, once | its [`Promotion`], which no late report can undo |
 //!
 //! **Invariant:** nothing is copied into a place unless it was empty when a standby of this cluster first took it.
 
@@ -13,16 +15,23 @@ use std::time::Duration;
 use ledger::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Error, Fence, FencePlan, Location, environment, notes::encode_note, vacancy::is_same, variables};
+use crate::{
+    Archive, Error, Fence, FencePlan, Location, environment, notes::encode_note, store::Overwrite, vacancy::is_same,
+    variables,
+};
 
 const REPORT: &str = "standby/status";
 const ORDER: &str = "standby/order";
+const CHECKED: &str = "standby/checked";
+const PROMOTED: &str = "standby/promoted";
 
 /// Times are by the primary's clock, unless they say otherwise.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct StandbyReport {
-    /// By the standby's clock. It differs in each report.
+    /// It rises with each report of one run. See [`crate::Orders`].
+    pub version: u64,
+    /// By the standby's clock.
     pub written: Timestamp,
     /// The id of the cluster that it would found, which tells it from another standby.
     pub successor: u64,
@@ -34,9 +43,32 @@ pub struct StandbyReport {
     pub primary_read: Option<Timestamp>,
     /// What would make a promotion fail, wait or lose more.
     pub troubles: Vec<String>,
+    /// Those of them for which no switch-over may begin.
+    pub obstacles: Vec<String>,
+    /// It is reported before the write that makes it, so that a later run knows of it.
+    pub loose_end: Option<LooseEnd>,
     pub stage: StandbyStage,
     /// What it is about to do, or has done. It is reported before the fence is closed, since the standby may stop at any moment after that.
     pub promotion: Option<Promotion>,
+}
+
+impl StandbyReport {
+    /// What an order repeats, to show that its command has read this report.
+    pub fn beat(&self) -> u64 {
+        self.version.wrapping_add(self.written.0)
+    }
+
+    /// Whether one run of the standby has written it after that one. No run writes a billion reports.
+    pub fn follows(&self, earlier: &StandbyReport) -> bool {
+        self.version.wrapping_sub(earlier.version) < 1 << 30 && self.beat() != earlier.beat()
+    }
+}
+
+/// A promotion has written to the primary's fence, or may be about to. If it is given up, it must be [called off](Fence::call_off).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LooseEnd {
+    /// The primary's lease, if the promotion suspends it first.
+    pub resume_with: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,14 +107,18 @@ pub struct Promotion {
     pub lost_from: Option<Timestamp>,
 }
 
-/// It stands only while its `beat` goes on changing, so one whose command has ended is never carried out later.
+/// It [stands](crate::Orders) only while its command runs, so it is never carried out later.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StandbyOrder {
     pub id: u64,
+    /// [That](StandbyReport::beat) of the last report that the command has read.
     pub beat: u64,
     /// The operator's word that more than seconds may be lost.
     #[serde(default)]
     pub despite_gap: bool,
+    /// The operator's word that the standby's credentials will do, though they are not the primary's.
+    #[serde(default)]
+    pub despite_credentials: bool,
     /// For a planned switch-over: the lease that the primary must get back if the order lapses.
     pub resume_with: Option<Duration>,
     /// The number of the fence's [drained](crate::FenceState::is_drained) link. A switch-over has none until then.
@@ -90,6 +126,12 @@ pub struct StandbyOrder {
 }
 
 impl StandbyOrder {
+    /// For a promotion, with none of the operator's words.
+    pub fn after(report: &StandbyReport) -> StandbyOrder {
+        let (id, beat) = (rand::random(), report.beat());
+        StandbyOrder { id, beat, despite_gap: false, despite_credentials: false, resume_with: None, drained_link: None }
+    }
+
     pub fn is_due(&self) -> bool {
         self.resume_with.is_none() || self.drained_link.is_some()
     }
@@ -117,7 +159,7 @@ impl Archive {
         }
         let cluster = Archive::open_primary(primary.clone()).await?.cluster;
         let copy = Archive::connect(primary.clone(), cluster, environment())?.claim_copy(&location).await?;
-        copy.write_report(&StandbyReport::default()).await.map(|()| copy)
+        copy.store.create(&REPORT.into(), encode_note(&StandbyReport::default())).await.map(|_| copy)
     }
 
     async fn claim_copy(&self, location: &Location) -> Result<Archive, Error> {
@@ -158,7 +200,7 @@ impl Archive {
     }
 
     pub async fn write_report(&self, report: &StandbyReport) -> Result<(), Error> {
-        self.store.replace_insistently(&REPORT.into(), encode_note(report)).await
+        self.store.replace_insistently(Overwrite::Dated, &REPORT.into(), encode_note(report)).await
     }
 
     pub async fn order(&self) -> Result<Option<StandbyOrder>, Error> {
@@ -166,7 +208,30 @@ impl Archive {
     }
 
     pub async fn write_order(&self, order: Option<StandbyOrder>) -> Result<(), Error> {
-        self.store.replace_insistently(&ORDER.into(), encode_note(&order)).await
+        // A withdrawal has no date. One that is late can only make the standby give a later order up.
+        self.store.replace_insistently(Overwrite::Dated, &ORDER.into(), encode_note(&order)).await
+    }
+
+    /// Rewrites an order, to show that its command still runs.
+    pub async fn renew_order(&self, order: StandbyOrder) -> Result<(), Error> {
+        self.write_order(Some(StandbyOrder { beat: self.report().await?.beat(), ..order })).await
+    }
+
+    pub async fn promotion(&self) -> Result<Option<Promotion>, Error> {
+        self.read_note(PROMOTED).await
+    }
+
+    pub async fn note_promotion(&self, promotion: &Promotion) -> Result<(), Error> {
+        self.store.create_insistently(&PROMOTED.into(), encode_note(promotion)).await.map(drop)
+    }
+
+    /// Whether a check of the copy's history has ever passed. An earlier version may have left files out.
+    pub async fn was_checked(&self) -> Result<bool, Error> {
+        self.read_note(CHECKED).await
+    }
+
+    pub async fn note_checked(&self) -> Result<(), Error> {
+        self.write_note(Overwrite::Same, CHECKED, &true).await
     }
 
     /// Gives this copy the primary's way to its fence, and its revocations.
@@ -189,7 +254,7 @@ impl FencePlan {
     /// Fails unless `cluster` could be founded with this archive and this fence. It claims neither.
     pub async fn check(&self, archive: Location, cluster: u64) -> Result<(), Error> {
         let archive = Archive::new(archive, cluster)?.patient();
-        archive.is_claimed().await?;
+        archive.check_unfounded().await?;
         archive.check_store().await?;
         match &self.place {
             Some(place) => archive.vacant_place(place).await.map(drop),

@@ -30,6 +30,18 @@ const SLOW_BYTES_PER_SECOND: f64 = 4e6;
 /// The deletions that are sent at once.
 const MAX_DELETIONS: usize = 16;
 
+/// Why an object may be written with no condition. A write can arrive at any time after its sender has given up, and so after a
+/// later one. Whatever is none of these must be [created](Store::create), or be a [`Versioned`](crate::notes::Versioned) note.
+#[derive(Clone, Copy)]
+pub(crate) enum Overwrite {
+    /// Every write of this name means the same.
+    Same,
+    /// The contents say when they were written, and their readers go by that.
+    Dated,
+    /// A late write puts an earlier value back. A comment says what that costs.
+    Unordered,
+}
+
 #[derive(Clone)]
 pub(crate) struct Store {
     place: Place,
@@ -230,25 +242,37 @@ impl Store {
         self.send(limit, path, of_folder, of_bucket).await
     }
 
-    pub async fn replace(&self, path: &Path, contents: Bytes) -> Result<(), Error> {
+    pub async fn replace(&self, _: Overwrite, path: &Path, contents: Bytes) -> Result<(), Error> {
         let copy = contents.clone();
         let of_bucket = |bucket: Bucket, path| async move { bucket.replace(&path, copy).await };
         self.send(Limit::Write, path, move |root, path| root.replace(path, &contents), of_bucket).await
     }
 
-    /// The same, for an object that may be written twice, and late. A request on a connection that has fallen silent is given up only
-    /// after 30 seconds, so a bucket is sent another beside it, and then a third.
-    pub async fn replace_insistently(&self, path: &Path, contents: Bytes) -> Result<(), Error> {
-        let delay = MIN_RESEND_DELAY + Duration::from_secs_f64(contents.len() as f64 / SLOW_BYTES_PER_SECOND);
+    pub async fn replace_insistently(&self, why: Overwrite, path: &Path, contents: Bytes) -> Result<(), Error> {
+        self.insist(contents.len(), || self.replace(why, path, contents.clone())).await
+    }
+
+    pub async fn create_insistently(&self, path: &Path, contents: Bytes) -> Result<bool, Error> {
+        self.insist(contents.len(), || self.create(path, contents.clone())).await
+    }
+
+    /// A request on a connection that has fallen silent is given up only after 30 seconds, so a bucket is sent another write beside
+    /// it, and then a third.
+    async fn insist<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        bytes: usize,
+        write: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let delay = MIN_RESEND_DELAY + Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
         let after = async |delay| {
             sleep(delay).await;
-            self.replace(path, contents.clone()).await
+            write().await
         };
         tokio::select! {
             biased;
-            result = self.replace(path, contents.clone()) => result,
-            Ok(()) = after(delay), if self.is_bucket() => Ok(()),
-            Ok(()) = after(3 * delay), if self.is_bucket() => Ok(()),
+            result = write() => result,
+            Ok(written) = after(delay), if self.is_bucket() => Ok(written),
+            Ok(written) = after(3 * delay), if self.is_bucket() => Ok(written),
         }
     }
 

@@ -1,7 +1,9 @@
 //! A restore's side of the fence: the order in which it founds the new cluster's, and closes the old one's.
 //!
 //! **Invariant:** a takeover succeeds only once the cluster that it replaces has been fenced. The replacement's own fence then names
-//! every lease that it must wait for. It may stop after any request, and be run again. A rehearsal only reads its source.
+//! every lease that it must wait for. It may stop after any request, and be run again, and that request may arrive at any later time.
+//! So each attempt can only lengthen the wait, and only the link that has closed the old fence shortens it. A rehearsal only reads
+//! its source.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,8 +18,6 @@ use crate::{Archive, Error, Fence, FenceState, Location};
 
 /// The fence's place may be in a region that answers nothing.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A rehearsal only reads revocations there, and can do without.
-const REHEARSAL_FENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the operator has said of a new cluster's fence.
 #[derive(Default)]
@@ -32,6 +32,7 @@ impl FencePlan {
     /// Claims a new cluster's archive, unless its fence could not be founded. A claim is for good.
     pub async fn claim(&self, archive: Location, cluster: ClusterId) -> Result<Archive, Error> {
         let archive = Archive::new(archive, cluster.0)?.patient();
+        archive.check_unfounded().await?;
         if let Some(place) = &self.place {
             archive.vacant_place(place).await?;
         }
@@ -79,11 +80,7 @@ impl Succession<'_> {
         let mut revoked = source.revocations().await?;
         let wait = match self.replaces {
             Some(cluster) => self.replace(source, backup, cluster).await?,
-            None => {
-                // A rehearsal must work from a copy alone.
-                _ = timeout(REHEARSAL_FENCE_TIMEOUT, source.gather_at_fence(&mut revoked)).await;
-                self.found_archive(source, None, BTreeMap::new()).await.map(|_| Duration::ZERO)?
-            }
+            None => self.found_archive(source, None, BTreeMap::new()).await.map(|_| Duration::ZERO)?,
         };
         let inherit = async {
             if let Some(ClusterId(replaced)) = self.replaces {
@@ -106,6 +103,7 @@ impl Succession<'_> {
         let holder = holder(source).await?;
         if holder.0.cluster() == self.cluster.0 {
             // An earlier attempt of this restore has got that far.
+            holder.0.check_unfounded().await?;
             return Ok(holder.1?.state().wait().unwrap_or_default());
         }
         let Replaced { archive: old, fence, state, awaited } =
@@ -125,33 +123,38 @@ impl Succession<'_> {
         }
         let wait = wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default());
 
-        let archive = self.found_archive(source, state.map(|state| state.lease), awaited).await?;
+        let (archive, mut earlier) = self.found_archive(source, state.map(|state| state.lease), awaited).await?;
         let take_over = async {
             archive.note_replaced(&old, fence.as_ref().map(Fence::place)).await?;
             if let Some(mut fence) = fence {
                 fence.close(&archive).await?;
                 old.take_revocations(fence.place()).await?;
+                if let Some(new) = &mut earlier {
+                    new.await_only(cluster.0, fence.state()).await?;
+                }
             }
             old.fence(&archive).await
         };
-        take_over.await.with_context(|| self.half_done()).map(|()| wait)
+        take_over.await.with_context(|| self.half_done())?;
+        Ok(earlier.and_then(|it| it.state().wait()).unwrap_or(wait))
     }
 
+    /// Also gives the new fence, if an earlier attempt has begun it.
     async fn found_archive(
         &self,
         source: &Archive,
         old_lease: Option<Duration>,
         awaited: BTreeMap<u64, Duration>,
-    ) -> Result<Archive, Error> {
+    ) -> Result<(Archive, Option<Fence>), Error> {
         let archive = self.fence.claim(self.archive.clone(), self.cluster).await?;
         archive.descend_from(source).await?;
         let lease = self.fence.lease.or(old_lease.filter(|lease| !lease.is_zero())).unwrap_or(wire::DEFAULT_LEASE);
         let place = self.fence.place.as_ref();
-        match self.replaces {
+        let earlier = match self.replaces {
             Some(_) => Fence::found_replacement(&archive, place, lease, awaited).await?,
-            None => Fence::found(&archive, place, lease, awaited).await?,
-        }
-        Ok(archive)
+            None => Fence::found(&archive, place, lease, awaited).await.map(|()| None)?,
+        };
+        Ok((archive, earlier))
     }
 
     /// What to tell the operator of a failure from the first write on.

@@ -38,10 +38,13 @@ impl Fence {
         Ok(())
     }
 
-    /// Gives leases of this length again, unless somebody has already.
-    pub async fn resume(&mut self, lease: Duration) -> Result<(), Error> {
+    /// Undoes a switch-over or a promotion that has been given up. It takes the next number, so no suspension or closing that is
+    /// still on its way can arrive. A cluster that is suspended gets leases of the length `resume_with` again, if that is given.
+    ///
+    /// That needs only the first place. The lease is not announced, since the cluster has had it before.
+    pub async fn call_off(&mut self, resume_with: Option<Duration>) -> Result<(), Error> {
         self.refresh().await?;
-        let lease = self.state().lease.is_zero().then_some(lease);
-        self.change(&FenceChange { lease, ..FenceChange::default() }).await
+        let lease = resume_with.filter(|_| self.state().lease.is_zero());
+        self.add_link(self.state().clone().changed(&FenceChange { lease, ..FenceChange::default() })).await
     }
 }

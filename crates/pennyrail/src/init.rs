@@ -138,7 +138,7 @@ impl Args {
         println!("Copies of each shard: {replicas}. The cluster serves once it has nodes on that many machines.");
         self.nodes.inspect(|nodes| println!("No shard is loaded until {nodes} nodes have joined."));
         let is_salvaged = source.is_salvaged(name).await?;
-        let wait = successor.found(&source, backup).await?;
+        let wait = successor.found(&source, &backup).await?;
         match self.replace {
             Some(old) if wait.is_zero() => {
                 println!("Cluster {:016x} is fenced. Make sure that none of its nodes still runs.", old.0)

@@ -25,7 +25,7 @@ pub struct Args {
     http_threads: Option<u8>,
     /// Nodes of the cluster. Any one that is up is enough
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = typed::address)]
-    join: Vec<Addr>,
+    pub join: Vec<Addr>,
     // This keeps strangers out, with TLS and tokens. It is off only because a node cannot make its cluster's
     // certificates, so turn it on wherever there is real money. In one pair of runs of the rush, TLS cost 14% more CPU,
     // and the commit p99 was 53 ms against 14. See journal/decisions/security.md, and "TLS" in

@@ -1,6 +1,7 @@
 //! `pennyrail standby`. All but `follow` need only the standby's copy, through which they talk with it.
 
 use std::{
+    convert::Infallible,
     io::{IsTerminal, Write, stdin, stdout},
     os::unix::process::CommandExt,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -51,6 +52,11 @@ pub enum Command {
         /// Go on although the primary has served for more than seconds beyond the standby's cut
         #[arg(long)]
         despite_gap: bool,
+        // This lets a promotion go on with credentials that the primary no longer has. It is off because that may revive a retired
+        // secret. Give it if the latest were lost with the region. See journal/bugs/1955-a-rotation-leaves-the-standby-behind.md.
+        /// Go on although the standby's credentials are not the primary's
+        #[arg(long)]
+        despite_credentials: bool,
     },
     /// The same while the primary is well. It loses nothing, and payments pause for some seconds
     Switch {
@@ -92,7 +98,9 @@ impl Command {
         match self {
             Command::Follow(follow) => follow.run(),
             Command::Status { copy, json } => runtime()?.block_on(status(copy, json)),
-            Command::Promote { copy, yes, despite_gap } => runtime()?.block_on(promote(copy, yes, despite_gap)),
+            Command::Promote { copy, yes, despite_gap, despite_credentials } => {
+                runtime()?.block_on(promote(copy, yes, despite_gap, despite_credentials))
+            }
             Command::Switch { copy } => runtime()?.block_on(switch(copy)),
         }
     }
@@ -129,8 +137,16 @@ impl Follow {
                 drained_link: None,
             };
             runtime.block_on(async {
-                match Standby::start(self.from.clone(), self.copy.copy.clone(), successor, secrets_tag).await? {
-                    Some(standby) => standby.run().await.map(|()| true),
+                match Standby::start(
+                    self.from.clone(),
+                    self.copy.copy.clone(),
+                    successor,
+                    secrets_tag,
+                    self.node.join.clone(),
+                )
+                .await?
+                {
+                    Some(standby) => standby.run().await,
                     None => Ok(false),
                 }
             })
@@ -161,7 +177,10 @@ fn between(earlier: Timestamp, later: Timestamp) -> Duration {
 
 /// The standby's last report. It may have stopped just before it could say that it had been promoted, and then its node's log shows that.
 async fn last_report(copy: &Archive) -> Result<StandbyReport, Error> {
-    let mut report = copy.report().await?;
+    let (mut report, promotion) = tokio::try_join!(copy.report(), copy.promotion())?;
+    if promotion.is_some() {
+        (report.stage, report.promotion) = (StandbyStage::Promoted, promotion);
+    }
     if let Some(archive) = report.promotion.as_ref().and_then(|it| it.archive.parse().ok()) {
         let has_run = async { Archive::open(archive).await?.newest_waybill().await };
         if report.stage != StandbyStage::Promoted && has_run.await.is_ok_and(|(number, _)| number > 0) {
@@ -177,16 +196,15 @@ fn promoted(report: &StandbyReport) -> Option<Promotion> {
 
 /// A report that the standby has written since this call, so that no clock is needed to tell that it runs.
 async fn fresh_report(copy: &Archive) -> Result<StandbyReport> {
-    let (first, began) = (last_report(copy).await?, Instant::now());
-    let mut report = first.clone();
-    while report.written == first.written && promoted(&report).is_none() {
+    let (mut report, mut earlier, began) = (last_report(copy).await?, Vec::new(), Instant::now());
+    while !earlier.iter().any(|it| report.follows(it)) && promoted(&report).is_none() {
         ensure!(
             began.elapsed() < SILENCE_TIMEOUT,
             "the standby is not running: its last report is of {}. Start `pennyrail standby follow`",
             rfc3339(report.written)
         );
         sleep(POLL_INTERVAL).await;
-        report = last_report(copy).await?;
+        earlier.push(std::mem::replace(&mut report, last_report(copy).await?));
     }
     Ok(report)
 }
@@ -226,11 +244,12 @@ async fn status(Copy { copy }: Copy, json: bool) -> Result<()> {
     }
     ensure!(promoted(&report).is_none(), "this is no longer a standby");
     let is_ready = report.held.is_some() && report.primary_read.is_some() && report.gap.is_none();
+    let is_ready = is_ready && !matches!(report.stage, StandbyStage::Promoting(_));
     ensure!(is_ready && report.troubles.is_empty(), "the standby is not ready");
     Ok(())
 }
 
-async fn promote(Copy { copy }: Copy, yes: bool, despite_gap: bool) -> Result<()> {
+async fn promote(Copy { copy }: Copy, yes: bool, despite_gap: bool, despite_credentials: bool) -> Result<()> {
     let copy = Archive::open_copy(copy).await?;
     let mut report = fresh_report(&copy).await?;
     if report.held.is_none() && promoted(&report).is_none() {
@@ -248,7 +267,7 @@ async fn promote(Copy { copy }: Copy, yes: bool, despite_gap: bool) -> Result<()
     if let Some(held) = report.held {
         say(describe(&report).join("\n"));
         say(format!(
-            "A promotion loses whatever the primary has confirmed since {}, and what it confirms until its leases end.",
+            "A promotion loses whatever the primary has confirmed since {}, and what it confirms until its leases end, unless that reaches the standby.",
             rfc3339(held.began)
         ));
         ensure!(
@@ -260,7 +279,7 @@ async fn promote(Copy { copy }: Copy, yes: bool, despite_gap: bool) -> Result<()
             "nothing has been changed. To promote the standby, give --yes. If the primary is well, `pennyrail standby switch` loses nothing"
         );
     }
-    let order = StandbyOrder { id: rand::random(), beat: 0, despite_gap, resume_with: None, drained_link: None };
+    let order = StandbyOrder { despite_gap, despite_credentials, ..StandbyOrder::after(&report) };
     let promotion = command(&copy, order, &*server::stop_signal()?).await;
     withdraw_order(&copy).await;
     await_service(promotion?).await
@@ -284,9 +303,7 @@ async fn switch(Copy { copy }: Copy) -> Result<()> {
     let mut fence = Fence::find_original(&copy).await?;
     if fence.check_open().is_err() {
         // The standby finishes what it has begun, and refuses if somebody else has closed the fence.
-        let order =
-            StandbyOrder { id: rand::random(), beat: 0, despite_gap: false, resume_with: None, drained_link: None };
-        return await_service(command(&copy, order, &*server::stop_signal()?).await?).await;
+        return await_service(command(&copy, StandbyOrder::after(&report), &*server::stop_signal()?).await?).await;
     }
     say(describe(&report).join("\n"));
     let is_following = report.primary_read.is_some_and(|read| between(read, report.written) <= SILENCE_TIMEOUT);
@@ -294,6 +311,9 @@ async fn switch(Copy { copy }: Copy) -> Result<()> {
         report.held.is_some() && is_following && report.gap.is_none(),
         "a switch-over needs a standby that keeps up, and a primary whose shards all serve. Nothing has been changed"
     );
+    if let Some(obstacle) = report.obstacles.first() {
+        bail!("nothing has been changed, since {obstacle}");
+    }
     let (lease, longest) = (fence.state().lease, fence.state().longest);
     ensure!(fence.state().awaited.is_empty(), "the primary does not serve yet; see `pennyrail fence`");
     ensure!(
@@ -307,21 +327,13 @@ async fn switch(Copy { copy }: Copy) -> Result<()> {
     let stop = server::stop_signal()?;
     say(format!("Suspending the primary. It serves for up to {} more.", format_duration(longest)));
     let lease = if lease.is_zero() { USUAL_LEASE } else { lease };
-    let mut order =
-        StandbyOrder { id: rand::random(), beat: 0, despite_gap: false, resume_with: Some(lease), drained_link: None };
+    let order = StandbyOrder { resume_with: Some(lease), ..StandbyOrder::after(&report) };
     // From now on the standby resumes the primary, if this command is killed.
-    copy.write_order(Some(order)).await?;
+    copy.renew_order(order).await?;
     let switch = async {
-        let beat = async {
-            loop {
-                sleep(POLL_INTERVAL).await;
-                order.beat += 1;
-                _ = copy.write_order(Some(order)).await;
-            }
-        };
         tokio::select! {
             drained = fence.drain() => drained?,
-            never = beat => never,
+            never = keep_standing(&copy, order) => match never {},
             () = stopped(&stop) => bail!("interrupted"),
         }
         command(&copy, StandbyOrder { drained_link: Some(fence.state().number), ..order }, &stop).await
@@ -330,7 +342,7 @@ async fn switch(Copy { copy }: Copy) -> Result<()> {
         Ok(promotion) => return await_service(promotion).await,
         Err(failure) => failure,
     };
-    let resumed = fence.resume(lease).await;
+    let resumed = fence.call_off(Some(lease)).await;
     if resumed.is_ok() {
         withdraw_order(&copy).await;
     }
@@ -354,17 +366,29 @@ async fn stopped(stop: &AtomicBool) {
     }
 }
 
+/// It also shows a failure, since the standby cannot report one that keeps the order from it.
+async fn keep_standing(copy: &Archive, order: StandbyOrder) -> Infallible {
+    let mut has_failed = false;
+    loop {
+        let renewed = copy.renew_order(order).await;
+        if let (Err(why), false) = (&renewed, std::mem::replace(&mut has_failed, renewed.is_err())) {
+            say(format!("Promoting: waiting for the copy: {why}"));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Keeps an order standing until the standby has carried it out. A planned one is not waited for without end, since payments pause.
-async fn command(copy: &Archive, mut order: StandbyOrder, stop: &AtomicBool) -> Result<Promotion> {
+async fn command(copy: &Archive, order: StandbyOrder, stop: &AtomicBool) -> Result<Promotion> {
     let carry_out = async {
         let (mut shown, mut since) = (None, Instant::now());
         loop {
-            order.beat += 1;
-            let (written, report) = tokio::join!(copy.write_order(Some(order)), last_report(copy));
+            let report =
+                timeout(SILENCE_TIMEOUT, last_report(copy)).await.unwrap_or(Err(Error::TimedOut(SILENCE_TIMEOUT)));
             if let Some(promotion) = report.as_ref().ok().and_then(promoted) {
                 return Ok(promotion);
             }
-            let doing = match written.and(report).map(|report| report.stage) {
+            let doing = match report.map(|report| report.stage) {
                 Ok(StandbyStage::Refused { order: id, why }) if id == order.id => {
                     bail!("the standby has not been promoted: {why}")
                 }
@@ -382,6 +406,7 @@ async fn command(copy: &Archive, mut order: StandbyOrder, stop: &AtomicBool) -> 
     };
     tokio::select! {
         result = carry_out => result,
+        never = keep_standing(copy, order) => match never {},
         () = stopped(stop) => Err(anyhow!("interrupted. A standby that has closed the fence goes on; see `pennyrail standby status`")),
     }
 }

@@ -32,7 +32,6 @@ pub struct Backup {
 }
 
 /// A backup whose money adds up. Its shards have been read a few at a time, and are not kept.
-#[derive(Clone)]
 pub struct AuditedBackup {
     pub manifest: Manifest,
     /// In the manifest's order.
@@ -111,8 +110,24 @@ async fn read_shards<T: Send + 'static>(
 impl Successor<'_> {
     /// Makes an unused folder the first node of a new cluster that will load the backup. Nothing is served
     /// until [`serve`](crate::serve). Returns how long the new nodes wait for the leases of the old ones.
-    pub async fn found(&self, source: &Archive, backup: AuditedBackup) -> Result<Duration> {
-        let AuditedBackup { mut manifest, outlines, links, .. } = backup;
+    pub async fn found(&self, source: &Archive, backup: &AuditedBackup) -> Result<Duration> {
+        let wait = self.found_folder(source, backup).await?;
+        self.note_founding(source, backup).await.map(|()| wait)
+    }
+
+    /// The second half of that. It fails only if another folder has founded the cluster, since the node does whatever is left.
+    pub(crate) async fn note_founding(&self, source: &Archive, backup: &AuditedBackup) -> Result<()> {
+        if self.folder.note_founding(self.archive).await?
+            && let Ok(archive) = self.archive.connect(self.cluster)
+        {
+            _ = archive.note_origin(source, backup.manifest.name, &backup.links).await;
+        }
+        Ok(())
+    }
+
+    /// The first half. It may be dropped at any point, and be run again.
+    pub(crate) async fn found_folder(&self, source: &Archive, backup: &AuditedBackup) -> Result<Duration> {
+        let (mut manifest, outlines) = (backup.manifest.clone(), &backup.outlines);
         let disk = self.folder.disk(&self.config.addr);
         disk.check_foundable().with_context(|| self.folder.unusable())?;
         ensure!(source.cluster() != self.cluster.0, "a restored cluster needs an id of its own");
@@ -127,12 +142,13 @@ impl Successor<'_> {
         // A rehearsal has nothing that is worth a schedule of backups.
         manifest.policy.backup_every.take_if(|_| replaces.is_none());
         let found_folder = async {
-            self.archive.connect(self.cluster)?.note_origin(source, manifest.name, &links).await?;
+            self.archive.connect(self.cluster)?.inherit_losses_of(source, manifest.name).await?;
             revoke(&mut manifest.tokens, revoked);
             let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
             let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
-            startup::found_restored(disk, self.config, cluster_config, &manifest, &outlines, self.nodes, self.is_paused)
-                .with_context(|| self.folder.unusable())
+            let Successor { config, nodes, is_paused, .. } = *self;
+            let found = || startup::found_restored(disk, config, cluster_config, &manifest, outlines, nodes, is_paused);
+            self.folder.write_founding(cluster, found)
         };
         found_folder.await.with_context(|| succession.half_done()).map(|()| wait)
     }

@@ -89,6 +89,12 @@ impl Replay {
         serving.fold((0, 0), |(accounts, shards), shard| (accounts + shard.accounts(), shards + 1))
     }
 
+    /// What its shards lead to in the archive.
+    pub fn links(&mut self) -> Vec<(Key, Link)> {
+        let serving = self.followers.values_mut().filter_map(Follower::shard).filter(|it| it.served().is_some());
+        serving.flat_map(|shard| Vec::from_iter(shard.links())).collect()
+    }
+
     /// Audits the cut of the waybill to which it has advanced.
     pub async fn finish(self, archive: &Archive, target: Waybill) -> Result<Rolled, Error> {
         let cut = target.whole_cut().ok_or_else(|| unsound(Invalid("the cut is not whole")))?;

@@ -2,7 +2,8 @@
 //! no other archive.
 //!
 //! **Invariant:** each file that one in the copy leads to is there too, or is noted as pending or lost. So a walk stops at any file
-//! that the copy has, and no run lists the history or walks it twice.
+//! that the copy has, and no run lists the history or walks it twice. The note has versions, so that holds whatever writes arrive
+//! late, and however many standbys use the copy.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -12,8 +13,8 @@ use ledger::FileId;
 use parquet::errors::ParquetError;
 use tokio::time::Instant;
 
-use super::{Mirror, Progress};
-use crate::{Error, compute, file, index::Index, path};
+use super::Mirror;
+use crate::{Error, compute, file, index::Index, path, store::Overwrite::Same};
 
 /// The files that are copied at once, of about 12 MB at most.
 const MAX_FILES: usize = 32;
@@ -27,11 +28,21 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 type Fetched = (Bytes, BTreeSet<FileId>);
 
 impl Mirror {
-    pub(super) async fn copy_history(&mut self, mut wanted: BTreeSet<FileId>) -> Result<(), Error> {
+    /// The next step copies these files again, and whatever they lead to that the copy lacks.
+    pub fn mend(&mut self, files: BTreeSet<FileId>) {
+        for file in files {
+            self.copied.remove(&file);
+            self.wanted.insert(file);
+            self.damaged.insert(file);
+        }
+    }
+
+    pub(crate) async fn copy_history(&mut self, mut wanted: BTreeSet<FileId>) -> Result<(), Error> {
         if self.copied.len() > MAX_REMEMBERED {
             self.copied.clear();
         }
-        let mut progress = self.progress.clone();
+        wanted.append(&mut self.wanted);
+        let mut progress = self.progress.get().clone();
         if self.retried.is_none_or(|at| at.elapsed() >= RETRY_INTERVAL) {
             self.retried = Some(Instant::now());
             progress.pending.append(&mut progress.lost);
@@ -42,16 +53,21 @@ impl Mirror {
             wanted.retain(|file| !is_settled(file) && !progress.pending.contains(file));
             let batch = Vec::from_iter(progress.pending.iter().chain(&wanted).copied().take(MAX_FILES));
             if batch.is_empty() {
-                return self.save(progress).await;
+                return self.progress.set(&self.copy, progress).await;
             }
             let sizes = try_join_all(batch.iter().map(async |&file| self.copy.store.size(&path(file)).await)).await?;
             let (present, absent): (Vec<_>, Vec<_>) =
-                batch.into_iter().zip(sizes).partition(|(_, size)| size.is_some());
+                batch.into_iter().zip(sizes).partition(|(file, size)| size.is_some() && !self.damaged.remove(file));
+            if !present.is_empty() {
+                // Whoever wrote those has first noted what they lead to, perhaps in a version that this run has not read.
+                self.progress.check_last(&self.copy).await?;
+            }
             self.copied.extend(present.into_iter().map(|(file, _)| file));
             let fetched = try_join_all(absent.iter().map(|&(file, _)| self.fetch_file(file))).await?;
             let mut writes = Vec::new();
             for ((file, _), fetched) in absent.into_iter().zip(fetched) {
                 let Some((contents, below)) = fetched else {
+                    progress.pending.remove(&file);
                     match self.copy.has_given_up(file).await? {
                         true => self.copied.insert(file),
                         false => progress.lost.insert(file),
@@ -61,9 +77,9 @@ impl Mirror {
                 progress.pending.extend(below.into_iter().filter(|it| !self.copied.contains(it)));
                 writes.push((file, contents));
             }
-            self.save(Progress::clone(&progress)).await?;
+            self.progress.set(&self.copy, progress.clone()).await?;
             let write = async |(file, contents): &(FileId, Bytes)| {
-                self.copy.store.replace_insistently(&path(*file), contents.clone()).await
+                self.copy.store.replace_insistently(Same, &path(*file), contents.clone()).await
             };
             try_join_all(writes.iter().map(write)).await?;
             self.copied.extend(writes.into_iter().map(|(file, _)| file));

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use wire::{LegPart, SegmentId, Waybill, WholeCut};
 
-use crate::{Archive, Error, compute};
+use crate::{Archive, Error, compute, notes::Versioned};
 
 const PROGRESS: &str = "standby/progress";
 /// The most waybills that are copied in one step.
@@ -48,7 +48,11 @@ pub struct Mirror {
     primary: Archive,
     copy: Archive,
     note_files: NoteFiles,
-    progress: Progress,
+    progress: Versioned<Progress>,
+    /// Files that no leg may name, and that the copy needs.
+    wanted: BTreeSet<FileId>,
+    /// Those that are to be copied again, though the copy may have them.
+    damaged: BTreeSet<FileId>,
     /// The number of the next waybill to copy.
     next: u64,
     newest_cut: Option<WholeCut>,
@@ -62,7 +66,7 @@ pub struct Mirror {
 }
 
 /// What a step has found.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Step {
     /// The newest whole cut in the copy.
     pub newest_cut: Option<WholeCut>,
@@ -71,8 +75,8 @@ pub struct Step {
     /// The number of the primary's next waybill, if that was absent at some moment during the step.
     pub absent: Option<u64>,
     pub has_copied: bool,
-    /// How many files of history the primary lacks.
-    pub lost_files: usize,
+    /// The files of history that the primary lacks.
+    pub lost_files: BTreeSet<FileId>,
 }
 
 impl Mirror {
@@ -80,9 +84,8 @@ impl Mirror {
     pub async fn resume(primary: Archive, copy: Archive, note_files: NoteFiles) -> Result<Mirror, Error> {
         primary.check_owner().await?;
         copy.inherit_losses(&primary).await?;
-        let (mut progress, (number, newest)) =
-            (copy.read_note::<Progress>(PROGRESS).await?, copy.newest_waybill().await?);
-        progress.pending.extend(primary.all_substitutes().await?);
+        let (progress, (number, newest)) = (Versioned::read(&copy, PROGRESS).await?, copy.newest_waybill().await?);
+        let wanted = primary.all_substitutes().await?.into_iter().collect();
         let (next, newest_cut) = (number + u64::from(newest.is_some()), newest.and_then(|it| it.newest_cut));
         let copied = HashSet::new();
         Ok(Mirror {
@@ -90,6 +93,8 @@ impl Mirror {
             copy,
             note_files,
             progress,
+            wanted,
+            damaged: BTreeSet::new(),
             next,
             newest_cut,
             window: 1,
@@ -119,34 +124,27 @@ impl Mirror {
             Err(Error::BadLog(_)) if self.aim_anew().await? => self.copy_some(highest, &mut step).await?,
             copied => copied?,
         }
-        Ok(Step { newest_cut: self.newest_cut, lost_files: self.progress.lost.len(), ..step })
+        Ok(Step { newest_cut: self.newest_cut, lost_files: self.progress.get().lost.clone(), ..step })
     }
 
     /// Says whether there is a later cut to aim at.
     async fn aim_anew(&mut self) -> Result<bool, Error> {
         let newest = self.primary.whole_cut_at(Timestamp(u64::MAX)).await?;
-        let Some(aim) = newest.filter(|it| it.number >= self.next && it.number > self.progress.aim) else {
+        let Some(aim) = newest.filter(|it| it.number >= self.next && it.number > self.progress.get().aim) else {
             return Ok(false);
         };
-        self.save(Progress { aim: aim.number, ..self.progress.clone() }).await.map(|()| true)
-    }
-
-    async fn save(&mut self, progress: Progress) -> Result<(), Error> {
-        if progress != self.progress {
-            self.copy.write_note(PROGRESS, &progress).await?;
-            self.progress = progress;
-        }
-        Ok(())
+        self.progress.set(&self.copy, Progress { aim: aim.number, ..self.progress.get().clone() }).await.map(|()| true)
     }
 
     async fn copy_some(&mut self, highest: Option<u64>, step: &mut Step) -> Result<(), Error> {
-        if self.progress.aim == 0 {
+        let aim = self.progress.get().aim;
+        if aim == 0 {
             return Err(Error::BadLog(
                 "has no whole cut. A cluster ships its log from format 6 on, once it serves".into(),
             ));
         }
-        let aim = match self.progress.aim >= self.next {
-            true => Some(self.primary.waybill(self.progress.aim).await?),
+        let aim = match aim >= self.next {
+            true => Some(self.primary.waybill(aim).await?),
             false => None,
         };
         self.next = self.next.max(aim.as_ref().map_or(0, Waybill::first_needed));

@@ -4,6 +4,7 @@
 //! **Invariant:** two ledgers never hold leases at once, and none serves again after the next has. A node that gets a lease knows
 //! every revocation that an earlier ledger has confirmed. And once the faults end, one more restore always leads to a lease.
 
+mod late_writes;
 mod standby;
 pub(crate) mod store;
 

@@ -32,7 +32,7 @@ impl World {
         self.0.borrow().sources.last().unwrap().clone()
     }
 
-    async fn set_second(self, source: String, second: SecondPlace) -> Result<(), Error> {
+    pub(super) async fn set_second(self, source: String, second: SecondPlace) -> Result<(), Error> {
         let archive = Archive::open(at(&source)).await?;
         self.ship(&archive).await?;
         Fence::find_original(&archive).await?.change(&FenceChange { second: Some(second), ..Default::default() }).await
@@ -48,7 +48,11 @@ impl World {
 
     async fn resume(self) {
         let resume = async {
-            Fence::find_original(&Archive::open(at(&self.newest_source())).await?).await?.resume(any_lease()).await
+            let mut fence = Fence::find_original(&Archive::open(at(&self.newest_source())).await?).await?;
+            match (any_lease(), fence.state().lease.is_zero()) {
+                (lease, true) => fence.call_off(Some(lease)).await,
+                _ => fence.change(&FenceChange::default()).await,
+            }
         };
         mortal(3_000, resume).await;
     }

@@ -2,7 +2,15 @@
 //!
 //! **Invariant:** a request takes effect at one moment or never. That moment may come after its caller has crashed or given up.
 
-use std::{cell::RefCell, collections::BTreeSet, fmt, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    fmt,
+    future::pending,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream::BoxStream};
 use object_store::{
@@ -14,7 +22,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use tokio::time::sleep;
+use tokio::{sync::Notify, time::sleep};
 
 use crate::{Location, bucket::Bucket, store::Store};
 
@@ -28,11 +36,15 @@ pub struct Cloud {
     /// The buckets that answer nothing to the nodes of a cluster, or with 0, to everybody else.
     pub cut_off: BTreeSet<(u64, String)>,
     pub requests: u64,
+    /// The writes that are still on their way, though their senders have been [killed](killed_at).
+    late: Vec<(Contents, Path, PutPayload, PutOptions)>,
 }
 
 tokio::task_local! {
     /// The cluster of the node that is looking at its fence.
     pub static NODE_OF: u64;
+    /// How many more writes a command makes, and what kills it at the next.
+    static DOOM: (Cell<u64>, Rc<Notify>);
 }
 
 thread_local! {
@@ -42,8 +54,24 @@ thread_local! {
 /// From now on, every bucket that this thread connects to is simulated.
 pub fn begin(seed: u64) {
     let rng = SmallRng::seed_from_u64(seed);
-    let (objects, hung, cut_off) = Default::default();
-    CLOUD.set(Some(Cloud { objects, rng, faults: 0.0, hung, cut_off, requests: 0 }));
+    let (objects, hung, cut_off, late) = Default::default();
+    CLOUD.set(Some(Cloud { objects, rng, faults: 0.0, hung, cut_off, requests: 0, late }));
+}
+
+/// Kills a command as it sends the write that follows so many others. That one [arrives late](deliver_late_writes). None if it was killed.
+pub async fn killed_at<T>(writes: u64, command: impl Future<Output = T>) -> Option<T> {
+    let kill = Rc::new(Notify::new());
+    tokio::select! {
+        biased;
+        () = kill.notified() => None,
+        result = DOOM.scope((Cell::new(writes), kill.clone()), command) => Some(result),
+    }
+}
+
+pub async fn deliver_late_writes() {
+    for (bucket, path, payload, options) in cloud(|it| std::mem::take(&mut it.late)) {
+        _ = bucket.put_opts(&path, payload, options).await;
+    }
 }
 
 pub fn is_simulated() -> bool {
@@ -118,6 +146,15 @@ impl fmt::Display for Server {
 impl ObjectStore for Server {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let path = path.clone();
+        let is_last = |(left, kill): &(Cell<u64>, Rc<Notify>)| {
+            let is_last = left.replace(left.get().saturating_sub(1)) == 0;
+            is_last.then(|| kill.notify_one()).is_some()
+        };
+        if DOOM.try_with(is_last).unwrap_or(false) {
+            let write = (contents(&self.0), path, payload, options);
+            cloud(|it| it.late.push(write));
+            return pending().await;
+        }
         self.serve(|it| async move { it.put_opts(&path, payload, options).await }).await
     }
 

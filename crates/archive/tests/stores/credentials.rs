@@ -53,3 +53,23 @@ async fn a_fence_is_not_given_the_archives_keys_because_its_own_name_no_place() 
     assert!(moved.is_err_and(|error| error.to_string().contains("PENNYRAIL_FENCE")));
     assert!(far.state().headers.is_empty());
 }
+
+/// A promoted standby's copy is its ancestor, and the guide has that in the bucket of the fence's second place.
+#[tokio::test]
+async fn an_ancestor_is_read_with_the_variables_that_it_was_written_with() {
+    let ([near, far], dir) = ([(); 2].map(|()| Server::start()), tempfile::tempdir().unwrap());
+    let [near_host, far_host] = [&near, &far].map(|server| server.url.trim_end_matches("/ledger"));
+    let variables = [
+        ("PENNYRAIL_FENCE", "s3://ledger/fence"),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ENDPOINT_URL_S3", near_host),
+        ("PENNYRAIL_FENCE_AWS_ENDPOINT_URL", far_host),
+    ];
+    let [copy, heir] =
+        ["s3://ledger/copy".parse().unwrap(), Location::Folder(dir.path().into())].map(|it| open(it, &variables));
+    let file = ledger::FileId::new(ledger::Day::of(ledger::Timestamp(1 << 41)), 1);
+    copy.claim().await.and(copy.write(file, Default::default()).await).unwrap();
+    heir.claim().await.and(heir.descend_from(&copy).await).unwrap();
+    assert!(matches!(heir.write(file, Default::default()).await, Err(archive::Error::Taken(_))));
+    assert!(near.state().headers.is_empty());
+}

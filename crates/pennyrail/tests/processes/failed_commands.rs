@@ -133,6 +133,27 @@ fn a_restore_is_finished_though_it_must_wait_for_other_leases_than_at_its_first_
 }
 
 #[test]
+fn an_old_folder_founds_no_cluster_a_second_time() {
+    let old = Bench::start(1);
+    let (name, id, from) = (back_up(&old), cluster_of(&archive(&old)), archive(&old));
+    let restore = format!("{INIT} --restore={name} --from={}", from.display());
+    for line in [INIT.into(), restore.clone(), format!("{restore} --replace={id}")] {
+        let dir = tempfile::tempdir().unwrap();
+        let init = || Command::new(PROGRAM).current_dir(&dir).args(line.split(' ')).output().unwrap();
+        let (obstacle, data) = (dir.path().join("archive/leases/1"), dir.path().join("data"));
+        fs::create_dir_all(&obstacle).unwrap();
+        assert!(!init().status.success());
+        fs::remove_dir(obstacle).unwrap();
+        let founding = fs::read(data.join("founding")).unwrap();
+        said(init());
+        fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
+        fs::write(data.join("founding"), founding).unwrap();
+        assert_fails(&init(), "has been founded already");
+        assert!(!data.join("head").exists());
+    }
+}
+
+#[test]
 fn a_refused_init_with_other_options_does_not_keep_the_first_from_being_finished() {
     let dir = tempfile::tempdir().unwrap();
     let fails =

@@ -569,8 +569,77 @@ fn a_standby_is_not_ready_while_it_accepts_a_secret_that_the_primary_has_retired
     bench.cluster.nodes[0].start().unwrap();
     region.await_report(|it| it.troubles.iter().any(|it| it.contains("other credentials")));
     assert_fails(&region.run(&["status"]), "not ready");
+    assert_fails(&region.run(&["switch"]), "other credentials");
+    assert_fails(&region.run(&["promote", "--yes", "--despite-gap"]), "--despite-credentials");
+    bench.pay(1);
     region.restart();
     region.await_all(&bench);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_promotion_keeps_what_the_primary_confirms_until_its_lease_ends_if_its_archive_answers() {
+    let (mut bench, _) = primary(1);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    let (output, sent) = under_load(&bench.runtime, &bench.client, || region.run(&["promote", "--yes"]));
+    assert!(said(output).contains("nothing has been lost"));
+    region.swap(&mut bench);
+    assert_kept(&bench, &sent, SystemTime::now());
+}
+
+#[test]
+#[ignore = "long"]
+fn an_old_folder_of_the_standby_joins_the_promoted_cluster_and_founds_nothing() {
+    let (mut bench, _) = primary(3);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    let founding = region.nodes[0].data.join("founding");
+    let old = fs::read(&founding).unwrap();
+
+    // No switch-over begins that would then wait for a machine.
+    region.nodes[2].kill();
+    region.await_report(|it| !it.obstacles.is_empty());
+    assert_fails(&region.run(&["switch"]), "would wait for a node at");
+    region.nodes[2].start().unwrap();
+    region.await_all(&bench);
+
+    said(region.run(&["switch"]));
+    region.swap(&mut bench);
+    bench.pay(1);
+    let first = &mut bench.cluster.nodes[0];
+    first.wipe().unwrap();
+    fs::create_dir_all(&first.data).and_then(|()| fs::write(&founding, old)).unwrap();
+    let backups = || fs::read_dir(region.copy.join("backups")).unwrap().count();
+    let (logged, before) = (fs::read_to_string(&first.log).unwrap().len(), backups());
+    first.start().unwrap();
+    let log = eventually(|| fs::read_to_string(&first.log).ok().filter(|it| it[logged..].contains("serves on")));
+    assert!(log[logged..].contains("this is a new node") && backups() == before, "{log}");
+    assert_eq!(bench.balance(), 1);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_standby_mends_a_copy_that_lacks_history_and_finishes_a_move_of_the_fence() {
+    let (bench, [first, _]) = primary(1);
+    let moving = first.join("leases/moving-from");
+    fs::write(&moving, format!("{:?}", archive(&bench))).unwrap();
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    let file = eventually(|| {
+        region.await_all(&bench);
+        let day = fs::read_dir(region.copy.join("history")).ok()?.next()?.ok()?.path();
+        fs::read_dir(day).ok()?.flatten().map(|it| it.path()).find(|file| text(file).ends_with(".parquet"))
+    });
+    assert_eq!(fs::read_to_string(moving).unwrap(), "null\n");
+    // The held cut must name the file.
+    (0..3).for_each(|_| region.await_all(&bench));
+
+    // As an earlier version may have left it.
+    region.nodes[0].kill();
+    [&file, &region.copy.join("standby/checked")].into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    region.nodes[0].start().unwrap();
+    region.await_all(&bench);
+    assert!(file.exists(), "status has passed without {}", file.display());
 }
 
 #[test]

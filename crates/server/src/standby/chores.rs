@@ -9,11 +9,15 @@ use archive::{Archive, Error, Fence, FenceChange, Mirror};
 use humantime::format_duration;
 use tokio::time::{sleep, timeout};
 
-use super::{MAX_UNCOVERED, MAX_WAIT, ORDER_TIMEOUT, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon, wait_for_leases};
+use super::{
+    CREDENTIALS, MAX_UNCOVERED, MAX_WAIT, PRIMARY, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon, wait_for_leases,
+};
 
 /// Between looks for the primary's next waybill, and for an order. Each is one read.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A twin counts as stopped once none of its reports has been seen for so long.
+const TWIN_TIMEOUT: Duration = Duration::from_secs(5);
 const FENCE_INTERVAL: Duration = Duration::from_secs(2);
 /// The test of an empty place writes there.
 const NEW_PLACES_INTERVAL: Duration = Duration::from_secs(60);
@@ -23,7 +27,9 @@ const TRIM_INTERVAL: Duration = Duration::from_hours(1);
 
 impl Standby<'_> {
     pub(super) async fn do_chores(&self) -> Infallible {
-        let watches = async { tokio::join!(self.watch_primary(), self.watch_fence(), self.watch_new_places()).0 };
+        let watches = async {
+            tokio::join!(self.watch_primary(), self.watch_fence(), self.check_history(), self.check_machines()).0
+        };
         tokio::join!(self.mirror(), watches, self.take_orders(), self.report(), self.trim()).0
     }
 
@@ -39,14 +45,16 @@ impl Standby<'_> {
         let mut mirror = Mirror::resume(self.open_primary().await?, self.copy.patient(), node::note_files).await?;
         loop {
             let began = Instant::now();
+            mirror.mend(std::mem::take(&mut self.found.borrow_mut().unreadable));
             let step = mirror.step().await?;
-            let lost = format!("files of history that the primary lacks, and so the copy too: {}", step.lost_files);
-            self.note("mirror", Vec::from_iter((step.lost_files > 0).then_some(lost)));
+            let lost =
+                format!("files of history that the primary lacks, and so the copy too: {}", step.lost_files.len());
+            self.note("mirror", Vec::from_iter((!step.lost_files.is_empty()).then_some(lost)));
             {
                 let mut found = self.found.borrow_mut();
                 found.log_end = found.log_end.max(step.log_end);
                 found.absent = step.absent.map(|number| (began, number)).or(found.absent);
-                found.newest_cut = step.newest_cut;
+                (found.newest_cut, found.lost_files) = (step.newest_cut, step.lost_files);
             }
             if !step.has_copied {
                 sleep(POLL_INTERVAL).await;
@@ -54,7 +62,7 @@ impl Standby<'_> {
         }
     }
 
-    async fn open_primary(&self) -> Result<Archive, Error> {
+    pub(super) async fn open_primary(&self) -> Result<Archive, Error> {
         let primary = soon(Archive::open_primary(self.primary.clone())).await?;
         (primary.cluster() == self.copy.cluster()).then_some(primary).ok_or(Error::Foreign(self.primary.clone()))
     }
@@ -76,7 +84,7 @@ impl Standby<'_> {
                 self.copy.learn_fence_from(&known).await.map(|()| primary = Some(known))
             };
             let learnt = soon(learn).await;
-            self.note_failure("primary", "the primary's archive cannot be read", &learnt);
+            self.note_failure(PRIMARY, "the primary's archive cannot be read", &learnt);
             sleep(FENCE_INTERVAL).await;
         }
     }
@@ -109,7 +117,9 @@ impl Standby<'_> {
             self.found.borrow_mut().has_closed_fence = is_own;
             return Ok(Vec::from_iter((!is_own).then(|| format!("cluster {successor:016x} has replaced the primary"))));
         }
-        let (is_barred, ()) = tokio::try_join!(self.copy.is_barred(&state), self.read_sign(&fence))?;
+        // The command that moved the fence may have stopped before its last step, which needs the place that the fence has left.
+        let (is_barred, (), ()) =
+            tokio::try_join!(self.copy.is_barred(&state), self.read_sign(&fence), fence.place().finish_move())?;
         barred.take_if(|(number, _)| !is_barred || *number != state.number);
         if is_barred && barred.get_or_insert((state.number, Instant::now())).1.elapsed() >= BAR_TIMEOUT {
             fence.change(&FenceChange::default()).await?;
@@ -119,10 +129,6 @@ impl Standby<'_> {
         let troubles = [
             (is_silent && state.second_address().is_some()).then(|| {
                 "the primary's nodes leave no sign at the fence. They are down, or cannot write there and get no lease".into()
-            }),
-            (self.found.borrow().sign.secrets.is_some_and(|tag| tag != self.secrets_tag)).then(|| {
-                "the primary's nodes have other credentials, so a promotion could shut callers out and revive a retired secret. Give the \
-                 standby's machines the latest `node/`, and restart them".into()
             }),
             (fence.depends_on(&self.primary))
                 .then(|| "the fence is in the primary's archive, so no promotion can follow the loss of that; see `pennyrail fence`".into()),
@@ -141,6 +147,12 @@ impl Standby<'_> {
     pub(super) async fn read_sign(&self, fence: &Fence) -> Result<(), Error> {
         // It replaces the last, so that one from a wrong clock is forgotten.
         let sign = fence.sign_of_life().await?;
+        let differ = "the primary's nodes have other credentials, so a promotion could shut callers out and revive a retired secret. Give \
+                      the standby's machines the latest `node/`, and restart them";
+        self.note(
+            CREDENTIALS,
+            Vec::from_iter(sign.secrets.filter(|&tag| tag != self.secrets_tag).map(|_| differ.into())),
+        );
         let found = &mut *self.found.borrow_mut();
         if std::mem::replace(&mut found.sign, sign).at != sign.at || found.signed.is_none() {
             found.signed = Some(Instant::now());
@@ -148,46 +160,19 @@ impl Standby<'_> {
         Ok(())
     }
 
-    async fn watch_new_places(&self) -> Infallible {
+    /// Returns once another folder has founded the new cluster.
+    pub(super) async fn watch_new_places(&self) {
         loop {
             let checked = soon(self.check_new_places()).await;
+            if let Err(error) = &checked
+                && self.is_founded_elsewhere(error).await
+                && !self.successor.folder.has_node(&self.successor.config.addr).unwrap_or(true)
+            {
+                return;
+            }
             self.note_failure("places", "the new cluster's archive or fence cannot be used", &checked);
             sleep(if checked.is_ok() { NEW_PLACES_INTERVAL } else { FENCE_INTERVAL }).await;
         }
-    }
-
-    async fn take_orders(&self) -> Infallible {
-        let (mut last, mut changed) = (None, Instant::now());
-        loop {
-            let asked = Instant::now();
-            if let Ok(order) = soon(self.copy.order()).await {
-                // The first that it reads, after its start or a pause, may be years old.
-                match last.replace((order, asked)) {
-                    Some((last, last_asked)) if last != order => {
-                        self.found.borrow_mut().order = order.map(|order| (order, last_asked));
-                        changed = Instant::now();
-                    }
-                    _ => {}
-                }
-                if let Some(lease) = order.and_then(|it| it.resume_with).filter(|_| asked > changed + ORDER_TIMEOUT) {
-                    self.note_failure("resume", "the primary cannot be resumed", &soon(self.call_off(lease)).await);
-                }
-            }
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// For a switch-over whose command has been killed.
-    async fn call_off(&self, lease: Duration) -> Result<(), Error> {
-        match Fence::find_original(&self.copy).await?.resume(lease).await {
-            Ok(()) => tracing::warn!(
-                event = "switch_called_off",
-                "a switch-over has been abandoned, so the primary serves on"
-            ),
-            Err(Error::Fenced(_)) => {}
-            Err(error) => return Err(error),
-        }
-        self.copy.write_order(None).await
     }
 
     async fn report(&self) -> Infallible {
@@ -196,7 +181,7 @@ impl Standby<'_> {
             if has_reported && soon(self.copy.report()).await.is_ok_and(|it| it.successor != self.successor.cluster.0) {
                 twin = Some(Instant::now());
             }
-            twin.take_if(|seen| seen.elapsed() > ORDER_TIMEOUT);
+            twin.take_if(|seen| seen.elapsed() > TWIN_TIMEOUT);
             self.note(
                 TWIN,
                 Vec::from_iter(

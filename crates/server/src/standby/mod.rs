@@ -3,22 +3,24 @@
 //! **Invariant:** it holds only whole cuts of its own copy, so it needs nothing from the primary's region to be promoted. And a
 //! promotion is an ordinary [replacement](crate::restore), so only the fence decides whether the new cluster may serve.
 //!
-//! Its `chores` run beside the task that replays the copy, and that carries out a `promotion`.
+//! Its `chores` and its `checks` run beside the task that replays the copy, and that carries out a `promotion`.
 
+mod checks;
 mod chores;
+mod orders;
 mod promotion;
 
 use std::{
     cell::RefCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error, FenceState, HeldCut, Location, SignOfLife, StandbyOrder, StandbyReport, StandbyStage};
-use ledger::Timestamp;
+use archive::{Archive, Error, FenceState, HeldCut, Location, Orders, SignOfLife, StandbyReport};
+use ledger::{FileId, Key, Link, Timestamp};
 use tokio::time::{sleep, timeout};
-use wire::{ClusterId, Origin, Waybill, WholeCut};
+use wire::{Addr, ClusterId, Origin, Waybill, WholeCut};
 
 use crate::{restore::Successor, roll::Replay};
 
@@ -27,8 +29,6 @@ const TICK: Duration = Duration::from_millis(20);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// For a few requests to a place that may answer nothing.
 const PLACE_TIMEOUT: Duration = Duration::from_secs(10);
-/// An order lapses once its command has been silent for so long.
-const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The primary's log normally goes a second or two beyond the standby's cut, with a waybill each second.
 const MAX_GAP: Duration = Duration::from_secs(10);
 /// Nodes leave a sign every 5 seconds, of a cut that may be as old.
@@ -37,6 +37,14 @@ const MAX_UNCOVERED: Duration = Duration::from_secs(15);
 const MAX_WAIT: Duration = Duration::from_secs(35);
 /// The task that has a trouble while two standbys use one copy.
 const TWIN: &str = "twin";
+/// The one that has a trouble while the primary's nodes have other credentials.
+const CREDENTIALS: &str = "credentials";
+const PRIMARY: &str = "primary";
+const HISTORY: &str = "history";
+const MACHINES: &str = "machines";
+const LOOSE_END: &str = "loose end";
+/// With a trouble of one of these tasks, a switch-over would leave a ledger that does not serve as the primary did.
+const OBSTACLES: [&str; 5] = [TWIN, CREDENTIALS, HISTORY, MACHINES, LOOSE_END];
 
 pub struct Standby<'a> {
     primary: Location,
@@ -45,6 +53,8 @@ pub struct Standby<'a> {
     successor: Successor<'a>,
     /// That of the credentials with which its node would run.
     secrets_tag: u32,
+    /// The machines that its node would join.
+    seeds: Vec<Addr>,
     found: RefCell<Findings>,
 }
 
@@ -66,8 +76,20 @@ struct Findings {
     newest_cut: Option<WholeCut>,
     /// The number of a waybill that the primary lacked at some moment after this one.
     absent: Option<(Instant, u64)>,
-    /// With a time after which it has changed.
-    order: Option<(StandbyOrder, Instant)>,
+    orders: Orders,
+    /// Whether a promotion is under way, or has succeeded.
+    is_promoting: bool,
+    /// How many have begun in this run.
+    attempts: u64,
+    /// How many copies of each shard the primary has.
+    replicas: Option<u8>,
+    /// Those of a held cut, until a check of the history takes them.
+    links: Option<Vec<(Key, Link)>>,
+    wants_links: bool,
+    /// The files that a check could not read, until the mirror takes them.
+    unreadable: BTreeSet<FileId>,
+    /// Those that the primary lacks too.
+    lost_files: BTreeSet<FileId>,
     /// Whether this standby has closed the fence, perhaps in an earlier run. It must then finish, with or without an order.
     has_closed_fence: bool,
 }
@@ -99,32 +121,50 @@ impl<'a> Standby<'a> {
         copy: Location,
         successor: Successor<'a>,
         secrets_tag: u32,
+        seeds: Vec<Addr>,
     ) -> Result<Option<Standby<'a>>> {
         let copy = Archive::open_or_begin_copy(copy, &primary).await?;
         let newest = copy.newest_waybill().await?.1;
         let log_end = newest.as_ref().map(|it| (it.number, it.time));
-        let found = Findings { log_end, newest_cut: newest.and_then(|it| it.newest_cut), ..Findings::default() }.into();
+        let loose_end = match copy.report().await {
+            Err(Error::DamagedNote(..)) => Some(Default::default()),
+            last => last?.loose_end,
+        };
+        let (newest_cut, report) =
+            (newest.and_then(|it| it.newest_cut), StandbyReport { loose_end, ..Default::default() });
+        let found = Findings { log_end, newest_cut, report, ..Findings::default() }.into();
         let successor = Successor { replaces: Some(ClusterId(copy.cluster())), ..successor };
-        let standby = Standby { primary, copy, successor, secrets_tag, found };
-        let new_archive = successor.archive.location(successor.cluster)?;
+        let standby = Standby { primary, copy, successor, secrets_tag, seeds, found };
         match soon(standby.check_new_places()).await {
-            Err(Error::Foreign(_)) if standby.copy.is_replaced_by(new_archive).await.unwrap_or(false) => Ok(None),
+            Err(error) if standby.is_founded_elsewhere(&error).await => Ok(None),
             Err(error @ (Error::Foreign(_) | Error::Fenced(_) | Error::UnfitPlace(..))) => Err(error)
                 .context("--archive and --fence are for the cluster that a promotion founds, and must be empty"),
             _ => Ok(Some(standby)),
         }
     }
 
-    /// Returns once the folder holds the first node of the cluster that has replaced the primary.
-    pub async fn run(&self) -> Result<()> {
+    /// Returns true once the folder holds the first node of the cluster that has replaced the primary, or false if another has.
+    pub async fn run(&self) -> Result<bool> {
         tracing::info!("this is a standby of cluster {:016x}, which follows {}", self.copy.cluster(), self.primary);
         tokio::select! {
             promoted = self.follow() => promoted?,
+            () = self.watch_new_places() => return Ok(false),
             never = self.do_chores() => match never {},
         }
         // The node must start, whether or not the operator hears of it.
-        _ = soon(self.write_report()).await;
-        Ok(())
+        let promotion = self.found.borrow().report.promotion.clone().expect("a promotion was not reported");
+        _ = tokio::join!(soon(self.copy.note_promotion(&promotion)), soon(self.write_report()));
+        Ok(true)
+    }
+
+    /// Whether this failure of the new places shows that the promotion is over. This machine's folder is then empty, or an old copy.
+    async fn is_founded_elsewhere(&self, error: &Error) -> bool {
+        let is_replaced =
+            async { self.copy.is_replaced_by(self.successor.archive.location(self.successor.cluster)?).await };
+        match error {
+            Error::Foreign(_) => soon(is_replaced).await.unwrap_or(false),
+            error => matches!(error, Error::Founded(_)),
+        }
     }
 
     async fn follow(&self) -> Result<()> {
@@ -136,7 +176,11 @@ impl<'a> Standby<'a> {
                 "the cluster at {} is a rehearsal, whose money is only a copy, so no standby can replace it",
                 self.primary
             );
-            let order = self.standing_order();
+            if held.at.is_some() && std::mem::take(&mut self.found.borrow_mut().wants_links) {
+                self.found.borrow_mut().links = Some(held.replay.links());
+            }
+            self.forget_lapsed_promotion();
+            let order = self.standing_order().filter(|_| self.found.borrow().orders.is_fresh());
             if (order.is_some() || self.found.borrow().has_closed_fence) && self.promote(order, &mut held).await? {
                 return Ok(());
             }
@@ -156,6 +200,7 @@ impl<'a> Standby<'a> {
             replay.advance(&self.copy, &target, &mut None, &|_, _, _| ()).await?;
             let (accounts, shards) = replay.size();
             let shown = HeldCut { waybill: target.number, began: cut.began, ended: target.time, accounts, shards };
+            self.found.borrow_mut().replicas = Some(target.cluster_config.replicas);
             *held = Held { replay, at: Some(target) };
             Ok::<_, Error>(shown)
         };
@@ -164,13 +209,6 @@ impl<'a> Standby<'a> {
         let shown = &mut self.found.borrow_mut().report.held;
         *shown = replayed.as_ref().ok().copied().or(shown.filter(|_| held.at.is_some()));
         replayed.is_ok()
-    }
-
-    /// The order whose command is still running, unless it has been refused.
-    fn standing_order(&self) -> Option<StandbyOrder> {
-        let found = self.found.borrow();
-        let (order, _) = found.order.filter(|(order, changed)| order.is_due() && changed.elapsed() < ORDER_TIMEOUT)?;
-        Some(order).filter(|_| !matches!(found.report.stage, StandbyStage::Refused { order: id, .. } if id == order.id))
     }
 
     async fn check_new_places(&self) -> Result<(), Error> {
@@ -184,6 +222,10 @@ impl<'a> Standby<'a> {
         for trouble in troubles.iter().filter(|it| !earlier.contains(it)) {
             tracing::warn!(event = "standby_trouble", "{trouble}");
         }
+    }
+
+    fn trouble(&self, task: &'static str) -> Option<String> {
+        self.found.borrow().troubles.get(task)?.first().cloned()
     }
 
     fn note_failure<T>(&self, task: &'static str, what: &str, result: &Result<T, Error>) {
@@ -222,10 +264,12 @@ impl<'a> Standby<'a> {
 
     async fn write_report(&self) -> Result<(), Error> {
         let gap = self.gap().await?;
+        self.note_loose_end();
+        let obstacles = OBSTACLES.into_iter().filter_map(|task| self.trouble(task)).collect();
         let report = {
-            let found = self.found.borrow();
-            let troubles = found.troubles.values().flatten().cloned().collect();
-            StandbyReport { written: now(), successor: self.successor.cluster.0, troubles, gap, ..found.report.clone() }
+            let Findings { troubles, orders, report, .. } = &mut *self.found.borrow_mut();
+            let (successor, troubles) = (self.successor.cluster.0, troubles.values().flatten().cloned().collect());
+            orders.stamp(StandbyReport { written: now(), successor, troubles, obstacles, gap, ..report.clone() })
         };
         self.copy.write_report(&report).await
     }
