@@ -60,8 +60,9 @@ impl World {
     /// As `pennyrail standby switch` and the standby do. The storm's last one does not count towards the seeds' floor.
     async fn switch_over(self, is_counted: bool) {
         let (cluster, plan) = (self.name(), self.any_plan());
-        let switch = async {
-            let source = Archive::open(at(&self.newest_source())).await?;
+        let source = self.newest_source();
+        let switch = async || {
+            let source = Archive::open(at(&source)).await?;
             let mut fence = Fence::find_original(&source).await?;
             fence.drain().await?;
             let drained = Instant::now();
@@ -81,7 +82,12 @@ impl World {
                 succession.take_over(&source, (BackupName(Timestamp(1)), Format::V6, Origin::Empty)).await?;
             anyhow::Ok((drained, revoked))
         };
-        if let Some(Ok((drained, revoked))) = mortal(60_000, switch).await {
+        // Both attempts found the same cluster, as a standby's do.
+        let switched = match mortal(60_000, switch()).await {
+            None | Some(Err(_)) => mortal(60_000, switch()).await,
+            switched => switched,
+        };
+        if let Some(Ok((drained, revoked))) = switched {
             {
                 let History { ledgers, broken, switches, .. } = &mut *self.0.borrow_mut();
                 *broken = broken
