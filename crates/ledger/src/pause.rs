@@ -6,7 +6,7 @@
 //!
 //! An *admitted* key is one that had been confirmed, by the operator's word. It is [reinstated](crate::reinstate).
 
-mod format5;
+mod older;
 
 use crate::{
     AccountId, Applied, Cursors, Key, Manner, Refusal, Shard, Stream, Terms, Timestamp, Told, Transfer, TransferId,
@@ -29,6 +29,10 @@ impl Shard {
         let payer = transfer.from.key();
         let is_new_closing = || terms.rules().closes && transfer.id.date().0 > self.cursors.get(PAUSES, payer) / 2;
         is_paused(&self.cursors, payer) && manner.told.is_none() && !is_new_closing()
+    }
+
+    pub fn is_paused(&self, payer: AccountId) -> bool {
+        is_paused(&self.cursors, payer.key())
     }
 
     /// Whether a new request would be reinstated. It is then not judged, so no hold's date bears on it.

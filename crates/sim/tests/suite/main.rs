@@ -7,6 +7,7 @@ mod bad_machine;
 mod beats;
 mod bundles;
 mod capacity;
+mod cashiers;
 mod catching_up;
 mod census;
 mod crews;
@@ -21,9 +22,6 @@ mod feed;
 mod fees;
 mod fixtures;
 mod forks;
-#[expect(clippy::duplicate_mod, reason = "the same tests run in the older format, whose holds end in another way")]
-#[path = "hold_clocks/mod.rs"]
-mod format_5_hold_clocks;
 mod growth;
 mod head_starts;
 mod heavy_handoffs;
@@ -54,6 +52,7 @@ mod release;
 mod repairs;
 mod replica_counts;
 mod reservations;
+mod restored_memory;
 mod restores;
 mod reverted_machines;
 mod rollback;

@@ -1,12 +1,13 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
 use ledger::{AccountId, Currency, Query, Shard, Transfer, TransferId};
-use wire::{Answer, DataOp, Denial, Format, Op};
+use wire::{Answer, DataOp, Denial, Op};
 
 use super::{admission::Sender, dispatch::local_owner};
 use crate::{
     Node,
     context::{Context, LongRead, PendingRequest, View, network},
+    payments::claims::needs_claim,
 };
 
 impl Node {
@@ -15,9 +16,6 @@ impl Node {
             _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
             _ if self.has_expired(sender.token) => Answer::Denied(Denial::Expired),
-            _ if let Some(why) = op.needs_format_6().filter(|_| self.cx.env.format < Format::V6) => {
-                Answer::Invalid(why.into())
-            }
             DataOp::Routes => return self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, View::Routes)),
             DataOp::Cluster => Answer::Cluster(self.cluster()),
             DataOp::WhoLeads { key, known } => {
@@ -53,6 +51,16 @@ impl Node {
             Some(Check::Pockets(payee)) => {
                 self.refunds.look_up_pockets(payee, request, &mut self.cx.waits, network!(self.cx))
             }
+            // In a pause only a listed request is paid, which has had its claim.
+            None if let Some((transfer, _)) = request.op.payment()
+                && needs_claim(transfer, &self.cx.env)
+                && !request.is_claimed
+                && !request.is_unanswered()
+                && !group.shard.is_paused(transfer.from)
+                && group.shard.is_new(transfer.from, transfer.id, request.absence) =>
+            {
+                self.refunds.claim(transfer, request, &mut self.cx.waits, network!(self.cx))
+            }
             None => self.hand_to_leader(group.id, request),
         }
     }
@@ -83,7 +91,7 @@ pub(super) fn problem_of_opening(account: AccountId, currency: Currency) -> Opti
     if account.is_loss() && account != AccountId::loss(currency) {
         return Some("that id is kept for another currency's loss account; choose another");
     }
-    account.is_reserve().then_some("that id is kept for a reserve; choose another")
+    (account.is_reserve() || account.is_register()).then_some("that id is kept for a reserve; choose another")
 }
 
 /// What another shard may have to be asked before a request is proposed.
@@ -103,7 +111,7 @@ fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
         let (_, currency) = op.opening()?;
         return request.checked.is_none().then(|| Check::Account(AccountId::reserve(currency)));
     };
-    if request.checked.is_none() && !shard.serves(transfer.to.key()) {
+    if request.checked.is_none() && !shard.serves(transfer.to.key()) && !transfer.from.is_register() {
         return Some(Check::Account(transfer.to));
     }
     let findings = request.findings();
