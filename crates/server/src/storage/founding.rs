@@ -14,6 +14,7 @@ use anyhow::{Context, Result, anyhow};
 use archive::Error;
 use wire::{Addr, ClusterId};
 
+use super::data_folder::once_released;
 use crate::{ArchivePlace, DataFolder};
 
 const NAME: &str = "founding";
@@ -31,9 +32,10 @@ impl DataFolder {
         }
         self.disk(node).check_unused().with_context(|| self.unusable())?;
         let cluster = self.intend(wishes).with_context(|| self.unusable())?;
-        // One that stays does no harm, since the folder has a node.
-        let forget = |founded| (fs::remove_file(self.path().join(NAME)), founded).1;
-        found(cluster).inspect_err(|_| self.clear()).map(forget)
+        let founded = found(cluster).inspect_err(|_| self.clear())?;
+        // The archive may name this founding, so nothing may undo it now. A note that stays does no harm.
+        _ = once_released(|| fs::remove_file(self.path().join(NAME)));
+        Ok(founded)
     }
 
     /// Runs the write that makes the folder a node of `cluster`. It must be followed by [`DataFolder::note_founding`].
