@@ -2304,3 +2304,12 @@ Nobody else has read these.
 | Half of the seeds of salvages have the shipped log, and half do not | With it there is less to rebuild. Those that have it must also keep all that it holds. |
 | `a_salvage_under_load_*` and `a_search_after_a_salvage_*` move the shipped log away before their salvages | They assert that some debit is rebuilt, or some payment lost, which the log prevents. Their assertions are unchanged. |
 | `a_lost_closing_sweeps_*` expects a closing with a new key to wait too | It had asserted the cause of bug 2010. |
+
+## Holds and caps are weighed by their bytes
+
+Three tests pinned the old weights, which were bug 2032.
+
+- `transcripts` folded `Shard::size` into the numbers that pin what replicas of two versions must agree on. That is a node's own estimate, and replicas need not agree on it. It now folds in the count of accounts.
+  The new numbers were taken from the ledger of `0765af22`, with no other change, where the old ones also passed.
+- `a_full_node_opens_no_more_holds_until_some_are_closed_and_still_pays` has a limit of 114 accounts in place of 40. It still expects exactly 19 holds.
+- `an_account_has_few_names_of_caps_which_count_as_memory_until_it_is_closed` expects the new sizes, as exactly as it did the old.

@@ -25,7 +25,7 @@ pub struct Args {
     http_threads: Option<u8>,
     /// Nodes of the cluster. Any one that is up is enough
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = typed::address)]
-    join: Vec<Addr>,
+    pub join: Vec<Addr>,
     // This keeps strangers out, with TLS and tokens. It is off only because a node cannot make its cluster's
     // certificates, so turn it on wherever there is real money. In one pair of runs of the rush, TLS cost 14% more CPU,
     // and the commit p99 was 53 ms against 14. See journal/decisions/security.md, and "TLS" in
@@ -189,6 +189,7 @@ impl Args {
             .or_else(server::memory_bytes)
             .context("the size of this machine's memory is hidden; give --memory")?;
         config.limits.fit_to(config.memory_bytes);
+        crate::heap::keep_under(config.limits.max_resident);
         config.limits.max_polled = server::max_polled();
         config.limits.capacity = self.capacity;
         config.limits.retry_window = self.retry_window.unwrap_or(config.limits.retry_window);
