@@ -579,9 +579,9 @@ impl<T: Clone> Session<T> {
         self.calls.give_up(now, request);
     }
 
-    /// The same for every call but those on a first attempt that is not yet overdue.
-    pub fn give_up_troubled(&mut self, now: Duration) {
-        self.calls.give_up_troubled(now);
+    /// The same for every call whose tag `is_unwanted`, but those on a first attempt that is not yet overdue.
+    pub fn give_up_troubled(&mut self, now: Duration, is_unwanted: impl Fn(&T) -> bool) {
+        self.calls.give_up_troubled(now, |pending| is_unwanted(&pending.tag));
     }
 
     /// Retries the calls that are due, and ends those that are past their deadlines.

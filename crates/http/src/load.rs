@@ -10,8 +10,8 @@ use wire::Unavailable;
 
 use crate::limits::MAX_TRANSFERS;
 
-/// The unanswered calls that all tokens' batches share. A token that is alone gets 32 full batches.
-const MAX_BATCHED_CALLS: usize = 35 * MAX_TRANSFERS;
+/// The most unanswered calls that all tokens' batches share. A token that is alone then gets 32 full batches.
+pub const MAX_BATCHED_CALLS: usize = 35 * MAX_TRANSFERS;
 /// The same for single requests. It is more, so that they are never refused for the sake of batches.
 const MAX_CALLS: usize = 50_000;
 
@@ -22,6 +22,13 @@ const LATE: Duration = Duration::from_millis(750);
 const VALIDATION_BUDGET: usize = 1 << 20;
 const VALIDATION_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Refused callers are asked to come back this far apart, and this much more for each call. That is about 25 times what it takes to
+/// read and refuse them, so their retries take little of the thread, however long their backlog grows.
+const SPACING_PER_REFUSAL: Duration = Duration::from_micros(500);
+const SPACING_PER_CALL: Duration = Duration::from_micros(8);
+/// The longest `Retry-After`. It leaves a second attempt within the packages' 10 s, and within the time by which service must be normal.
+const MAX_PAUSE: Duration = Duration::from_secs(4);
+
 pub(crate) const OVERLOADED: Unknown = Unknown::Unavailable(Unavailable::Overloaded);
 
 /// One thread's view. Its server sets the public fields before it starts each request.
@@ -29,16 +36,29 @@ pub struct Load {
     pub now: Instant,
     /// The node's calls that have no reply yet, except those that wait for a shard in trouble.
     pub unanswered: usize,
+    /// How many of those there may be before batches are refused.
+    pub room: usize,
     /// How long this request's connection has waited for its turn.
     pub waited: Duration,
     renewed: Instant,
     bytes_left: usize,
     refusals: u64,
+    /// When the last caller that was refused is to come back.
+    booked_until: Instant,
 }
 
 impl Load {
     pub fn new(now: Instant) -> Load {
-        Load { now, unanswered: 0, waited: Duration::ZERO, renewed: now, bytes_left: VALIDATION_BUDGET, refusals: 0 }
+        Load {
+            now,
+            booked_until: now,
+            room: MAX_BATCHED_CALLS,
+            unanswered: 0,
+            waited: Duration::ZERO,
+            renewed: now,
+            bytes_left: VALIDATION_BUDGET,
+            refusals: 0,
+        }
     }
 
     /// The calls that this thread has refused for want of room. The node never sees those.
@@ -46,9 +66,16 @@ impl Load {
         self.refusals
     }
 
+    /// How long the caller that was last refused should wait.
+    pub fn pause(&self) -> Duration {
+        self.booked_until - self.now
+    }
+
     /// Counts so many calls as refused, and gives their error.
     pub(crate) fn refuse(&mut self, calls: usize) -> Unknown {
         self.refusals += calls as u64;
+        let spacing = SPACING_PER_REFUSAL + SPACING_PER_CALL * calls as u32;
+        self.booked_until = (self.booked_until.max(self.now) + spacing).min(self.now + MAX_PAUSE);
         OVERLOADED
     }
 
@@ -57,7 +84,7 @@ impl Load {
     }
 
     pub(crate) fn free_for_batches(&self) -> usize {
-        if self.waited > LATE { 0 } else { MAX_BATCHED_CALLS.saturating_sub(self.unanswered) }
+        if self.waited > LATE { 0 } else { self.room.saturating_sub(self.unanswered) }
     }
 
     /// Takes so many bytes from the budget for validation, if it has them.
@@ -79,6 +106,17 @@ mod tests {
         assert_eq!((load.free_for_batches(), load.check_room_for_one()), (0, Ok(())));
         load.waited = LATE / 2;
         assert_eq!(load.free_for_batches(), MAX_BATCHED_CALLS);
+    }
+
+    #[test]
+    fn a_backlog_is_asked_to_stay_away_for_longer_as_it_grows() {
+        let mut load = Load::new(Instant::now());
+        let pauses = [1, 500, 5000].map(|batches| {
+            (0..batches).for_each(|_| _ = load.refuse(MAX_TRANSFERS / 2));
+            load.pause().as_secs()
+        });
+        load.now += 2 * MAX_PAUSE;
+        assert_eq!((pauses, load.pause()), ([0, 2, 4], Duration::ZERO));
     }
 
     #[test]

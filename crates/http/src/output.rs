@@ -1,6 +1,6 @@
 //! What a handler of the fast path gives out: calls to the cluster, and then an answer.
 
-use std::io::Write;
+use std::{io::Write, time::Duration};
 
 use axum::http::StatusCode;
 use client::Ask;
@@ -34,6 +34,8 @@ pub struct Answer {
     key: Option<TransferId>,
     /// The key of the account whose shard was asked, if the request has just one.
     pub subject: Option<Key>,
+    /// How long the caller of a 503 should wait, if that is longer than usual.
+    pub pause: Duration,
 }
 
 impl Answer {
@@ -53,7 +55,14 @@ impl Answer {
 
     /// One whose JSON has been written.
     pub(crate) fn written(status: StatusCode) -> Answer {
-        Answer { status, media_type: Some("application/json"), is_replayed: false, key: None, subject: None }
+        Answer {
+            status,
+            media_type: Some("application/json"),
+            is_replayed: false,
+            key: None,
+            subject: None,
+            pause: Duration::ZERO,
+        }
     }
 
     /// A 204 that is about this key.
@@ -90,11 +99,13 @@ impl Answer {
             // Or nginx would keep every line until the last.
             response.header("x-accel-buffering", "no");
         }
-        let elsewhere = (is_cut_off && self.status == StatusCode::SERVICE_UNAVAILABLE).then_some(("retry-after", "0"));
-        for (name, value) in
-            elsewhere.or(problem::advice(self.status)).into_iter().chain(self.is_replayed.then_some(REPLAYED))
-        {
-            response.header(name, value);
+        match (self.status, self.pause.as_secs_f32().round() as u32) {
+            (StatusCode::SERVICE_UNAVAILABLE, _) if is_cut_off => response.header("retry-after", "0"),
+            (StatusCode::SERVICE_UNAVAILABLE, seconds @ 2..) => response.header("retry-after", seconds.to_string()),
+            _ => problem::advice(self.status).into_iter().for_each(|(name, value)| response.header(name, value)),
+        }
+        if self.is_replayed {
+            response.header(REPLAYED.0, REPLAYED.1);
         }
         if let Some(key) = self.key {
             response.header("idempotency-key", key.to_string());

@@ -42,6 +42,12 @@ fn hello(credentials: &Credentials) -> Vec<u8> {
     bytes
 }
 
+pub fn tls_hello(bench: &Bench) -> Vec<u8> {
+    let (config, mut bytes) = (bench.cluster.admin.tls().unwrap().clone(), Vec::new());
+    rustls::ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap().write_tls(&mut bytes).unwrap();
+    bytes
+}
+
 /// Each request claims to be another token's, which the node must not believe.
 fn frame(ops: impl Iterator<Item = Op>) -> Vec<u8> {
     let request = |(op, id)| Request { token: TokenId(id as u32), ..Request::new(id, false, op) };
@@ -538,17 +544,9 @@ fn thousands_of_connections_that_open_at_once_are_all_answered() {
 fn a_request_does_not_wait_for_a_crowds_tls_handshakes() {
     const CONNECTIONS: usize = 3000;
     allow_many_files();
-    let mut bench = Bench::start_with(1, true);
-    let node = &mut bench.cluster.nodes[0];
-    node.kill();
-    let flag = node.command.iter().position(|word| word == "--http-threads").unwrap();
-    node.command[flag + 1] = "1".into();
-    node.start().unwrap();
-    bench.pay(1);
+    let bench = Bench::start_with_one_thread_for_callers();
     let (node, admin) = (&bench.cluster.nodes[0], &bench.cluster.admin);
-    let mut client_hello = Vec::new();
-    let tls = rustls::ClientConnection::new(admin.tls().unwrap().clone(), "localhost".try_into().unwrap());
-    tls.unwrap().write_tls(&mut client_hello).unwrap();
+    let client_hello = tls_hello(&bench);
 
     let crowd = Vec::from_iter((0..CONNECTIONS).map(|_| connect(&bench, true)));
     // Connections are accepted in order, so once this one is served the node holds all of the crowd's.

@@ -90,6 +90,18 @@ impl Bench {
         bench
     }
 
+    /// With TLS. A pass of its door is then as long on any machine.
+    pub fn start_with_one_thread_for_callers() -> Bench {
+        let mut bench = Bench::start_with(1, true);
+        let node = &mut bench.cluster.nodes[0];
+        node.kill();
+        let flag = node.command.iter().position(|word| word == "--http-threads").unwrap();
+        node.command[flag + 1] = "1".into();
+        node.start().unwrap();
+        bench.pay(1);
+        bench
+    }
+
     /// Gives a cluster that serves an admin's client.
     pub fn around(cluster: Cluster, dir: TempDir) -> Bench {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();

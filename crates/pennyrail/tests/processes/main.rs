@@ -13,6 +13,7 @@ mod clones;
 mod controls;
 mod dashboard;
 mod declarations;
+mod departed;
 mod disks;
 mod edge;
 mod failed_commands;

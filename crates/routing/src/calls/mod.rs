@@ -346,9 +346,9 @@ impl<T> Calls<T> {
         }
     }
 
-    /// The same for every call but those on a first attempt that is not yet overdue.
-    pub fn give_up_troubled(&mut self, now: Duration) {
-        self.find(|_| true).into_iter().for_each(|id| self.give_up(now, id));
+    /// The same for every call whose tag `is_unwanted`, but those on a first attempt that is not yet overdue.
+    pub fn give_up_troubled(&mut self, now: Duration, is_unwanted: impl Fn(&T) -> bool) {
+        self.find(|call| is_unwanted(&call.tag)).into_iter().for_each(|id| self.give_up(now, id));
     }
 
     /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.

@@ -1,6 +1,6 @@
 //! One connection that somebody opened, to either port.
 
-use std::io;
+use std::{io, time::Duration};
 
 use wire::Claim;
 
@@ -24,6 +24,10 @@ const MAX_UNSENT_BYTES: usize = 16 << 20;
 /// is beyond its share of this. Those that have shown no token have one share among them.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const SMALL_BUFFER_BYTES: usize = 16 << 10;
+
+/// An HTTP caller may close its sending half and still await its answer. One that has closed is taken to have left once its request
+/// has waited this long, to be read or to be answered. It is under the second after which callers commonly give up.
+pub const HALF_CLOSED_TIMEOUT: Duration = Duration::from_millis(750);
 
 pub struct Connection {
     pub serial: Serial,
@@ -83,6 +87,21 @@ impl Connection {
             Protocol::Frames(frames) => frames.has_backlog() || self.stream.has_input(),
             Protocol::Http(http) => http.has_input(&self.stream),
         }
+    }
+
+    /// Whether its caller has left, so that it is to be closed unread. Such a caller has most likely asked again on another connection,
+    /// and a node that served both would never catch up. `queued` is how long its input has waited for this worker.
+    pub fn is_abandoned(&self, queued: Duration) -> bool {
+        let Connection { stream, protocol, .. } = self;
+        stream.has_hung_up()
+            && (stream.awaits_hello()
+                || match protocol {
+                    Protocol::Frames(frames) => frames.token().is_some(),
+                    // With TLS the last bytes may be the farewell, so their age alone does not tell.
+                    Protocol::Http(http) => {
+                        http.awaits_input() && queued.max(stream.quiet_for()) >= HALF_CLOSED_TIMEOUT
+                    }
+                })
     }
 
     /// Counts what it holds in memory, and returns whether it may.

@@ -39,7 +39,7 @@ pub struct Desk {
     pub request_count: usize,
     /// Not yet mailed to the relay.
     pub calls: Vec<Call>,
-    /// A job outlives a connection that closes.
+    /// A job outlives a connection that closes, until its calls have been given up.
     pub jobs: Slab<OpenJob>,
     pub timers: BinaryHeap<Reverse<(Instant, Timer)>>,
     pub pulses: Pulses,
@@ -105,6 +105,7 @@ impl Desk {
     ) -> Result<Option<Job>, Problem> {
         let open = self.edge.open_calls.load(Relaxed) + self.calls.len();
         (self.load.now, self.load.unanswered) = (self.now, open.saturating_sub(self.edge.stalled_calls.load(Relaxed)));
+        self.load.room = self.edge.room.load(Relaxed);
         let (worker, job, token) = (self.worker, self.jobs.vacant_key() as u32, request.token());
         let (tag, made) = (Tag { worker, job, place: 0 }, self.calls.len());
         let job = request.start(body, &mut self.load, add_to(&mut self.calls, tag, token))?;

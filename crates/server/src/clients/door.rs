@@ -31,10 +31,15 @@ use crate::{
     },
 };
 
-/// The budgets of one pass, for each port and each thread that may serve callers. The steps take some 20 ms, which pays for
+/// The budget of one pass, for each port and each thread that may serve callers. The steps take some 20 ms, which pays for
 /// starting a thread.
-const MAX_ACCEPTS: usize = 64;
 const STEPS_PER_THREAD: usize = 64;
+
+/// The same for the whole door, while the node is behind. Its rests are then short too, and hold up no handshake for long.
+const STEPS_WHILE_BEHIND: usize = 16;
+
+/// A pass that took longer than this was held up, and its work does not call for such a rest.
+const MAX_REST: Duration = Duration::from_millis(50);
 
 /// Room for any usual hello. The rest of a longer one is read later.
 const HELLO_BYTES: usize = 8 << 10;
@@ -101,11 +106,9 @@ impl Door {
     }
 
     pub fn accept(&mut self, edge: &Edge, now: Instant) -> Arrivals {
-        // A newcomer must have its say before later ones can displace it.
-        let (mut arrivals, count) = (
-            Arrivals::default(),
-            edge.auth.fds.max_unauthenticated().div_ceil(8).min(MAX_ACCEPTS * edge.max_serving()),
-        );
+        // A newcomer must have its say before later ones can displace it. Still this is far more than a pass has steps, so a crowd
+        // waits in `Handshakes`, and not in the kernel's backlog, which is first in, first out.
+        let (mut arrivals, count) = (Arrivals::default(), edge.auth.fds.max_unauthenticated().div_ceil(8));
         self.accept_at(false, count, edge, now, &mut arrivals);
         if edge.stopping_since.get().is_none() {
             self.accept_at(true, count, edge, now, &mut arrivals);
@@ -166,7 +169,7 @@ impl Door {
                 handshakes.push(stranger.from, serial, 0, |other| unauthenticated.contains(other));
             }
         }
-        let count = STEPS_PER_THREAD * edge.max_serving();
+        let count = if edge.pressure.is_behind() { STEPS_WHILE_BEHIND } else { STEPS_PER_THREAD * edge.max_serving() };
         self.ports.iter_mut().flat_map(|port| std::iter::from_fn(|| port.handshakes.pop()).take(count)).collect()
     }
 
@@ -185,6 +188,11 @@ impl Door {
     pub fn overdue(&mut self, now: Instant) -> Option<Serial> {
         self.ports.iter_mut().find_map(|port| port.unauthenticated.overdue(now))
     }
+}
+
+/// How long the door sleeps after a pass that took so long. While the node is behind, it works for half of the time at most.
+pub fn rest_after(pass: Duration, edge: &Edge) -> Duration {
+    if edge.pressure.is_behind() { pass.min(MAX_REST) } else { Duration::ZERO }
 }
 
 /// Reads these connections, which [await their hellos](Stream::awaits_hello), side by side. One that fails does so again

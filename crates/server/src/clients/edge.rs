@@ -86,6 +86,8 @@ pub enum Mail {
     Replies(Vec<(Tag, Reply)>),
     /// This and the rest are for the relay.
     Calls(Vec<Call>),
+    /// One worker's jobs whose callers have left, in order.
+    Abandoned(WorkerId, Vec<u32>),
     Faults(Box<Faults>),
     /// For the relay's link in this slot.
     Dialled(usize, io::Result<std::net::TcpStream>),
@@ -114,6 +116,8 @@ pub struct Edge {
     /// The calls that have been mailed to the relay and have not ended, and those of them that wait for a shard in trouble.
     pub open_calls: AtomicUsize,
     pub stalled_calls: AtomicUsize,
+    /// How many of the others there may be, for batches to be let in. The relay sets it.
+    pub room: AtomicUsize,
     pub pressure: Pressure,
     /// Whether the node hears no other zone. The relay then waits for nothing, so that callers soon try another.
     pub is_cut_off: AtomicBool,

@@ -30,6 +30,10 @@ impl Unread {
         self.may_exist
     }
 
+    pub fn is_ending(&self) -> bool {
+        self.is_ending
+    }
+
     pub fn wake(&mut self, event: &Event) {
         self.is_ending |= event.is_read_closed() || event.is_error();
         self.may_exist |= event.is_readable() || self.is_ending;

@@ -3,6 +3,7 @@
 use std::{
     io::{self, ErrorKind},
     net::Shutdown,
+    time::Duration,
 };
 
 use access::Tls;
@@ -11,6 +12,7 @@ use mio::{Interest, Registry, event::Event, net::TcpStream};
 use crate::net::{
     socket::{Unread, Unsent},
     source::Source,
+    tcp_info,
 };
 
 pub struct Stream {
@@ -57,6 +59,16 @@ impl Stream {
     /// Whether the next read begins a TLS handshake. That is its costly step, and can bring no plain bytes.
     pub fn awaits_hello(&self) -> bool {
         self.is_fresh && self.tls.is_some()
+    }
+
+    /// Whether the other end has closed, though what it sent before that may be unread. TCP does not show whether it still listens.
+    pub fn has_hung_up(&self) -> bool {
+        self.unread.is_ending()
+    }
+
+    /// How long ago the last bytes reached the kernel.
+    pub fn quiet_for(&self) -> Duration {
+        Duration::from_millis(tcp_info::read(&self.socket).map_or(0, |info| info.tcpi_last_data_recv.into()))
     }
 
     pub fn unsent_bytes(&self) -> usize {
