@@ -7,24 +7,28 @@
 use std::time::{Duration, Instant};
 
 use http::MAX_BATCHED_CALLS;
+use wire::{Answer, Response, Unavailable};
 
 /// The slowest calls take a few times as long, and should still end within the second after which callers commonly give up.
 const TARGET_LATENCY: Duration = Duration::from_millis(250);
 
-/// Each review takes the rate over this time. It at most halves or doubles the room, so one stall closes no door.
+/// The rate is the best of the last few intervals, so that one stall does not pass for a slow cluster.
 const INTERVAL: Duration = Duration::from_millis(250);
+const INTERVALS: usize = 4;
 
 /// Two full batches, so that one is read while the other commits.
 const MIN_CALLS: usize = 2000;
 
-/// Without congestion, the room doubles in this time.
+/// While calls do not queue, the room doubles in this time.
 const DOUBLING: Duration = Duration::from_secs(1);
 
-/// Fewer answers than this in an interval show an outage, and say nothing of how fast the cluster is.
-const MIN_ANSWERS: usize = 250;
+/// Fewer answers than this in a second show an outage, and say nothing of how fast the cluster is.
+const MIN_RATE: f32 = 1000.0;
 
 pub struct Room {
     calls: usize,
+    /// The answers in a second, in each of the last intervals.
+    rates: [f32; INTERVALS],
     since: Instant,
     answers: usize,
     /// Whether a leader has refused or paced a call since then.
@@ -33,11 +37,10 @@ pub struct Room {
 
 impl Room {
     pub fn new(now: Instant) -> Room {
-        Room { calls: MAX_BATCHED_CALLS, since: now, answers: 0, has_met_congestion: false }
+        Room { calls: MAX_BATCHED_CALLS, rates: [0.0; INTERVALS], since: now, answers: 0, has_met_congestion: false }
     }
 
-    pub fn hear(&mut self, responses: &[wire::Response]) {
-        use wire::{Answer, Unavailable};
+    pub fn hear(&mut self, responses: &[Response]) {
         for response in responses {
             self.answers += usize::from(!matches!(response.answer, Answer::Retry(_) | Answer::Redirect(_)));
             self.has_met_congestion |=
@@ -45,52 +48,58 @@ impl Room {
         }
     }
 
-    /// Gives the new room, once in each interval. `is_behind` is about this node.
-    pub fn review(&mut self, now: Instant, is_behind: bool) -> Option<usize> {
+    /// Gives the new room, once in each interval. `open` counts the calls that take room, and `is_behind` is about this node.
+    pub fn review(&mut self, now: Instant, open: usize, is_behind: bool) -> Option<usize> {
         let span = Some(now - self.since).filter(|&span| span >= INTERVAL)?;
-        let (before, fit) = (self.calls as f32, self.answers as f32 * TARGET_LATENCY.div_duration_f32(span));
-        let calls = match is_behind || self.has_met_congestion {
-            true if self.answers < MIN_ANSWERS => before,
-            true => fit.clamp(before / 2.0, before * 2.0),
-            false => before * span.div_duration_f32(DOUBLING).exp2(),
-        };
-        *self = Room { calls: (calls as usize).clamp(MIN_CALLS, MAX_BATCHED_CALLS), ..Room::new(now) };
+        self.rates.rotate_right(1);
+        self.rates[0] = self.answers as f32 / span.as_secs_f32();
+        let rate = self.rates.into_iter().fold(0.0, f32::max);
+        let fit = (rate * TARGET_LATENCY.as_secs_f32()) as usize;
+        // Unless calls queue, the rate is only what callers have asked for.
+        let is_overloaded = (is_behind || self.has_met_congestion) && rate >= MIN_RATE && open > fit / 2;
+        let calls =
+            if is_overloaded { fit } else { (self.calls as f32 * span.div_duration_f32(DOUBLING).exp2()) as usize };
+        *self = Room { calls: calls.clamp(MIN_CALLS, MAX_BATCHED_CALLS), rates: self.rates, ..Room::new(now) };
         Some(self.calls)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use wire::{Answer, Response, Unavailable};
-
     use super::*;
 
-    /// The room after so many intervals, in each of which the relay hears so many answers, and perhaps a refusal.
-    fn after(room: &mut Room, intervals: u32, answers: usize, is_behind: bool, is_refused: bool) -> usize {
+    /// The room after so many intervals, in each of which a node that is behind hears so many answers, with so many calls open.
+    fn after(room: &mut Room, intervals: u32, answers: usize, open: usize) -> usize {
         for _ in 0..intervals {
             room.hear(&vec![Response::new(1, Answer::Account(None)); answers]);
-            room.hear(&vec![Response::new(1, Answer::Retry(Unavailable::Overloaded)); usize::from(is_refused)]);
-            room.review(room.since + INTERVAL, is_behind).unwrap();
+            room.review(room.since + INTERVAL, open, true).unwrap();
         }
         room.calls
     }
 
     #[test]
-    fn the_room_follows_the_rate_of_a_node_that_is_behind_and_then_comes_back() {
+    fn the_room_follows_the_rate_of_an_overloaded_node_and_then_comes_back() {
         let room = &mut Room::new(Instant::now());
-        assert_eq!(after(room, 1, 3000, true, false), MAX_BATCHED_CALLS / 2);
-        assert_eq!([3000, 9000, 300].map(|answers| after(room, 4, answers, true, false)), [3000, 9000, MIN_CALLS]);
-        assert_eq!(after(room, 20, 300, false, false), MAX_BATCHED_CALLS);
+        assert_eq!([3000, 9000, 300].map(|answers| after(room, 4, answers, 9000)), [3000, 9000, MIN_CALLS]);
+        assert_eq!(after(room, 20, 300, 10), MAX_BATCHED_CALLS);
     }
 
     #[test]
-    fn an_idle_node_heeds_a_leader_that_is_full() {
-        assert_eq!(after(&mut Room::new(Instant::now()), 4, 5000, false, true), 5000);
+    fn a_node_with_time_to_spare_keeps_its_room_unless_a_leader_is_full() {
+        let rooms = [Answer::Account(None), Answer::Retry(Unavailable::Overloaded)].map(|last| {
+            let mut room = Room::new(Instant::now());
+            room.hear(&vec![Response::new(1, Answer::Account(None)); 5000]);
+            room.hear(&[Response::new(1, last)]);
+            room.review(room.since + INTERVAL, 30_000, false)
+        });
+        assert_eq!(rooms, [Some(MAX_BATCHED_CALLS), Some(5000)]);
     }
 
     #[test]
-    fn neither_a_light_load_nor_an_outage_takes_room_away() {
+    fn neither_a_light_load_nor_a_stall_nor_an_outage_takes_room_away() {
         let room = &mut Room::new(Instant::now());
-        assert_eq!([after(room, 8, 300, false, false), after(room, 8, 10, true, true)], [MAX_BATCHED_CALLS; 2]);
+        let intervals = [(8, 3000, 300), (1, 40_000, 4000), (3, 200, 30_000), (8, 10, 30_000)];
+        let rooms = intervals.map(|(count, answers, open)| after(room, count, answers, open));
+        assert_eq!(rooms, [MAX_BATCHED_CALLS; 4]);
     }
 }
