@@ -307,6 +307,19 @@ fn a_hold_is_whole_though_every_clock_leaps_while_only_one_node_watches() {
     [3, 5, 12].into_iter().for_each(assert_whole_though_only_one_node_watches_a_leap);
 }
 
+#[test]
+#[should_panic(expected = "the hold is short")]
+fn known_bug_1821_so_is_it_if_that_node_is_down_when_the_others_return() {
+    let story = |world: &mut World| {
+        let outages = [1, 2].map(|node| world.inject(kill(node)).unwrap());
+        let leap = Fault::Leap { first: Parties::NODES, span: 20 * SECOND, store: true };
+        world.inject(leap).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND)).unwrap();
+        world.inject(kill(0)).unwrap();
+        outages.into_iter().for_each(|it| world.heal(it).unwrap());
+    };
+    assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=63);
+}
+
 /// Pauses leave the nodes' counts behind, so those can no longer stand in for the wrong clock.
 fn pay_beside_one_wrong_clock(seed: u64) -> Result<(), Failure> {
     let mut world = cluster(seed % 2, 3);

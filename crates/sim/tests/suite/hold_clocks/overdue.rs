@@ -156,3 +156,57 @@ fn a_hold_from_just_after_a_pause_of_all_nodes_is_on_time() {
 fn so_is_it_if_its_account_keeps_moving() {
     open_after_a_pause(true);
 }
+
+/// Every node's clocks leap, so only their counts keep the time, and each leap takes a little off those.
+#[test]
+#[should_panic(expected = "captured after its date")]
+fn known_bug_1850_no_hold_is_captured_after_its_date_while_every_clock_is_wrong() {
+    let mut world = cluster(0, 3);
+    world.keep_fence_in_the_archive();
+    for node in 0..3 {
+        let leap = world.inject(Fault::Leap { store: false, first: Parties::NODES, span: 30 * SECOND }).unwrap();
+        world.heal(leap).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+        restart(&mut world, node, MS);
+        world.run_for(7 * SECOND).unwrap();
+    }
+    let (id, amount) = (TransferId::new(world.date(), 1), 10.try_into().unwrap());
+    let hold = Hold { id, account: RIDER.into(), amount, expires_in: 4.try_into().unwrap() };
+    let Outcome::Held { expires } = outcome(&mut world, Ask::Hold(hold)) else { panic!("no hold was opened") };
+    world.run_for(Duration::from_millis(expires.0 - world.date().0) + 50 * MS).unwrap();
+    let capture = send(&mut world, expires, Some(HoldTerm::Capture(id)));
+    world.run_for(2 * SECOND).unwrap();
+    assert!(!is_paid(&world, capture), "the hold was captured after its date");
+}
+
+/// Case 5 of the fault model.
+#[test]
+fn trial_frozen_machines_pay_no_expired_capture() {
+    for nodes in [3, 12] {
+        let mut world = cluster(0, nodes);
+        world.keep_fence_in_the_archive();
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 25 * MS, failing: 0.0 }).unwrap();
+        for age in [0, 600] {
+            let (id, amount) = (TransferId::new(world.date(), 1), 10.try_into().unwrap());
+            outcome(
+                &mut world,
+                Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 30.try_into().unwrap() }),
+            );
+            let (date, began) = (world.date().minus(age * SECOND), world.now());
+            send(&mut world, date, Some(HoldTerm::Capture(id)));
+            await_answers(&mut world);
+            println!("{nodes} nodes, a key of {age} s: the capture took {:?}", world.now() - began);
+        }
+        let hold = hold_all_of(&mut world);
+        let date = world.date();
+        world.freeze_all(&Vec::from_iter(0..nodes), 60 * SECOND).unwrap();
+        let capture = send(&mut world, date, Some(HoldTerm::Capture(hold)));
+        world.run_for(2 * SECOND).unwrap();
+        println!("{nodes} nodes: paid after a freeze: {}", is_paid(&world, capture));
+    }
+}
+
+fn hold_all_of(world: &mut World) -> TransferId {
+    let (id, amount) = (TransferId::new(world.date(), 1), 10.try_into().unwrap());
+    outcome(world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 30.try_into().unwrap() }));
+    id
+}
