@@ -153,7 +153,6 @@ impl<'a> Evidence<'a> {
             let vetoes = pairs.iter().filter(|it| it.jumped() > 0).map(|&it| claim(it));
             vetoes.fold(claimed - self.jumps_of_others(anchor, pairs), Millis::min)
         });
-        let unrefuted = unrefuted.filter(|_| std::env::var_os("A").is_none() || self.absent(anchor).next().is_none());
         unrefuted.max(self.witnessed_pause(anchor, pairs))
     }
 

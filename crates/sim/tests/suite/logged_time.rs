@@ -308,7 +308,7 @@ fn a_hold_is_whole_though_every_clock_leaps_while_only_one_node_watches() {
 }
 
 #[test]
-#[should_panic(expected = "the hold is short")]
+#[should_panic(expected = "closed before its date")]
 fn known_bug_1821_so_is_it_if_that_node_is_down_when_the_others_return() {
     let story = |world: &mut World| {
         let outages = [1, 2].map(|node| world.inject(kill(node)).unwrap());

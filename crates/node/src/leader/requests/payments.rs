@@ -84,10 +84,7 @@ impl Leader {
         }
         // The retry of a key that has had its wait would otherwise wait as long again.
         let is_new = || group.shard.remembered_outcome(transfer.from, transfer.id).is_none();
-        (terms.opens_hold().is_some()
-            || std::env::var_os("B").is_some() && terms.hold.is_some()
-            || is_ahead(transfer.id, &cx.clock) && is_new())
-        .then_some(Wait::ClockCheck)
+        (terms.opens_hold().is_some() || is_ahead(transfer.id, &cx.clock) && is_new()).then_some(Wait::ClockCheck)
     }
 
     /// One that opens a hold has waited for a check of the clocks, which gives the `starts`.

@@ -177,36 +177,3 @@ fn known_bug_1850_no_hold_is_captured_after_its_date_while_every_clock_is_wrong(
     world.run_for(2 * SECOND).unwrap();
     assert!(!is_paid(&world, capture), "the hold was captured after its date");
 }
-
-/// Case 5 of the fault model.
-#[test]
-fn trial_frozen_machines_pay_no_expired_capture() {
-    for nodes in [3, 12] {
-        let mut world = cluster(0, nodes);
-        world.keep_fence_in_the_archive();
-        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 25 * MS, failing: 0.0 }).unwrap();
-        for age in [0, 600] {
-            let (id, amount) = (TransferId::new(world.date(), 1), 10.try_into().unwrap());
-            outcome(
-                &mut world,
-                Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 30.try_into().unwrap() }),
-            );
-            let (date, began) = (world.date().minus(age * SECOND), world.now());
-            send(&mut world, date, Some(HoldTerm::Capture(id)));
-            await_answers(&mut world);
-            println!("{nodes} nodes, a key of {age} s: the capture took {:?}", world.now() - began);
-        }
-        let hold = hold_all_of(&mut world);
-        let date = world.date();
-        world.freeze_all(&Vec::from_iter(0..nodes), 60 * SECOND).unwrap();
-        let capture = send(&mut world, date, Some(HoldTerm::Capture(hold)));
-        world.run_for(2 * SECOND).unwrap();
-        println!("{nodes} nodes: paid after a freeze: {}", is_paid(&world, capture));
-    }
-}
-
-fn hold_all_of(world: &mut World) -> TransferId {
-    let (id, amount) = (TransferId::new(world.date(), 1), 10.try_into().unwrap());
-    outcome(world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 30.try_into().unwrap() }));
-    id
-}

@@ -1,0 +1,17 @@
+# A look at the fence before each capture
+
+**The problem.** Machines that are frozen with all their clocks can pay an expired hold's capture for about a second after they wake. That is case 5 of the fault model. A look before every payment had been tried, and had lost. One before captures alone had not.
+
+**The trial** is in `4a65e9ea`. A capture waits as a hold's opening does: for a check of the clocks, and for a look at the fence if its key is old or the cluster has up to seven nodes.
+It ran in the simulator, with all nodes frozen for a minute under a hold of 30 s. Each figure is one capture.
+
+| nodes | the expired capture is paid | a capture with a fresh key | with a key of ten minutes |
+| --- | --- | --- | --- |
+| 3, as it is | yes | 0.6 ms | 0.6 ms |
+| 3, with the look | **no** | 11.4 ms | 3.0 ms |
+| 12, as it is | yes | 0.6 ms | 0.6 ms |
+| 12, with the look | **yes** | 0.8 ms | 9.8 ms |
+
+The simulated look is quicker than a real store's, whose median of 25 ms would be added to those waits.
+
+**It lost.** A frozen machine sees just what a healthy one sees, so the wait falls on every tap-out, and not on a rare path. And it does not help a large cluster, whose leaders cannot all look for each capture without getting the fence throttled, which ends their leases.
