@@ -2304,3 +2304,22 @@ Three tests pinned the old weights, which were bug 2032.
   The new numbers were taken from the ledger of `0765af22`, with no other change, where the old ones also passed.
 - `a_full_node_opens_no_more_holds_until_some_are_closed_and_still_pays` has a limit of 114 accounts in place of 40. It still expects exactly 19 holds.
 - `an_account_has_few_names_of_caps_which_count_as_memory_until_it_is_closed` expects the new sizes, as exactly as it did the old.
+
+## Service in format 5 has ended
+
+These went with the code that they tested. Each that also ran in format 6 still runs, unchanged, in format 7.
+
+| what went | why |
+| --- | --- |
+| The second run of `hold_clocks`, and of the tests of orders, releases and revocations | Format 5 had protocols of its own for these. |
+| Five tests of `upkeep` that end in or begin with `before_the_upgrade`, and the first half of `assert_a_deposed_leaders_release_stalls_no_drain` | They staged races of format 5's orders. The late undoing of a drain now runs in the newest format. |
+| `the_log_takes_over_what_format_5_has_confirmed`, `a_shard_that_has_shrunk_for_an_order_that_is_then_outbid_*` | No build here can confirm an order outside the log. |
+| The runs of `zones` in the older format, and `a_shard_made_while_a_zone_was_out_serves_without_another_*` | They passed only without crews. From format 6 on that story is bug 1330. |
+| Three tests of real processes: a token from before the upgrade, no rebuild before it, and a rebuilt capture of format 5 | The ledger's own test of the last remains. |
+| Three digests in `a_node_that_has_heard_first_confirms_*`, and the library's two tests of its count | Only a caller in format 5 sends those. |
+| 18 planted bugs | Their code is gone. |
+
+`a_log_marks_number_is_taken_once_*` now takes its 50 marks in the tree, since a flat folder closes at 32.
+
+**What is no longer tested.** The three tests of a hold that is open at the upgrade now cross from format 6 to 7, and so do not reach `holds/older.rs`. Only the samples and the ledger's tests of timers cover a hold of format 5.
+Nor does any test fail without `with_orders`, which carries a founder's or an old folder's orders with the votes.
