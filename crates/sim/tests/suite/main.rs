@@ -56,6 +56,7 @@ mod restored_memory;
 mod restores;
 mod reverted_machines;
 mod rollback;
+mod room;
 mod salvage;
 mod scouts;
 mod scribes;
