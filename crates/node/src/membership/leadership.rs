@@ -4,12 +4,18 @@ use placement::{
     GroupView, Handover, ShardView, VoterView,
     leaders::{self, ArchiveView},
 };
+use wire::Condition;
 
 use crate::{context::Placing, env::Env, group::Group};
 
 /// Hands the lead to a follower whose node is fitter for it, if there is one.
 pub(crate) fn evacuate(group: &mut Group, cx: &mut Placing) {
     let archive = archive_view(group, cx);
+    // A crew pays without the archive, but its successor would need that. A follower's report of it may be seconds old.
+    let may_stop_shard = group.consensus.crew().is_some() && !archive.is_reached && !archive.is_cut_off;
+    if may_stop_shard && cx.view().0.condition != Condition::Leaving {
+        return;
+    }
     if let Some(handover) = leaders::evacuate(&group_view(group, cx.net.env), archive, &cx.view().0) {
         hand_over(handover, group, cx);
     }

@@ -483,6 +483,24 @@ fn a_shard_that_is_made_while_a_zone_is_out_does_without_it_and_then_takes_it_ba
     }
 }
 
+/// Bug 2103. The follower's store only hangs, so it goes on reporting for some seconds that it reaches that.
+#[test]
+fn a_crews_leader_keeps_the_lead_when_it_misses_the_archive_before_its_follower_does() {
+    assert_spends_once(|seed| {
+        let limits = node::Limits { unarchived_records: 1000, ..Shape::plain(3).limits };
+        let mut world = open_account(World::new(Shape { limits, ..Shape::plain(3) }, seed, 0)?);
+        let first = leader(&world);
+        crash(&mut world, (first + 1) % 3).and_then(|_| pay_for(2 * SECOND, &mut world))?;
+        world.inject(cut(Parties::node(first)))?;
+        world.inject(Fault::Archive { nodes: Parties::node((first + 2) % 3), delay: 600 * SECOND, failing: 1.0 })?;
+        for _ in 0..300 {
+            assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard has stopped");
+            world.run_for(10 * MS)?;
+        }
+        Ok(world)
+    });
+}
+
 /// Bug 1801. The reverted leader gives a reverted follower a rival entry. It then takes a snapshot that ends in the true one, from a
 /// winner that cannot reach the archive, and leads at once.
 #[test]
