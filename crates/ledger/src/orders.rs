@@ -32,6 +32,14 @@ impl Orders {
         self.texts.values().filter(move |(given, _)| *given > revision).map(|(_, text)| text)
     }
 
+    /// Whether one log can have given `earlier` and then these. A text that a later one has replaced cannot be compared.
+    pub fn may_follow(&self, earlier: &Orders) -> bool {
+        let is_kept = |(subject, given): (&Bytes, &(u64, Bytes))| {
+            self.texts.get(subject).is_some_and(|own| own == given || own.0 > earlier.revision)
+        };
+        self.revision >= earlier.revision && earlier.texts.iter().all(is_kept)
+    }
+
     pub(crate) fn revise(&mut self, texts: BTreeMap<Bytes, Bytes>) {
         self.revision += 1;
         self.texts.extend(texts.into_iter().map(|(subject, text)| (subject, (self.revision, text))));

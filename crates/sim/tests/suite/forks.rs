@@ -211,3 +211,29 @@ fn a_replica_that_cannot_be_checked_is_kept_though_its_disk_has_no_room_to_set_i
     world.heal(outage.unwrap()).and_then(|()| world.run_for(10 * SECOND)).unwrap();
     assert_kept_and_stopped(&mut world, holder, &replica);
 }
+
+/// The fork loses a token that was confirmed, which no record of history shows.
+fn assert_kept_with_a_token(shape: Shape, away: Duration) {
+    let make_token = |world: &mut World| {
+        let call = world.ask(0, World::put_token(leader(world), World::token(1, false))).unwrap();
+        let deadline = world.now() + SECOND;
+        while world.calls()[call].is_open() && world.step(deadline).unwrap() {}
+        assert!(matches!(world.calls()[call].reply, Some((_, Reply::TokenPut(Ok(_))))));
+    };
+    let (mut world, holder, replica) = fork_losing(make_token, shape, Formats::OF_THIS_BUILD, 0, |world| {
+        (0..20).for_each(|_| assert!(pays_within(SECOND, world)));
+        world.run_for(away).unwrap();
+    });
+    assert_kept_and_stopped(&mut world, holder, &replica);
+}
+
+#[test]
+fn a_replica_with_a_lost_token_is_kept_though_it_is_sent_a_snapshot() {
+    assert_kept_with_a_token(forgetful(), 2 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the fork has gone unnoticed")]
+fn known_bug_17_a_replica_with_a_lost_token_is_kept_though_it_was_replaced() {
+    assert_kept_with_a_token(Shape::plain(4), 60 * SECOND);
+}

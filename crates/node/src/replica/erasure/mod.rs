@@ -5,7 +5,7 @@
 //!
 //! **Invariant:** a replica that was away is erased only once the ledger has shown its last records, of whatever kind, which imply all
 //! earlier ones. If the ledger has another in the place of one, the replica is contradicted. Records that it knows to be archived need
-//! no check, since a shard that lacks one is outdated.
+//! no check, since a shard that lacks one is outdated. A snapshot must also have its standing orders, which leave no record.
 //!
 //! A shard that can answer no look-up may need this very voter. Its old state is then *set aside* as a replica of no roster, which
 //! is checked like any that has been removed. If the disk has no room for that, the snapshot waits for room or for an answer.
@@ -87,17 +87,19 @@ impl Erasure {
         if self.is_saving() && !is_saved && has_room {
             return Verdict::Wait;
         }
-        if self.is_safe(group, net.env) {
+        let lacks_order = !is_given_up(group, net.env) && !snapshot.orders().may_follow(group.shard.orders());
+        if self.is_safe(group, net.env) && !lacks_order {
             return Verdict::Install;
         }
         if self.step == Step::Asking {
             return Verdict::Wait;
         }
         self.unproven.retain(|it| snapshot.has_record_of_earlier_state(it) != Some(true));
-        let has_rival = self.unproven.iter().any(|it| snapshot.has_record_of_earlier_state(it).is_some());
+        let has_rival =
+            lacks_order || self.unproven.iter().any(|it| snapshot.has_record_of_earlier_state(it).is_some());
         let cannot_wait = std::mem::take(&mut self.step) != Step::Idle || self.unproven.len() > MAX_LOOK_UPS;
         match () {
-            _ if self.unproven.is_empty() => return Verdict::Install,
+            _ if self.unproven.is_empty() && !has_rival => return Verdict::Install,
             // A leader in doubt has confirmed nothing, and what an overruled one confirms may be lost. Either may be an old copy.
             _ if has_rival && (group.consensus.is_in_doubt() || group.consensus.is_overruled()) => {}
             _ if has_rival => group.consensus.find_contradicted(net.env),
@@ -113,9 +115,7 @@ impl Erasure {
     }
 
     fn is_safe(&mut self, group: &Group, env: &Env) -> bool {
-        // An operator who takes a disk back has copied it.
-        let is_given_up = group.shard.is_outdated() || env.config.takes_back == Some(env.identity.disk);
-        if is_given_up || group.consensus.is_contradicted() {
+        if is_given_up(group, env) {
             return true;
         }
         if self.step != Step::Asking && self.listed_at.replace(group.applied.index) != Some(group.applied.index) {
@@ -153,6 +153,11 @@ impl Erasure {
         }
         self.unproven.is_empty()
     }
+}
+
+/// Whether nothing is left to check. An operator who takes a disk back has copied it.
+fn is_given_up(group: &Group, env: &Env) -> bool {
+    group.shard.is_outdated() || env.config.takes_back == Some(env.identity.disk) || group.consensus.is_contradicted()
 }
 
 /// Whether its own log shows that it is no longer needed, and its leader's appends have been compared with that until now.
