@@ -160,6 +160,7 @@ table! {
         17 LogToken { key: Key, token: Arc<Token> } in PeerOp,
         18 ConfirmRevocation(token: Arc<Token>) in PeerOp,
         19 Poll(poll: Arc<crate::Poll>) in PeerOp,
+        20 IsUnsealed { key: Key, handoff: Box<Handoff> } in PeerOp,
     }
     write {}
     read {}

@@ -56,9 +56,14 @@ impl Consensus {
         self.roster.voters.iter().all(|voter| has_started(voter) || voter.is_placeholder_in(self.group))
     }
 
-    /// Keeps a new group's commits out of a message, while one of its first members may rightly be empty.
+    /// Whether it leads a new group, one of whose first members may rightly be empty.
+    pub fn may_lack_first_member(&self) -> bool {
+        self.leads() && self.won_at <= Some(GENESIS.index) && !self.have_all_started()
+    }
+
+    /// Keeps that group's commits out of a message.
     pub(super) fn conceal_early_commit(&self, message: &mut Message) {
-        if self.leads() && self.won_at <= Some(GENESIS.index) && !self.have_all_started() {
+        if self.may_lack_first_member() {
             message.commit = message.commit.min(GENESIS.index);
         }
     }

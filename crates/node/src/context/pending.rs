@@ -236,6 +236,7 @@ pub(crate) enum CensusRpc {
 pub(crate) enum LeaderRpc {
     Deliver(Arc<Delivery>),
     Give(Handoff),
+    IsUnsealed,
     SiblingLoad,
     /// A question about a node's capacity, for the survey with this id.
     Survey(u64),

@@ -1,7 +1,7 @@
 //! Checks that nothing is sent that an earlier version could not read. Every simulated version is this code, and could.
 
 use ledger::{Command, Timestamp};
-use wire::{Format, Formats, Packet, PeerMessage};
+use wire::{Format, Formats, Op, Packet, PeerMessage, PeerOp, Request};
 
 use crate::Failure;
 
@@ -10,6 +10,9 @@ const FIRST_NEW_COMMAND: u32 = 40;
 
 /// The oldest format in service that has a message, and all that it carries.
 fn since(message: &PeerMessage) -> Format {
+    if let PeerMessage::Request(Request { op: Op::Peer(PeerOp::IsUnsealed { .. }), .. }) = message {
+        return Format::V7;
+    }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
     let batches = entries.filter(|it| !it.changes_roster && !it.data.is_empty() && !node::is_about_backing(&it.data));
     let commands = batches.flat_map(|entry| {

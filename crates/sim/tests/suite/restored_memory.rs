@@ -5,10 +5,10 @@ use std::time::Duration;
 use client::Ask;
 use ledger::{AccountId, Prefix};
 use sim::{Failure, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Intent, Role};
+use wire::{Intent, Note, Role, Stage};
 
 use crate::{
-    archive_access::open_account,
+    archive_access::{leader, open_account},
     fixtures::trace_level,
     forks::{isolate, pays_within},
     reverted_machines::{assert_spends_once, crash, pays},
@@ -54,26 +54,24 @@ fn confine_callers(world: &mut World, nodes: &[usize]) -> Result<[FaultId; 2], F
     Ok([cut(parties(nodes))?, cut(Parties::CLIENTS)?])
 }
 
-/// The sleeper wakes among the others, which were idle when they were saved. Its shard has long gone on elsewhere.
-fn wake_among_restored(
-    mut world: World,
-    snapshot: impl Fn() -> Result<World, Failure>,
-    (spares, sleep): (&[usize], FaultId),
-    echo: Option<FaultId>,
-) -> Result<World, Failure> {
-    let restored = &spares[1..];
-    await_idle(&mut world, restored)?;
+/// The sleeper, which is the first of the spares, wakes among the others. They were idle when they were saved, and its shard has long
+/// gone on elsewhere. The `faults` end then.
+fn wake_among_restored(mut world: World, seed: u64, spares: &[usize], faults: &[FaultId]) -> Result<World, Failure> {
+    await_idle(&mut world, &spares[1..]).and_then(|()| restore(&mut world, seed, &spares[1..]))?;
+    faults.iter().try_for_each(|&fault| world.heal(fault))?;
     let cuts = confine_callers(&mut world, spares)?;
-    for &node in restored {
-        world.revert_machine(node, snapshot()?)?;
-        world.allow_for_revert(node);
-    }
-    echo.into_iter().chain([sleep]).try_for_each(|fault| world.heal(fault))?;
     world.run_for(3 * SECOND)?;
     assert!(!pays(&mut world)?, "a roster that was left behind has paid");
     cuts.into_iter().try_for_each(|cut| world.heal(cut))?;
     assert!(pays_within(10 * SECOND, &mut world), "the shard does not serve again");
     await_idle(&mut world, spares).map(|()| world)
+}
+
+/// To the beginning of a cluster of six.
+fn restore(world: &mut World, seed: u64, nodes: &[usize]) -> Result<(), Failure> {
+    nodes
+        .iter()
+        .try_for_each(|&node| world.revert_machine(node, cluster(6, seed)?).map(|()| world.allow_for_revert(node)))
 }
 
 /// Bug 2000.
@@ -86,32 +84,42 @@ fn restored_spares_do_not_revive_the_roster_of_a_shard_that_has_moved_on() {
         let sleep = isolate(&mut world, spares[0]);
         assert!(pays(&mut world)?);
         assign(&mut world, &home, Intent::Serve).and_then(|()| assign(&mut world, &spares, Intent::Drain))?;
-        wake_among_restored(world, || cluster(6, seed), (&spares, sleep), None)
+        wake_among_restored(world, seed, &spares, &[sleep])
     });
 }
 
-/// Gives the prefix of the new shard, which has the payer.
-fn split_onto_spares(world: &mut World, spares: &[usize]) -> Result<Prefix, Failure> {
-    let payer = AccountId::reserve("PNY".parse().unwrap()).key();
-    let upper: Prefix = "1".parse().unwrap();
-    assert!(upper.contains(payer), "the payer is not in the half that moves");
-    world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle())?;
+/// Moves the payer to a new shard on the spares, and gives its prefix. Once the split has reached the stage `until`, its leader is cut
+/// from the `listeners`, who will hear all that it has sent them again when the two faults end.
+fn split_with_echo(world: &mut World, listeners: &[usize], until: Stage) -> Result<(Prefix, [FaultId; 2]), Failure> {
+    let (upper, spares) = ("1".parse::<Prefix>().unwrap(), holders_and_spares(world).1);
+    assert!(
+        upper.contains(AccountId::reserve("PNY".parse().unwrap()).key()),
+        "the payer is not in the half that moves"
+    );
+    let (from, to) = (Parties::node(leader(world)), parties(listeners));
+    let echo = world.inject(Fault::Echo { from, to })?;
+    world.ask(0, Ask::Split(Prefix::ROOT))?;
+    let has_reached = |(_, note): &(_, Note)| matches!(note, Note::Handoff { stage, .. } if *stage == until);
+    while !world.take_notes().iter().any(has_reached) {
+        world.step(Duration::MAX)?;
+    }
+    let cut = world.inject(Fault::Cut { from, to, both_ways: false })?;
+    world.run_for(2 * SECOND)?;
     assert!(spares.iter().all(|&node| world.replicas(node).len() == 1), "the split has chosen other nodes");
-    Ok(upper)
+    Ok((upper, [cut, echo]))
 }
 
-/// Bug 2000. With `has_echo`, all that the giver has sent to the spares comes again, and so do the first members' invitations.
+/// Bug 2000. With `has_echo`, the giver's invitations reach the restored machines again.
 fn assert_merged_shard_stays_ended(has_echo: bool) {
     assert_spends_once(|seed| {
         let mut world = cluster(6, seed)?;
-        let (home, spares) = holders_and_spares(&world);
-        let echo = Fault::Echo { from: parties(&home), to: parties(&spares[1..]) };
-        let echo = has_echo.then(|| world.inject(echo)).transpose()?;
-        let split = split_onto_spares(&mut world, &spares)?;
+        let spares = holders_and_spares(&world).1;
+        let (upper, [cut, echo]) =
+            split_with_echo(&mut world, if has_echo { &spares[1..] } else { &[] }, Stage::Copying)?;
         let sleep = isolate(&mut world, spares[0]);
         assert!(pays(&mut world)?);
-        world.ask(0, Ask::Merge(split))?;
-        wake_among_restored(world, || cluster(6, seed), (&spares, sleep), echo)
+        world.ask(0, Ask::Merge(upper))?;
+        wake_among_restored(world, seed, &spares, &[cut, echo, sleep])
     });
 }
 
@@ -123,6 +131,23 @@ fn nor_do_they_revive_a_shard_that_was_merged_away() {
 #[test]
 fn nor_do_they_if_the_split_invites_them_again() {
     assert_merged_shard_stays_ended(true);
+}
+
+/// Bug 2160. Every first member goes back to before the split, and hears all of it again.
+#[test]
+fn nor_do_all_three_if_the_whole_split_is_repeated() {
+    assert_spends_once(|seed| {
+        let mut world = cluster(6, seed)?;
+        let spares = holders_and_spares(&world).1;
+        let (upper, faults) = split_with_echo(&mut world, &spares, Stage::Activated)?;
+        assert!(pays(&mut world)?);
+        world.ask(0, Ask::Merge(upper)).and_then(|_| await_idle(&mut world, &spares))?;
+        restore(&mut world, seed, &spares)?;
+        faults.into_iter().try_for_each(|fault| world.heal(fault))?;
+        confine_callers(&mut world, &spares).and_then(|_| world.run_for(SECOND))?;
+        assert!(!pays(&mut world)?, "a group that has ended has paid");
+        Ok(world)
+    });
 }
 
 /// Two of the three holders are down, and so is the only spare. The survivor has been asked to rebuild for so long.

@@ -56,6 +56,9 @@ pub enum PeerOp {
     ConfirmRevocation(Arc<Token>),
     /// `Logs`, of all the replicas on the node that is asked. Since format 6.
     Poll(Arc<crate::Poll>),
+    /// `Done` if the shard that owns this key is giving this handoff and has not sealed it, as of a new entry. Otherwise `Conflict`.
+    /// Since format 7.
+    IsUnsealed { key: Key, handoff: Box<Handoff> },
 }
 
 impl PeerOp {
@@ -67,7 +70,7 @@ impl PeerOp {
             CurrenciesOf(accounts) => accounts.first().map(|account| account.key()),
             Deliver(delivery) => Some(delivery.prefix.first()),
             Load(key) | Lull(key) | Cut { key, .. } | Cursors { key, .. } | InFlight { key, .. } => Some(*key),
-            Copy { key, .. } | EndCopy { key, .. } | LogToken { key, .. } => Some(*key),
+            Copy { key, .. } | EndCopy { key, .. } | LogToken { key, .. } | IsUnsealed { key, .. } => Some(*key),
             Release { .. } | ConfirmRevocation(_) => Some(Key(0)),
             Expect(_) | Import { .. } | CheckedImport { .. } => None,
             Capacity | Keep(_) | Census(_) | Poll(_) => None,

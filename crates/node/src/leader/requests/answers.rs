@@ -171,6 +171,11 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             Some(serves) if serves.contains(key) => report_cut(serves, group.shard.cut(number), &cx.env),
             _ => return cx.returned.push(request),
         },
+        (Ok(Applied::Done), Op::Peer(PeerOp::IsUnsealed { handoff, .. }))
+            if !group.shard.giving().is_some_and(|it| it.handoff() == **handoff && !it.is_sealed()) =>
+        {
+            Answer::Conflict("the split has been sealed, or has ended".into())
+        }
         (Ok(Applied::Done), Op::Peer(PeerOp::Copy { .. })) => return cx.returned.push(request),
         (Ok(Applied::Done), _) => Answer::Done,
         (Err(Refusal::Forgotten), op) if let Some((Transfer { from, id, .. }, _)) = op.payment() => {

@@ -84,7 +84,7 @@ fn need_of_peer(op: &PeerOp) -> Need {
     match op {
         Capacity => Need::Nothing,
         CurrencyOf(_) | CurrenciesOf(_) | Deliver(_) | Load(_) | Census(_) | Lull(_) => Need::Membership,
-        Expect(_) | Import { .. } | CheckedImport { .. } => Need::Membership,
+        Expect(_) | Import { .. } | CheckedImport { .. } | IsUnsealed { .. } => Need::Membership,
         Cut { .. } | Cursors { .. } | InFlight { .. } | Copy { .. } | EndCopy { .. } | Poll(_) => Need::Membership,
         Keep(_) | Release { .. } | LogToken { .. } | ConfirmRevocation(_) => Need::Membership,
     }
