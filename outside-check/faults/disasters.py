@@ -176,7 +176,7 @@ class Disasters:
         """The old nodes are left running, which the guide warns against, so that they meet the fence."""
         old = re.search(r"cluster (\w+)", (await command(self.binary, "backups", "list", "--from", self.archive)).stdout)[1]
         running = [node.name for node in self.nodes if node.process.poll() is None]
-        first, second = [await self.restore(name, label, "--replace", old) for label in ("successor", "rival")]
+        first, second = [await self.restore(name, label, "--replace", old, "--judge-afresh") for label in ("successor", "rival")]
         self.claim("one_ledger", "a cluster is replaced once", not first.returncode and second.returncode, [first.stderr, second.stderr])
         self.claim("one_ledger", "an old node that sees the fence stops", await self.all_stop() and running, running)
         (self.archive / "fence").rename(self.folder / "fence")

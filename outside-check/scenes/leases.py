@@ -124,7 +124,7 @@ async def replace_beside(stage: Stage, fate: Callable[[Stage, list[Node]], Abstr
             began = time.time()
             async with stage.rush(callers):
                 async with fate(stage, old):
-                    await stage.must("init", *new[0].where, "--restore", name, "--from", archive, "--replace", await cluster_of(stage, archive))
+                    await stage.must("init", *new[0].where, "--restore", name, "--from", archive, "--judge-afresh", "--replace", await cluster_of(stage, archive))
                     started = time.time()
                     await stage.start(*new)
                     stage.claim("N1", "a replacement serves once the old leases have ended", await stage.await_service(), name)
@@ -196,7 +196,7 @@ async def rival_replacements(stage: Stage) -> None:
 
     async def restore(first: Node) -> tuple[int, str]:
         copy = shutil.copytree(old[0].archive, first.archive.with_name("copy"))
-        return await stage.command("init", *first.where, "--restore", name, "--from", copy, "--replace", cluster)
+        return await stage.command("init", *first.where, "--restore", name, "--from", copy, "--judge-afresh", "--replace", cluster)
 
     aside = fence.rename(fence.with_name("aside"))
     code, said = await restore(blind[0])
@@ -227,7 +227,7 @@ async def lease_shortened_before_a_salvage(stage: Stage) -> None:
     await stage.kill(*healthy, harmed[2])
     new = stage.make_nodes(3, place="successor")
     stage.nodes, stage.api, stage.archive = new, stage.api_for(new), new[0].archive
-    await stage.must("init", *new[0].where, "--restore", name, "--from", archive, "--replace", cluster)
+    await stage.must("init", *new[0].where, "--restore", name, "--from", archive, "--judge-afresh", "--replace", cluster)
     await stage.start(*new)
 
     async def serves() -> bool:

@@ -28,7 +28,7 @@ async def restore_through(stage: Stage, fault: Callable[[list[Node]], Awaitable[
         await stage.kill(*stage.nodes)
         nodes = stage.nodes = stage.make_nodes(9, place="successor", zones=3)
         stage.api, stage.archive, cluster = stage.api_for(nodes), nodes[0].archive, await cluster_of(stage, archive)
-        await stage.must("init", *nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster, "--nodes", len(nodes))
+        await stage.must("init", *nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster, "--judge-afresh", "--nodes", len(nodes))
 
         async def is_loading() -> bool:
             _, status = await stage.ask("GET", "/v1/status", at=nodes[0], headers={"Authorization": f"Bearer {stage.secret}"})

@@ -112,7 +112,7 @@ async def replace(stage, name, archive, place, count):
     stage.nodes = stage.make_nodes(count, place=place)
     stage.api, stage.archive = stage.api_for(stage.nodes), stage.nodes[0].archive
     cluster = await cluster_of(stage, archive)
-    await stage.must("init", *stage.nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster)
+    await stage.must("init", *stage.nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster, "--judge-afresh")
     await stage.start(*stage.nodes)
     await stage.order("GET", "/v1/audit")
 

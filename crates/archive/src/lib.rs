@@ -11,6 +11,7 @@ mod bucket;
 mod clock;
 mod columns;
 mod completeness;
+mod cuts;
 mod error;
 mod fees;
 mod fence;

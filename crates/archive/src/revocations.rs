@@ -4,23 +4,27 @@
 //! **Invariant:** a revocation is confirmed only once it has been stored at the fence's place, and the fence has *then* been found
 //! open. A restore closes the fence, and *then* lists that place. So it sees every revocation that is ever confirmed.
 //!
+//! Revocations are handed on by listing one place and writing to the next, so a write counts only once it is listed.
+//!
 //! And an archive never loses its way to one. A restored cluster has all that its ancestors had before it gives a lease, and a
 //! fence is changed only once its own archive holds all the revocations that it led to. No link leads to a rehearsal.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use hex::FromHex;
 use object_store::path::Path;
 use tokio::time::timeout;
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Fence, Location, lineage::Ancestors, store::Overwrite::Same};
+use crate::{Archive, Error, Fence, Location, lineage::Ancestors, listings::await_listing, store::Overwrite::Same};
 
 const FOLDER: &str = "revoked";
-/// At once. A restore copies every revocation that was ever made.
+/// At once, for new revocations.
 const MAX_WRITES: usize = 16;
+/// The same, for those that are handed on. A restore copies every one that was ever made, twice, while nothing serves.
+const MAX_COPIES: usize = 256;
 /// Says that the revocations here include those of every ancestor. It is beside the links, where every node may write.
 const INHERITED: &str = "leases/revocations-inherited";
 const TRIAL: &str = "leases/trial-write";
@@ -33,7 +37,7 @@ impl Fence {
         loop {
             let (place, link) = (self.place(), self.state().number);
             let stored = async {
-                place.store_revocations(revoked).await?;
+                place.add_revocations(revoked, MAX_WRITES, |path| place.put_revocation(path)).await?;
                 // A restore goes by a listing, which a gateway that has swallowed a write cannot fake.
                 let listed = place.own_revocations().await?;
                 place.store.sync(&FOLDER.into()).await.map(|()| listed)
@@ -51,7 +55,7 @@ impl Fence {
     /// Fails unless the place takes a write, as a revocation and a restore need, and can store these.
     pub async fn try_writes(&self, unstored: &[Fingerprint]) -> Result<(), Error> {
         self.place().store.replace(Same, &TRIAL.into(), Bytes::from("\n")).await?;
-        self.place().store_revocations(unstored).await.map(drop)
+        self.place().add_revocations(unstored, MAX_WRITES, |path| self.place().put_revocation(path)).await.map(drop)
     }
 }
 
@@ -59,7 +63,8 @@ impl Archive {
     /// Stores those that the archive does not have yet, and returns those that it had. A fenced archive takes them too.
     pub async fn write_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
         self.check_owner().await?;
-        self.add_revocations(revoked, async |path| self.store.create(&path, Bytes::new()).await.map(drop)).await
+        self.add_revocations(revoked, MAX_WRITES, async |path| self.store.create(&path, Bytes::new()).await.map(drop))
+            .await
     }
 
     /// Gives the fence's place this archive's revocations.
@@ -142,24 +147,38 @@ impl Archive {
         if has_inherited && !self.has_inherited().await? {
             return self.inherit(&revoked).await;
         }
-        self.store_revocations(&Vec::from_iter(revoked)).await.map(drop)
+        self.store_revocations(&Vec::from_iter(revoked)).await
+    }
+
+    /// Returns once a listing shows them all.
+    pub(crate) async fn store_revocations(&self, revoked: &[Fingerprint]) -> Result<(), Error> {
+        let lacks_some = |listed: &BTreeSet<Fingerprint>| !revoked.iter().all(|it| listed.contains(it));
+        if lacks_some(&self.add_revocations(revoked, MAX_COPIES, |path| self.put_revocation(path)).await?)
+            && lacks_some(&await_listing(|| self.own_revocations(), |it| it.as_ref().is_ok_and(lacks_some)).await?)
+        {
+            return Err(Error::Unreachable("a revocation was acknowledged, and is not listed".into()));
+        }
+        Ok(())
     }
 
     /// A restore does this in archives that are fenced, and in copies, which refuse a node's way of writing.
-    pub(crate) async fn store_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
-        self.add_revocations(revoked, async |path| self.store.replace(Same, &path, Bytes::new()).await).await
+    async fn put_revocation(&self, path: Path) -> Result<(), Error> {
+        self.store.replace(Same, &path, Bytes::new()).await
     }
 
+    /// Gives those that were there before.
     async fn add_revocations<F: Future<Output = Result<(), Error>>>(
         &self,
         revoked: &[Fingerprint],
+        at_once: usize,
         write: impl Fn(Path) -> F,
     ) -> Result<BTreeSet<Fingerprint>, Error> {
         let stored = self.own_revocations().await?;
-        let new = Vec::from_iter(revoked.iter().filter(|it| !stored.contains(it)).map(|it| hex::encode(it.0)));
-        for names in new.chunks(MAX_WRITES) {
-            try_join_all(names.iter().map(|name| write(format!("{FOLDER}/{name}").into()))).await?;
-        }
+        let new = revoked.iter().filter(|it| !stored.contains(it));
+        let paths = Vec::from_iter(new.map(|it| Path::from(format!("{FOLDER}/{}", hex::encode(it.0)))));
+        // A folder's writes each take a thread.
+        let at_once = if self.store.is_bucket() { at_once } else { MAX_WRITES };
+        stream::iter(paths).map(write).buffer_unordered(at_once).try_collect::<()>().await?;
         if revoked.iter().any(|fingerprint| stored.contains(fingerprint)) {
             self.store.sync(&FOLDER.into()).await?;
         }

@@ -45,6 +45,11 @@ pub struct BackupCut {
 }
 
 impl Shard {
+    /// Every account that it serves, with the sequence number of its last entry.
+    pub fn sequences(&self) -> impl Iterator<Item = (AccountId, u64)> {
+        self.served().into_iter().flat_map(|keys| self.store.buckets(keys)).flat_map(|bucket| bucket.sequences())
+    }
+
     /// Its slices pile up until they are taken, and it never ends by itself: see [`cancel_copy`](Shard::cancel_copy).
     /// It will have the cuts whose numbers are multiples of `stride`.
     pub fn start_backup(&mut self, stride: u64) -> CopyId {

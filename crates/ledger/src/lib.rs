@@ -18,6 +18,7 @@ mod history;
 mod holds;
 mod labels;
 mod loading;
+mod lost_keys;
 mod named_files;
 mod opening;
 mod orders;

@@ -104,6 +104,7 @@ impl Books<'_> {
         if let highest @ 1.. = self.cursors.highest(PAUSES, self.served) {
             self.cursors.raise(PAUSES, self.served, highest.next_multiple_of(2));
         }
+        self.hold_nothing_back();
         Ok(Applied::Resumed(self.served))
     }
 }

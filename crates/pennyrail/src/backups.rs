@@ -13,7 +13,7 @@ use indicatif::{HumanCount, ProgressBar};
 use ledger::Timestamp;
 use server::restore::AuditedBackup;
 use uuid::Uuid;
-use wire::BackupName;
+use wire::{BackupName, Origin};
 
 use crate::{lost, restore};
 
@@ -171,6 +171,7 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
     {
         return Ok(writeln!(stdout(), "Nothing is deleted, since the cluster that has replaced this one {reason}.")?);
     }
+    let restored = restored_from(archive).await.context("the backup that the ledger was restored from is unknown")?;
     let now = Timestamp(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
     // When each of the kept backups was written that can stand in for the next.
     let mut substitutes: Vec<Timestamp> = Vec::new();
@@ -199,6 +200,9 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
             || archive.manifest(name).await.is_ok()
             || name.0.max(written) < now.minus(ABANDONED_AFTER)
         {
+            if restored == Some(name) && intact.is_some() {
+                archive.write_cut(name, &server::restore::sequences(archive, name).await?).await?;
+            }
             archive.delete_backup(name).await?;
             writeln!(stdout(), "deleted {name}")?;
         }
@@ -240,6 +244,26 @@ async fn replacements_need(archive: &Archive) -> Result<Option<String>> {
     Ok(Some("has no intact backup of its own".into()))
 }
 
+/// The backup in this archive from which the live ledger descends. Only its cut tells the entries here that were lost from the others.
+async fn restored_from(archive: &Archive) -> Result<Option<BackupName>> {
+    let mut heir = archive.current().await?;
+    while heir.cluster() != archive.cluster()
+        && let Some(parent) = heir.parent().await?
+    {
+        if parent.cluster() == archive.cluster() {
+            let (own, _) = inspect_all(&heir)
+                .await?
+                .into_iter()
+                .rfind(|(_, state)| state.is_ok())
+                .context("its cluster has none")?;
+            let origin = heir.manifest(own).await?.cluster_config.origin;
+            return Ok(if let Origin::Replacement(name) = origin { Some(name) } else { None });
+        }
+        heir = parent;
+    }
+    Ok(None)
+}
+
 /// If a backup fails a checksum or its audit, this says what is wrong.
 async fn read_if_intact(archive: &Archive, name: BackupName) -> Result<Option<AuditedBackup>> {
     match AuditedBackup::read(archive, name, &|_, _, _| {}).await {
@@ -264,10 +288,13 @@ async fn has_history_since(archive: &Archive, later: &AuditedBackup, earlier: &A
 
 /// Accounts are written as UUIDs, as in the archive's files.
 async fn cut(archive: &Archive, name: BackupName) -> Result<()> {
-    let ledger = restore::read(archive, name).await?.ledger;
+    let sequences = match archive.stored_cut(name).await? {
+        Some(stored) => stored,
+        None => restore::read(archive, name).await?.ledger.sequences().collect(),
+    };
     let mut out = BufWriter::new(stdout());
     writeln!(out, "account,sequence")?;
-    for (account, sequence) in ledger.sequences() {
+    for (account, sequence) in sequences {
         writeln!(out, "{},{sequence}", Uuid::from_u128(account.into()))?;
     }
     Ok(out.flush()?)

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use archive::{Archive, Location};
-use server::{DataFolder, FencePlan, restore::Successor};
+use server::{
+    DataFolder, FencePlan,
+    restore::{Opening, Successor},
+};
 use wire::{BackupName, ClusterId, Policy};
 
 use crate::{
@@ -40,11 +43,16 @@ pub struct Args {
     /// Load the backup once this many nodes have joined, so that each loads only its share [default: once none has joined for 3 s]
     #[arg(long, requires = "restore", value_parser = clap::value_parser!(u32).range(1..))]
     nodes: Option<u32>,
-    // This keeps a lost key from being judged afresh before it is listed. It is off because a restore that follows the last release's
-    // guide never runs `resume`. Give it if you will send the lost requests again. See journal/decisions/restoring-paused.md.
+    // This keeps new payments from taking the money of lost ones before those are sent again. It is off because nothing is then paid
+    // until an operator has acted. Give it if you will send the lost requests again. See journal/decisions/restoring-paused.md.
     /// Take no new payment or hold until `pennyrail resume`, so that the lost requests can be sent again first
     #[arg(long, requires = "restore")]
     paused: bool,
+    // This saves a script the `resume` after a replacement. It is off because a lost key may then pay another amount than its caller was
+    // told, or be rejected for good. Give it if you will not send the lost requests again. See journal/decisions/restoring-paused.md.
+    /// Judge a retry of a lost key afresh at once, and not only after `pennyrail resume`
+    #[arg(long, requires = "replace", conflicts_with = "paused")]
+    judge_afresh: bool,
     // This fences the old cluster, so that only one ledger is live. It is off because a fence cannot be undone, and a
     // restore without one is a harmless rehearsal. Give it only when the old cluster is lost.
     // See journal/decisions/backups.md.
@@ -103,7 +111,7 @@ impl Args {
                 cluster,
                 replicas,
                 nodes: self.nodes,
-                is_paused: self.paused,
+                opening: if self.paused { Opening::ToNone } else { Opening::ToAll },
                 replaces: self.replace,
                 stopped: &self.stopped,
                 without_fence: self.without_fence,
@@ -124,7 +132,7 @@ impl Args {
         Ok(())
     }
 
-    async fn restore(&self, successor: Successor<'_>, name: BackupName, from: Location) -> Result<()> {
+    async fn restore(&self, mut successor: Successor<'_>, name: BackupName, from: Location) -> Result<()> {
         let source = Archive::open(from.clone()).await?;
         let mut backup = restore::audit(&source, name).await?;
         if !self.source.skip_history_check {
@@ -138,6 +146,10 @@ impl Args {
         println!("Copies of each shard: {replicas}. The cluster serves once it has nodes on that many machines.");
         self.nodes.inspect(|nodes| println!("No shard is loaded until {nodes} nodes have joined."));
         let is_salvaged = source.is_salvaged(name).await?;
+        // A salvage has paused the ranges that may have lost anything.
+        if self.replace.is_some() && !(self.paused || self.judge_afresh || is_salvaged) {
+            successor.opening = Opening::ToNewKeys;
+        }
         let wait = successor.found(&source, &backup).await?;
         match self.replace {
             Some(old) if wait.is_zero() => {
@@ -151,17 +163,18 @@ impl Args {
             ),
             None => println!("This is a rehearsal: the live ledger is untouched, and the money here is only a copy."),
         }
-        if self.paused {
-            println!("New payments and holds wait until you run `pennyrail resume`.");
-        }
         match is_salvaged {
             true => println!("What may be lost is in backups/{name}/salvage.json at {from}."),
             false => println!(
-                "Payments, holds, freezes and tokens made after the backup's cut are lost here, and a retry of such a key is \
-                 judged afresh.\nTo list the archived ones: pennyrail backups lost {name} --from {from}\n\
-                 To bring them back as they were, run `pennyrail pause` before you let callers in, and follow \
-                 docs/reference/lost-requests.md."
+                "Payments, holds, freezes and tokens made after the backup's cut are lost here.\n\
+                 To list the archived ones: pennyrail backups lost {name} --from {from}"
             ),
+        }
+        match successor.opening {
+            Opening::ToNone => println!("New payments and holds wait until you run `pennyrail resume`."),
+            Opening::ToNewKeys => println!("{}", restore::OLD_KEYS_WAIT),
+            Opening::ToAll if is_salvaged => {}
+            Opening::ToAll => println!("Outside a pause, a retry of such a key is judged afresh."),
         }
         println!("Keep that archive: the older history is read from it.");
         Ok(())

@@ -6,6 +6,9 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use server::restore::{AuditedBackup, Backup};
 use wire::BackupName;
 
+pub const OLD_KEYS_WAIT: &str = "A key from before it serves, and that it lacks, gets \"try again\" until you run `pennyrail resume`. To \
+                                 bring the lost requests back as they were, first follow docs/reference/lost-requests.md.";
+
 #[derive(clap::Args)]
 pub struct Source {
     /// Found the cluster from this backup. Unless it replaces another, it is a rehearsal, and touches nothing of that one

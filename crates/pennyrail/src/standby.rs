@@ -13,7 +13,11 @@ use archive::{Archive, Error, Fence, Location, Promotion, StandbyOrder, StandbyR
 use humantime::format_duration;
 use indicatif::HumanCount;
 use ledger::Timestamp;
-use server::{FencePlan, restore::Successor, standby::Standby};
+use server::{
+    FencePlan,
+    restore::{Opening, Successor},
+    standby::Standby,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::{lost::rfc3339, serve, typed};
@@ -25,8 +29,10 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_SWITCHED_LEASE: Duration = Duration::from_secs(60);
 /// For a primary that an earlier command has left suspended.
 const USUAL_LEASE: Duration = Duration::from_secs(20);
-/// A switch-over is given up if the standby does not report for so long, or waits for so long for one thing.
-const SWITCH_TIMEOUT: Duration = Duration::from_secs(60);
+/// A switch-over is given up once the standby has taken so long over one step. A large backup needs most of it.
+const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Or once it has waited so long for one thing, since payments pause meanwhile.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -129,7 +135,7 @@ impl Follow {
                 cluster,
                 replicas: self.replicas,
                 nodes: self.nodes,
-                is_paused: false,
+                opening: Opening::ToNewKeys,
                 replaces: None,
                 stopped: &[],
                 without_fence: false,
@@ -396,11 +402,16 @@ async fn command(copy: &Archive, order: StandbyOrder, stop: &AtomicBool) -> Resu
                 Ok(_) => "waiting for the standby".into(),
                 Err(why) => format!("waiting for the copy: {why}"),
             };
+            let (is_waiting, was_waiting) =
+                (doing.starts_with("waiting"), shown.as_ref().is_some_and(|it: &String| it.starts_with("waiting")));
             if shown.replace(doing.clone()).is_none_or(|shown| shown != doing) {
                 say(format!("Promoting: {doing}"));
-                since = if doing.starts_with("waiting") { since } else { Instant::now() };
+                since = if is_waiting && was_waiting { since } else { Instant::now() };
             }
-            ensure!(order.drained_link.is_none() || since.elapsed() < SWITCH_TIMEOUT, "the standby has taken too long");
+            ensure!(
+                order.drained_link.is_none() || since.elapsed() < if is_waiting { WAIT_TIMEOUT } else { STEP_TIMEOUT },
+                "the standby has taken too long"
+            );
             sleep(POLL_INTERVAL).await;
         }
     };
@@ -435,7 +446,11 @@ async fn await_service(Promotion { cluster, archive, backup, lost_from }: Promot
     }
     say(match lost_from {
         None => "It serves, and nothing has been lost.".into(),
-        Some(lost_from) => format!("It serves. Requests from {} on may be lost.", rfc3339(lost_from)),
+        Some(lost_from) => format!(
+            "It serves. Requests from {} on may be lost.\n{}",
+            rfc3339(lost_from),
+            crate::restore::OLD_KEYS_WAIT
+        ),
     });
     Ok(())
 }

@@ -14,11 +14,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error, Succession};
+use archive::{Archive, Error, Fence, Succession};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{GroupId, Key, Link, Outline, Provenance, Restored, Shard, Total};
+use ledger::{AccountId, GroupId, Key, Link, Outline, Provenance, Restored, Shard, Timestamp, Total};
 use node::Config;
-use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Grant, Manifest, Origin, Token};
+use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, Scope, Token};
 
 use crate::{
     ArchivePlace, DataFolder, FencePlan,
@@ -43,6 +43,17 @@ pub struct AuditedBackup {
 /// How far a restore has got: what it is doing, and so much of how much.
 pub type Progress<'a> = &'a dyn Fn(&'static str, u64, u64);
 
+/// Which new requests a restored cluster takes before `pennyrail resume`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Opening {
+    /// Even a lost key, which is then judged afresh.
+    ToAll,
+    /// Those whose keys the replaced cluster cannot have seen.
+    ToNewKeys,
+    /// Every account begins paused.
+    ToNone,
+}
+
 /// The cluster that a restore founds.
 #[derive(Clone, Copy)]
 pub struct Successor<'a> {
@@ -55,8 +66,7 @@ pub struct Successor<'a> {
     pub replicas: Option<u8>,
     /// How many nodes must join before any shard is loaded. With none, a pause in their joining is waited for.
     pub nodes: Option<u32>,
-    /// Whether every account begins paused, so that no lost key is judged afresh before it has been listed.
-    pub is_paused: bool,
+    pub opening: Opening,
     /// This and the operator's words below are those of a [`Succession`].
     pub replaces: Option<ClusterId>,
     pub stopped: &'a [ClusterId],
@@ -86,6 +96,15 @@ impl AuditedBackup {
         let totals = Outline::audit(&outlines).map_err(|why| damaged(name, why.0))?;
         Ok(AuditedBackup { manifest, outlines, totals, links: links.concat() })
     }
+}
+
+/// Each account's last sequence number in a backup, in the order of their ids.
+pub async fn sequences(source: &Archive, name: BackupName) -> Result<Vec<(AccountId, u64)>, Error> {
+    let (manifest, keep) = (source.manifest(name).await?, |shard: Shard| Vec::from_iter(shard.sequences()));
+    let mut sequences =
+        Vec::from_iter(read_shards(source, &manifest, keep, &|_, _, _| ()).await?.into_iter().flatten());
+    sequences.sort_unstable();
+    Ok(sequences)
 }
 
 /// Gives what `keep` makes of each shard, in the manifest's order. They are decoded side by side, one for each core.
@@ -144,13 +163,34 @@ impl Successor<'_> {
         let found_folder = async {
             self.archive.connect(self.cluster)?.inherit_losses_of(source, manifest.name).await?;
             revoke(&mut manifest.tokens, revoked);
+            manifest.tokens.iter_mut().filter(|_| replaces.is_none()).for_each(keep_from_writing);
             let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
             let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
-            let Successor { config, nodes, is_paused, .. } = *self;
-            let found = || startup::found_restored(disk, config, cluster_config, &manifest, outlines, nodes, is_paused);
+            let Successor { config, nodes, opening, .. } = *self;
+            let holds_back = opening == Opening::ToNewKeys && config.formats.newest >= Format::V7;
+            let until = if holds_back { Some(self.time().await?.plus(wait)) } else { None };
+            let prepare = |shard: &mut Shard| match until {
+                Some(until) => shard.begin_holding_back(until),
+                None if opening == Opening::ToNone => shard.begin_paused(),
+                None => {}
+            };
+            let found = || startup::found_restored(disk, config, cluster_config, &manifest, outlines, nodes, prepare);
             self.folder.write_founding(cluster, found)
         };
         found_folder.await.with_context(|| succession.half_done()).map(|()| wait)
+    }
+
+    /// By this machine's clock, or by that of the new fence's store if that is later. A time that is too late only holds more keys back.
+    async fn time(&self) -> Result<Timestamp> {
+        let shown = Fence::find(&self.archive.connect(self.cluster)?).await?.read_clock().await;
+        Ok(crate::clock::now(Duration::ZERO, 0).wall.max(shown.map(|it| *it.start()).unwrap_or_default()))
+    }
+}
+
+/// An application that reaches a rehearsal by mistake must not be told that it has paid. The operator's token stays as it is.
+fn keep_from_writing(token: &mut Arc<Token>) {
+    if !token.grant.has(Scope::Admin) {
+        Arc::make_mut(token).grant.scopes.retain(|scope| matches!(scope, Scope::Read | Scope::Feed | Scope::Balance));
     }
 }
 

@@ -31,7 +31,7 @@ pub fn found<F: Folder>(
 }
 
 /// The same, with an empty shard for each of a backup's, which its own nodes will load once `nodes` have joined.
-/// The outlines are in the manifest's order.
+/// The outlines are in the manifest's order. `prepare` may say how each shard is to begin.
 pub fn found_restored<F: Folder>(
     disk: Disk<F>,
     config: &Config,
@@ -39,7 +39,7 @@ pub fn found_restored<F: Folder>(
     manifest: &Manifest,
     outlines: &[Outline],
     nodes: Option<u32>,
-    is_paused: bool,
+    prepare: impl Fn(&mut Shard),
 ) -> Result<(), Error> {
     let groups = Vec::from_iter(outlines.iter().map(|it| (it.marker.group, SnapshotId(it.marker.group.0))));
     let (cluster, cut) = (manifest.cluster_config.cluster.0, manifest.cut);
@@ -47,9 +47,7 @@ pub fn found_restored<F: Folder>(
         let StoredCopy { id: copy, parts, .. } = manifest.copy(shard);
         let plan = LoadPlan { marker, size, cluster, cut, copy, parts, nodes };
         let mut shard = Shard::unloaded(plan, cluster_config.max_depth, config.hash_secret);
-        if is_paused {
-            shard.begin_paused();
-        }
+        prepare(&mut shard);
         shard
     });
     let files = groups.iter().map(|&(_, file)| file).collect();

@@ -114,7 +114,8 @@ impl Mirror {
             let (number, newest) = self.primary.newest_waybill().await?;
             (highest, step.log_end, self.listed) =
                 (Some(number), newest.map(|it| (number, it.time)), Some(Instant::now()));
-            if number + 1 < self.next {
+            // A listing may lag behind a read by name.
+            if number + 1 < self.next && self.primary.waybill_if_there(self.next - 1).await?.is_none() {
                 return Err(Error::BadLog(
                     "ends before the standby's copy of it, so this is not the live archive".into(),
                 ));

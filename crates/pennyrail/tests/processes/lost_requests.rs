@@ -152,6 +152,15 @@ fn rows_do_what_they_first_did_though_a_balance_and_a_sequence_differ_and_a_hold
 
 #[test]
 fn a_restore_that_begins_paused_judges_no_lost_key_before_it_is_listed() {
+    judges_no_lost_key_before_it_is_listed(true);
+}
+
+#[test]
+fn a_plain_restore_judges_new_keys_and_no_lost_one_before_it_is_listed() {
+    judges_no_lost_key_before_it_is_listed(false);
+}
+
+fn judges_no_lost_key_before_it_is_listed(begins_paused: bool) {
     let mut bench = Bench::start_with_a_short_lease(1, false);
     let run = |bench: &Bench, line: &str| bench.run(line.split(' '));
     for line in ["open 11 PNY", "open 12 PNY", "pay reserve:PNY 11 10"] {
@@ -167,7 +176,8 @@ fn a_restore_that_begins_paused_judges_no_lost_key_before_it_is_listed() {
 
     bench.cluster.nodes[0].kill();
     let (id, folder) = (crate::backups::cluster_of(&from), tempfile::tempdir().unwrap());
-    let (output, command) = crate::backups::replace_from(&from, &bench, &name, &id, &folder, &["--paused"]);
+    let options = Vec::from_iter(begins_paused.then_some("--paused"));
+    let (output, command) = crate::backups::replace_with_only(&from, &bench, &name, &id, &folder, &options);
     said(output);
     bench.cluster.nodes[0].command = command;
     bench.cluster.nodes[0].start().unwrap();
@@ -177,6 +187,12 @@ fn a_restore_that_begins_paused_judges_no_lost_key_before_it_is_listed() {
     };
     assert_eq!(crate::harness::eventually(|| balance(&bench)), 0);
     assert_fails(&run(&bench, &format!("{fare} --timeout=1s")), "paused");
+    if !begins_paused {
+        said(run(&bench, "pay reserve:PNY 1001 1"));
+        bench.cluster.split_to(2, crate::harness::TEST_TIMEOUT).unwrap();
+        assert_fails(&run(&bench, &format!("{fare} --timeout=1s")), "paused");
+        said(run(&bench, "pause"));
+    }
 
     let file = folder.path().join("lost.csv");
     std::fs::write(&file, &list).unwrap();

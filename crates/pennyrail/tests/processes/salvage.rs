@@ -653,10 +653,15 @@ fn prune_keeps_the_backup_of_a_replacement_until_that_has_one_of_its_own() {
     said(output);
     let prune = || said(backups(&old, &["prune", "--keep", "1"])).contains(&format!("deleted {origin}"));
     assert!(!prune());
+    let cut =
+        || std::collections::BTreeSet::from_iter(said(backups(&old, &["cut", &origin])).lines().map(String::from));
+    let before = cut();
     bench.cluster.nodes[0].command = command;
     bench.cluster.nodes[0].start().unwrap();
     eventually(|| bench.run(["backup"]).status.success().then_some(()));
     assert!(prune());
+    // Analysts need that to leave out the lost entries.
+    assert!(before.len() > 2 && cut() == before);
 }
 
 #[test]

@@ -133,6 +133,7 @@ impl Region {
     fn swap(&mut self, bench: &mut Bench) {
         bench.client = self.client(bench);
         std::mem::swap(&mut self.nodes, &mut bench.cluster.nodes);
+        bench.runtime.block_on(bench.client.resume()).unwrap();
     }
 
     fn restart(&mut self) {
@@ -403,7 +404,14 @@ fn a_standby_that_has_lagged_catches_up_and_restarts_without_its_primary() {
     region.await_all(&bench);
     destroy(&mut bench);
     region.restart();
+    let unseen = top_up();
     assert!(lost_from(&said(region.run(&["promote", "--yes"]))) > last_confirmed(&sent));
+    // The primary may have confirmed that key.
+    let new = region.client(&bench).with_timeout(Duration::from_secs(1));
+    eventually(|| {
+        let outcome = bench.runtime.block_on(new.transfer_batch(&[unseen], Wait::Committed)).remove(0);
+        outcome.expect_err("it was judged afresh").to_string().contains("paused").then_some(())
+    });
 
     // Its command now runs the node.
     region.restart();
@@ -604,6 +612,14 @@ fn an_old_folder_of_the_standby_joins_the_promoted_cluster_and_founds_nothing() 
     region.nodes[2].start().unwrap();
     region.await_all(&bench);
 
+    // Nor one whose new archive cannot be used.
+    fs::remove_dir_all(&region.archive).and_then(|()| fs::write(&region.archive, "")).unwrap();
+    region.restart();
+    region.await_report(|it| it.held.is_some() && it.obstacles.iter().any(|it| it.contains("cannot be used")));
+    assert_fails(&region.run(&["switch"]), "nothing has been changed");
+    fs::remove_file(&region.archive).unwrap();
+    region.await_all(&bench);
+
     said(region.run(&["switch"]));
     region.swap(&mut bench);
     bench.pay(1);
@@ -774,6 +790,41 @@ fn a_fence_is_found_at_once_in_a_store_that_lists_late() {
         archive::Fence::found(&new, None, LEASE, Default::default()).await.unwrap();
         archive::Fence::find(&new).await.unwrap();
     });
+}
+
+#[test]
+fn revocations_are_handed_on_through_a_store_that_lists_late() {
+    let (dir, conditions) =
+        (tempfile::tempdir().unwrap(), StoreConditions { listing_lag_ms: 1_000, ..StoreConditions::steady(0) });
+    let store = SlowStore::start(dir.path().join("store"), conditions).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let places = [archive::Location::Folder(dir.path().join("fence")), store.location()];
+        let [fence, copy] =
+            places.map(|it| archive::Archive::with_variables(it, 1, SlowStore::variables()).unwrap().patient());
+        fence.claim().await.and(copy.claim().await).unwrap();
+        fence.write_revocations(&[wire::Fingerprint([7; 32])]).await.unwrap();
+        copy.take_revocations(&fence).await.unwrap();
+        assert_eq!(copy.own_revocations().await.unwrap().len(), 1);
+    });
+}
+
+#[test]
+#[ignore = "long"]
+fn a_standby_keeps_up_with_a_primary_whose_bucket_lists_late() {
+    let (dir, conditions) =
+        (tempfile::tempdir().unwrap(), StoreConditions { listing_lag_ms: 2_500, ..StoreConditions::steady(0) });
+    let store = SlowStore::start(dir.path().join("store"), conditions).unwrap();
+    let plan = Plan {
+        archive: Some(store.location()),
+        variables: SlowStore::variables(),
+        ..Plan::new(PROGRAM, dir.path().into(), 1)
+    };
+    let bench = Bench::start_as(&plan, dir);
+    let region = Region::follow(&bench, Path::new(&store.location().to_string()), "b");
+    region.await_report(|it| it.held.is_some());
+    // It lists the log every ten seconds.
+    under_load(&bench.runtime, &bench.client, || thread::sleep(Duration::from_secs(14)));
+    assert!(!fs::read_to_string(&region.nodes[0].log).unwrap().contains("not the live archive"));
 }
 
 /// The client gives such a request up only after 30 seconds.

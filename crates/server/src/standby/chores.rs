@@ -10,7 +10,8 @@ use humantime::format_duration;
 use tokio::time::{sleep, timeout};
 
 use super::{
-    CREDENTIALS, MAX_UNCOVERED, MAX_WAIT, PRIMARY, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon, wait_for_leases,
+    CREDENTIALS, FENCE, MAX_UNCOVERED, MAX_WAIT, PLACES, PRIMARY, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon,
+    wait_for_leases,
 };
 
 /// Between looks for the primary's next waybill, and for an order. Each is one read.
@@ -92,10 +93,9 @@ impl Standby<'_> {
     async fn watch_fence(&self) -> Infallible {
         let (mut fence, mut barred) = (None, None);
         loop {
-            match soon(self.judge_fence(&mut fence, &mut barred)).await {
-                Ok(troubles) => self.note("fence", troubles),
-                Err(error) => self.note("fence", vec![format!("a promotion would wait for the fence: {error}")]),
-            }
+            let judged = soon(self.judge_fence(&mut fence, &mut barred)).await;
+            self.note_failure(FENCE, "a promotion would wait for the fence", &judged);
+            self.note("fence's settings", judged.unwrap_or_default());
             sleep(if fence.is_some() { FENCE_INTERVAL } else { RETRY_INTERVAL }).await;
         }
     }
@@ -170,7 +170,7 @@ impl Standby<'_> {
             {
                 return;
             }
-            self.note_failure("places", "the new cluster's archive or fence cannot be used", &checked);
+            self.note_failure(PLACES, "the new cluster's archive or fence cannot be used", &checked);
             sleep(if checked.is_ok() { NEW_PLACES_INTERVAL } else { FENCE_INTERVAL }).await;
         }
     }

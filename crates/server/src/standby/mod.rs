@@ -40,11 +40,13 @@ const TWIN: &str = "twin";
 /// The one that has a trouble while the primary's nodes have other credentials.
 const CREDENTIALS: &str = "credentials";
 const PRIMARY: &str = "primary";
+const FENCE: &str = "fence";
+const PLACES: &str = "places";
 const HISTORY: &str = "history";
 const MACHINES: &str = "machines";
 const LOOSE_END: &str = "loose end";
-/// With a trouble of one of these tasks, a switch-over would leave a ledger that does not serve as the primary did.
-const OBSTACLES: [&str; 5] = [TWIN, CREDENTIALS, HISTORY, MACHINES, LOOSE_END];
+/// With a trouble of one of these tasks, a switch-over would fail, or leave a ledger that does not serve as the primary did.
+const OBSTACLES: [&str; 7] = [TWIN, CREDENTIALS, FENCE, PLACES, HISTORY, MACHINES, LOOSE_END];
 
 pub struct Standby<'a> {
     primary: Location,

@@ -12,7 +12,7 @@ use ledger::Timestamp;
 use tokio::time::{sleep, timeout};
 
 use super::{CREDENTIALS, Held, MAX_WAIT, PRIMARY, RETRY_INTERVAL, Standby, TICK, TWIN, now, soon, wait_for_leases};
-use crate::restore::{AuditedBackup, Successor};
+use crate::restore::{AuditedBackup, Opening, Successor};
 
 /// A suspended cluster ships its last cut within seconds, unless a shard is down. Payments wait meanwhile.
 const LAST_CUT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -121,7 +121,8 @@ impl Standby<'_> {
         let name = rolled.write(&self.copy, &|_, _, _| ()).await?;
         let backup = AuditedBackup { manifest: self.copy.manifest(name).await?, outlines, totals, links };
 
-        let successor = Successor { drained_link, ..self.successor };
+        let opening = if is_lossless { Opening::ToAll } else { self.successor.opening };
+        let successor = Successor { drained_link, opening, ..self.successor };
         let archive = successor.archive.address(Some(successor.cluster));
         let archive = archive.ok_or_else(|| Halt::Refused("the new archive has no address".into()))?;
         let (cluster, lost_from) = (successor.cluster.0, Some(cut_began).filter(|_| !is_lossless));

@@ -57,7 +57,7 @@ impl World {
             let config = world.config(0);
             world.hosts[0].folder.fail_after(fails_after);
             let founded =
-                startup::found_restored(world.disk(0), &config, cluster_config, manifest, &outlines, nodes, false);
+                startup::found_restored(world.disk(0), &config, cluster_config, manifest, &outlines, nodes, |_| ());
             world.hosts[0].mend();
             match founded {
                 Ok(()) => break,

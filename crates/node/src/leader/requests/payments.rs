@@ -183,7 +183,9 @@ impl Leader {
         let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
         let reason = if latest.is_some_and(|latest| date > latest) {
             Unavailable::FutureId
-        } else if shard.pause_defers(transfer, terms, manner) {
+        } else if shard.pause_defers(transfer, terms, manner)
+            || shard.holds_back(transfer) && !shard.reinstates(transfer.from, manner)
+        {
             // Its token is not charged for this refusal, so it must cost no entry.
             Unavailable::Paused
         } else if cx.clock.is_tied() {
