@@ -19,3 +19,5 @@
 **What is left.** A retry that comes before `pause` is judged afresh, as the backup guide has always said.
 
 **The test** is `rows_do_what_they_first_did_*`.
+
+**The default is fixed too.** A replacement and a promotion now [hold lost keys back](../decisions/restoring-paused.md#holding-lost-keys-back) until `resume`. The test is `a_plain_restore_judges_new_keys_*`.

@@ -18,7 +18,7 @@ use archive::{Archive, Error, Fence, Succession};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{AccountId, GroupId, Key, Link, Outline, Provenance, Restored, Shard, Timestamp, Total};
 use node::Config;
-use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, Scope, Token};
+use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, Token};
 
 use crate::{
     ArchivePlace, DataFolder, FencePlan,
@@ -163,7 +163,6 @@ impl Successor<'_> {
         let found_folder = async {
             self.archive.connect(self.cluster)?.inherit_losses_of(source, manifest.name).await?;
             revoke(&mut manifest.tokens, revoked);
-            manifest.tokens.iter_mut().filter(|_| replaces.is_none()).for_each(keep_from_writing);
             let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
             let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
             let Successor { config, nodes, opening, .. } = *self;
@@ -184,13 +183,6 @@ impl Successor<'_> {
     async fn time(&self) -> Result<Timestamp> {
         let shown = Fence::find(&self.archive.connect(self.cluster)?).await?.read_clock().await;
         Ok(crate::clock::now(Duration::ZERO, 0).wall.max(shown.map(|it| *it.start()).unwrap_or_default()))
-    }
-}
-
-/// An application that reaches a rehearsal by mistake must not be told that it has paid. The operator's token stays as it is.
-fn keep_from_writing(token: &mut Arc<Token>) {
-    if !token.grant.has(Scope::Admin) {
-        Arc::make_mut(token).grant.scopes.retain(|scope| matches!(scope, Scope::Read | Scope::Feed | Scope::Balance));
     }
 }
 

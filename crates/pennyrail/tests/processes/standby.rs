@@ -660,6 +660,21 @@ fn a_standby_mends_a_copy_that_lacks_history_and_finishes_a_move_of_the_fence() 
 
 #[test]
 #[ignore = "long"]
+#[should_panic(expected = "two machines of three do not serve")]
+fn known_bug_2050_a_promoted_cluster_serves_with_a_majority_of_its_machines() {
+    let (mut bench, _) = primary(3);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    region.nodes[2].kill();
+    destroy(&mut bench);
+    let _promotion = Running::spawn(&mut region.command(&["promote", "--yes"]));
+    region.await_report(|it| it.stage == archive::StandbyStage::Promoted);
+    let new = region.client(&bench).with_timeout(Duration::from_secs(20));
+    assert!(bench.runtime.block_on(new.account(wallet())).is_ok(), "two machines of three do not serve");
+}
+
+#[test]
+#[ignore = "long"]
 fn a_rehearsal_gets_no_standby() {
     let live = Bench::start(1);
     let rehearsal = crate::backups::rehearse(&live, &crate::backups::back_up(&live), 1);

@@ -42,8 +42,8 @@ fn a_lost_closing_sweeps_what_it_first_did_and_waits_until_it_is_listed() {
     for swept in [0, 15] {
         let shard = &mut paused_with_rebuilt(vec![payment(&opening(3, 20))], vec![]);
         let new = Transfer { id: TransferId::new(Timestamp(NOW.0 + 3_600_000), 1), ..closing.transfer };
-        let defers = [closing.transfer, new].map(|it| shard.pause_defers(it, &closing.terms, Manner::default()));
-        assert_eq!(defers, [true, false]);
+        let defers = [closing.transfer, new].map(|it| shard.pause_defers(it, Manner::default()));
+        assert_eq!(defers, [true, true]);
         send(shard, listed(&closing, paid(swept))).unwrap();
         let card = shard.account(under("0", 0)).unwrap().unwrap();
         assert_eq!((card.closed, card.held, card.balance), (true, 0, 20 - swept));
@@ -70,12 +70,13 @@ fn a_hold_whose_date_has_passed_is_reinstated_as_expired() {
 }
 
 #[test]
-#[should_panic(expected = "it outlasts its first answer")]
-fn known_bug_1031_a_hold_that_is_reinstated_while_open_expires_when_it_first_would_have() {
+fn a_hold_that_is_reinstated_while_open_expires_when_it_first_would_have() {
     let (shard, hold) = (&mut paused_with_rebuilt(vec![], vec![]), opening(9, 5));
     let expires = Timestamp(NOW.0 + 3_600_000);
-    send(shard, listed(&hold, Told { expires: Some(expires), ..Told::default() })).unwrap();
+    let told = Some(Told { expires: Some(expires), ..Told::default() });
+    send(shard, payment_as(&hold, Manner { told, keeps_expiry: true, ..Manner::default() })).unwrap();
     assert_eq!(shard.open_holds(hold.transfer.from)[0].expires, expires, "it outlasts its first answer");
+    assert_eq!(shard.run(payment(&hold)).unwrap().outcome(), Some((Outcome::Held { expires }, true)));
 }
 
 #[test]
