@@ -32,6 +32,8 @@ pub(crate) const OTHER_SECRET: &str = "other-secret";
 pub(crate) const ADMIN_FINGERPRINT: &str = "admin.sha256";
 pub(crate) const CERTIFICATE: &str = "node.pem";
 pub(crate) const KEY: &str = "node.key";
+/// An empty file. While it is there, the nodes take callers with or without TLS.
+pub(crate) const PLAIN_CALLERS: &str = "plain-callers";
 
 pub struct Authority(pub PathBuf);
 
@@ -71,6 +73,22 @@ impl Authority {
     /// Gives the nodes a new certificate, from the same authority as any earlier one. HTTPS clients may reach them
     /// by any of `hosts`.
     pub fn certify(&self, hosts: &[String]) -> Result<()> {
+        self.sign(hosts)?;
+        let marker = self.node().join(PLAIN_CALLERS);
+        if marker.exists() { Ok(std::fs::remove_file(marker)?) } else { Ok(()) }
+    }
+
+    /// Has the nodes speak TLS to each other, so that whoever takes a stopped one's port is not told their secret. Callers may do
+    /// without it. A folder that has been [certified](Self::certify) is left as it is.
+    pub fn certify_for_nodes(&self) -> Result<()> {
+        if self.ca().exists() && !self.node().join(PLAIN_CALLERS).exists() {
+            return Ok(());
+        }
+        write(&self.node().join(PLAIN_CALLERS), "")?;
+        self.sign(&[])
+    }
+
+    fn sign(&self, hosts: &[String]) -> Result<()> {
         for host in hosts {
             let is_valid = ServerName::try_from(host.strip_prefix("*.").unwrap_or(host)).is_ok();
             ensure!(is_valid, "{host:?} is not a DNS name or an address; give it without a scheme, a port or brackets");

@@ -13,7 +13,7 @@ use wire::{Fingerprint, Grant, Secret, Token};
 
 use crate::{
     Credentials,
-    authority::{ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY, OTHER_SECRET, SECRET},
+    authority::{ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY, OTHER_SECRET, PLAIN_CALLERS, SECRET},
     read_text,
     secret::keyed_hash,
     text::certificates,
@@ -43,6 +43,8 @@ pub struct ServerConfigs {
     pub frames: Arc<ServerConfig>,
     /// Does not ask, since a browser would pester its user for one.
     pub http: Arc<ServerConfig>,
+    /// Whether a caller may speak in the clear all the same.
+    pub are_optional: bool,
 }
 
 impl Membership {
@@ -58,6 +60,11 @@ impl Membership {
         let plain = Membership { credentials, other_secret, first_token, servers: None, links: None };
         let is_certified = [CA, CERTIFICATE, KEY].iter().any(|file| dir.join(file).exists());
         if is_certified { plain.certified(dir) } else { Ok(plain) }
+    }
+
+    /// Whether every caller must speak TLS.
+    pub fn demands_tls(&self) -> bool {
+        self.servers.as_ref().is_some_and(|it| !it.are_optional)
     }
 
     /// None if anybody may come in.
@@ -102,7 +109,7 @@ impl Membership {
         let http = server(WebPkiClientVerifier::no_client_auth())?;
         Ok(Membership {
             credentials: self.credentials.trusting(&ca)?,
-            servers: Some(ServerConfigs { frames, http }),
+            servers: Some(ServerConfigs { frames, http, are_optional: dir.join(PLAIN_CALLERS).exists() }),
             links: Some(identity.client(roots)?),
             ..self
         })

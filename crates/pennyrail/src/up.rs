@@ -63,6 +63,7 @@ impl Args {
             base_port: Some(self.base_port.unwrap_or(BASE_PORT)),
             archive: self.archive.clone(),
             restore: self.source.get(),
+            tls_among_nodes: true,
             skips_history_check: self.source.skip_history_check,
             ..Plan::new(std::env::current_exe()?, self.data.clone(), nodes.into())
         })?;

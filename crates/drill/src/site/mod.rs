@@ -126,6 +126,7 @@ impl Site {
             retry_window: shape.retry_window.map(|window| window.0),
             drill: true,
             tls,
+            tls_among_nodes: false,
         };
         let mut cluster = on_cores(node_cores, || Cluster::start(&plan))?;
         let serving = cluster.wait_until_serving(START_WITHIN);

@@ -26,6 +26,7 @@ mod python;
 mod rules;
 #[path = "../../../archive/tests/stores/s3.rs"]
 mod s3;
+mod squatter;
 mod terms;
 mod up;
 mod waiting;

@@ -216,7 +216,8 @@ fn welcome(serial: Serial, socket: TcpStream, is_http: bool, edge: &Edge, now: I
     let fd = edge.auth.fds.take().filter(|_| !(is_http && edge.auth.fds.are_scarce()))?;
     jitter_keepalive((&socket).into());
     let tls = edge.auth.tls.as_ref().map(|configs| Tls::server(if is_http { &configs.http } else { &configs.frames }));
-    let stream = Stream::new(socket, tls.transpose().ok()?).ok()?;
+    let mut stream = Stream::new(socket, tls.transpose().ok()?).ok()?;
+    stream.may_be_plain = edge.auth.tls.as_ref().is_some_and(|configs| configs.are_optional);
     let protocol =
         if is_http { Protocol::Http(Http::new(serial, edge, now)) } else { Protocol::Frames(Frames::default()) };
     Some(Connection { serial, stream, protocol, fd, is_queued: false, buffer_claims: None })

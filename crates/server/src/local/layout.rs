@@ -7,7 +7,7 @@ use std::{
     process::Command,
 };
 
-use access::Credentials;
+use access::Membership;
 use anyhow::{Context, Result, ensure};
 use archive::Location;
 use serde::{Deserialize, Serialize};
@@ -69,8 +69,8 @@ impl Layout {
         Ok(self)
     }
 
-    pub fn processes(&self, plan: &Plan, dir: &Path, own: &Credentials) -> Vec<Process> {
-        let scheme = if own.tls().is_some() { "https" } else { "http" };
+    pub fn processes(&self, plan: &Plan, dir: &Path, own: &Membership) -> Vec<Process> {
+        let scheme = if own.demands_tls() { "https" } else { "http" };
         let port = |i: u16| self.base_port + 2 * (i - 1);
         let addr = |i| format!("127.0.0.1:{}", port(i));
         let memory = crate::memory_bytes().map(|bytes| bytes / u64::from(self.nodes));
@@ -103,7 +103,7 @@ impl Layout {
                 format!("{scheme}://{http}"),
                 data,
                 command,
-                own.clone(),
+                own.credentials.clone(),
             );
             process.variables.clone_from(&plan.variables);
             process

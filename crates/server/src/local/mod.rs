@@ -62,6 +62,8 @@ pub struct Plan {
     pub drill: bool,
     /// Whether a new cluster gets certificates. Any has tokens.
     pub tls: bool,
+    /// Without `tls`, whether the nodes speak it to each other all the same.
+    pub tls_among_nodes: bool,
     /// A new cluster is a rehearsal of this backup, from this archive.
     pub restore: Option<(BackupName, archive::Location)>,
     /// Whether the restore goes ahead without looking for the history that the backup needs.
@@ -85,6 +87,7 @@ impl Plan {
             lease: None,
             drill,
             tls,
+            tls_among_nodes: false,
             restore,
             skips_history_check,
         }
@@ -140,9 +143,11 @@ impl Cluster {
         authority.make_secrets()?;
         if plan.tls && earlier.is_none() {
             authority.certify(&[])?;
+        } else if plan.tls_among_nodes {
+            authority.certify_for_nodes()?;
         }
-        let (admin, own) = (authority.admin()?, Membership::read(&authority.node())?.credentials);
-        let mut nodes = layout.processes(plan, &dir, &own);
+        let (admin, membership) = (authority.admin()?, Membership::read(&authority.node())?);
+        let (mut nodes, own) = (layout.processes(plan, &dir, &membership), membership.credentials);
         if earlier.is_none() {
             layout.found(plan, &dir, &nodes)?;
         } else {

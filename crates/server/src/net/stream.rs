@@ -15,9 +15,14 @@ use crate::net::{
     tcp_info,
 };
 
+/// How a TLS handshake begins. No HTTP request does, nor any frame that is short enough for a hello.
+const HANDSHAKE: [u8; 2] = [22, 3];
+
 pub struct Stream {
     pub socket: TcpStream,
     pub tls: Option<Tls>,
+    /// Whether it does without TLS, unless its first bytes begin a handshake.
+    pub may_be_plain: bool,
     /// Whether nothing has been read from it yet.
     is_fresh: bool,
     unread: Unread,
@@ -39,7 +44,14 @@ impl ReadBuffers {
 impl Stream {
     pub fn new(socket: TcpStream, tls: Option<Tls>) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
-        Ok(Stream { socket, tls, is_fresh: true, unread: Unread::default(), unsent: Unsent::default() })
+        Ok(Stream {
+            socket,
+            tls,
+            may_be_plain: false,
+            is_fresh: true,
+            unread: Unread::default(),
+            unsent: Unsent::default(),
+        })
     }
 
     /// The poller then announces whatever has come already.
@@ -58,7 +70,7 @@ impl Stream {
 
     /// Whether the next read begins a TLS handshake. That is its costly step, and can bring no plain bytes.
     pub fn awaits_hello(&self) -> bool {
-        self.is_fresh && self.tls.is_some()
+        self.is_fresh && self.tls.is_some() && !self.may_be_plain
     }
 
     /// Whether the other end has closed, though what it sent before that may be unread. TCP does not show whether it still listens.
@@ -87,7 +99,10 @@ impl Stream {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         let bytes = self.unread.read(&self.socket, sealed)?;
-        self.is_fresh &= bytes.is_empty();
+        if self.is_fresh && !bytes.is_empty() {
+            self.is_fresh = false;
+            self.tls.take_if(|_| self.may_be_plain && !bytes.starts_with(&HANDSHAKE));
+        }
         let Some(tls) = &mut self.tls else { return Ok(bytes) };
         plain.clear();
         let opened = tls.open(bytes, plain);
