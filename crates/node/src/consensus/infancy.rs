@@ -9,7 +9,8 @@
 //! Say that n4 and n5 are saved while idle, and a split then puts a shard on n4, n5 and n6. The shard moves on while n6 is cut off. If n4
 //! and n5 are restored and invited again, n6's first ballot names a commit, and they give up instead of electing it.
 //!
-//! A [placeholder](wire::Member::placeholder_in) is exempt, since the fault model counts any old copy of its disk.
+//! A [placeholder](wire::Member::placeholder_in) is exempt, since the fault model counts any old copy of its disk. So is an *heir*, whose
+//! node still has an earlier replica with the same fellows' disks. If that machine has gone back, its copy counts against this shard.
 
 use raft::eraftpb::{Message, MessageType};
 use wire::Roster;
@@ -31,13 +32,17 @@ impl Consensus {
         !self.is_vouched() && self.is_infant()
     }
 
+    pub fn note_that_it_is_an_heir(&mut self) {
+        self.may_be_empty = true;
+    }
+
     /// Returns whether the message shows that this replica has had a log, and has forgotten it.
     pub(super) fn hear_of_lost_log(&mut self, message: &Message, env: &mut Env) -> bool {
         let is_shown = match self.last_index() {
             0 => matches!(message.msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote),
             _ => message.commit > GENESIS.index,
         };
-        if is_shown && self.is_infant() && !self.has_dropped_entries {
+        if is_shown && self.is_infant() && !self.may_be_empty {
             self.vouching.revoke(env);
         }
         self.remembers_nothing()
@@ -45,7 +50,8 @@ impl Consensus {
 
     /// The same for the roster of a snapshot that it is sent.
     pub(super) fn hear_of_snapshots_roster(&mut self, roster: &Roster, env: &mut Env) {
-        if self.last_index() == 0 && self.is_infant() && roster.voters.iter().any(|it| it.replica == self.id()) {
+        let is_voter = roster.voters.iter().any(|it| it.replica == self.id());
+        if self.last_index() == 0 && is_voter && self.is_infant() && !self.may_be_empty {
             self.vouching.revoke(env);
         }
     }
@@ -56,12 +62,15 @@ impl Consensus {
         self.roster.voters.iter().all(|voter| has_started(voter) || voter.is_placeholder_in(self.group))
     }
 
-    /// Whether it leads a new group, one of whose first members may rightly be empty.
+    /// Whether one of its group's first members may rightly be empty, for all that it knows.
     pub fn may_lack_first_member(&self) -> bool {
-        self.leads() && self.won_at <= Some(GENESIS.index) && !self.have_all_started()
+        match self.leads() {
+            true => self.won_at <= Some(GENESIS.index) && !self.have_all_started(),
+            false => self.hard_state().commit <= GENESIS.index,
+        }
     }
 
-    /// Keeps that group's commits out of a message.
+    /// Keeps such a group's commits out of a message.
     pub(super) fn conceal_early_commit(&self, message: &mut Message) {
         if self.may_lack_first_member() {
             message.commit = message.commit.min(GENESIS.index);

@@ -129,7 +129,7 @@ impl Consensus {
         }
         assert!(first > log.committed, "committed entry {first} was to be dropped");
         let unstable = &mut log.unstable;
-        self.has_dropped_entries |= first < unstable.offset;
+        self.may_be_empty |= first < unstable.offset;
         unstable.entries.truncate(first.saturating_sub(unstable.offset) as usize);
         unstable.entries_size = unstable.entries.iter().map(raft::util::entry_approximate_size).sum();
         unstable.offset = unstable.offset.min(first);

@@ -669,7 +669,7 @@ fn without(roster: &Roster, member: &Member) -> Roster {
 pub(crate) fn invite(group: &Group, env: &mut Env) {
     let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
     let is_in_office = group.consensus.leads() && group.applied.term == group.consensus.term();
-    let split = group.shard.taking().filter(|_| must_keep_first_members(group)).map(|taking| taking.handoff());
+    let split = group.shard.taking().filter(|_| group.consensus.may_lack_first_member()).map(|taking| taking.handoff());
     for member in roster.members().filter(|it| !(is_in_office && it.is_placeholder_in(group.id))) {
         let is_new_learner = roster.learners.contains(member) && !group.consensus.progress(member.replica).has_started;
         if is_new_learner || !group.is_responsive(member, env) {

@@ -1,6 +1,8 @@
 //! When a node takes a new replica.
 
-use wire::{Addr, Birth, Create, Intent, Note, PeerMessage};
+use std::collections::BTreeSet;
+
+use wire::{Addr, Birth, Create, Intent, Note, PeerMessage, ReplicaId, Roster};
 
 use super::Replicas;
 use crate::{
@@ -14,11 +16,44 @@ use crate::{
 };
 
 impl Replicas {
+    /// Whether this node has an earlier replica of that group, with a log, whose voters were on the same disks.
+    fn has_forebear(&self, heir: &Create) -> bool {
+        let disks = |roster: &Roster| BTreeSet::from_iter(roster.voters.iter().map(|voter| voter.disk));
+        let mut earlier = self.all_of(heir.group).filter(|it| it.group.applied.index > 0);
+        earlier.any(|it| it.origin.member != heir.member && disks(it.group.consensus.roster()) == disks(&heir.roster))
+    }
+
+    /// Whether this replica shows that a voter of the latest roster, which has no log here, may be made again as its heir.
+    pub(super) fn awaits_heir(&self, replica: &Replica, cx: &Context) -> bool {
+        let (group, (anchor, epoch)) = (replica.group.id, replica.group.shard.anchor());
+        let Some(route) = cx.hints.routes().get(anchor).filter(|route| route.marker.group == group) else {
+            return false;
+        };
+        route.roster.voters.iter().filter(|it| (it.disk, it.boot) == (cx.env.identity.disk, cx.env.identity.boot)).any(
+            |it| {
+                let heir = Create {
+                    member: it.clone(),
+                    group,
+                    roster: route.roster.clone(),
+                    birth: Birth::Blank { anchor, epoch },
+                };
+                !self.contains_key(&it.replica) && !self.tombstones.contains(&it.replica) && self.has_forebear(&heir)
+            },
+        )
+    }
+
+    /// Call it when a replica is made or started, while its forebear is still there.
+    pub(super) fn recognize_heir(&mut self, id: ReplicaId) {
+        if self.get(&id).is_some_and(|it| it.group.applied.index == 0 && self.has_forebear(&it.origin)) {
+            self.get_mut(&id).into_iter().for_each(|it| it.group.consensus.note_that_it_is_an_heir());
+        }
+    }
+
     /// Creates a replica, unless it exists, this node is full, released or may be released, or the replica may have existed before.
     ///
     /// **A replica is made once.** A tombstone shows that it was deleted, but an old copy of the folder lacks the tombstone. So a replica is
-    /// made only in the boot that it was meant for. A machine that is restored with its memory keeps even that, so no voter is made
-    /// blank, and one that is made by a late invitation gives up as soon as another's log shows that (`consensus::infancy`).
+    /// made only in the boot that it was meant for. A machine that is restored with its memory keeps even that, so no voter but an
+    /// heir is made blank, and one that is made by a late invitation gives up as soon as another's log shows that (`consensus::infancy`).
     ///
     /// A [placeholder](wire::Member::placeholder_in) counts as having been here all along, and its group may need its vote. So it is
     /// made on a drained or full node too, and in any boot, though in another than its own it starts unvouched.
@@ -26,8 +61,9 @@ impl Replicas {
         let is_full = !self.contains_key(&create.member.replica) && !self.has_room_for(&create, accounts, &cx.env);
         let (id, group) = (create.member.replica, create.group);
         let is_placeholder = create.member.is_placeholder_in(group);
-        let is_blank_voter =
-            matches!(create.birth, Birth::Blank { .. }) && create.roster.voters.contains(&create.member);
+        let is_blank_voter = matches!(create.birth, Birth::Blank { .. })
+            && create.roster.voters.contains(&create.member)
+            && !self.has_forebear(&create);
         let is_too_late = (create.member.boot != cx.env.identity.boot || is_blank_voter)
             && !is_placeholder
             && !self.contains_key(&id);
@@ -63,6 +99,7 @@ impl Replicas {
         replica.reserved = accounts;
         replica.campaign_if_first();
         self.insert(replica);
+        self.recognize_heir(id);
         cx.env.output.note(Note::Created { group, replica: id });
         // A late `Create` may be for a group that has ended already.
         cx.hints.owners_changed = true;

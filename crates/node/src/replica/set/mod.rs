@@ -48,6 +48,7 @@ impl Replicas {
     pub fn new(replicas: impl Iterator<Item = Replica>, tombstones: BTreeSet<ReplicaId>, posts: Posts) -> Replicas {
         let mut set = Replicas { tombstones, posts, ..Replicas::default() };
         replicas.for_each(|replica| set.insert(replica));
+        Vec::from_iter(set.keys().copied()).into_iter().for_each(|id| set.recognize_heir(id));
         set
     }
 
