@@ -15,34 +15,39 @@ use crate::{
     },
 };
 
-impl Replicas {
-    /// Whether this node has an earlier replica of that group, with a log, whose voters were on the same disks.
-    fn has_forebear(&self, heir: &Create) -> bool {
+impl Replica {
+    /// Whether it is an earlier replica of that one's group, with a log, whose voters are on the same disks.
+    fn is_forebear_of(&self, heir: &Create) -> bool {
         let disks = |roster: &Roster| BTreeSet::from_iter(roster.voters.iter().map(|voter| voter.disk));
-        let mut earlier = self.all_of(heir.group).filter(|it| it.group.applied.index > 0);
-        earlier.any(|it| it.origin.member != heir.member && disks(it.group.consensus.roster()) == disks(&heir.roster))
+        self.group.applied.index > 0
+            && self.origin.member != heir.member
+            && disks(self.group.consensus.roster()) == disks(&heir.roster)
+    }
+}
+
+impl Replicas {
+    fn has_forebear(&self, heir: &Create) -> bool {
+        self.all_of(heir.group).any(|it| it.is_forebear_of(heir))
     }
 
-    /// Whether this replica shows that a voter of the latest roster, which has no log here, may be made again as its heir.
+    /// Whether it must be kept as the forebear of a replica that has no log yet, or of a voter that is to be made again.
     pub(super) fn awaits_heir(&self, replica: &Replica, cx: &Context) -> bool {
-        let (group, (anchor, epoch)) = (replica.group.id, replica.group.shard.anchor());
-        let Some(route) = cx.hints.routes().get(anchor).filter(|route| route.marker.group == group) else {
-            return false;
-        };
-        route.roster.voters.iter().filter(|it| (it.disk, it.boot) == (cx.env.identity.disk, cx.env.identity.boot)).any(
-            |it| {
-                let heir = Create {
-                    member: it.clone(),
-                    group,
-                    roster: route.roster.clone(),
-                    birth: Birth::Blank { anchor, epoch },
-                };
-                !self.contains_key(&it.replica) && !self.tombstones.contains(&it.replica) && self.has_forebear(&heir)
-            },
-        )
+        let (group, (anchor, epoch), own) = (replica.group.id, replica.group.shard.anchor(), cx.env.identity);
+        let route = cx.hints.routes().get(anchor).filter(|route| route.marker.group == group);
+        let unmade = route.and_then(|route| {
+            let voter = route.roster.voters.iter().find(|it| {
+                (it.disk, it.boot) == (own.disk, own.boot)
+                    && !self.contains_key(&it.replica)
+                    && !self.tombstones.contains(&it.replica)
+            })?;
+            let (roster, birth) = (route.roster.clone(), Birth::Blank { anchor, epoch });
+            Some(Create { member: voter.clone(), group, roster, birth })
+        });
+        let blank = self.all_of(group).filter(|it| it.group.applied.index == 0).map(|it| &it.origin);
+        blank.chain(&unmade).any(|heir| replica.is_forebear_of(heir))
     }
 
-    /// Call it when a replica is made or started, while its forebear is still there.
+    /// Call it when a replica is made or started.
     pub(super) fn recognize_heir(&mut self, id: ReplicaId) {
         if self.get(&id).is_some_and(|it| it.group.applied.index == 0 && self.has_forebear(&it.origin)) {
             self.get_mut(&id).into_iter().for_each(|it| it.group.consensus.note_that_it_is_an_heir());
