@@ -8,11 +8,11 @@
 And a start must copy the log's last segment before it may delete anything.
 
 **Fix.** The estimate [counts everything](../decisions/counting-bytes.md), and a parcel has about as many bytes whatever it holds. The same merge is now aborted, with under 60 MiB in use.
-A node with under 1 GiB free keeps a file of up to 24 MiB, and deletes it as it starts.
+A receiver says that it is short of disk even if it is also slow or out of memory. A node with under 1 GiB free keeps a file of up to 24 MiB, and deletes it as it starts.
 
 **Tests.** `a_merge_of_labelled_accounts_is_aborted_before_it_fills_a_disk`, in `crates/sim/tests/suite/room.rs`, with the planted bug `copies-weigh-only-accounts`, and `a_node_starts_on_a_disk_that_has_filled_up`, in `crates/pennyrail/tests/processes/faulty_disk.rs`.
 
 **Cost.** A nearly full disk has up to 24 MiB less.
 
-**What stays open.** A node that is leaving, slow or out of memory does not also say that it is short of disk, since a packet has room for one condition. So its leader may still send it a merge.
+**What stays open.** A node that is leaving does not also say that it is short of disk, since a packet has room for one condition. So its leader may still send it a merge.
 A disk that something else fills within two seconds, from over 1 GiB, has no reserve.

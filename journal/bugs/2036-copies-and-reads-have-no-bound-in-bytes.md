@@ -14,7 +14,7 @@
 - A checkpoint is due once the log is 22% of `--memory`, since a start reads it whole.
 
 **Tests.** `a_step_of_a_copy_is_about_as_long_whatever_the_shard_holds` and `no_parcel_can_outgrow_a_frame`, in `crates/ledger/tests/rules/footprint.rs`, and `a_node_that_is_pressed_for_memory_gets_nothing_that_lasts_and_its_shards_still_pay`, in `crates/sim/tests/suite/room.rs`.
-The limits on reads of the archive and on the log have no test.
+`the_log_is_kept_short_enough_for_a_start_to_read_it_into_memory` is there too, and `no_more_begin_than_the_node_has_memory_for_but_one_always_does` in `crates/node/src/context/errands.rs`.
 
 **Cost.** A copy of labelled accounts takes more steps. A node of 512 MiB that is full of holds cannot split on its own machines. A node whose snapshots take over 22% of its memory checkpoints more often.
 

@@ -31,3 +31,8 @@ Each fails without the fix. `a_small_followers_limit_delays_no_transfer_while_th
 **What was tried to break it.** The limits for followers and credits were checked only by reading.
 
 **What stays open.** A shard on small nodes still stops before the budget that promise 16 names, since it could not hold that many records. The expected failure is `known_bug_70_without_the_archive_a_shard_serves_to_its_own_budget`.
+
+## With bytes counted
+
+The growth of about 3 MiB a minute that an earlier check left untraced ends after about 35 minutes, which fits the archive's cache filling. Receipts now [share the quota](../decisions/counting-bytes.md) of unarchived records.
+The bug stays open. Eight million records take 560 MB, so a smaller node could keep them only on its disk, where every retry, statement, snapshot and handoff would have to find them. That was not tried.

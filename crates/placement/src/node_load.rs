@@ -50,6 +50,8 @@ pub struct ReplicaLoad {
     pub is_pending: bool,
     /// Whether it takes part in a handoff or a snapshot that has not stalled.
     pub is_copying: bool,
+    /// Whether it is the receiver of a handoff.
+    pub is_taking: bool,
     pub accounts: u64,
 }
 
@@ -93,6 +95,8 @@ pub struct NodeLoad {
     /// When one of its shards last began to serve after most of its machines had rebooted.
     pub power_returned: Option<Duration>,
     replicas: usize,
+    /// Whether any of them is the receiver of a handoff.
+    is_taking: bool,
     /// Its heat in each report since its last copy, newest first. A copy takes all spare time, which hides the load.
     undisturbed_heat: VecDeque<f32>,
     is_disturbed: bool,
@@ -163,7 +167,9 @@ impl NodeLoad {
         self.is_disturbed |= self.replicas != replicas.len();
         self.replicas = replicas.len();
         (self.ops, self.hottest_ops, self.leader_load, self.copies, self.accounts) = (0, 0, 0, 0, 0);
+        self.is_taking = false;
         for replica in replicas {
+            self.is_taking |= replica.is_taking;
             self.accounts += replica.accounts;
             self.copies += u32::from(replica.is_copying);
             if let Some(ops) = replica.led_ops {
@@ -211,6 +217,9 @@ impl NodeLoad {
     pub fn condition(&self, intent: Intent, limits: &Limits) -> Condition {
         if self.stopping.is_some() || matches!(intent, Intent::Drain | Intent::Released) {
             Condition::Leaving
+        } else if self.is_short_of_disk && self.is_taking {
+            // A packet has room for one condition, and only this one ends the handoff before it fills the disk.
+            Condition::ShortOfDisk
         } else if self.is_out_of_memory(limits.max_accounts) {
             Condition::OutOfMemory
         } else if let Some(slow) = self.health.condition() {
@@ -287,6 +296,14 @@ mod tests {
             load.report(0.85, None);
         }
         assert_eq!((load.steady_heat(), condition(&load)), (None, Condition::Fit));
+    }
+
+    #[test]
+    fn a_receiver_says_that_it_is_short_of_disk_whatever_else_ails_it() {
+        let mut load = NodeLoad { is_short_of_disk: true, is_pressed_for_memory: true, ..NodeLoad::default() };
+        assert_eq!(condition(&load), Condition::OutOfMemory);
+        load.recount([ReplicaLoad { is_taking: true, ..ReplicaLoad::default() }].into_iter());
+        assert_eq!(condition(&load), Condition::ShortOfDisk);
     }
 
     #[test]

@@ -80,3 +80,32 @@ impl<Q: Ord> Errands<Q> {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::{Addr, DataOp, Op, TokenId};
+
+    use super::*;
+    use crate::{env::wal::Wal, testing};
+
+    #[test]
+    fn no_more_begin_than_the_node_has_memory_for_but_one_always_does() {
+        let mut env = Env::new(testing::config("a"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
+        let begun = [u64::MAX, 100 << 20, 0].map(|bytes| {
+            env.spare_memory_bytes = bytes;
+            let (mut errands, op) = (Errands::default(), Op::Data(DataOp::Routes));
+            let request = || {
+                PendingRequest::new(
+                    Caller::Node(Addr::from("b"), 0),
+                    TokenId::NONE,
+                    None,
+                    op.clone(),
+                    wire::Relay::No,
+                    env.now,
+                )
+            };
+            (0..100).filter(|&query| errands.begin(query, request(), 16, &env).is_ok()).count()
+        });
+        assert_eq!(begun, [16, 3, 1]);
+    }
+}

@@ -70,6 +70,7 @@ pub(super) fn replica_load(replica: &mut Replica, now: Duration) -> ReplicaLoad 
     ReplicaLoad {
         led_ops: leader.as_ref().map(Leader::ops),
         is_pending,
+        is_taking: group.shard.taking().is_some(),
         is_copying: (is_pending || is_in_handoff) && is_making_progress || feeds_learner,
         accounts: group.shard.size(),
     }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use ledger::GroupId;
+use ledger::{FindQuery, GroupId};
 use wire::{Answer, DataOp, Op, Token, Unavailable};
 
 use crate::{
@@ -54,7 +54,7 @@ impl Node {
                 self.cx.search_at_cost(query, request, &replica.group.shard)
             }
             // A page of a list or of the feed may take megabytes, and no payment waits for one.
-            (Some(_), _) if self.cx.env.is_pressed_for_memory => {
+            (Some(_), op) if self.cx.env.is_pressed_for_memory && is_for_many_accounts(op) => {
                 self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::SearchesFull));
                 0
             }
@@ -99,6 +99,10 @@ impl Node {
             View::TokensAfter(after) => list_of(self.tokens.page(after)),
         }
     }
+}
+
+fn is_for_many_accounts(op: &Op) -> bool {
+    !matches!(op, Op::Data(DataOp::Find(query)) if matches!(**query, FindQuery::Account(..) | FindQuery::LabelsVersion(_)))
 }
 
 fn list_of(tokens: Vec<Arc<Token>>) -> (u32, Answer) {

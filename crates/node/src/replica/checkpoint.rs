@@ -61,7 +61,7 @@ impl Checkpoint {
             let early_limit = MIN_LOG_BYTES.min(limit / LOG_PER_SNAPSHOT).max(snapshot_bytes / LOG_PER_SNAPSHOT);
             let bytes = cx.env.wal.bytes();
             let is_put_off = || self.log_pace.is_fast(cx.env.now) && has_room_to_grow(snapshot_bytes, &cx.env);
-            let most = (cx.env.config.limits.max_resident / RESIDENT_PER_LOG_BYTE).max(MIN_LOG_BYTES);
+            let most = cx.env.config.limits.max_resident / RESIDENT_PER_LOG_BYTE;
             let is_due = bytes > limit.max(snapshot_bytes) && !is_put_off() || bytes > most;
             if is_due || bytes > early_limit && cx.env.is_short_of_disk {
                 self.restate(replicas, tokens, lost_disks, cx);

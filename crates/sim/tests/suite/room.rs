@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use client::{Ask, Wait};
-use ledger::{AccountId, Instruction, Label, Labels, Prefix, SetFrozen, SetLabels, Terms, Transfer, TransferId};
+use ledger::{
+    AccountId, FindQuery, Instruction, Label, Labels, Prefix, SetFrozen, SetLabels, Terms, Transfer, TransferId,
+};
 use node::Limits;
 use sim::{Capacity, Fault, Parties, Shape, World};
-use wire::Condition;
+use wire::{Condition, Note};
 
 use crate::{
     heavy_handoffs::run,
@@ -103,6 +105,7 @@ fn a_node_that_is_pressed_for_memory_gets_nothing_that_lasts_and_its_shards_stil
         world.run_for(1000 * MS).unwrap();
         assert_eq!(world.condition(node), Some(Condition::OutOfMemory));
         assert!(pays(&mut world, 0.into(), 1.into()));
+        assert!(is_answered(&mut world, Ask::Find(FindQuery::Account(0.into(), None).into())));
         let split = world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
         for ask in [Ask::Open(99.into(), "PNY".parse().unwrap()), label(1.into(), 0), freeze(2, 0)] {
             assert!(!is_answered(&mut world, ask.clone()), "it took {ask:?}");
@@ -129,6 +132,16 @@ fn a_split_is_refused_once_its_nodes_have_as_many_replicas_as_their_memory_allow
     let crash = world.inject(Fault::Crash { node: 2, loses_power: true, damage: None }).unwrap();
     world.heal(crash).and_then(|()| world.run_for(5000 * MS)).unwrap();
     assert_eq!(world.replicas(2).iter().filter(|replica| replica.vouched).count(), 3);
+}
+
+#[test]
+fn the_log_is_kept_short_enough_for_a_start_to_read_it_into_memory() {
+    let checkpoints = [u64::MAX, 400_000].map(|max_resident| {
+        let mut world = cluster(Limits { max_resident, ..Limits::default() }, Capacity::default());
+        (0..200).for_each(|version| run(&mut world, label(0.into(), version)));
+        world.take_notes().contains(&(0, Note::Checkpointed))
+    });
+    assert_eq!(checkpoints, [false, true]);
 }
 
 /// The giver has about 600 kB of labels, on as many accounts as would take 12 kB without.
