@@ -1,16 +1,23 @@
 //! Answers polls, and stores the entries of all of a node's replicas together. It only passes on the bytes that their logs hold.
 //!
-//! **Invariant:** a leg has only applied entries, follows its trail's tip or its own base with no gap, and is reported only once it
-//! is durable. So any replica may ship one: a follower does so when a new leader's memory does not reach back far enough.
+//! **Invariant:** what a replica ships (a *leg*) has only committed entries, continues what the archive has with no gap, and is reported
+//! only once it is durable. So any replica may ship one. If the archive's log ends at entry 90, and the leader n1 has restarted from a
+//! snapshot of entry 100 or cannot reach the archive, then its follower n2 ships the entries from 91 up to the cut.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledger::{Command, GroupId};
 use rand::Rng;
-use wire::{Answer, Base, Birth, Duty, Leg, LegPart, LogReport, Poll, RaftEntry, ReplicaId, SegmentId, Tip};
+use wire::{
+    Answer, Base, Birth, Duty, Format, Leg, LegPart, LogReport, Poll, RaftEntry, Reach, ReplicaId, SegmentId, Tip,
+};
 
-use super::{Age, SEGMENT_BYTES, lead::Leading};
+use super::{
+    Age, SEGMENT_BYTES,
+    lead::Leading,
+    probe::{PROBE_INTERVAL, Probe},
+};
 use crate::{
     ArchiveTask,
     consensus::GENESIS,
@@ -30,6 +37,8 @@ const UNIT_BYTES: u64 = 128;
 const MAX_IDLE_ENTRIES: u64 = 64;
 /// A longer entry holds more than cuts.
 const MAX_IDLE_ENTRY_BYTES: usize = 48;
+/// For so long a poll makes those for earlier waybills stale. Not for ever, since the archive may have lost its newest objects.
+const RIVAL_TTL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Dock {
@@ -40,6 +49,9 @@ pub(crate) struct Dock {
     legs: BTreeMap<ReplicaId, Cargo>,
     storing: Option<Storing>,
     limit: FileLimit,
+    probe: Probe,
+    /// The waybill of the last poll that was taken, and when that was.
+    latest: (u64, Duration),
     /// As the last poll has told.
     pub newest_cut: Option<Age>,
     /// That cut is in a waybill before this one.
@@ -77,7 +89,12 @@ pub(crate) struct Berth<'a> {
 }
 
 impl Dock {
-    pub fn take(&mut self, caller: Caller, poll: Arc<Poll>, env: &Env) {
+    pub fn take(&mut self, caller: Caller, poll: Arc<Poll>, env: &mut Env) {
+        // Replicas have dropped the entries after such a poll's tips. It would find a gap, and have them drop the rest.
+        if poll.waybill < self.latest.0 && env.now < self.latest.1 + RIVAL_TTL {
+            return env.output.answer(caller, Answer::Logs(Vec::new()));
+        }
+        self.latest = (poll.waybill, env.now);
         self.newest_cut = poll.cut_age.map(|age| Age { age, as_of: env.now }).or(self.newest_cut);
         self.next_waybill = poll.cut_age.map_or(self.next_waybill, |_| poll.waybill);
         self.held.push((caller, poll, env.now + PENDING_TIMEOUT));
@@ -102,15 +119,26 @@ impl Dock {
             if self.storing.is_none() && (!is_logging || env.is_due(deadline)) {
                 self.ship((poll.waybill, cut), &poll, berths, may_store, env);
             }
-            if (is_logging || self.storing.is_some()) && !env.is_due(deadline) {
+            if env.format >= Format::V7 && self.needs_probe(&poll, env.now) {
+                self.probe.start(poll.waybill, env);
+            }
+            let is_at_work = is_logging || self.storing.is_some() || self.probe.reach(env.now) == Reach::Trying;
+            if is_at_work && !env.is_due(deadline) {
                 return self.held.push((caller, poll, deadline));
             }
         }
-        let reports = berths.iter().map(|it| (it.group.id, it.group.consensus.id(), self.report(it, &poll)));
+        let reports = berths.iter().map(|it| (it.group.id, it.group.consensus.id(), self.report(it, &poll, env.now)));
         env.output.answer(caller, Answer::Logs(reports.collect::<Vec<(GroupId, _, _)>>()));
     }
 
-    fn report(&self, berth: &Berth, poll: &Poll) -> LogReport {
+    fn needs_probe(&self, poll: &Poll, now: Duration) -> bool {
+        self.storing.as_ref().is_some_and(|it| now >= it.since + PROBE_INTERVAL)
+            || self.legs.values().any(|it| it.has_failed)
+            || self.probe.reach(now) == Reach::Stalled
+            || poll.duties.values().any(|duty| duty.must_probe)
+    }
+
+    fn report(&self, berth: &Berth, poll: &Poll, now: Duration) -> LogReport {
         let (group, duty) = (berth.group, poll.duties.get(&berth.group.id));
         let start = duty.and_then(|duty| berth.continuation(duty));
         let plan = poll.cut.and_then(|_| berth.plan(duty?));
@@ -128,6 +156,7 @@ impl Dock {
             leg: shipped.filter(|it| !it.has_failed && self.storing.is_none()).map(|it| it.leg.clone()),
             is_storing: plan.is_some() && self.storing.is_some(),
             lead: berth.leading.as_ref().map(|it| it.report.clone()),
+            reach: self.probe.reach(now),
         }
     }
 
@@ -162,6 +191,7 @@ impl Dock {
     }
 
     pub fn segment_written(&mut self, segment: SegmentId, is_durable: bool, env: &Env) {
+        self.probe.segment_written(segment, is_durable, env.now);
         let Some(storing) = self.storing.as_mut().filter(|it| it.segments.contains(&segment)) else { return };
         storing.segments.retain(|it| *it != segment);
         storing.has_failed |= !is_durable;
@@ -204,7 +234,10 @@ impl Berth<'_> {
         if lead.is_some_and(|it| it.report.is_logging) {
             return None;
         }
-        let through = lead.and_then(|it| it.report.stand.as_ref()).map(|it| it.tip.index);
+        // The leader has applied its stand, so a follower whose log has that entry need not wait to hear that it is committed.
+        let consensus = &self.group.consensus;
+        let told = duty.stand.filter(|&it| consensus.term_at(it.index).is_some() && consensus.holds(it));
+        let through = lead.and_then(|it| it.report.stand.as_ref()).map(|it| it.tip).or(told).map(|it| it.index);
         let copy = lead.filter(|it| it.report.has_logged).and_then(|it| it.base);
         let copy = copy.filter(|&(_, end)| Some(end.index) <= through && self.group.continues(end));
         let (base, after) = copy.map(|(base, end)| (Some(base), end)).or_else(|| self.continuation(duty))?;

@@ -5,8 +5,8 @@
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
-use ledger::{Command, Shard};
-use wire::{Base, Duty, LeadReport, Poll, SegmentId, Stand, Tip};
+use ledger::{Command, Shard, Timestamp};
+use wire::{Base, Duty, Format, LeadReport, Poll, SegmentId, Stand, Tip};
 
 use super::{CUT_STRIDE, copy::BaseCopy};
 use crate::{
@@ -63,6 +63,7 @@ impl Lead {
             is_sealed: shard.giving().is_some_and(|giving| giving.is_sealed()),
             taking: shard.taking().map(|taking| taking.handoff()),
             digest: shard.digest_of_records(),
+            present: shard.present().date(),
         });
         stand.clone()
     }
@@ -104,6 +105,7 @@ impl Lead {
             }
             _ => report.stand = Some(self.stand_at(group.applied.index, group)),
         }
+        report.stand.iter_mut().filter(|_| env.format < Format::V7).for_each(|it| it.present = Timestamp::default());
         Leading { report, base }
     }
 
