@@ -16,8 +16,8 @@
 //!
 //! When the policy asks for another number of voters, a group gains or loses them all through one joint roster, since one zone may
 //! hold half of any number in between. It keeps no learner for that unless it has places for all. It loses voters only while all that
-//! it is to keep are sound, and have answered since the leader learnt of the policy. A founder's group, which serves nothing yet,
-//! grows by one at a time.
+//! it is to keep are sound, and have answered since the leader learnt of the policy. A new cluster's first group grows by one at a time.
+//! A restored shard does not, since two voters could not replace either, and a large restore always has some shard at that stage.
 //!
 //! A learner whose copy has failed, or keeps coming too late for the log, would start from nothing again. So it is given up,
 //! and another node is tried first.
@@ -345,8 +345,12 @@ impl Repair {
         let is_short = sound.len() < wanted;
         // While the first group grows, a newcomer takes nobody's place, and so not a lost voter's machine either.
         let kept = if roster.voters.len() < wanted { roster.voters.iter().collect() } else { sound };
-        let is_at_once = roster.voters.len() >= env.min_voters().into();
-        let vacancies = if is_at_once { wanted.saturating_sub(roster.voters.len()).max(1) } else { 1 };
+        let (voters, formed) = (roster.voters.len(), usize::from(env.min_voters()));
+        let vacancies = match group.shard.loading() {
+            _ if voters >= formed => wanted.saturating_sub(voters).max(1),
+            Some(_) => formed - voters,
+            None => 1,
+        };
         let goal = Goal { spread, kept, is_short, departing: self.departing(group, cx.net.hints, env), vacancies };
         self.has_deadline = !goal.departing.is_empty();
         self.moving.take_if(|_| self.has_deadline);

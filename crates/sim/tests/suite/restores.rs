@@ -111,6 +111,18 @@ fn every_node_loads_its_share_and_no_more_and_every_shard_is_in_three_zones() {
     }
 }
 
+/// With two, the loss of either disk would stop it for good.
+#[test]
+fn a_restored_shard_never_has_two_voters() {
+    let (old, rng) = (backed_up(), &mut SmallRng::seed_from_u64(0));
+    let mut world = World::restore(&old, old.backups().next().unwrap(), Shape::plain(NODES), rng).unwrap();
+    for _ in 0..1600 {
+        world.run_for(5 * MS).unwrap();
+        assert!(leaders(&mut world).iter().all(|(_, it)| it.roster.voters.len() != 2));
+    }
+    assert_loaded(&mut world);
+}
+
 /// A group that has never had all its voters cannot vouch for itself after a power cut, which may also tear its log. No other is helped.
 fn trust_unformed_groups(world: &mut World) {
     for node in 0..NODES {
