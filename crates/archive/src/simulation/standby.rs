@@ -66,6 +66,8 @@ impl World {
             let mut fence = Fence::find_original(&source).await?;
             fence.drain().await?;
             let drained = Instant::now();
+            // A later ledger may replace the new one, and serve, before a second attempt has ended.
+            let old = BTreeSet::from_iter(self.0.borrow().ledgers.iter().map(|it| it.0).chain([source.cluster()]));
             // The last cut is taken now, and the backup written.
             sleep(up_to(10_000)).await;
             let succession = Succession {
@@ -80,18 +82,20 @@ impl World {
             };
             let (_, revoked) =
                 succession.take_over(&source, (BackupName(Timestamp(1)), Format::V6, Origin::Empty)).await?;
-            anyhow::Ok((drained, revoked))
+            anyhow::Ok((drained, old, revoked))
         };
         // Both attempts found the same cluster, as a standby's do.
         let switched = match mortal(60_000, switch()).await {
             None | Some(Err(_)) => mortal(60_000, switch()).await,
             switched => switched,
         };
-        if let Some(Ok((drained, revoked))) = switched {
+        if let Some(Ok((drained, old, revoked))) = switched {
             {
                 let History { ledgers, broken, switches, .. } = &mut *self.0.borrow_mut();
-                *broken = broken
-                    .or(ledgers.iter().any(|(_, end)| *end > drained).then_some("a switch-over has lost payments"));
+                *broken = broken.or(ledgers
+                    .iter()
+                    .any(|(it, end)| old.contains(it) && *end > drained)
+                    .then_some("a switch-over has lost payments"));
                 *switches += u64::from(is_counted);
             }
             self.start_nodes(cluster, &plan, revoked);
