@@ -2328,6 +2328,9 @@ These went with the code that they tested. Each that also ran in format 6 still 
 | Three digests in `a_node_that_has_heard_first_confirms_*`, and the library's two tests of its count | Only a caller in format 5 sends those. |
 | 18 planted bugs | Their code is gone. |
 
+`nor_does_it_stop_a_bare_majority_for_which_the_archive_stands_in` went too, since it passed only without crews. The scripts of upgrades, `lost_disks` and `reservations` now name formats 6 and 7 where they named 5 and 6.
+The script `leaving-voter-is-needed` drains a voter that lags, where it isolated one, which would now be recorded as out. Its answers are the same.
+
 `a_log_marks_number_is_taken_once_*` now takes its 50 marks in the tree, since a flat folder closes at 32.
 
 **What is no longer tested.** The three tests of a hold that is open at the upgrade now cross from format 6 to 7, and so do not reach `holds/older.rs`. Only the samples and the ledger's tests of timers cover a hold of format 5.

@@ -55,14 +55,14 @@ fn a_disk_that_was_given_up_keeps_its_replica_whenever_and_however_it_returns() 
     for away in [3 * SECOND, 30 * SECOND] {
         for (is_rebooted, restart) in [(false, false), (false, true), (true, false), (true, true)] {
             assert_is_kept(Formats::OF_THIS_BUILD, away, is_rebooted, restart);
-            assert_is_kept("5".parse().unwrap(), away, is_rebooted, restart);
+            assert_is_kept(crate::hold_clocks::OLDER_BUILD, away, is_rebooted, restart);
         }
     }
 }
 
 #[test]
 fn a_voter_that_has_had_no_gossip_since_the_trust_does_not_overwrite_a_disk_that_was_only_cut_off() {
-    for formats in [Formats::OF_THIS_BUILD, "5".parse().unwrap()] {
+    for formats in [Formats::OF_THIS_BUILD, crate::hold_clocks::OLDER_BUILD] {
         // The first shard's votes come with gossip, so another shard is revived.
         let mut world = open_account(World::of_build(formats, Shape::plain(3), 0, 0).unwrap());
         world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle()).unwrap();

@@ -55,7 +55,7 @@ fn reboot(formats: Formats, slice_records: u32, max_accounts: u64, damage: Optio
 
 #[test]
 fn an_empty_node_takes_what_fits_of_the_shards_that_two_leaders_send_at_once() {
-    for formats in ["5".parse().unwrap(), Formats::OF_THIS_BUILD] {
+    for formats in [crate::hold_clocks::OLDER_BUILD, Formats::OF_THIS_BUILD] {
         let (most, shards) = reboot(formats, 4, 360, Some(Damage::Wipe));
         assert!(most <= 360 && shards == 3, "it was given {most} accounts, and votes in {shards} shards");
     }
@@ -72,7 +72,7 @@ fn a_full_node_gets_all_its_replicas_back_after_a_reboot_without_holding_them_al
 
 #[test]
 fn a_merge_is_aborted_before_it_overfills_a_node_of_the_receiver() {
-    for formats in ["5".parse().unwrap(), Formats::OF_THIS_BUILD] {
+    for formats in [crate::hold_clocks::OLDER_BUILD, Formats::OF_THIS_BUILD] {
         let limits = Limits { slice_records: 4, ..Limits::default() };
         let mut world = with_shards(formats, Shape { limits: limits.clone(), ..Shape::plain(6) }, 1);
         let only_receives = |&node: &usize| world.replicas(node).iter().map(|it| it.anchor).eq([Key(0)]);

@@ -198,14 +198,6 @@ fn a_sleeper_whose_vote_is_needed_does_not_renew_a_deferred_doubt() {
     assert_eq!(goldenscript::generate(&mut Runner::new(0), &script).unwrap(), script);
 }
 
-/// In format 6 the sleeper is recorded as out, so its shard waits for the rebooted voter, which the test above has.
-#[test]
-fn nor_does_it_stop_a_bare_majority_for_which_the_archive_stands_in() {
-    let script = SLEEPER.replace("cut_archive all\n", "").replace("kill second\n", "unplug second\n");
-    let script = script.replace("nodes=6\n", "nodes=6 formats=\"5\"\n");
-    play_under(0..20, &script.replace("run 5ms\nheal kill\n", ""));
-}
-
 /// Plays a script under thirty seeds. Every line must be as written, but for those that are left to chance, which it gives.
 fn lines_of_chance(script: &str, is_chance: fn(&&str) -> bool) -> Vec<String> {
     let play = |seed| {
