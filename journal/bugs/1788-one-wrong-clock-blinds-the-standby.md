@@ -23,3 +23,5 @@ A primary that nobody sees can still serve for 10 s and its lease after its last
 
 **Tests.** `a_log_that_just_ends_while_the_primary_serves_is_a_gap_and_an_idle_one_is_none`, `nodes_that_can_write_at_neither_place_stop_*` and both `a_promotion_needs_despite_gap_if_*`.
 The expected failure had put old signs back, which is a store that undoes writes. The first of the new tests refuses the writes themselves.
+
+**The lease's payments are now kept where that is possible.** If the primary's archive answers and there is no gap, a promotion suspends the primary first, as a switch-over does, and takes its last cut. With no such cut it goes on, 3 s after the lease, or 15 s if the log had still grown. Closing first and copying afterwards would not do, since a node that sees the fence closed ships no more. The cost is that the backup and the loading no longer overlap the wait: about 10 s for 40 million accounts, by the earlier figures, and not measured. A primary that reaches no bucket still loses its lease's payments. The test is `a_promotion_keeps_what_the_primary_confirms_*`.

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use access::{Keyring, Membership, ServerConfigs};
 use node::Node;
-use wire::{ClusterId, TokensVersion};
+use wire::{ClusterId, Origin, Scope, Token, TokensVersion};
 
 use crate::net::fd_budget::FdBudget;
 
@@ -36,7 +36,19 @@ impl Auth {
         let latest = Some((tokens.version(), are_current));
         if self.told != latest {
             self.told = latest;
-            self.keyring.learn(tokens.all().map(Arc::as_ref), are_current);
+            let is_rehearsal = node.cluster_config().is_some_and(|it| matches!(it.origin, Origin::Rehearsal(_)));
+            let tokens =
+                Vec::from_iter(tokens.all().map(|it| if is_rehearsal { in_rehearsal(it) } else { it.clone() }));
+            self.keyring.learn(tokens.iter().map(Arc::as_ref), are_current);
         }
     }
+}
+
+/// An application that reaches a rehearsal by mistake must not be told that it has paid. So only an admin changes anything there.
+fn in_rehearsal(token: &Arc<Token>) -> Arc<Token> {
+    let mut token = token.clone();
+    if !token.grant.has(Scope::Admin) {
+        Arc::make_mut(&mut token).grant.scopes.retain(|it| matches!(it, Scope::Read | Scope::Feed | Scope::Balance));
+    }
+    token
 }
