@@ -14,3 +14,5 @@ The copy ends when the standby does. The reference says that the command "reads 
 A cure: two sentences in regions.md, and a warning when `--from` is a standby's copy.
 
 **Found by** independent testing on real processes. **Fixed:** the command prints what it has, and then fails with that advice. `a_promotion_needs_despite_gap_if_the_fence_cannot_show_*` ends with it.
+
+**A promoted cluster now [holds lost keys back](../decisions/restoring-paused.md#holding-lost-keys-back),** so callers may follow by themselves. `a_standby_that_has_lagged_*` checks that.

@@ -8,3 +8,5 @@
 A promotion is not refused for it, since old credentials in a disaster are better than no ledger. The first two steps of a rotation have the same secrets, so a standby that misses only the second is not noticed until the third. It serves every caller until then.
 
 **Test.** `a_standby_is_not_ready_while_it_accepts_a_secret_*`.
+
+**A promotion is now refused too,** unless it has `--despite-credentials`, and a switch-over always. The same test checks both.
