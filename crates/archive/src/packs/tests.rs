@@ -91,6 +91,20 @@ async fn an_old_day_is_packed_and_its_files_go_a_day_later_and_every_reader_gets
     read(&reader, FILES).await.unwrap();
 }
 
+/// Bug 2060.
+#[tokio::test]
+async fn an_ancestors_outage_hides_no_pack_of_this_archive_and_makes_no_file_missing() {
+    let [old, own] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let packer = archive(own.path()).await;
+    packer.descend_from(&archive(old.path()).await).await.unwrap();
+    write_files(&packer).await;
+    while packer.pack_day(day(), Prefix::ROOT, after(2)).await.unwrap() {}
+    old.close().unwrap();
+    let reader = archive(own.path()).await;
+    read(&reader, 0).await.unwrap();
+    assert!(read(&reader, FILES).await.is_err_and(|error| !matches!(error, Error::Missing(_))));
+}
+
 /// The day of an upgrade has files with fewer columns beside the new ones.
 #[tokio::test]
 async fn the_files_of_an_earlier_format_get_packs_of_their_own() {

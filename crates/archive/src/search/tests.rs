@@ -99,6 +99,23 @@ async fn every_payment_is_found_while_rival_indexers_merge_and_the_runs_stay_few
     }
 }
 
+/// Bug 2040. A change of state takes a dozen requests in turn.
+#[tokio::test]
+async fn a_backlog_of_small_files_is_taken_in_by_one_change_of_state() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive(folder.path()).await;
+    archive.complete_index().await.unwrap();
+    for file in 0..100 {
+        archive.write(name(file), contents(file)).await.unwrap();
+    }
+    let (before, _) = archive.index_state().await.unwrap();
+    archive.tend_index().await.unwrap();
+    assert_eq!((archive.index_state().await.unwrap().0, archive.new_files().await.unwrap()), (before + 1, Vec::new()));
+    for file in 0..100 {
+        assert_finds(&archive, file).await;
+    }
+}
+
 #[tokio::test]
 async fn older_files_are_reported_until_they_are_indexed_and_lost_ones_until_they_are_back() {
     let folder = tempfile::tempdir().unwrap();
@@ -165,6 +182,19 @@ async fn a_newest_file_that_a_node_has_missed_is_reported_and_then_indexed() {
 #[should_panic(expected = "a false \"not found\"")]
 async fn known_bug_1956_a_file_that_nothing_in_the_archive_names_is_reported() {
     assert_none_is_denied_while_away(4, &[3], &[]).await;
+}
+
+/// Bug 2016. The file is dated as if this machine's clock were a day behind.
+#[tokio::test]
+async fn what_a_search_has_not_covered_does_not_end_at_its_machines_clock() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive(folder.path()).await;
+    let tomorrow = Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 86_400_000);
+    let unsearched = async || archive.find_payments(&by_reference("fare"), DEPTH).await.unwrap().unsearched.unwrap();
+    assert!(unsearched().await.until > tomorrow, "an index that has read nothing covers nothing");
+    archive.complete_index().await.unwrap();
+    archive.note_missing(FileId::new(Day::of(tomorrow), 1)).await.unwrap();
+    assert_eq!(unsearched().await.until, Day(Day::of(tomorrow).0 + 1).start());
 }
 
 #[tokio::test]

@@ -252,6 +252,36 @@ async fn a_folder_that_is_not_shared_is_noticed_and_never_written_to() {
     assert!(matches!(other_cluster.write(file(1), oddities()).await, Err(Error::Foreign(_))));
 }
 
+/// Bug 2015. The newest file comes into sight just before the fault model's three seconds are over.
+#[tokio::test]
+#[ignore = "long"]
+async fn an_index_that_is_built_again_has_a_file_that_was_listed_late() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path(), CLUSTER);
+    archive.claim().await.unwrap();
+    let mut last = None;
+    for number in 1..=8 {
+        let record = fares(1, number).rows().find(|row| row.record.is_keyed()).unwrap().record.clone();
+        last = Some(record.clone());
+        let contents = Contents { pieces: vec![vec![Row { record, previous: None }]], ..Contents::default() };
+        archive.write(file(number), contents).await.unwrap();
+    }
+    archive.tend_index().await.unwrap();
+    std::fs::remove_dir_all(folder.path().join("index")).unwrap();
+
+    let path = folder.path().join(format!("history/date=1970-01-01/{}.parquet", file(8)));
+    let (unlisted, last) = (folder.path().join("unlisted"), last.unwrap());
+    std::fs::rename(&path, &unlisted).unwrap();
+    let list_late = async {
+        tokio::time::sleep(std::time::Duration::from_millis(2900)).await;
+        std::fs::rename(&unlisted, &path).unwrap();
+    };
+    tokio::join!(list_late, archive.complete_index()).1.unwrap();
+    let search = ledger::PaymentSearch::new(ledger::SearchTerm::Key(last.transfer.id));
+    let page = archive.find_payments(&search, 0).await.unwrap();
+    assert_eq!((page.payments, page.unsearched), (vec![search.judge(&last).unwrap()], None));
+}
+
 #[tokio::test]
 #[ignore = "long"]
 async fn damage_anywhere_is_an_error_and_never_other_rows() {

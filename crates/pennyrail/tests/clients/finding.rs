@@ -1,6 +1,6 @@
 //! What support and the accountants ask: lists, past balances, searches and labels, from memory and from the archive.
 
-use std::{collections::BTreeSet, fs, thread, time::Duration};
+use std::{collections::BTreeSet, fs, path::PathBuf, thread, time::Duration};
 
 use serde_json::{Value, json};
 
@@ -47,6 +47,13 @@ fn moment() -> String {
     let now = humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string();
     thread::sleep(Duration::from_millis(20));
     now
+}
+
+fn files_with(up: &Up, reference: &str) -> Vec<PathBuf> {
+    let days = fs::read_dir(up.path("archive/history")).unwrap().map(|day| day.unwrap().path());
+    let files = days.filter(|day| !day.ends_with("probes")).flat_map(|day| fs::read_dir(day).unwrap());
+    let has_it = |path: &PathBuf| fs::read(path).unwrap().windows(reference.len()).any(|it| it == reference.as_bytes());
+    files.map(|file| file.unwrap().path()).filter(has_it).collect()
 }
 
 fn token(up: &Up, words: &str) -> String {
@@ -163,15 +170,64 @@ fn a_payment_is_found_by_its_key_or_its_reference_wherever_it_is_kept() {
     }
 }
 
+/// Bug 2014.
+#[test]
+fn a_search_shows_payees_all_of_their_credits_and_nobody_elses() {
+    let up = forgetful(Vec::new());
+    let fees = [("2", 3), ("3", 2), ("3", 1), ("4", 7)].map(|(to, amount)| json!({"to": to, "amount": amount}));
+    let body = json!({"from": "1", "to": "2", "amount": 25, "fees": fees, "reference": "trip"});
+    assert_eq!(up.request(0, "POST", "/v1/transfers", Some(&new_key()), &body.to_string()).status, 201);
+    let credits = |among: &str| {
+        let page: Value = serde_json::from_str(&up.says(&format!("find --reference trip --among {among} --json"))).unwrap();
+        let [found] = &page["transfers"].as_array().unwrap()[..] else { panic!("{page}") };
+        let legs = [found].into_iter().chain(found["fees"].as_array().into_iter().flatten());
+        Vec::from_iter(legs.map(|leg| format!("{} to {}", leg["amount"], leg["to"].as_str().unwrap()))).join(", ")
+    };
+    let expected = ["25 to 2, 3 to 2", "2 to 3, 1 to 3", "25 to 2, 3 to 2, 7 to 4", "7 to 4"];
+    assert_eq!(["2", "3", "4,2", "4"].map(credits), expected);
+    wait_until_forgotten(&up);
+    assert_eq!(["2", "3", "4,2", "4"].map(credits), expected);
+}
+
+/// Bug 2018.
+#[test]
+fn an_empty_filter_is_refused_and_not_taken_for_everybody() {
+    let up = Up::with_accounts(1, 2);
+    for path in ["transfers/search?reference=a&account=", "transfers/search?reference=a&account", "accounts?label="] {
+        up.get(&format!("/v1/{path}")).assert_problem(400, "invalid_request");
+    }
+}
+
+/// Bug 2127.
+#[test]
+fn a_label_that_is_given_twice_is_refused() {
+    let up = Up::with_accounts(1, 1);
+    let body = r#"{"labels": {"tier": "gold", "t\u0069er": "tin"}, "version": 0}"#;
+    up.request(0, "PUT", "/v1/accounts/1/labels", None, body).assert_problem(400, "invalid_request");
+    assert_eq!(up.get("/v1/accounts/1/labels").body["version"], 0);
+}
+
+/// Bug 2021. Browsers have the decimals of CLDR, which differ for the first five.
+#[test]
+#[ignore = "needs Python and Node.js"]
+fn the_dashboard_shows_amounts_with_the_decimals_of_iso_4217() {
+    let script = r#"
+        globalThis.localStorage = { getItem: () => null };
+        const { money } = await import("./money.js");
+        console.log("IDR HUF COP MMK IQD EUR JPY CLF XAU PNY".split(" ").map((code) => money(12345, code)).join(" "));"#;
+    let mut node = std::process::Command::new("node");
+    node.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../http/dashboard"));
+    let output = node.args(["--input-type=module", "--eval", script]).output().unwrap();
+    let expected = "123.45 123.45 123.45 123.45 12.345 123.45 12,345 1.2345 12,345 12,345\n";
+    assert_eq!(String::from_utf8_lossy(&output.stdout), expected, "{output:?}");
+}
+
 #[test]
 fn a_search_says_so_if_a_file_that_it_needs_is_gone() {
     let mut up = forgetful(Vec::new());
     let key = pay(&up, 1, 2, 5, "invoice");
     wait_until_forgotten(&up);
-    let days = fs::read_dir(up.path("archive/history")).unwrap().map(|day| day.unwrap().path());
-    let files = days.filter(|day| !day.ends_with("probes")).flat_map(|day| fs::read_dir(day).unwrap());
-    let has_it = |path: &std::path::PathBuf| fs::read(path).unwrap().windows(7).any(|it| it == b"invoice");
-    files.map(|file| file.unwrap().path()).filter(has_it).for_each(|path| fs::remove_file(path).unwrap());
+    files_with(&up, "invoice").iter().for_each(|path| fs::remove_file(path).unwrap());
     up.restart(1);
     let page = up.get(&format!("/v1/transfers/search?key={key}")).body;
     assert!(
@@ -180,6 +236,30 @@ fn a_search_says_so_if_a_file_that_it_needs_is_gone() {
     );
     let output = up.run("find --reference invoice");
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).starts_with("NOT SEARCHED"));
+}
+
+/// Bug 1956. The account pays no more, so no later row names the file, and no node looks for it again.
+#[test]
+fn a_file_that_is_away_while_the_index_is_built_is_reported_and_then_searched() {
+    let up = forgetful(Vec::new());
+    up.reshape("split", "", &["0", "1"]);
+    let key = pay(&up, 1, 2, 5, "invoice");
+    wait_until_forgotten(&up);
+    let files = files_with(&up, "invoice");
+    // A node keeps looking for each of its files until it has written another, and has seen this one.
+    for _ in 0..2 {
+        (3..9).for_each(|payer| _ = pay(&up, payer, payer + 1, 1, "fare"));
+        thread::sleep(Duration::from_secs(4));
+    }
+    let kept = Vec::from_iter(files.iter().map(|path| fs::read(path).unwrap()));
+    files.iter().for_each(|path| fs::remove_file(path).unwrap());
+    ["archive/marks/index", "archive/index"].iter().for_each(|it| fs::remove_dir_all(up.path(it)).unwrap());
+    let page = || up.get(&format!("/v1/transfers/search?key={key}")).body;
+    let indexed = eventually("the files are indexed", || Some(page()).filter(|it| !it.to_string().contains("indexed")));
+    assert!(indexed["unsearched"]["detail"].to_string().contains("cannot be read"), "{indexed}");
+    files.iter().zip(kept).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    let whole = eventually("the file is indexed", || Some(page()).filter(|it| it["unsearched"].is_null()));
+    assert_eq!(whole["transfers"][0]["id"], key);
 }
 
 #[test]

@@ -55,6 +55,29 @@ fn a_node_packs_an_old_day_by_itself_and_later_deletes_its_files() {
     assert_eq!(counts(&day), (0, 1));
 }
 
+/// Bug 2023. The drill's skew moves the cluster's date, and leaves the machine's own clock as it is.
+#[test]
+fn a_days_age_goes_by_the_clusters_date_and_not_by_the_machines_clock() {
+    let bench = forgetful(1);
+    let (history, today) = (archive(&bench).join("history"), Day::of(client::new_transfer_id().date()));
+    for number in 0..8 {
+        bench.runtime.block_on(open(&bench).write(FileId::new(today, number << 61), Contents::default())).unwrap();
+    }
+    let skew_ms = 10 * 86_400_000;
+    let later = server::drill::Faults { skew_ms, store_skew_ms: skew_ms, ..Default::default() };
+    bench.cluster.nodes[0].remote().set_faults(&later).unwrap();
+    eventually(|| {
+        bench.pay(1);
+        bench.runtime.block_on(open(&bench).own_files()).unwrap().iter().find(|it| it.day().0 > today.0 + 8).map(drop)
+    });
+    // Each half takes its first turn with its first file.
+    said(bench.run(["split", ""]));
+    eventually(|| {
+        bench.pay(1);
+        (counts(&history).1 > 0).then_some(())
+    });
+}
+
 /// A cluster does this to the history of earlier formats, once that is a week old.
 #[test]
 fn the_archive_of_every_format_gives_the_same_statements_once_it_is_packed() {

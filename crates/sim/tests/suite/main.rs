@@ -43,6 +43,7 @@ mod notices;
 mod one_wrong_clock;
 mod openings;
 mod orders;
+mod past_balances;
 mod placement;
 mod quiet_nodes;
 mod readers;
