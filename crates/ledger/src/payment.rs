@@ -57,6 +57,8 @@ types::extensible! {
         pub is_claim: bool,
         /// It is a refund that names no `draw`, and takes back the very shares that it undoes. Since format 7.
         pub takes_back_shares: bool,
+        /// If it is a hold that is reinstated, it expires when its caller was told. Since format 7.
+        pub keeps_expiry: bool,
     }
 }
 

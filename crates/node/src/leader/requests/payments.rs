@@ -159,6 +159,7 @@ impl Leader {
         let manner = Manner {
             keeps_breakdown: !terms.fees.is_empty(),
             told,
+            keeps_expiry: told.is_some_and(|it| it.expires.is_some()) && cx.env.format >= wire::Format::V7,
             is_first_funding: transfer.is_first_funding() && terms.is_empty() && told.is_none(),
             ..Manner::default()
         };
@@ -183,7 +184,7 @@ impl Leader {
         let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
         let reason = if latest.is_some_and(|latest| date > latest) {
             Unavailable::FutureId
-        } else if shard.pause_defers(transfer, terms, manner) {
+        } else if shard.pause_defers(transfer, manner) {
             // Its token is not charged for this refusal, so it must cost no entry.
             Unavailable::Paused
         } else if cx.clock.is_tied() {
