@@ -81,9 +81,11 @@ use crate::{
 };
 pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
+pub use listings::LISTING_TIMEOUT;
 pub use lookout::{Bearings, Lookout, Verdict};
 pub use mirror::{Mirror, Step};
 pub use orders::Orders;
+pub use search::is_index_unbegun;
 pub use second::SecondPlace;
 pub use shipped::LOG_BLOCK;
 pub use signs_of_life::{LogCover, SignOfLife};

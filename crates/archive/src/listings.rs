@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// A store whose listings are later than this counts as failing.
-const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
+pub const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_PAUSE: Duration = Duration::from_millis(10);
 
 /// Lists again while the result `is_late`, for a limited time, and gives the last result.

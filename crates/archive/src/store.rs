@@ -9,7 +9,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{FutureExt, future::try_join_all};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::{aws::AmazonS3Builder, path::Path};
 use tokio::time::{sleep, timeout};
 
@@ -282,10 +282,8 @@ impl Store {
 
     /// Deletes several at once, in any order.
     pub async fn delete_all(&self, paths: Vec<Path>) -> Result<(), Error> {
-        for paths in paths.chunks(MAX_DELETIONS) {
-            try_join_all(paths.iter().map(|path| self.delete(path))).await?;
-        }
-        Ok(())
+        let deletions = stream::iter(paths).map(|path| async move { self.delete(&path).await });
+        deletions.buffer_unordered(MAX_DELETIONS).try_collect().await
     }
 
     /// The names of the objects and folders that are directly under a prefix.

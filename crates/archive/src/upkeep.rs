@@ -20,7 +20,7 @@ pub(crate) struct Turns {
 
 impl Archive {
     /// Deletes these keys' superseded marks, and packs their share of old files, unless that was done lately. The leader calls it
-    /// with each of its writes, from format 6 on.
+    /// with each of its writes. `now` is the cluster's date: by one fast clock, today's files would go.
     pub async fn keep_up(&self, keys: Prefix, now: Timestamp) -> Result<(), Error> {
         {
             let mut began = lock(&self.upkeep.began);

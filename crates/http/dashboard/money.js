@@ -1,17 +1,29 @@
-// Amounts in a currency's own units. The ledger counts only the smallest, so the decimals are those of ISO 4217, as the browser
-// knows them, unless the viewer has chosen others.
+// Amounts in a currency's own units. The ledger counts only the smallest, so the decimals are those of ISO 4217, unless the viewer
+// has chosen others.
 
 import { h } from "./dom.js";
 import { whole } from "./format.js";
 
-const KNOWN = new Set(Intl.supportedValuesOf("currency"));
+/** The codes that have so many decimals. `Intl` has those of CLDR, which differ from these, and between browsers. */
+const ISO_4217 = {
+  2: `AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BMD BND BOB BOV BRL BSD BTN BWP BYN BZD CAD CDF CHE CHF
+    CHW CNY COP COU CRC CUC CUP CVE CZK DKK DOP DZD EGP ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD GTQ GYD HKD HNL HRK
+    HTG HUF IDR ILS INR IRR JMD KES KGS KHR KPW KYD KZT LAK LBP LKR LRD LSL MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR
+    MWK MXN MXV MYR MZN NAD NGN NIO NOK NPR NZD PAB PEN PGK PHP PKR PLN QAR RON RSD RUB SAR SBD SCR SDG SEK SGD SHP
+    SLE SLL SOS SRD SSP STN SVC SYP SZL THB TJS TMT TOP TRY TTD TWD TZS UAH USD USN UYU UZS VED VES WST XCD XCG YER
+    ZAR ZMW ZWG ZWL`,
+  3: "BHD IQD JOD KWD LYD OMR TND",
+  4: "CLF UYW",
+};
+const DECIMALS = new Map(
+  Object.entries(ISO_4217).flatMap(([decimals, codes]) => codes.split(/\s+/).map((code) => [code, Number(decimals)])),
+);
 const MAX_DECIMALS = 8;
 
 function decimalsOf(currency) {
   const chosen = localStorage.getItem(`decimals of ${currency}`);
   if (chosen != null) return Number(chosen);
-  if (!KNOWN.has(currency)) return 0;
-  return new Intl.NumberFormat("en", { style: "currency", currency }).resolvedOptions().maximumFractionDigits;
+  return DECIMALS.get(currency) ?? 0;
 }
 
 export function chooseDecimals(currency, decimals) {

@@ -99,3 +99,27 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for AnyObject<T> {
         T::deserialize(MapAccessDeserializer::new(members))
     }
 }
+
+/// An object whose values are text. Unlike a map, it keeps a name that is repeated, so that this can be refused.
+pub(crate) struct Members(pub Vec<(String, String)>);
+
+impl<'de> Deserialize<'de> for Members {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        json.deserialize_map(Members(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Members {
+    type Value = Members;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut members: A) -> Result<Members, A::Error> {
+        while let Some(member) = members.next_entry()? {
+            self.0.push(member);
+        }
+        Ok(self)
+    }
+}

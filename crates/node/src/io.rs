@@ -156,10 +156,14 @@ pub enum ArchiveTask {
     Write {
         files: Vec<(FileId, Contents)>,
         mark: ArchiveMark,
+        /// That of the shard's last entry. The archive's upkeep goes by it, since the machine's own clock may be wrong.
+        date: Timestamp,
     },
     /// Stores a mark that has no file.
     WriteMark {
         mark: ArchiveMark,
+        /// As for `Write`.
+        date: Timestamp,
         /// The leader's Raft term.
         term: u64,
     },

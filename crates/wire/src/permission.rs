@@ -53,7 +53,7 @@ impl Grant {
     /// A token that is limited to some accounts must name them, so a shard needs no grant to keep to the limit.
     fn may_find(&self, query: &FindQuery) -> bool {
         match query {
-            FindQuery::Accounts(_) => self.has_for_all(Scope::Read),
+            FindQuery::Accounts(_) | FindQuery::Files(_) => self.has_for_all(Scope::Read),
             FindQuery::Account(account, _) => self.may_read(*account),
             FindQuery::LabelsVersion(account) => self.may_read(*account) || self.may_use(*account, Scope::Open),
             FindQuery::Unarchived(search, _) | FindQuery::Archived(search, _) => match &search.accounts[..] {

@@ -42,13 +42,18 @@ impl Reader {
         if let Some(found) = self.loose_or_known((0, &self.store), file, &send).await? {
             return Ok(found);
         }
-        let mut stores = vec![self.store.clone()];
+        let (mut stores, mut outage) = (vec![self.store.clone()], None);
         for location in Ancestors::list(&self.store).await? {
             let store = self.ancestors.store(&location)?.like(&self.store, &location);
-            if let Some(found) = self.loose_or_known((stores.len(), &store), file, &send).await? {
-                return Ok(found);
+            match self.loose_or_known((stores.len(), &store), file, &send).await {
+                Ok(Some(found)) => return Ok(found),
+                Ok(None) => stores.push(store),
+                // The packs of the archives that have answered may still have it.
+                Err(error) => {
+                    outage = Some(error);
+                    break;
+                }
             }
-            stores.push(store);
         }
         let mut failure = Error::Missing(file);
         for generation in stores.iter().enumerate() {
@@ -59,7 +64,7 @@ impl Reader {
                 Err(error) => return Err(error),
             }
         }
-        Err(failure)
+        Err(outage.unwrap_or(failure))
     }
 
     /// The same, of one archive alone.

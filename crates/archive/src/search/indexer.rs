@@ -9,7 +9,11 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::try_join_all,
+    stream::{self, FuturesUnordered},
+};
 use ledger::{FileId, Row};
 use tokio::sync::Mutex;
 
@@ -19,17 +23,24 @@ use super::{
     terms::{Terms, path_of_new},
     witness::with_witness,
 };
-use crate::{Archive, Error, compute, lineage::Ancestors};
+use crate::{Archive, Error, compute, lineage::Ancestors, listings::LISTING_TIMEOUT};
 
 /// So many new files, or runs of one tier, are merged at once.
 const FAN_IN: usize = 8;
 /// The runs of the lowest tier have fewer entries than this.
 const SMALLEST_TIER: u64 = if cfg!(test) { 16 } else { 8192 };
 const TIERS: usize = 12;
-/// The most files whose terms are sorted in memory at once. A full file has up to 4 MB of them.
+/// The most older files whose terms are sorted in memory at once. A full file has up to 4 MB of them.
 const BATCH_FILES: usize = 32;
+/// A batch of new files is full at so many entries, which take 32 MB, or at so many files.
+const MAX_NEW_ENTRIES: usize = 1 << 20;
+const MAX_NEW_FILES: usize = 4096;
+/// The new files whose terms are fetched at once. A full batch may still grow by so many.
+const MAX_TERMS_READ: usize = 30;
 /// The older files that are read at once. A full one takes 50 MB when it is decoded.
 const READ_FILES: usize = 2;
+/// After this time, a listing has every file that had been written. The unit tests' stores list at once.
+const LISTING_WAIT: Duration = if cfg!(test) { Duration::ZERO } else { LISTING_TIMEOUT };
 /// A part that no state has named for this long was left by a merge that failed.
 const ORPHAN_AGE: Duration = Duration::from_secs(86_400);
 /// A merge of this tier or a higher one also looks for such parts.
@@ -41,6 +52,14 @@ pub(crate) struct Turns {
     absorbing: Mutex<()>,
     catching_up: Mutex<()>,
     merging: [Mutex<()>; TIERS],
+}
+
+#[derive(Default)]
+struct NewBatch {
+    files: Vec<FileId>,
+    entries: Vec<Entry>,
+    /// Those of the files that have neither their terms nor their contents.
+    lost: Vec<FileId>,
 }
 
 fn tier(run: &Run) -> usize {
@@ -60,16 +79,10 @@ impl Archive {
             return Ok(());
         }
         self.verify().await?;
-        for files in new.chunks(BATCH_FILES) {
-            let read = stream::iter(files.to_vec()).map(|file| async move {
-                match self.new_terms(file).await? {
-                    Some(terms) => Ok((file, Some(Vec::from_iter(entries(file, &terms))))),
-                    None => Ok((file, self.read_older_file(file).await?.map(|(entries, _)| entries))),
-                }
-            });
-            let read: Vec<_> = read.buffer_unordered(FAN_IN).try_collect::<_>().await.map_err(|it: Error| it)?;
-            let lost = Vec::from_iter(read.iter().filter(|(_, entries)| entries.is_none()).map(|(file, _)| *file));
-            let run = self.write_run(read.into_iter().filter_map(|(_, entries)| entries).flatten().collect()).await?;
+        let mut new = new.into_iter();
+        while new.len() > 0 {
+            let NewBatch { files, entries, lost } = self.read_new(&mut new).await?;
+            let run = self.write_run(entries).await?;
             let add = |state: &mut State| {
                 state.runs.extend(run.clone());
                 state.lost.extend(&lost);
@@ -81,15 +94,48 @@ impl Archive {
         self.merge_tiers().await
     }
 
+    /// Takes files until it has a batch. Each batch costs a change of state, so many small files must share one.
+    async fn read_new(&self, new: &mut impl Iterator<Item = FileId>) -> Result<NewBatch, Error> {
+        let (mut batch, mut reads, mut unread) = (NewBatch::default(), FuturesUnordered::new(), Vec::new());
+        let mut new = new.take(MAX_NEW_FILES);
+        loop {
+            let room = if batch.entries.len() < MAX_NEW_ENTRIES && unread.len() < READ_FILES {
+                MAX_TERMS_READ - reads.len()
+            } else {
+                0
+            };
+            reads.extend(new.by_ref().take(room).map(|file| async move { (file, self.new_terms(file).await) }));
+            let Some((file, terms)) = reads.next().await else { break };
+            batch.files.push(file);
+            match terms? {
+                Some(terms) => batch.entries.extend(entries(file, &terms)),
+                None => unread.push(file),
+            }
+        }
+        let read = |file| async move { Ok::<_, Error>((file, self.read_older_file(file).await?)) };
+        let mut reads = stream::iter(unread).map(read).buffer_unordered(FAN_IN);
+        while let Some((file, read)) = reads.try_next().await? {
+            match read {
+                Some((entries, _)) => batch.entries.extend(entries),
+                None => batch.lost.push(file),
+            }
+        }
+        Ok(batch)
+    }
+
     /// Indexes the files that are older than the index, and begins again if a lost one is back. Call it only once every node that writes files
-    /// stores their terms too, as all do from format 6 on.
+    /// stores their terms too, as all do from format 6 on. This is for an archive that has no shards to ask.
     pub async fn complete_index(&self) -> Result<(), Error> {
-        self.check_and_complete_index(drop).await
+        self.check_and_complete_index(async { Ok(BTreeSet::new()) }, drop).await
     }
 
     /// The same. It reads every file that a restored cluster has inherited, the newest first, so it is also the check of those.
-    /// It reports each that is lost, unless a salvage has given it up.
-    pub async fn check_and_complete_index(&self, report: impl Fn(FileId)) -> Result<(), Error> {
+    /// It reports each that is lost, unless a salvage has given it up. `linked` asks every shard for the files that it links to.
+    pub async fn check_and_complete_index(
+        &self,
+        linked: impl Future<Output = Result<BTreeSet<FileId>, Error>>,
+        report: impl Fn(FileId),
+    ) -> Result<(), Error> {
         let Ok(_turn) = self.turns.catching_up.try_lock() else { return Ok(()) };
         let (_, mut state) = self.index_state().await?;
         if state.unread.is_none() && state.lost.is_empty() {
@@ -109,10 +155,14 @@ impl Archive {
             (_, state) = self.index_state().await?;
         }
         let Some(unread) = state.unread else { return Ok(()) };
-        // The listing must come after the state, or it could lack a file that only a forgotten index had.
+        // The listing must have every file that is older than the state, since only a forgotten index may have had its terms.
+        tokio::time::sleep(LISTING_WAIT).await;
+        let linked = linked.await?;
         let listed = BTreeSet::from_iter(self.files_of_ledger().await?);
         let mut files = BTreeSet::from_iter(listed.range(..=unread).copied());
         let mut seen = &listed | &state.lost;
+        // If a bucket's newest files have been deleted, only its shard knows of them.
+        files.extend(linked.into_iter().filter(|&it| seen.insert(it)));
         loop {
             let batch = Vec::from_iter(std::iter::from_fn(|| files.pop_last()).take(BATCH_FILES));
             let read = stream::iter(batch.clone()).map(|file| self.read_older_file(file)).buffered(READ_FILES);

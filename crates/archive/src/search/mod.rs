@@ -15,8 +15,8 @@
 //! that state says it lacks. A file's terms are stored and listed before its write ends, and deleted only once a state has them. A search lists
 //! them before it reads the state, so it cannot miss both.
 //!
-//! An index that is built afresh learns of older files from a listing, and from the files that name them. One that is away then, and that
-//! only a shard names, is known only once a node has [missed](crate::missing) it. So a search tries those too.
+//! An index that is built afresh learns of older files from a listing, from the shards, and from the files that name them. Before
+//! format 7 it cannot ask the shards, so a search also tries the files that a node has [missed](crate::missing).
 
 mod indexer;
 mod inherited;
@@ -25,10 +25,7 @@ mod state;
 mod terms;
 mod witness;
 
-use std::{
-    collections::BTreeMap,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{Day, FileId, Matches, PaymentCursor, PaymentPage, PaymentSearch, Timestamp, Unsearched};
@@ -125,10 +122,14 @@ impl Archive {
     }
 }
 
-/// The midnight after it, or now if that has not come.
+/// The midnight after it, even if that has not come: no clock here says how late another node may have dated a record.
 fn end_of(day: Day) -> Timestamp {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-    Timestamp(now.min(Seconds::of_day(day).span().1.0 + 1))
+    Timestamp(Seconds::of_day(day).span().1.0 + 1)
+}
+
+/// Whether the index is being built, and has yet to read its first files.
+pub fn is_index_unbegun(unsearched: Unsearched) -> bool {
+    unsearched.is_indexing && unsearched.until == end_of(Day(u16::MAX))
 }
 
 #[cfg(test)]

@@ -139,14 +139,14 @@ async fn older_files_are_reported_until_they_are_indexed_and_lost_ones_until_the
     }
 }
 
-/// Builds the index of these many files while some are away. A node misses the `noted` ones.
-async fn assert_none_is_denied_while_away(count: u64, away: &[u64], noted: &[u64]) {
+/// Builds the index of these many files while some are away. A node misses the `noted` ones, and shards have the `linked`.
+async fn assert_none_is_denied_while_away(count: u64, away: &[u64], noted: &[u64], linked: &[u64]) {
     let folder = tempfile::tempdir().unwrap();
     let archive = archive(folder.path()).await;
     for file in (0..count).filter(|file| !away.contains(file)) {
         write_old(&archive, file).await;
     }
-    archive.complete_index().await.unwrap();
+    archive.check_and_complete_index(async { Ok(linked.iter().copied().map(name).collect()) }, drop).await.unwrap();
     for &file in noted {
         archive.note_missing(name(file)).await.unwrap();
     }
@@ -169,19 +169,19 @@ async fn assert_none_is_denied_while_away(count: u64, away: &[u64], noted: &[u64
 #[tokio::test]
 async fn files_that_only_a_lost_one_names_are_indexed_when_they_are_back() {
     for first in (1..68).step_by(9) {
-        assert_none_is_denied_while_away(70, &[first, first + 1], &[]).await;
+        assert_none_is_denied_while_away(70, &[first, first + 1], &[], &[]).await;
     }
 }
 
 #[tokio::test]
 async fn a_newest_file_that_a_node_has_missed_is_reported_and_then_indexed() {
-    assert_none_is_denied_while_away(4, &[2, 3], &[3]).await;
+    assert_none_is_denied_while_away(4, &[2, 3], &[3], &[]).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "a false \"not found\"")]
-async fn known_bug_1956_a_file_that_nothing_in_the_archive_names_is_reported() {
-    assert_none_is_denied_while_away(4, &[3], &[]).await;
+async fn a_file_that_only_a_shard_names_is_reported() {
+    assert_none_is_denied_while_away(4, &[3], &[], &[0, 3]).await;
+    assert_none_is_denied_while_away(70, &[68, 69], &[], &[69]).await;
 }
 
 /// Bug 2016. The file is dated as if this machine's clock were a day behind.

@@ -3,7 +3,7 @@
 mod listing;
 mod seeking;
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeSet, ops::ControlFlow};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use types::{
@@ -103,6 +103,21 @@ impl Client {
                 return Ok(page);
             }
         }
+    }
+
+    /// The files of history that any bucket links to, for the node that builds the index of searches. It needs format 7.
+    #[doc(hidden)]
+    pub async fn linked_files(&self) -> Result<BTreeSet<types::FileId>, Error> {
+        let (mut all, mut next) = (BTreeSet::new(), Some(types::Key(0)));
+        while let Some(from) = next {
+            let FindAnswer::Files(files, rest) = *ask!(self, Ask::Find(FindQuery::Files(from).into()), Reply::Find)?
+            else {
+                return Err(Unknown::Misunderstood.into());
+            };
+            all.extend(files);
+            next = rest;
+        }
+        Ok(all)
     }
 
     /// Replaces all of an account's labels, if they are at `version`, and gives their new version. None if there is no such account.

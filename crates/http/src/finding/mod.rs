@@ -5,17 +5,16 @@
 mod query;
 pub mod view;
 
-use std::collections::BTreeMap;
-
 use axum::{Json, extract::RawQuery, http::HeaderMap};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 use types::{AccountId, FindQuery, Label, Labelling, Labels, SetLabels};
 use utoipa::ToSchema;
 use wire::{DataOp, Op};
 
 use crate::{
     Body, Problem, Segment,
+    field::Members,
     guard::{Caller, CallersClient},
     money::nonce,
     parse,
@@ -160,8 +159,8 @@ fn readable(caller: Caller, id: Segment) -> Result<AccountId, Problem> {
 pub struct LabelsChange {
     /// All that the account is to have, and 8 at most. A name is up to 32 of `a-z`, `0-9`, `_`, `-` and `.`, and starts with a
     /// letter. A value is at most 128 bytes in UTF-8.
-    #[schema(value_type = BTreeMap<String, String>)]
-    labels: Value,
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    labels: Box<RawValue>,
     /// The `version` of its labels, from a read. It is 0 for an account that has never had any.
     #[schema(value_type = u64, maximum = 18446744073709551615u64)]
     version: Value,
@@ -192,16 +191,16 @@ pub(crate) async fn put_labels(
     let account = parse::text("id", &id?)?;
     let LabelsChange { labels, version } = parse::object(&body?, r#"{"labels": {"tier": "gold"}, "version": 0}"#)?;
     let version = version.as_u64().ok_or_else(|| Problem::invalid("version: give the labels', from a read of them"))?;
-    let change = SetLabels { account, labels: labels_in(labels)?, version, nonce: nonce(&headers) };
+    let change = SetLabels { account, labels: labels_in(&labels)?, version, nonce: nonce(&headers) };
     caller.permit(&Op::Data(DataOp::SetLabels(change.clone().into())))?;
     let version = client.change_labels(change.clone()).await?.ok_or_else(|| Problem::no_such_account(account))?;
     Ok(Json(Labelling { labels: change.labels, version }.into()))
 }
 
-fn labels_in(labels: Value) -> Result<Labels, Problem> {
-    let texts: BTreeMap<String, String> = serde_json::from_value(labels)
+fn labels_in(labels: &RawValue) -> Result<Labels, Problem> {
+    let Members(texts) = serde_json::from_str(labels.get())
         .map_err(|_| Problem::invalid(r#"labels: give an object whose values are all text, like {"tier": "gold"}"#))?;
-    let label = |(name, value): (&String, &String)| {
+    let label = |(name, value): &(String, String)| {
         Label::new(name, value).map_err(|invalid| Problem::invalid(format!("labels: {name:.40}: {invalid}")))
     };
     let labels = texts.iter().map(label).collect::<Result<Vec<_>, _>>()?;

@@ -23,13 +23,9 @@ impl Parameters<'_> {
 
     /// The grant must have the scope `read`.
     pub fn accounts(&self, grant: &Grant, default_limit: u16) -> Result<AccountList, Problem> {
-        // A caller's unset variable must not list everybody.
-        if let Some((name, _)) = pairs(self.0).find(|pair| matches!(pair, ("currency" | "label", ""))) {
-            return Err(Problem::invalid(format!("{name}: give one, or leave it out")));
-        }
         Ok(AccountList {
             prefix: self.parsed("prefix")?.unwrap_or(Prefix::ROOT),
-            filter: AccountFilter { currency: self.parsed("currency")?, label: self.parsed("label")? },
+            filter: AccountFilter { currency: self.filter("currency")?, label: self.filter("label")? },
             among: grant.payers.as_ref().map(|payers| payers.iter().copied().collect()),
             cursor: self.parsed("cursor")?,
             limit: self.limit(AccountScan::MAX_LIMIT)?.unwrap_or(default_limit),
@@ -46,7 +42,7 @@ impl Parameters<'_> {
             });
         let own = || grant.payers.iter().flatten().copied().collect();
         Ok(PaymentSearch {
-            accounts: self.parsed("account")?.map_or_else(own, |account| vec![account]),
+            accounts: self.filter("account")?.map_or_else(own, |account| vec![account]),
             period: parse::period(self.time("since").as_deref(), self.time("until").as_deref())?,
             before: self.parsed("cursor")?,
             limit: self.limit(PaymentSearch::MAX_LIMIT)?.unwrap_or(search.limit),
@@ -69,6 +65,14 @@ impl Parameters<'_> {
         let Some(value) = self.raw(name).map(|value| value.replace('+', " ")) else { return Ok(None) };
         let not_text = |_| Problem::invalid(format!("{name}: percent-encode it from UTF-8"));
         parse::text(name, &percent_decode_str(&value).decode_utf8().map_err(not_text)?).map(Some)
+    }
+
+    /// It narrows the accounts that are shown. A caller's unset variable must not show everybody's, so an empty one is refused.
+    fn filter<T: FromStr<Err = Invalid>>(&self, name: &str) -> Result<Option<T>, Problem> {
+        if pairs(self.0).any(|pair| pair == (name, "")) {
+            return Err(Problem::invalid(format!("{name}: give one, or leave it out")));
+        }
+        self.parsed(name)
     }
 
     fn limit(&self, most: u16) -> Result<Option<u16>, Problem> {

@@ -69,7 +69,7 @@ pub struct FoundTransfers {
     pub unsearched: Option<Unsearched>,
 }
 
-/// Where only its payee is searched for, `to`, `amount` and the terms are what that payee's entry shows.
+/// Where only payees are searched for, `to`, `amount` and the terms are what their first entry shows, and `fees` has their further credits.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct FoundTransfer {
     /// The idempotency key.

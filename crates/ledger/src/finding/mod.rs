@@ -3,25 +3,18 @@
 //! **Invariant:** one answer takes a bounded time, however large the shard or any of its buckets is, and says where to go on. That
 //! place is a key, a slot or a position, all of which move unchanged in a handoff.
 
+mod files;
 mod listing;
 mod recall;
 mod unarchived;
 
-use std::time::Duration;
-
 pub use self::recall::Recall;
-use crate::{
-    AccountDetails, AccountId, FindAnswer, FindQuery, Invalid, Labelling, ListedHold, PaymentSearch, Shard, Timestamp,
-};
+use crate::{AccountDetails, AccountId, FindAnswer, FindQuery, Labelling, ListedHold, PaymentSearch, Shard, Timestamp};
 
 /// The work after which an answer ends, in the records of a statement. It takes the shard's thread about a millisecond.
 const MAX_COST: u32 = 4096;
 /// So many accounts or records are passed over in the time that a statement takes for one.
 const PASSED_PER_COST: u32 = 8;
-/// A caller's clock may be this far ahead of the leader's, so it is worth waiting for such a time.
-const MAX_WAIT: Duration = Duration::from_secs(3);
-
-const FUTURE: Invalid = Invalid("that time has not come yet, by the cluster's clocks; give one in the past");
 
 pub enum FindProgress {
     Done(FindAnswer),
@@ -29,9 +22,8 @@ pub enum FindProgress {
     Unfinished(Errand),
     /// The shard does not serve the query's key.
     NotHere,
-    /// Entries may still be added before the query's time, but not for long.
-    NotYet,
-    Invalid(Invalid),
+    /// Entries may still be added before this time of the query's. It may have passed, since the present moves only with entries.
+    NotYet(Timestamp),
 }
 
 /// Work that needs the shard no more, and can run on any thread.
@@ -52,7 +44,7 @@ impl Shard {
             &(FindQuery::Account(_, Some(at)) | FindQuery::Accounts(crate::AccountScan { at: Some(at), .. }))
                 if at > self.present.date() =>
             {
-                return self.too_early(at);
+                return FindProgress::NotYet(at);
             }
             FindQuery::Accounts(scan) => {
                 let slice = self.list(scan, served, cost);
@@ -66,6 +58,7 @@ impl Shard {
                 FindAnswer::LabelsVersion(self.store.find(id).map(|_| self.labelling(id).version))
             }
             FindQuery::Unarchived(search, scan) => self.scan_unarchived(search, *scan, served, cost),
+            &FindQuery::Files(from) => self.linked_files(from, served, cost),
             FindQuery::Archived(search, _) => {
                 return FindProgress::Unfinished(Errand::Search(search.clone().into(), self.store.depth()));
             }
@@ -74,11 +67,6 @@ impl Shard {
 
     pub fn labelling(&self, account: AccountId) -> Labelling {
         self.store.labels(account).map(|it| it.labelling.clone()).unwrap_or_default()
-    }
-
-    fn too_early(&self, at: Timestamp) -> FindProgress {
-        let is_near = self.present.era() == 0 || at <= self.present.date().plus(MAX_WAIT);
-        if is_near { FindProgress::NotYet } else { FindProgress::Invalid(FUTURE) }
     }
 
     fn details(&self, id: AccountId) -> Option<AccountDetails> {

@@ -148,6 +148,16 @@ impl Recall {
         Ok(self.is_done().then(|| self.finish()))
     }
 
+    /// Ends it with the past balances that an earlier recall of the same time has found. All else in the answer is as fresh as this one.
+    pub fn finish_from(mut self, earlier: &FindAnswer) -> FindAnswer {
+        let FindAnswer::Accounts(earlier) = earlier else { unreachable!("a recall ended with no accounts") };
+        let found = BTreeMap::from_iter(earlier.accounts.iter().filter_map(|it| Some((it.account.id, it.past?))));
+        for listed in &mut self.slice.accounts {
+            listed.past = listed.past.or(found.get(&listed.account.id).copied());
+        }
+        FindAnswer::Accounts(self.slice)
+    }
+
     /// The next forks to read, by the places of their trails and their own.
     fn forks(&self) -> Vec<(usize, usize)> {
         let forks = self.buckets.iter().enumerate().flat_map(|(trail, Trail { links, .. })| {

@@ -141,6 +141,6 @@ fn past_balances_are_those_of_the_newest_earlier_entries_whatever_the_clocks_hav
         }
         assert!(recalled > 2000 && left > 0, "{recalled} and {left}");
         let future = FindQuery::Account(accounts[0], Some(Timestamp(shard.present().date().0 + 1)));
-        assert!(matches!(shard.find(&future, &mut 0), FindProgress::NotYet));
+        assert!(matches!(shard.find(&future, &mut 0), FindProgress::NotYet(_)));
     }
 }

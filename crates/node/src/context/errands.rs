@@ -1,7 +1,7 @@
 //! Queries that the driver is finishing from the archive.
 //!
 //! One may take longer than its caller waits. It goes on meanwhile, and its answer is kept for the retry. So use this only for
-//! queries whose answers can never change, or that no other call repeats.
+//! queries whose answers can never change, or that no other call repeats, unless what may have changed is read again for each request.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -34,6 +34,15 @@ impl<Q> Default for Errands<Q> {
 }
 
 impl<Q: Ord> Errands<Q> {
+    pub fn is_running(&self, query: &Q) -> bool {
+        matches!(self.jobs.get(query), Some((Job::Running(_), _)))
+    }
+
+    /// The answer that the next request to [join](Errands::join) will get, if one has been kept.
+    pub fn kept(&mut self, query: &Q) -> Option<&mut Answer> {
+        if let Some((Job::Ended { answer, .. }, _)) = self.jobs.get_mut(query) { Some(answer) } else { None }
+    }
+
     /// Has the request wait for the query's errand, or gives it the answer that was kept. With neither, it gives the request back.
     pub fn join(&mut self, query: &Q, request: PendingRequest, env: &mut Env) -> Option<PendingRequest> {
         if let Some((Job::Running(requests), _)) = self.jobs.get_mut(query) {

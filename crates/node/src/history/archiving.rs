@@ -180,15 +180,16 @@ impl Archiving {
 
     /// Writes the files whose mark has just been applied. If a seal came first, their records are collected again.
     pub fn write_marked_file(&mut self, shard: &Shard, env: &mut Env) {
+        let date = shard.present().date();
         match std::mem::replace(&mut self.state, State::Resting) {
             State::AwaitingMark(mark, mut write) if shard.has_committed(mark) => {
                 let files = std::mem::take(&mut write.files);
                 self.state = State::Writing(files[0].0, write, env.now);
-                env.use_archive(ArchiveTask::Write { files, mark });
+                env.use_archive(ArchiveTask::Write { files, mark, date });
                 self.rounds.note_mark(true);
             }
             State::AwaitingBareMark { mark, term } if shard.has_committed(mark) => {
-                env.use_archive(ArchiveTask::WriteMark { mark, term });
+                env.use_archive(ArchiveTask::WriteMark { mark, date, term });
                 self.state = State::WritingBareMark(mark);
                 self.rounds.note_mark(false);
             }

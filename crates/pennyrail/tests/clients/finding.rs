@@ -178,7 +178,8 @@ fn a_search_shows_payees_all_of_their_credits_and_nobody_elses() {
     let body = json!({"from": "1", "to": "2", "amount": 25, "fees": fees, "reference": "trip"});
     assert_eq!(up.request(0, "POST", "/v1/transfers", Some(&new_key()), &body.to_string()).status, 201);
     let credits = |among: &str| {
-        let page: Value = serde_json::from_str(&up.says(&format!("find --reference trip --among {among} --json"))).unwrap();
+        let page: Value =
+            serde_json::from_str(&up.says(&format!("find --reference trip --among {among} --json"))).unwrap();
         let [found] = &page["transfers"].as_array().unwrap()[..] else { panic!("{page}") };
         let legs = [found].into_iter().chain(found["fees"].as_array().into_iter().flatten());
         Vec::from_iter(legs.map(|leg| format!("{} to {}", leg["amount"], leg["to"].as_str().unwrap()))).join(", ")

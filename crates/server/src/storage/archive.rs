@@ -30,7 +30,7 @@ use tokio::{
 };
 use wire::{BackupName, ClusterConfig, ClusterId, Origin};
 
-use super::{errands, lost_files::LostFiles};
+use super::errands::{self, Indexing};
 use crate::{
     inbox::{InboxSender, Message},
     net::fd_budget::max_links,
@@ -150,7 +150,7 @@ struct Store {
     /// In microseconds.
     slowest_mark: AtomicU64,
     /// All the pools share it.
-    lost: Arc<LostFiles>,
+    indexing: Arc<Indexing>,
 }
 
 /// What the fence's place has said of the archive that this node was given.
@@ -172,9 +172,9 @@ impl Archiver {
         marking.thread_name("log-marks").worker_threads(1).max_blocking_threads(markers);
         searching.thread_name("search").worker_threads(searchers).max_blocking_threads(BLOCKING_THREADS);
         let (writing, searching) = (spawn(writing)?, spawn(searching)?);
-        let lost = Arc::<LostFiles>::default();
+        let indexing = Arc::<Indexing>::default();
         let [writing, searching, replaying] = [writing, searching, searching]
-            .map(|runtime| WorkerPool::new(runtime, place.clone(), lost.clone(), to_loop.clone()));
+            .map(|runtime| WorkerPool::new(runtime, place.clone(), indexing.clone(), to_loop.clone()));
         let marking = WorkerPool { runtime: spawn(marking)?, store: writing.store.clone() };
         Ok(Archiver {
             writing,
@@ -185,6 +185,13 @@ impl Archiver {
             noting: Once::new(),
             is_unchecked: false.into(),
         })
+    }
+
+    /// From format 7 on, the indexer asks the shards for their files, as a caller of the node at this address.
+    pub fn note_format(&self, format: wire::Format, door: &(wire::Addr, client::Credentials)) {
+        if format >= wire::Format::V7 {
+            self.writing.store.indexing.door.get_or_init(|| door.clone());
+        }
     }
 
     /// Sees to it, once, that a restored cluster's archive has `origin-links`.
@@ -216,7 +223,9 @@ impl Archiver {
             _ => &self.writing,
         };
         match &task {
-            ArchiveTask::Write { mark, .. } | ArchiveTask::WriteMark { mark, .. } => self.tend(cluster, mark.prefix),
+            ArchiveTask::Write { mark, date, .. } | ArchiveTask::WriteMark { mark, date, .. } => {
+                self.tend(cluster, mark.prefix, *date)
+            }
             ArchiveTask::ReadMarks(_, query, _) if query.keys.contains(Key(0)) => self.check_inheritance(cluster),
             _ => {}
         }
@@ -224,14 +233,13 @@ impl Archiver {
     }
 
     /// Starts the archive's background work that falls to the leader of these keys.
-    fn tend(&self, cluster: ClusterId, keys: Prefix) {
+    fn tend(&self, cluster: ClusterId, keys: Prefix, now: Timestamp) {
         let (_context, writing) = (self.replaying.runtime.enter(), self.writing.store.clone());
         let Ok(archive) = self.replaying.store.indexer(cluster) else { return };
         if keys.contains(Key(0)) {
-            errands::tend_index(archive.clone(), writing.lost.clone());
+            errands::tend_index(archive.clone(), writing.indexing.clone());
         }
         tokio::spawn(async move {
-            let now = Timestamp(crate::clock::since_1970().as_millis() as u64);
             if writing.check_whereabouts(cluster).await.is_ok()
                 && let Err(reason) = archive.keep_up(keys, now).await
             {
@@ -246,7 +254,7 @@ impl Archiver {
             && let Ok(archive) = store.indexer(cluster)
         {
             self.is_unchecked.store(false, Ordering::Relaxed);
-            self.replaying.runtime.spawn(errands::check_inherited_history(archive, store.lost.clone()));
+            self.replaying.runtime.spawn(errands::check_inherited_history(archive, store.indexing.clone()));
         }
     }
 
@@ -266,7 +274,12 @@ fn spawn(mut threads: Builder) -> io::Result<&'static Runtime> {
 }
 
 impl WorkerPool {
-    fn new(runtime: &'static Runtime, place: ArchivePlace, lost: Arc<LostFiles>, to_loop: InboxSender) -> WorkerPool {
+    fn new(
+        runtime: &'static Runtime,
+        place: ArchivePlace,
+        indexing: Arc<Indexing>,
+        to_loop: InboxSender,
+    ) -> WorkerPool {
         let store = Arc::new(Store {
             place,
             archive: OnceLock::new(),
@@ -282,7 +295,7 @@ impl WorkerPool {
             trimmable: watch::Sender::new(Timestamp(0)),
             is_fit: OnceCell::new(),
             slowest_mark: AtomicU64::new(0),
-            lost,
+            indexing,
         });
         WorkerPool { runtime, store }
     }
@@ -422,7 +435,7 @@ impl Store {
         loop {
             sleep(WATCH_INTERVAL).await;
             if let Ok(archive) = self.archive(cluster)
-                && let Some(files) = self.lost.review(archive).await
+                && let Some(files) = self.indexing.lost.review(archive).await
             {
                 self.to_loop.post(Message::Event(Event::Archive(ArchiveResult::Lost(files))));
             }
@@ -436,7 +449,7 @@ impl Store {
         of_cursor: Option<FileId>,
     ) -> Result<Vec<Excerpt>, archive::Error> {
         let result = self.archive(cluster)?.read_unless_given_up(parts.clone()).await;
-        result.inspect_err(|error| self.lost.note_failure(&parts, error, of_cursor))
+        result.inspect_err(|error| self.indexing.lost.note_failure(&parts, error, of_cursor))
     }
 
     async fn replay(&self, cluster: ClusterId, mut replay: Box<Replay>) -> Result<FeedAnswer, archive::Error> {
@@ -452,7 +465,7 @@ impl Store {
         match errand {
             Errand::Search(search, depth) => {
                 let (archive, indexer) = (self.archive(cluster)?, self.indexer(cluster)?);
-                errands::find_payments(archive, indexer, self.lost.clone(), &search, depth)
+                errands::find_payments(archive, indexer, self.indexing.clone(), &search, depth)
                     .await
                     .map(FindAnswer::Archived)
             }
@@ -486,24 +499,24 @@ impl Store {
                 let find = async { self.welcoming(cluster)?.owner().await };
                 ArchiveResult::Owner(self.report(find.await).ok().map(ClusterId))
             }
-            ArchiveTask::Write { files, mark } => {
+            ArchiveTask::Write { files, mark, .. } => {
                 let file = files[0].0;
                 self.probe_from().get_or_insert(Instant::now() + OVERDUE_AFTER);
                 let write = async {
                     let archive = self.archive(cluster)?;
                     archive.put_mark(mark).await?;
                     self.check_whereabouts(cluster).await?;
-                    archive.write_all(files).await.map(|()| self.lost.note_written(file))
+                    archive.write_all(files).await.map(|()| self.indexing.lost.note_written(file))
                 };
                 ArchiveResult::Written(file, self.note_write(self.within(TASK_TIMEOUT, write).await))
             }
-            ArchiveTask::WriteMark { mark, term } => {
+            ArchiveTask::WriteMark { mark, term, .. } => {
                 self.probe_from().get_or_insert(Instant::now() + OVERDUE_AFTER);
                 let write = async { self.archive(cluster)?.put_idle_mark(mark, term).await };
                 ArchiveResult::MarkWritten(mark, self.note_write(self.report(write.await)))
             }
             ArchiveTask::ReadMarks(group, query, newest_files) => {
-                self.lost.expect(newest_files);
+                self.indexing.lost.expect(newest_files);
                 let marks = async { self.archive(cluster)?.marks(query).await };
                 ArchiveResult::Marks(group, self.probe_if_failed(self.report(marks.await)))
             }

@@ -1,34 +1,58 @@
 //! Searches the archive for payments, and has its index and its upkeep seen to in the background.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
-use archive::{Archive, Error};
-use ledger::{PaymentPage, PaymentSearch};
+use archive::{Archive, Error, LISTING_TIMEOUT, is_index_unbegun};
+use client::{Client, Credentials};
+use ledger::{PaymentPage, PaymentSearch, Unsearched};
+use wire::Addr;
 
 use super::lost_files::LostFiles;
 
-/// A new ledger's index is complete within a few requests, so a search that finds it incomplete waits this long for that.
+/// A new ledger's index is complete within a few requests of its wait for late listings, so a search that finds it incomplete waits
+/// this much longer.
 const INDEXING_WAIT: Duration = Duration::from_millis(500);
 const INDEXING_POLL: Duration = Duration::from_millis(50);
 /// The pause after the check of inherited history has failed. An ancestor may be gone for good.
 const CHECK_RETRY: Duration = Duration::from_secs(60);
+/// How long the indexer waits for one shard to name its files. It begins again with the next write or search.
+const SHARD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What work on the index needs beside the archive. All the pools share it.
+#[derive(Default)]
+pub(super) struct Indexing {
+    pub lost: LostFiles,
+    /// How this node reaches the shards as a caller. It is set once the cluster has format 7, in which they name their files.
+    pub door: OnceLock<(Addr, Credentials)>,
+}
+
+impl Indexing {
+    async fn complete(&self, archive: &Archive) -> Result<(), Error> {
+        let linked = async {
+            let Some((node, credentials)) = self.door.get().cloned() else { return Ok(BTreeSet::new()) };
+            let files = Client::new(vec![node], credentials).with_timeout(SHARD_TIMEOUT).linked_files().await;
+            files.map_err(|error| Error::Unreachable(format!("a shard has not named its files: {error}")))
+        };
+        archive.check_and_complete_index(linked, |file| self.lost.note_unreadable(file)).await
+    }
+}
 
 /// Whoever leads the first key's shard calls this with each of its writes, so one node does the work.
-pub(super) fn tend_index(archive: Arc<Archive>, lost: Arc<LostFiles>) {
+pub(super) fn tend_index(archive: Arc<Archive>, indexing: Arc<Indexing>) {
     tokio::spawn(async move {
-        let (tended, completed) = tokio::join!(archive.tend_index(), complete_index(&archive, &lost));
+        let (tended, completed) = tokio::join!(archive.tend_index(), indexing.complete(&archive));
         // Searches say what they lack, and the archive's own checks report an outage.
         tended.and(completed).unwrap_or_else(|error| tracing::debug!(event = "index_failed", "{error}"));
     });
 }
 
-async fn complete_index(archive: &Archive, lost: &LostFiles) -> Result<(), Error> {
-    archive.check_and_complete_index(|file| lost.note_unreadable(file)).await
-}
-
 /// That leader begins this in a restored cluster, which may stay idle for long.
-pub(super) async fn check_inherited_history(archive: Arc<Archive>, lost: Arc<LostFiles>) {
-    while let Err(error) = complete_index(&archive, &lost).await {
+pub(super) async fn check_inherited_history(archive: Arc<Archive>, indexing: Arc<Indexing>) {
+    while let Err(error) = indexing.complete(&archive).await {
         tracing::warn!(
             event = "history_unchecked",
             "the history from before the restore cannot be checked yet: {error}"
@@ -41,16 +65,17 @@ pub(super) async fn check_inherited_history(archive: Arc<Archive>, lost: Arc<Los
 pub(super) async fn find_payments(
     archive: &Archive,
     indexer: Arc<Archive>,
-    lost: Arc<LostFiles>,
+    indexing: Arc<Indexing>,
     search: &PaymentSearch,
     depth: u8,
 ) -> Result<PaymentPage, Error> {
     let (mut page, began) = (archive.find_payments(search, depth).await?, tokio::time::Instant::now());
     if page.unsearched.is_some() {
-        tend_index(indexer, lost);
+        tend_index(indexer, indexing);
     }
-    while page.unsearched.is_some_and(|it| it.is_indexing) && began.elapsed() < INDEXING_WAIT {
-        tokio::time::sleep(INDEXING_POLL).await;
+    let patience = |it: Unsearched| if is_index_unbegun(it) { LISTING_TIMEOUT + INDEXING_WAIT } else { INDEXING_WAIT };
+    while page.unsearched.is_some_and(|it| it.is_indexing && began.elapsed() < patience(it)) {
+        tokio::time::sleep(INDEXING_POLL.max(began.elapsed() / 16)).await;
         page = archive.find_payments(search, depth).await?;
     }
     Ok(page)

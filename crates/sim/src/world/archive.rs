@@ -187,7 +187,7 @@ impl World {
             {
                 ArchiveResult::Written(files[0].0, Err("the name is taken".into()))
             }
-            ArchiveTask::Write { files, mark } => {
+            ArchiveTask::Write { files, mark, .. } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
                 let (file, stored_before) = (files[0].0, self.archive.len());
                 for (file, contents) in files {

@@ -12,7 +12,12 @@ const SECOND: Duration = Duration::from_secs(1);
 const RIDERS: [u128; 2] = [1, 2];
 
 fn cluster(nodes: usize, seed: u64) -> World {
-    with_accounts(World::new(Shape { replicas: nodes as u8, ..shape(nodes) }, seed, 0).unwrap(), RIDERS[0], RIDERS[1], 100)
+    with_accounts(
+        World::new(Shape { replicas: nodes as u8, ..shape(nodes) }, seed, 0).unwrap(),
+        RIDERS[0],
+        RIDERS[1],
+        100,
+    )
 }
 
 fn delay_archive(delay: Duration) -> Fault {
@@ -31,7 +36,8 @@ fn answer(world: &World, call: usize) -> Result<FindAnswer, Error> {
 fn an_export_goes_by_the_labels_that_were_confirmed_before_it() {
     let label: Label = "employer=acme".parse().unwrap();
     let set = |world: &mut World, rider: u128, label: Option<&Label>, version| {
-        let change = SetLabels { account: rider.into(), labels: Labels::new(label.cloned()).unwrap(), version, nonce: 1 };
+        let change =
+            SetLabels { account: rider.into(), labels: Labels::new(label.cloned()).unwrap(), version, nonce: 1 };
         let call = world.ask(0, Ask::SetLabels(change.into())).unwrap();
         world.run_for(SECOND / 20).unwrap();
         assert_eq!(answer(world, call), Ok(FindAnswer::LabelsVersion(Some(version + 1))));
@@ -43,7 +49,10 @@ fn an_export_goes_by_the_labels_that_were_confirmed_before_it() {
         set(&mut world, RIDERS[0], Some(&label), 0);
         world.run_for(30 * SECOND).unwrap();
         world.inject(delay_archive(2 * SECOND)).unwrap();
-        let list = AccountList { filter: AccountFilter { currency: None, label: Some(label.clone()) }, ..AccountList::default() };
+        let list = AccountList {
+            filter: AccountFilter { currency: None, label: Some(label.clone()) },
+            ..AccountList::default()
+        };
         let export = Ask::Find(FindQuery::Accounts(list.scan(Some(at))).into());
         let first = world.ask(0, export.clone()).unwrap();
         world.run_for(SECOND / 20).unwrap();
@@ -76,7 +85,9 @@ fn ask_after_a_pause(nodes: usize, seed: u64) {
     world.run_for(12 * SECOND).unwrap();
     let hang = world.inject(delay_archive(1000 * SECOND)).unwrap();
     pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
-    let ask = |world: &mut World, at: Timestamp| world.ask(0, Ask::Find(FindQuery::Account(RIDERS[0].into(), Some(at)).into())).unwrap();
+    let ask = |world: &mut World, at: Timestamp| {
+        world.ask(0, Ask::Find(FindQuery::Account(RIDERS[0].into(), Some(at)).into())).unwrap()
+    };
     let now = world.date();
     let (past, future) = (ask(&mut world, now.minus(4 * SECOND)), ask(&mut world, now.plus(3600 * SECOND)));
     world.run_for(6 * SECOND).and_then(|()| world.heal(hang)).unwrap();

@@ -11,7 +11,7 @@ pub use self::{
         Decision, FoundPayment, Matches, PaymentCursor, PaymentPage, PaymentSearch, RecordScan, SearchTerm, Unsearched,
     },
 };
-use crate::{AccountId, Key, Timestamp};
+use crate::{AccountId, FileId, Key, Timestamp};
 
 /// Each is answered by the [`FindAnswer`] of its name, from a linearizable read.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub enum FindQuery {
     /// Looks in every file that was written before the query was first sent. No other search has the number, so none can be
     /// given this one's answer.
     Archived(PaymentSearch, u64),
+    /// The files of history that the buckets from this key on link to. A node asks it as it builds the index. Since format 7.
+    Files(Key),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub enum FindAnswer {
     /// The newest matches, up to one more than the limit, and what is left to scan.
     Unarchived(Vec<FoundPayment>, Option<RecordScan>),
     Archived(PaymentPage),
+    /// Each once, and the key to go on from.
+    Files(Vec<FileId>, Option<Key>),
 }
 
 impl FindQuery {
@@ -62,6 +66,7 @@ impl FindQuery {
             FindQuery::Accounts(scan) => scan.from.key,
             FindQuery::Account(account, _) | FindQuery::LabelsVersion(account) => account.key(),
             FindQuery::Unarchived(_, scan) => scan.keys.first,
+            FindQuery::Files(from) => *from,
             // That shard's leader keeps the archive's index, so its cache has it.
             FindQuery::Archived(..) => Key(0),
         }

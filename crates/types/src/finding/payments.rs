@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Currency, Fact, Invalid, KeyRange, Period, Record, Reference, Rejection, Terms, Timestamp, Transfer,
-    TransferId,
+    AccountId, Currency, Fact, Fee, Invalid, KeyRange, Period, Record, Reference, Rejection, Terms, Timestamp,
+    Transfer, TransferId,
     query::{checked, with_check_digits},
 };
 
@@ -44,7 +44,8 @@ pub struct PaymentCursor {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundPayment {
     pub at: Timestamp,
-    /// Where the search names a payee and not the payer, this and the terms are what that payee's entry shows.
+    /// Where the search names payees and not the payer, this and the terms are what their first entry shows, with their further
+    /// credits as its fees.
     pub transfer: Transfer,
     pub terms: Terms,
     pub decision: Decision,
@@ -140,7 +141,10 @@ impl PaymentSearch {
             (transfer, terms.clone())
         } else {
             // A payee is never told of a payment that was not made.
-            record.entry().and_then(|_| terms.credits(transfer).find(|(leg, _)| self.accounts.contains(&leg.to)))?
+            record.entry()?;
+            let mut credits = terms.credits(transfer).filter(|(leg, _)| self.accounts.contains(&leg.to));
+            let (first, shown) = credits.next()?;
+            (first, Terms { fees: credits.map(|(leg, _)| Fee { to: leg.to, amount: leg.amount }).collect(), ..shown })
         };
         Some(FoundPayment { at, transfer, terms, decision, token })
     }
