@@ -349,7 +349,7 @@ const (
 	FoundStatusHeld      FoundStatus = "held"
 )
 
-// Where only its payee is searched for, `to`, `amount` and the terms are what that payee's entry shows.
+// Where only payees are searched for, `to`, `amount` and the terms are what their first entry shows, and `fees` has their further credits.
 type FoundTransfer struct {
 	// With `up_to`: the `amount` of the request.
 	Asked *int64 `json:"asked,omitzero"`

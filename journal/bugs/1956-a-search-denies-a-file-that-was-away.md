@@ -22,3 +22,19 @@ A whole cure has every shard tell the indexer its links, which needs a new messa
 The same test found that a standby tries a file that its primary lacks only once a minute, so a switch-over just after the file's return warns, and goes on without it. That is unchanged.
 
 **Tests.** `files_that_only_a_lost_one_names_*`, `a_newest_file_that_a_node_has_missed_*`, `a_file_that_only_a_fork_names_*`, `the_list_fails_and_names_*`, and `known_bug_1956_*` for what is open.
+
+## The rest
+
+**Fixed** in format 7. Before it lists the files, the indexer asks every shard for those that its buckets link to, by `FindQuery::Files`. It does so as an ordinary caller, so the node has no new state. One that the listing lacks is read, or counts as lost until it is back.
+
+| option | verdict |
+| --- | --- |
+| Keep a list of all files outside `index/` | It lacks the files of earlier versions, and is one more thing to lose. |
+| Read the links from a backup or the shipped log | A cluster may have neither, and both lack the newest files. |
+| Each shard tells the archive that it has checked its files | An idle shard would have to watch the index's state for ever. |
+
+**Cost.** An index is built only while every shard answers. A search needs them all too, but a restored cluster's check of its history now waits as well.
+
+**What is left.** An index that was built before `pennyrail upgrade` keeps any such hole until `index/` is deleted.
+
+**Tests.** `a_file_that_is_away_while_the_index_is_built_is_reported_and_then_searched`, on real processes, was seen to fail without the fix. `known_bug_1956_*` is now `a_file_that_only_a_shard_names_is_reported`.

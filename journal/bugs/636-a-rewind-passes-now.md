@@ -51,3 +51,12 @@ Otherwise a consumer from `now` would miss it, where before this fix it would no
 | Doubt an event once the archive has any later record of its shard, as before | A full file covers only some buckets, so a busy shard's committed events would be in doubt. |
 
 **The test** is `a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tail`. It now runs a real salvage.
+
+## Beyond the fault model
+
+**Open.** A salvage uses the tail of a survivor that is an old copy, or whose shard was overruled. That tail has an event which was overwritten, and the archive has no later record of its bucket. The salvage then makes the event, at its old date, and a consumer that began later is not given it.
+
+No fix was built. To have `now` await the archive is exact, but every first request would then take up to 10 s, which is beyond the callers' timeouts, and would fail in an outage. To give every tail's event that the archive lacks brings this bug's first form back, inside the fault model.
+A third way has neither price, and was not tried: a later page notes in the cursor that the archive has passed its start, and the salvage keeps a second time for such cursors. It needs a new answer, a new cursor and a new stored value.
+
+**The test** is `known_bug_636_a_consumer_from_now_gets_an_overwritten_event_that_a_salvage_makes`.

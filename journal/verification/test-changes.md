@@ -2332,3 +2332,8 @@ These went with the code that they tested. Each that also ran in format 6 still 
 
 **What is no longer tested.** The three tests of a hold that is open at the upgrade now cross from format 6 to 7, and so do not reach `holds/older.rs`. Only the samples and the ledger's tests of timers cover a hold of format 5.
 Nor does any test fail without `with_orders`, which carries a founder's or an old folder's orders with the votes.
+
+## The indexer asks the shards for their files
+
+`known_bug_1956_*` is now `a_file_that_only_a_shard_names_is_reported`. Its helper hands the indexer the files that shards link to, which is the fix, and its assertions are the same.
+It has no shard, so a new test on real processes covers the asking. In `past_balances_are_those_of_the_newest_earlier_entries_*`, `NotYet` gained a field.

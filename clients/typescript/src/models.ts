@@ -263,7 +263,7 @@ export interface components {
          * @enum {string}
          */
         FoundStatus: "committed" | "rejected" | "held";
-        /** @description Where only its payee is searched for, `to`, `amount` and the terms are what that payee's entry shows. */
+        /** @description Where only payees are searched for, `to`, `amount` and the terms are what their first entry shows, and `fees` has their further credits. */
         FoundTransfer: components["schemas"]["Terms"] & {
             amount: number;
             code?: null | components["schemas"]["RejectionCode"];

@@ -44,10 +44,13 @@ impl Reader {
         }
         let (mut stores, mut outage) = (vec![self.store.clone()], None);
         for location in Ancestors::list(&self.store).await? {
-            let store = self.ancestors.store(&location)?.like(&self.store, &location);
-            match self.loose_or_known((stores.len(), &store), file, &send).await {
-                Ok(Some(found)) => return Ok(found),
-                Ok(None) => stores.push(store),
+            let asked = async {
+                let store = self.ancestors.store(&location)?.like(&self.store, &location);
+                Ok((self.loose_or_known((stores.len(), &store), file, &send).await?, store))
+            };
+            match asked.await {
+                Ok((Some(found), _)) => return Ok(found),
+                Ok((None, store)) => stores.push(store),
                 // The packs of the archives that have answered may still have it.
                 Err(error) => {
                     outage = Some(error);

@@ -561,6 +561,28 @@ fn a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tail(
     }
 }
 
+/// The survivor is an old copy, so no log mark shows that a later leader has overwritten its tail.
+#[test]
+#[should_panic(expected = "it misses an event")]
+fn known_bug_636_a_consumer_from_now_gets_an_overwritten_event_that_a_salvage_makes() {
+    let [mut ledger, mut deposed, mut survivor] = [0; 3].map(|_| Ledger::new(4, true));
+    deposed.log.clear();
+    deposed.pay_some(1);
+    ledger.now = Timestamp(deposed.now.0 + 10);
+    ledger.run(Key(0), Command::Cut(1));
+    let mut cursor = FeedCursor::now(Prefix::ROOT);
+    assert_eq!(ledger.catch_up(&mut cursor, 1000), []);
+
+    let shard = survivor.shards.remove(&Key(0)).unwrap();
+    let remnant = Remnant { shard, tail: deposed.log, provenance: Provenance::Minority };
+    let ending = Ending { cluster: ledger.cluster, max_depth: 4, now: ledger.now };
+    let salvaged = salvage(&mut Survivor(Some(remnant), Vec::new()), ending, || GroupId(0)).unwrap();
+    ledger.shards = salvaged.ledger.into_shards().into_iter().map(|shard| (Key(0), shard)).collect();
+    ledger.cluster += 2;
+    let rewind = ledger.rewind(&cursor).by_range;
+    assert_eq!(rewound(&mut ledger, Vec::new(), rewind).len(), 2, "it misses an event");
+}
+
 #[test]
 fn a_consumer_from_now_rewinds_no_further_than_its_start_in_any_number_of_ranges() {
     let (mut ledger, mut cursor) = (Ledger::new(9, true), FeedCursor::now(Prefix::ROOT));

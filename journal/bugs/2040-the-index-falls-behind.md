@@ -1,0 +1,15 @@
+# 2040. The index of searches fell behind about 300 shards
+
+**Found by** independent testing of old keys, packs and the index, on `0765af22`. **Fixed in part.**
+
+**How it showed.** 512 shards wrote 51 files a second beside a store of 25 ms, and the index took in about 30. After four minutes 5,600 waited, and a search got 503.
+
+**Cause.** Each 32 files needed a change of state, which is a dozen requests in turn. Their deletions went 16 at a time, and each lot waited for its slowest.
+
+**Fix.** A batch is full at a million entries or 4,096 files. Its terms are fetched 30 at a time, and deletions keep 16 requests open.
+
+**Cost.** None. A batch of full files takes about as much memory as before.
+
+**What is left.** By arithmetic the limit is now about 180 files a second at that store, or 1,800 busy shards, and deletions set it. Older files are still read two at a time, so a restored year takes months to index. Status does not show the backlog.
+
+**Test.** `a_backlog_of_small_files_is_taken_in_by_one_change_of_state`, which was seen to fail without the fix.
