@@ -2328,6 +2328,9 @@ These went with the code that they tested. Each that also ran in format 6 still 
 | Three digests in `a_node_that_has_heard_first_confirms_*`, and the library's two tests of its count | Only a caller in format 5 sends those. |
 | 18 planted bugs | Their code is gone. |
 
+`nor_does_it_stop_a_bare_majority_for_which_the_archive_stands_in` went too, since it passed only without crews. The scripts of upgrades, `lost_disks` and `reservations` now name formats 6 and 7 where they named 5 and 6.
+The script `leaving-voter-is-needed` drains a voter that lags, where it isolated one, which would now be recorded as out. Its answers are the same.
+
 `a_log_marks_number_is_taken_once_*` now takes its 50 marks in the tree, since a flat folder closes at 32.
 
 **What is no longer tested.** The three tests of a hold that is open at the upgrade now cross from format 6 to 7, and so do not reach `holds/older.rs`. Only the samples and the ledger's tests of timers cover a hold of format 5.
@@ -2337,3 +2340,10 @@ Nor does any test fail without `with_orders`, which carries a founder's or an ol
 
 `known_bug_1956_*` is now `a_file_that_only_a_shard_names_is_reported`. Its helper hands the indexer the files that shards link to, which is the fix, and its assertions are the same.
 It has no shard, so a new test on real processes covers the asking. In `past_balances_are_those_of_the_newest_earlier_entries_*`, `NotYet` gained a field.
+
+## Late writes, and lost keys
+
+| test | change | why |
+| --- | --- | --- |
+| `second_places_and_switch_overs_leave_one_ledger_*` | A switch-over that fails is tried once more, for the same cluster. The invariants, seeds and floor are as they were. | Its floor of 500 switch-overs was the mean: the released code gives 523 on seeds 0 to 999, and 485 on the next thousand. With a few more requests that can fail it gave 463. Repeated attempts are also where bug 2002 was. |
+| Tests that replace a cluster, and the outside check | They give `--judge-afresh`, or run `resume` after a promotion. | They send lost keys again, and expect what was then the default. Two tests check the new one. |
