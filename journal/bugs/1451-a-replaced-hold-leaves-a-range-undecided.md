@@ -11,3 +11,8 @@
 **Tests.** `a_hold_that_was_replaced_and_captured_leaves_no_earlier_key_undecided`. `a_rebuilt_capture_leaves_what_it_had_kept_*` had asserted the cause, and now reinstates that hold. That change has had no second reader.
 
 Its finder repeated both on `314119ce`, and they held. The guide did not name `replaced` among a hold's endings, so one who followed it left that hold open (1457). It does now.
+
+**In format 7** no list is needed for either. A capture's credits also keep the openings of up to eight holds that its own had replaced, and a salvage writes those again, so each has ended. A ninth is still left to the list.
+A capped payment's credits keep its caps, so a salvage counts a rebuilt fare at once. Before, only its caller's retry did, and the payer could exceed the cap. The tests are `no_duplicate_opens_a_hold_that_*` and `a_rebuilt_fare_is_counted_*`, and the seeds' judge now expects the count from the salvage on.
+
+**Cost.** Every capped payment's credit has a breakdown, which those with `drawn` or `owed` had already. That is about 250 bytes in memory until it is forgotten, and one more row in the archive. The effect on the rate of fares has not been measured.

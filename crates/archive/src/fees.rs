@@ -2,7 +2,7 @@
 //!
 //! Few rows have fees, and every query engine can unnest JSON, so this is simpler than a nested column.
 
-use ledger::{Amount, Breakdown, Extras, Fee, Lifetime, Reference, Traces};
+use ledger::{Amount, Breakdown, Cap, Extras, Fee, Lifetime, Opening, Reference, Traces};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -38,6 +38,32 @@ struct Whole {
     hold_rules: Option<Members>,
     #[serde(skip_serializing_if = "Option::is_none")]
     effects: Option<Members>,
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    caps: Box<[Cap]>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    replaced: Vec<Replaced>,
+}
+
+/// A hold before the one that was captured.
+#[derive(Serialize, Deserialize)]
+struct Replaced {
+    hold: String,
+    amount: Amount,
+    seconds: Lifetime,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<Reference>,
+    rules: Members,
+}
+
+impl Replaced {
+    fn of(Opening { id, amount, lifetime, reference, extras }: Opening) -> Replaced {
+        Replaced { hold: id.to_string(), amount, seconds: lifetime, reference, rules: Members::of_extras(extras) }
+    }
+
+    fn opening(self) -> Option<Opening> {
+        let Replaced { hold, amount, seconds, reference, rules } = self;
+        Some(Opening { id: key(Some(hold)).ok()??, amount, lifetime: seconds, reference, extras: rules.extras()? })
+    }
 }
 
 fn element(fee: &Fee) -> Element {
@@ -67,6 +93,8 @@ pub fn encode_breakdown(Breakdown { own, fees, refund_of, traces }: &Breakdown) 
         opening_extras,
         effects,
         opening_expires: hold_expires,
+        caps,
+        replaced,
     } = traces.clone();
     let hold_rules = opening_extras.map(|it| Members::of_extras(*it));
     let effects = effects.map(|it| Members::of_extras(Extras { effects: *it, ..Extras::default() }));
@@ -84,6 +112,8 @@ pub fn encode_breakdown(Breakdown { own, fees, refund_of, traces }: &Breakdown) 
         hold_expires,
         hold_rules,
         effects,
+        caps,
+        replaced: replaced.into_iter().map(Replaced::of).collect(),
     };
     serde_json::to_vec(&whole).expect("a breakdown could not be encoded")
 }
@@ -100,6 +130,8 @@ pub fn decode_breakdown(json: &str) -> Option<Breakdown> {
         hold_expires,
         hold_rules,
         effects,
+        caps,
+        replaced,
     } = serde_json::from_str(json).ok()?;
     let [opening_extras, own] = [hold_rules, effects].map(|it| it.map_or(Some(None), |it| it.extras().map(Some)));
     let traces = Traces {
@@ -110,6 +142,8 @@ pub fn decode_breakdown(json: &str) -> Option<Breakdown> {
         opening_expires: hold_expires,
         opening_extras: opening_extras?.map(Box::new),
         effects: own?.map(|it| it.effects.into()),
+        caps,
+        replaced: replaced.into_iter().map(Replaced::opening).collect::<Option<_>>()?,
     };
     let mut legs = fees(legs)?.into_iter();
     Some(Breakdown { own: legs.next()?, fees: legs.collect(), refund_of: key(refund_of).ok()?, traces })

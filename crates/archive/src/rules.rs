@@ -168,6 +168,17 @@ mod tests {
                         opening_reference: (unpaid == 0).then(|| "trip".parse().unwrap()),
                         opening_extras: (unpaid == 0).then(|| extras.clone().into()),
                         effects: (unpaid != 1).then(|| extras.effects.clone().into()),
+                        caps: extras.caps.clone().into(),
+                        replaced: (unpaid == 0)
+                            .then(|| ledger::Opening {
+                                id: transfer.id,
+                                amount: Amount::MIN,
+                                lifetime: ledger::Lifetime::MAX,
+                                reference: None,
+                                extras: extras.clone(),
+                            })
+                            .into_iter()
+                            .collect(),
                     },
                 }
                 .into(),

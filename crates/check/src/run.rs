@@ -44,7 +44,7 @@ pub struct Rebuilt {
     pub total: u64,
     /// The most that it may leave if it is a sweep, since it comes after the credits that followed it.
     pub max_leftover: u64,
-    /// The first retry that has counted it against a cap.
+    /// When it was counted against each of its caps.
     pub counted: Vec<(Cap, Retry)>,
     /// The first retry that has closed its account.
     pub closed: Option<Retry>,

@@ -59,6 +59,8 @@ types::extensible! {
         pub takes_back_shares: bool,
         /// If it is a hold that is reinstated, it expires when its caller was told. Since format 7.
         pub keeps_expiry: bool,
+        /// The breakdown of its credits names its caps, and the holds before the one that it captures. Since format 7.
+        pub traces_all: bool,
     }
 }
 

@@ -177,7 +177,14 @@ impl Books<'_> {
         self.store.edit(payer.key).restrict(payer, restrictions);
     }
 
-    /// No credit shows a cap, a hold or a closing, so only the retry of a rebuilt debit can say what else that had done.
+    /// Counts the rebuilt debit with this sequence number, unless the salvage or a retry has.
+    pub(crate) fn count_rebuilt(&mut self, payer: &Found, caps: &[crate::Cap], paid: u64, sequence: u64) {
+        if !caps.is_empty() && !self.store.restrictions(payer).closed {
+            self.change_caps(payer, |counts| counts.add_once(caps, paid, sequence));
+        }
+    }
+
+    /// No credit shows a closing, and those of older formats show no cap or hold. So only the retry of a rebuilt debit can say what else that had done.
     /// A second retry changes nothing.
     pub(crate) fn complete_rebuilt(&mut self, retry: &Instruction, debit: &Record) -> Result<Applied, Refusal> {
         let Instruction { transfer, terms } = retry;
@@ -201,10 +208,7 @@ impl Books<'_> {
         if *closes {
             self.close_account(&payer);
         }
-        if !terms.caps().is_empty() && !self.store.restrictions(&payer).closed {
-            let paid = debit.terms().total(debit.transfer.amount);
-            self.change_caps(&payer, |caps| caps.add_once(terms.caps(), paid, sequence));
-        }
+        self.count_rebuilt(&payer, terms.caps(), debit.terms().total(debit.transfer.amount), sequence);
         Ok(Applied::paid(outcome, true, ruling, debit.effects()))
     }
 

@@ -168,7 +168,14 @@ impl Records {
                     let hold = claimed.hold.and(debit).and_then(|it| it.terms().captures_hold());
                     let opening =
                         claimed.opening.and(hold).and_then(|id| records.outcomes.get(&(record.transfer.from, id)));
+                    let replaced = |extras: &ledger::Extras| {
+                        ledger::Opening::of(records.outcomes.get(&(record.transfer.from, extras.replaces?))?)
+                    };
+                    let first = opening.and_then(|it| replaced(it.terms().extras()));
+                    let chain = std::iter::successors(first, |it| replaced(&it.extras));
                     let traces = ledger::Traces {
+                        caps: debit.filter(|_| !claimed.caps.is_empty()).map_or(&[][..], |it| it.terms().caps()).into(),
+                        replaced: chain.take(claimed.replaced.len()).collect(),
                         refunded_amount: claimed.refunded_amount.and(payment).map(|it| it.transfer.amount),
                         hold,
                         opening: opening.and_then(|it| Some((it.transfer.amount, it.terms().opens_hold()?))),

@@ -57,6 +57,45 @@ crate::extensible! {
         pub effects: Option<Box<Effects>>,
         /// What that opening's caller was told.
         pub opening_expires: Option<crate::Timestamp>,
+        /// The caps that have counted it. Since format 7.
+        pub caps: Box<[crate::Cap]>,
+        /// The hold that its own has replaced, the one that this had replaced, and so on, as far as its shard remembered them. Since format 7.
+        pub replaced: Box<[Opening]>,
+    }
+}
+
+/// The record of a hold's opening, without its account.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Opening {
+    pub id: TransferId,
+    pub amount: Amount,
+    pub lifetime: Lifetime,
+    pub reference: Option<Reference>,
+    /// With the date that its caller was told.
+    pub extras: Extras,
+}
+
+impl Traces {
+    /// The most `replaced` holds that are kept. It bounds the size of a credit.
+    pub const MAX_REPLACED: usize = 8;
+
+    /// The opening of the hold that it captures, and then those of the holds before that.
+    pub fn openings(&self) -> impl DoubleEndedIterator<Item = Opening> {
+        let own = self.hold.zip(self.opening).map(|(id, (amount, lifetime))| {
+            let extras = Extras { expires: self.opening_expires, ..*self.opening_extras.clone().unwrap_or_default() };
+            Opening { id, amount, lifetime, reference: self.opening_reference.clone(), extras }
+        });
+        own.into_iter().chain(self.replaced.iter().cloned())
+    }
+}
+
+impl Opening {
+    /// None for any other record.
+    pub fn of(record: &crate::Record) -> Option<Opening> {
+        let (Transfer { id, amount, .. }, terms) = (record.transfer, record.terms());
+        let lifetime = terms.opens_hold().filter(|_| record.fact == crate::Fact::Held)?;
+        let extras = Extras { expires: Some(terms.expiry(record.at)), ..terms.extras().clone() };
+        Some(Opening { id, amount, lifetime, reference: terms.reference.clone(), extras })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Ends the hold of a rebuilt capture, or leaves what that had kept of it.
 //!
 //! **Invariant:** a hold that a surviving credit names reserves no more afterwards than its capture left, and no duplicate can open
-//! it: its key has an outcome, or is undecided.
+//! it: its key has an outcome, or is undecided. Nor can one open a hold that it had replaced, as far as the credit names those.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ use super::{
     pairing::Orphan,
     pieces::{PaymentKey, Pieces, Recorded},
 };
-use crate::{Extras, Hold, HoldEnd, Instruction, Invalid, Terms, Timestamp, store::Restrictions};
+use crate::{Hold, HoldEnd, Instruction, Invalid, Opening, Terms, Timestamp, store::Restrictions};
 
 impl Pieces {
     /// Gives the captured holds whose openings must be written again. It leaves those undecided of which too little is known.
@@ -25,7 +25,13 @@ impl Pieces {
             let Some(key) = traces.hold.map(|id| (account, id)).filter(|key| !lost.contains(key)) else { continue };
             match (self.look_up(key, evidence)?, traces.opening) {
                 (Recorded::Yes(_), _) => {}
-                (Recorded::No, Some(_)) => _ = lost.insert(key),
+                (Recorded::No, Some(_)) => {
+                    lost.insert(key);
+                    for earlier in traces.replaced.iter().map(|it| (account, it.id)) {
+                        let Recorded::No = self.look_up(earlier, evidence)? else { break };
+                        lost.insert(earlier);
+                    }
+                }
                 // Its opening is, or may be, in a file that is lost.
                 (Recorded::No | Recorded::Unknown, _) => self.leave_undecided(key),
             }
@@ -33,7 +39,7 @@ impl Pieces {
         Ok(lost)
     }
 
-    /// Opens the hold that the lost debit has captured, if that is among the `lost`, and takes it out of those.
+    /// Opens the hold that the lost debit has captured, and those that it had replaced, if they are among the `lost`. It takes them out of that.
     pub(super) fn reopen_hold(
         &mut self,
         Orphan { instruction, currency, traces, .. }: &Orphan,
@@ -41,15 +47,17 @@ impl Pieces {
         now: Timestamp,
     ) -> Result<(), Invalid> {
         let account = instruction.transfer.from;
-        let opening = traces.hold.zip(traces.opening).filter(|&(id, _)| lost.remove(&(account, id)));
-        let Some((id, (amount, expires_in))) = opening else { return Ok(()) };
-        let Instruction { transfer, terms } = Hold { id, account, amount, expires_in }.into();
-        let extras = Extras { expires: traces.opening_expires, ..*traces.opening_extras.clone().unwrap_or_default() };
-        let terms = Terms { reference: traces.opening_reference.clone(), ..terms }.with_extras(extras);
-        let payer = self.open(account, *currency, now)?;
-        let mut books = self.books(payer.key, now);
-        books.open_hold(&payer, transfer, &terms, expires_in).expect("a hold with no start was refused");
-        books.give_timer(account, id, expires_in);
+        // Each ends the one before it.
+        for Opening { id, amount, lifetime, reference, extras } in
+            traces.openings().rev().filter(|it| lost.remove(&(account, it.id)))
+        {
+            let Instruction { transfer, terms } = Hold { id, account, amount, expires_in: lifetime }.into();
+            let (terms, payer) =
+                (Terms { reference, ..terms }.with_extras(extras), self.open(account, *currency, now)?);
+            let mut books = self.books(payer.key, now);
+            books.open_hold(&payer, transfer, &terms, lifetime).expect("a hold with no start was refused");
+            books.give_timer(account, id, lifetime);
+        }
         Ok(())
     }
 

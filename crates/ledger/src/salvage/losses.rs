@@ -66,6 +66,9 @@ pub(super) fn book<E: Evidence>(
         let needed = instruction.terms.effects().drawn.or_main(total(instruction));
         losses.fund_beside(&losses.pieces.after_capture(instruction), instruction.transfer.from, currency, &needed)?;
         losses.pieces.debit(instruction, Some(&mark), currency, now)?;
+        let payer = losses.pieces.open(instruction.transfer.from, currency, now)?;
+        let (caps, sequence) = (&orphan.traces.caps, payer.account.sequence);
+        losses.pieces.books(payer.key, now).count_rebuilt(&payer, caps, total(instruction), sequence);
         losses.pieces.release_if_extra(instruction, now);
         losses.report.rebuilt.push(instruction.clone());
     }

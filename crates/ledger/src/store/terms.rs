@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::RangeBounds};
 
 use super::footprint::RECORD_BYTES;
-use crate::{Breakdown, CapName, Extras, Fee, Labels, PocketName, Rules, Terms};
+use crate::{Breakdown, Cap, CapName, Extras, Fee, Labels, Opening, PocketName, Rules, Terms};
 
 /// That of any terms: their box, and their place in a tree whose nodes are half full. It leaves out two words, so that all versions
 /// give the same terms the same weight.
@@ -41,9 +41,10 @@ pub fn max_records_of(terms: &Terms) -> u64 {
         let has_breakdown = !terms.fees.is_empty()
             || terms.refund_of.is_some()
             || terms.captures_hold().is_some()
-            || rules.extras.is_some();
-        let breakdowns =
-            (usize::from(has_breakdown) + terms.fees.len()) * breakdown_bytes(&terms.fees).div_ceil(RECORD_BYTES);
+            || rules.extras.is_some()
+            || rules.cap.is_some();
+        let breakdowns = (usize::from(has_breakdown) + terms.fees.len())
+            * (breakdown_bytes(&terms.fees) + cap_bytes(terms.caps())).div_ceil(RECORD_BYTES);
         (2 + terms.fees.len() as u64) * (1 + weight(terms)) + mark + u64::from(rules.closes) + breakdowns as u64
     }
 }
@@ -58,6 +59,10 @@ pub(crate) fn max_records_of_pocket(name: PocketName) -> u64 {
     1 + weight(&Terms::default().with_extras(Extras { into: Some(name), ..Extras::default() }))
 }
 
+fn cap_bytes(caps: &[Cap]) -> usize {
+    caps.len() * (size_of::<Cap>() + CapName::MAX_BYTES)
+}
+
 fn breakdown_bytes(fees: &[Fee]) -> usize {
     BREAKDOWN_BYTES + size_of_val(fees)
 }
@@ -67,7 +72,10 @@ pub(super) fn weight(terms: &Terms) -> u64 {
     let rules = terms.rules.as_ref().map_or(0, |it| RULES_BYTES + it.extras.as_deref().map_or(0, Extras::bytes));
     let traces = terms.breakdown.as_ref().map_or(0, |it| {
         let effects = it.traces.effects.as_deref().map_or(0, |it| size_of_val(it) + it.share_bytes());
-        effects + it.traces.opening_extras.as_deref().map_or(0, Extras::bytes)
+        let reference = |it: &Opening| it.reference.as_ref().map_or(0, |reference| reference.as_str().len());
+        let opening = |it: &Opening| size_of::<Opening>() - size_of::<Extras>() + it.extras.bytes() + reference(it);
+        let replaced: usize = it.traces.replaced.iter().map(opening).sum();
+        effects + replaced + cap_bytes(&it.traces.caps) + it.traces.opening_extras.as_deref().map_or(0, Extras::bytes)
     });
     let fees = terms.fees.len() * size_of::<Fee>() + terms.breakdown.as_ref().map_or(0, |it| breakdown_bytes(&it.fees));
     (TERMS_BYTES + reference + rules + fees + traces + label_bytes(terms)).div_ceil(RECORD_BYTES) as u64

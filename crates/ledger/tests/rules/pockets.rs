@@ -55,8 +55,16 @@ pub fn command(request: &Instruction, findings: Findings, told: Option<Told>) ->
     let traces_hold = terms.captures_hold().is_some();
     let tells_owed = terms.rules().up_to && !terms.caps().is_empty();
     let takes_back_shares = findings.has_shares_to_take_back(terms);
-    let manner =
-        Manner { traces_hold, keeps_breakdown: traces_hold, tells_owed, takes_back_shares, told, ..Manner::default() };
+    let traces_all = traces_hold || !terms.caps().is_empty();
+    let manner = Manner {
+        traces_hold,
+        traces_all,
+        keeps_breakdown: traces_all,
+        tells_owed,
+        takes_back_shares,
+        told,
+        ..Manner::default()
+    };
     let command = Command::pay_with(request.clone(), Payee::Holds(pny()), Absence::default(), findings, manner);
     postcard::from_bytes(&postcard::to_stdvec(&command).unwrap()).unwrap()
 }

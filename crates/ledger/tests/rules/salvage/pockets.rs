@@ -68,6 +68,24 @@ fn a_rebuilt_payment_is_a_replay_as_the_report_has_it() {
 }
 
 #[test]
+fn a_rebuilt_fare_is_counted_though_nobody_sends_it_again() {
+    let shard = &mut after_losing(&[&purchase(3, 12, capped(&[("day", 1, 25), ("week", 1, 90)]))]);
+    assert_eq!(totals(shard), "day:1=12 week:1=12");
+}
+
+#[test]
+fn no_duplicate_opens_a_hold_that_the_one_of_a_rebuilt_capture_had_replaced() {
+    let holds = [hold(3, 5, "", None), hold(4, 7, "", Some(3)), hold(5, 10, "", Some(4))];
+    let shard = &mut after_losing(&[&holds[0], &holds[1], &holds[2], &capture(6, 3, 5, Extras::default())]);
+    shard.run(Command::Resume(Key(0))).unwrap();
+    for duplicate in &holds {
+        let answer = shard.run(command(duplicate, Findings::default(), None)).unwrap().outcome();
+        assert!(matches!(answer, Some((Outcome::Held { .. }, true))), "{answer:?}");
+    }
+    assert_eq!(shard.open_holds(card()), []);
+}
+
+#[test]
 fn the_retry_of_a_rebuilt_fare_counts_it_under_each_cap_once() {
     let fare = up_to(purchase(3, 28, capped(&[("day", 1, 25), ("week", 1, 90)])));
     let shard = &mut after_losing(&[&fare]);

@@ -110,7 +110,8 @@ impl Leader {
                 _ => None,
             };
             let traces_hold = terms.captures_hold().is_some();
-            let keeps_breakdown = manner.keeps_breakdown || refunded_amount.is_some() || traces_hold;
+            let traces_all = (traces_hold || !terms.caps().is_empty()) && cx.env.format >= Format::V7;
+            let keeps_breakdown = manner.keeps_breakdown || traces_all || refunded_amount.is_some() || traces_hold;
             let has_found_hold = request.has_found_hold && manner.told.is_some();
             let tells_owed = terms.rules().up_to && !terms.caps().is_empty();
             let is_claim = is_claim(transfer, &cx.env);
@@ -123,6 +124,7 @@ impl Leader {
                 keeps_breakdown,
                 has_found_hold,
                 traces_hold,
+                traces_all,
                 ..manner
             };
             let (shard, proposals) = (&group.shard, &mut self.proposals);
@@ -159,7 +161,7 @@ impl Leader {
         let manner = Manner {
             keeps_breakdown: !terms.fees.is_empty(),
             told,
-            keeps_expiry: told.is_some_and(|it| it.expires.is_some()) && cx.env.format >= wire::Format::V7,
+            keeps_expiry: told.is_some_and(|it| it.expires.is_some()) && cx.env.format >= Format::V7,
             is_first_funding: transfer.is_first_funding() && terms.is_empty() && told.is_none(),
             ..Manner::default()
         };

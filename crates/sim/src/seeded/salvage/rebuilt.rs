@@ -10,6 +10,8 @@ use crate::Failure;
 
 /// `old` has the calls of the cluster that was salvaged, and `new` those of its successor.
 pub fn describe(old: &History, new: &History, report: &SalvageReport) -> Result<Vec<Rebuilt>, Failure> {
+    // It has counted each against its caps before the new cluster is asked anything.
+    let salvage = Retry { start: Time(0), end: new.payments.iter().map(|it| it.start).min().unwrap_or(Time::NEVER) };
     let describe = |debit @ &Instruction { transfer, ref terms }: &Instruction| {
         let closes = terms.rules().closes;
         let is_asked = !closes || attempts(old, transfer).any(|it| it.terms().rules().closes);
@@ -37,7 +39,7 @@ pub fn describe(old: &History, new: &History, report: &SalvageReport) -> Result<
             transfer,
             total: terms.total(transfer.amount),
             max_leftover: credited.saturating_sub(transfer.amount.get()),
-            counted: caps.into_iter().filter_map(|cap| Some((cap, span(&|terms| !terms.caps().is_empty())?))).collect(),
+            counted: caps.into_iter().map(|cap| (cap, salvage)).collect(),
             closed: span(&|terms| terms.rules().closes),
         })
     };
