@@ -17,6 +17,21 @@ use std::{
 
 use crate::{Currency, Cursors, Outbox, Shard, Stream, Sums, Timestamp, Unacknowledged};
 
+/// The shipped log's cuts are at multiples of this, and so are backups'. Those need no sums, which take a time that grows with the
+/// buckets and the currencies. So no shard counts a cut with such a number.
+pub const CUT_STRIDE: u64 = 64;
+
+/// The number for an audit's cut, given the highest so far.
+pub fn next_audited_cut(highest: u64) -> u64 {
+    (highest + 1).max((highest + 1) / CUT_STRIDE * CUT_STRIDE + 2)
+}
+
+/// The same for a cut of the shipped log. A shard that has yet to log an audit's cut may take it with this one. So the next after an
+/// audit's is one beyond the stride, and is counted.
+pub fn next_shipped_cut(highest: u64) -> u64 {
+    (highest + 1).next_multiple_of(CUT_STRIDE) + u64::from(highest % CUT_STRIDE > 1)
+}
+
 /// How long a shard keeps a cut, however many follow it. An audit asks for it three times, and waits a second for each answer.
 /// One that finds its cut gone starts again.
 const CUT_LIFETIME: Duration = Duration::from_secs(3);
@@ -139,7 +154,7 @@ impl Shard {
         self.cuts.number
     }
 
-    /// None if it served nothing then, or has not kept it.
+    /// None if it served nothing then, or has not counted or kept it.
     pub fn cut(&self, number: u64) -> Option<&Cut> {
         self.cuts.kept.iter().rfind(|it| it.numbers.contains(&number)).map(|it| &it.cut)
     }
@@ -150,7 +165,9 @@ impl Shard {
         }
         let numbers = std::mem::replace(&mut self.cuts.number, number) + 1..=number;
         self.end_backups(&numbers);
-        if let Some(cut) = self.count() {
+        if !number.is_multiple_of(CUT_STRIDE)
+            && let Some(cut) = self.count()
+        {
             self.cuts.keep(Kept { numbers, at, cut });
         }
     }

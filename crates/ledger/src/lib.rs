@@ -44,7 +44,7 @@ mod undecided;
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};
 pub use cost::Cost;
-pub use cut::{Cut, InFlight};
+pub use cut::{CUT_STRIDE, Cut, InFlight, next_audited_cut, next_shipped_cut};
 pub use feed::{FeedProgress, Replay};
 pub use finding::{Errand, FindProgress, Recall};
 pub use handoff::{Giving, Taking};

@@ -118,3 +118,16 @@ fn an_old_copy_from_before_the_end_of_its_load_does_not_load_again() {
     old_copy.run(Command::Compare(served.next_mark(1).unwrap())).unwrap();
     assert_eq!(old_copy.run(portions[0].clone()), Err(Refusal::Outdated));
 }
+
+#[test]
+fn a_cut_of_the_shipped_log_is_counted_only_if_it_may_stand_for_an_audits() {
+    let (mut shard, mut highest) = (Shard::root(GroupId(0), DEPTH, SECRET), 0);
+    for audits in [0, 1, 0, 0, 200, 0] {
+        let audited = std::iter::successors(Some(highest), |&it| Some(next_audited_cut(it)));
+        let audited = Vec::from_iter(audited.skip(1).take(audits));
+        highest = next_shipped_cut(audited.last().copied().unwrap_or(highest));
+        shard.run(Command::Cut(highest)).unwrap();
+        assert_eq!(shard.cut(highest).is_some(), audits > 0);
+        assert!(audited.iter().all(|&number| !number.is_multiple_of(CUT_STRIDE) && shard.cut(number).is_some()));
+    }
+}

@@ -154,7 +154,7 @@ impl Audit {
         *round = if self.rounds == LULL_ROUND && net.overlay.is_large() {
             Round { slot: round.slot, asks_for_lull: true, ..Round::default() }
         } else {
-            *cut += 1;
+            *cut = ledger::next_audited_cut(*cut);
             Round { slot: round.slot, number: *cut, ..Round::default() }
         };
         round.ask(Prefix::ROOT, net);

@@ -5,10 +5,10 @@
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
-use ledger::{Command, Shard, Timestamp};
+use ledger::{CUT_STRIDE, Command, Shard, Timestamp};
 use wire::{Base, Duty, Format, LeadReport, Poll, SegmentId, Stand, Tip};
 
-use super::{CUT_STRIDE, copy::BaseCopy};
+use super::copy::BaseCopy;
 use crate::{
     env::Env,
     flow::budget::Slots,

@@ -15,8 +15,6 @@ mod tally;
 
 use std::time::Duration;
 
-/// A round draws only cuts whose numbers are multiples of this, so that leaders need not remember most of the audits' cuts.
-const CUT_STRIDE: u64 = 64;
 /// A segment is closed at this many bytes, as a backup's part is.
 const SEGMENT_BYTES: usize = 4 << 20;
 

@@ -17,7 +17,7 @@ use ledger::{GroupId, Timestamp};
 use routing::Target;
 use wire::{Addr, Answer, Base, Duty, Format, PeerOp, Poll, Reach, TokenList, TokensVersion, Trail, Waybill, WholeCut};
 
-use super::{Age, CUT_STRIDE, charge::Charge, tally::Tally};
+use super::{Age, charge::Charge, tally::Tally};
 use crate::{
     ArchiveTask, Tokens,
     context::{Network, RpcTag},
@@ -304,7 +304,7 @@ impl Rounds {
         let is_owed = around.is_unleased || head.newest_cut.is_none_or(|cut| cut.waybill < head.number);
         if has_news || is_served && is_owed {
             // Every answer has brought this node's number up to its sender's.
-            *around.cut = (*around.cut + 1).next_multiple_of(CUT_STRIDE);
+            *around.cut = ledger::next_shipped_cut(*around.cut);
             self.stage = Stage::Due(Round { cut: Some(*around.cut), calm_polls: 0, ..round }.into());
         } else if is_served {
             self.note_whole();
