@@ -4,7 +4,7 @@
 //! repeated, and none needs any one file of history. The manifest comes last, so a backup exists only of a cluster that has halted, and whose fence gives no more leases.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     time::UNIX_EPOCH,
 };
 
@@ -18,7 +18,7 @@ use ledger::{
 };
 use node::Follower;
 use tokio::{runtime::Handle, task::block_in_place};
-use wire::{BackupName, Format, Manifest, Origin, StoredCopy};
+use wire::{BackupName, Format, Manifest, Origin, StoredCopy, Tip};
 
 use crate::{
     copies::{read_copy, usable},
@@ -130,7 +130,7 @@ impl Plan {
         let lacks_state = backup.is_none() && self.without_backup && !halted.hold_every_key();
         let mut evidence = Stored {
             archive,
-            shipped: followers.into_values().map(|(_, follower)| follower).collect(),
+            shipped: followers,
             copies: provenances.into_iter().zip(copies.clone()).collect(),
             backup,
             without_backup: self.without_backup,
@@ -222,7 +222,7 @@ async fn is_intact(place: &Archive, backup: BackupName) -> Result<bool, Error> {
 /// The evidence, as the archive holds it.
 struct Stored<'a> {
     archive: &'a Archive,
-    shipped: Vec<Follower>,
+    shipped: BTreeMap<GroupId, (Tip, Follower)>,
     copies: Vec<(Provenance, StoredCopy)>,
     backup: Option<(Archive, Manifest)>,
     without_backup: bool,
@@ -238,7 +238,7 @@ impl Evidence for Stored<'_> {
 
     fn remnants(&mut self) -> Result<Vec<Remnant>> {
         let depth = self.cluster_config.max_depth;
-        let mut remnants = Vec::from_iter(self.shipped.iter_mut().filter_map(Follower::remnant));
+        let mut remnants = Vec::from_iter(self.shipped.values_mut().filter_map(|(_, it)| it.remnant()));
         Handle::current().block_on(async {
             let read =
                 |&(provenance, copy): &(_, StoredCopy)| read_copy(self.archive, copy, provenance, 0, depth, &drop);
@@ -246,6 +246,12 @@ impl Evidence for Stored<'_> {
                 .extend(stream::iter(&self.copies).map(read).buffered(crate::cores()).try_collect::<Vec<_>>().await?);
             Ok(remnants)
         })
+    }
+
+    fn older_states(&mut self) -> Result<Vec<Shard>> {
+        let (archive, is_other) = (self.archive.patient(), |group, _| !self.shipped.contains_key(&group));
+        let others = Handle::current().block_on(Latest::replay(&archive, is_other, self.progress))?.followers;
+        Ok(others.into_values().filter_map(|(_, mut it)| Some(it.remnant()?.shard)).collect())
     }
 
     fn has_whole_history(&self) -> bool {

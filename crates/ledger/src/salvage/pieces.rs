@@ -97,10 +97,15 @@ impl Pieces {
         baseline: &Baseline,
     ) -> Result<Pieces, Setback<E::Error>> {
         let mut dates = Vec::from_iter(remnants.iter().map(|it| Dates::of(&it.shard)));
-        let (mut pieces, replicas) = (Pieces::default(), remnants.len());
+        let mut pieces = Pieces::default();
         let committed = remnants.iter_mut().enumerate().map(|(source, it)| pieces.apply_tail(source, it, baseline));
         let mut committed = committed.collect::<Result<Vec<_>, _>>()?;
-        for shard in past_states(&remnants, evidence, max_depth).map_err(Setback::Failed)? {
+        let offered = Vec::from_iter(offers(&remnants).iter().map(|it| it.prefix));
+        let lacks_keys = !Prefix::ROOT.without(&offered).is_empty();
+        let mut older = if lacks_keys { evidence.older_states().map_err(Setback::Failed)? } else { Vec::new() };
+        older.iter_mut().for_each(|shard| baseline.pass_cut_on(shard, false));
+        let replicas = remnants.len() + older.len();
+        for shard in older.into_iter().chain(past_states(&remnants, evidence, max_depth).map_err(Setback::Failed)?) {
             dates.push(Dates::of(&shard));
             committed.push(shard.cursors.clone());
             remnants.push(Remnant { shard, tail: Vec::new(), provenance: Provenance::Past });

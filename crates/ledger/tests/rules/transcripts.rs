@@ -300,6 +300,11 @@ impl Run {
         }
         let number = self.groups[group].shard.cut_number() + 1;
         self.apply(group, vec![Command::Cut(number)]);
-        self.hear(&self.groups[group].shard.cut(number).map(Cut::listed));
+        // No cut with such a number is counted any more, so a copy of the shard takes the next.
+        let shard = &mut self.groups[group].shard;
+        let mut copy = number.is_multiple_of(CUT_STRIDE).then(|| shard.duplicate());
+        copy.iter_mut().for_each(|copy| _ = copy.apply(Timestamp(0), Command::Cut(number + 1)));
+        let sums = copy.as_ref().map_or(shard.cut(number), |copy| copy.cut(number + 1)).map(Cut::listed);
+        self.hear(&sums);
     }
 }

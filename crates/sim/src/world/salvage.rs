@@ -53,9 +53,10 @@ impl World {
         let halted = self.survivors(true)?;
         self.leases.is_halted = true;
         let (name, mut copies) = (BackupName(self.date()), Vec::new());
-        let mut shipped = self.shipped_shards()?;
+        let (mut shipped, mut older) = (self.shipped_shards()?, Vec::new());
         for mut latest in halted.latest_replicas() {
-            shipped.retain(|&group, &mut (tip, _)| group != latest.group || latest.needs_shipped(tip));
+            let is_older = |&group: &_, &mut (tip, _): &mut _| group == latest.group && !latest.needs_shipped(tip);
+            older.extend(shipped.extract_if(.., is_older).map(|(_, (_, follower))| follower));
             shipped.get(&latest.group).into_iter().for_each(|&(tip, _)| latest.compare_with_shipped(tip));
             if let SalvageAnswer::Copied(copy) =
                 self.take_step(&latest.node, SalvageStep::Copy(name, latest.replica))?
@@ -72,7 +73,7 @@ impl World {
         let ending = Ending { cluster: self.cluster.0, max_depth: self.shape.max_depth, now: name.0 };
         let shipped = shipped.into_values().map(|(_, follower)| follower).collect();
         let Salvaged { ledger, cut, report } =
-            ledger::salvage(&mut Stored { world: self, shipped, copies }, ending, || GroupId(rng.random()))
+            ledger::salvage(&mut Stored { world: self, shipped, older, copies }, ending, || GroupId(rng.random()))
                 .map_err(|why| Failure::BadBackup(name, why.0.into()))?;
         self.trace(|| format!("{report:#?}"));
         self.check_no_answer_is_displaced(&ledger)?;
@@ -132,6 +133,7 @@ impl World {
 struct Stored<'a> {
     world: &'a World,
     shipped: Vec<Follower>,
+    older: Vec<Follower>,
     /// Each with the cut at which it ends, which is 0 for a replica's.
     copies: Vec<(Provenance, StoredCopy, u64)>,
 }
@@ -155,6 +157,10 @@ impl Evidence for Stored<'_> {
     fn remnants(&mut self) -> Result<Vec<Remnant>, Invalid> {
         let copies = self.read_copies(false)?;
         Ok(self.shipped.iter_mut().filter_map(Follower::remnant).chain(copies).collect())
+    }
+
+    fn older_states(&mut self) -> Result<Vec<Shard>, Invalid> {
+        Ok(self.older.iter_mut().filter_map(Follower::remnant).map(|it| it.shard).collect())
     }
 
     fn has_whole_history(&self) -> bool {
