@@ -83,15 +83,14 @@ json!({ "prefix": prefix, "since": since, "until": until, "undecided_before": it
         "cluster": format!("{:016x}", manifest.cluster_config.cluster.0),
         "exposed": Value::from_iter(exposed),
         "currencies": Value::from_iter(currencies),
-        "rebuilt": Value::from_iter(report.rebuilt.iter().map(payment)),
+        "rebuilt": Value::from_iter(report.rebuilt.iter().map(|it| payment(it, it.as_sent_again()))),
         "unreadable_files": Value::from_iter(report.unreadable.iter().map(ToString::to_string)),
-        "losses": Value::from_iter(report.losses.iter().map(payment)),
+        "losses": Value::from_iter(report.losses.iter().map(|it| payment(it, it.terms.request(it.transfer)))),
     })
 }
 
-/// With the fields of the HTTP API that a resend needs.
-fn payment(made: &Instruction) -> Value {
-    let Instruction { transfer, terms } = made.as_sent_again();
+/// With the fields of the HTTP API for this request, which it answers as a replay.
+fn payment(made: &Instruction, Instruction { transfer, terms }: Instruction) -> Value {
     let ledger::Extras { draw, into, keep_rest, .. } = terms.extras();
     let fees = terms.fees.iter().map(|fee| json!({ "to": fee.to.to_string(), "amount": fee.amount }));
     let mut payment = json!({

@@ -24,7 +24,8 @@ pub const MAX_OPEN_CALLS: usize = 8;
 pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut SmallRng) -> Result<Report, Failure> {
     consumers::carry_over(old, &mut new, Duration::ZERO, rng);
     new.settle()?;
-    let made = report.rebuilt.iter().chain(&report.losses).map(Instruction::as_sent_again);
+    let made = report.rebuilt.iter().map(Instruction::as_sent_again);
+    let made = made.chain(report.losses.iter().map(|it| it.terms.request(it.transfer)));
     let made = ask_all(&mut new, made.map(|it| Ask::pay(as_partial(&it, 0), Wait::Committed)))?;
     if let Some(call) = new.calls()[made.clone()].iter().find(|call| call.paid().is_none_or(|paid| !paid.replayed)) {
         return Err(Failure::Misrecorded(format!("the salvage has reported a payment that it has not made: {call:?}")));
