@@ -9,3 +9,19 @@ A lost key that came between a restore and `pennyrail pause` was judged afresh, 
 | A field of the load's plan, or of the cluster's origin | Both are frozen, and would need successors. |
 
 `up --restore` has no such option, since it only rehearses. The test is `a_restore_that_begins_paused_*`.
+
+## Holding lost keys back
+
+An option is no fix: by default a lost key was still judged afresh, and a promotion had no option at all.
+
+| option | verdict |
+| --- | --- |
+| Every replacement begins paused | It is exact, and has no new rule. But a promotion would serve no payment until a second command, which narrows promise 42, and every script for the last release would hang. |
+| Refuse a restore that says neither | It breaks those scripts too. |
+| **Hold back only the keys that the old cluster could have seen** | **Chosen.** New payments flow at once. `resume` ends it, and `--judge-afresh` leaves it out. A switch-over, a rehearsal and a salvage's backup have none. |
+
+The last date is the founding's, plus the wait for the old leases. It goes by the later of the founder's clock and the fence's store. It is a cursor of its own, in format 7, and only leaders read it.
+
+**What is left.** A key may be 10 s ahead. So one from a caller whose clock is that fast passes, if the old cluster confirmed it in the last 10 s before the new one could serve. That needs a lease of under 100 s. Covering it would hold back the keys of the new cluster's first seconds. `--paused` has no such gap.
+
+**The cost.** A request that was in flight at the disaster, or was first sent during the outage, waits for `resume` too. Status does not show that keys are held back; their callers are told. Each payment reads one more cursor at its leader, which was not measured.
