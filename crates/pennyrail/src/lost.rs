@@ -77,12 +77,13 @@ struct Row {
 
 pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
     let ledger = restore::read(archive, name).await?.ledger;
+    // The cluster may still be at work. What its shards had forgotten by this time is in the files that are listed afterwards.
+    let Latest { followers, damage } = Latest::replay(archive, |_, _| true, &|_, _, _| ()).await?;
     let (links, mut files) = (Vec::from_iter(ledger.shards().iter().flat_map(Shard::links)), Vec::new());
     for file in archive.files_beyond(links.iter().copied()).await? {
         files.push(archive.whole_file(file).await?);
     }
     let mut gaps = BTreeSet::from_iter(archive.gaps_beyond(&links, &files).await?);
-    let Latest { followers, damage } = Latest::replay(archive, |_, _| true, &|_, _, _| ()).await?;
     let mut latest_links = Vec::new();
     for (_, mut follower) in followers.into_values() {
         let shard = follower.shard().context("a shipped shard has not been loaded")?;
@@ -124,7 +125,7 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
     ensure!(
         !archive.is_standbys().await?,
         "this list is incomplete, since a standby's copy lacks the primary's last requests. If the primary's archive has survived, run \
-         this there, with a backup from before the promoted cut"
+         this there, with a backup that is rolled --until the time that the promotion named"
     );
     Ok(())
 }

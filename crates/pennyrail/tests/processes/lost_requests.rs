@@ -278,3 +278,21 @@ fn the_list_has_what_was_only_shipped_and_an_old_row_undoes_no_later_change() {
     assert_eq!(listed, ["freeze 0", "thaw 1", "label 0", "freeze 2", "label 1"]);
     assert!(!bench.run(command(&rows[1])).status.success(), "an old thaw has undone a later freeze");
 }
+
+/// A program sends every row, and does not stop at the first that is refused.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "a lost thaw has undone a new freeze")]
+fn known_bug_2242_no_row_undoes_a_freeze_of_the_restored_ledger() {
+    let old = Bench::start(1);
+    said(old.run(["open", "11", "PNY"]));
+    let name = back_up(&old);
+    ["freeze", "thaw"].iter().for_each(|change| _ = said(old.run([change, "11"])));
+    await_cut(&old);
+    let (list, new) = (said(backups(&archive(&old), &["lost", &name])), rehearse(&old, &name, 1));
+    said(new.run(["freeze", "11"]));
+    assert!(
+        rows_of(&list).iter().all(|row| !new.run(command(row)).status.success()),
+        "a lost thaw has undone a new freeze"
+    );
+}
