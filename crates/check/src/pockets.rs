@@ -45,6 +45,7 @@ fn fault(payment: &Payment, hold: Option<&Payment>, refunded: Option<&Payment>) 
         allowed.extend(of_refunded.map_or(Shares::NONE, |it| it.credited.clone()).or_main(1).names());
     }
     allowed.extend(hold.iter().flat_map(|it| Vec::from_iter(it.terms().effects().drawn.or_main(1).names())));
+    let is_advance = terms.reference.as_ref().is_some_and(|it| it.as_str() == "salvage");
     let due = match (extras.into, refunded) {
         (Some(pocket), _) => Shares::from_iter([(pocket, paid)]).unless_main(),
         (None, Some(sale)) => {
@@ -60,6 +61,8 @@ fn fault(payment: &Payment, hold: Option<&Payment>, refunded: Option<&Payment>) 
             if drawn.named().next().is_some() { returned.collect() } else { Shares::NONE }
         }
         (None, None) if terms.rules().closes => drawn.clone().unless_main(),
+        // A salvage's advance fills the pockets that a rebuilt debit draws on.
+        (None, None) if is_advance && terms.effects().credited.total() == paid => terms.effects().credited.clone(),
         (None, None) => Shares::NONE,
     };
     if drawn.total() != payment.total() {
