@@ -10,7 +10,9 @@
 | A challenge in place of the secret | Whoever has the port can pass the challenge on, once the node is back. It also needs a second greeting during an upgrade. |
 | **Nodes dial with TLS, and take callers with or without it** | Chosen. The first two bytes tell a handshake from a frame or a request. |
 
-**Fix.** `up` certifies its nodes at each start, in an old folder too. The file `node/plain-callers` lets callers do without TLS, and such a node still listens only on loopback. `pennyrail credentials` deletes it.
+**Fix.** `up` gives its nodes an authority of their own, in `node/links/`, in an old folder too. With only that, callers do without TLS, and a node still listens only on loopback.
+
+The first form, in `dd9b181a`, used the usual files and a marker. Independent testing broke it twice. It signed again at each start, so a rotation never got past `switch` (**2232**). And 0.3.0 took those files for an order to demand TLS, so going back shut out every caller (**2233**).
 
 **Cost.** The nodes of `up` encrypt what they send each other. That was not timed.
 

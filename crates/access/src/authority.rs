@@ -6,9 +6,13 @@
 //! | `ca.pem` | every client |
 //! | `ca.key` | nobody: it is needed only to sign again |
 //! | `node/` | every node, and no client |
+//! | `node/links/` | every node of `up`, whose callers need no TLS |
 //! | `rotation/` | nobody: it is there only during a [`Rotation`](crate::Rotation) |
 
-use std::{fs::File, path::PathBuf};
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use rcgen::{
@@ -32,8 +36,7 @@ pub(crate) const OTHER_SECRET: &str = "other-secret";
 pub(crate) const ADMIN_FINGERPRINT: &str = "admin.sha256";
 pub(crate) const CERTIFICATE: &str = "node.pem";
 pub(crate) const KEY: &str = "node.key";
-/// An empty file. While it is there, the nodes take callers with or without TLS.
-pub(crate) const PLAIN_CALLERS: &str = "plain-callers";
+const LINKS: &str = "links";
 
 pub struct Authority(pub PathBuf);
 
@@ -73,22 +76,6 @@ impl Authority {
     /// Gives the nodes a new certificate, from the same authority as any earlier one. HTTPS clients may reach them
     /// by any of `hosts`.
     pub fn certify(&self, hosts: &[String]) -> Result<()> {
-        self.sign(hosts)?;
-        let marker = self.node().join(PLAIN_CALLERS);
-        if marker.exists() { Ok(std::fs::remove_file(marker)?) } else { Ok(()) }
-    }
-
-    /// Has the nodes speak TLS to each other, so that whoever takes a stopped one's port is not told their secret. Callers may do
-    /// without it. A folder that has been [certified](Self::certify) is left as it is.
-    pub fn certify_for_nodes(&self) -> Result<()> {
-        if self.ca().exists() && !self.node().join(PLAIN_CALLERS).exists() {
-            return Ok(());
-        }
-        write(&self.node().join(PLAIN_CALLERS), "")?;
-        self.sign(&[])
-    }
-
-    fn sign(&self, hosts: &[String]) -> Result<()> {
         for host in hosts {
             let is_valid = ServerName::try_from(host.strip_prefix("*.").unwrap_or(host)).is_ok();
             ensure!(is_valid, "{host:?} is not a DNS name or an address; give it without a scheme, a port or brackets");
@@ -106,6 +93,22 @@ impl Authority {
         write(&self.node().join(CA), &read_text(&self.ca())?)?;
         write(&self.node().join(KEY), &key.serialize_pem())?;
         write(&self.node().join(CERTIFICATE), &certificate.pem())
+    }
+
+    /// The authority by which the nodes with this `node` folder speak TLS to each other, if they have no other.
+    pub(crate) fn of_links(node: &Path) -> Authority {
+        Authority(node.join(LINKS))
+    }
+
+    /// Has the nodes speak TLS to each other, so that whoever takes a stopped one's port is not told their secret. Callers do without
+    /// it until the folder is [certified](Self::certify).
+    pub fn certify_links(&self) -> Result<()> {
+        let links = Authority::of_links(&self.node());
+        if links.node().join(CERTIFICATE).exists() {
+            return Ok(());
+        }
+        make_private_folder(&links.node())?;
+        links.certify(&[])
     }
 
     /// What `pennyrail node --credentials` takes.

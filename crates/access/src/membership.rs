@@ -12,8 +12,8 @@ use rustls::{
 use wire::{Fingerprint, Grant, Secret, Token};
 
 use crate::{
-    Credentials,
-    authority::{ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY, OTHER_SECRET, PLAIN_CALLERS, SECRET},
+    Authority, Credentials,
+    authority::{ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY, OTHER_SECRET, SECRET},
     read_text,
     secret::keyed_hash,
     text::certificates,
@@ -59,7 +59,11 @@ impl Membership {
         let first_token = Some(Token { fingerprint, grant: Grant::unlimited("first"), revoked: false });
         let plain = Membership { credentials, other_secret, first_token, servers: None, links: None };
         let is_certified = [CA, CERTIFICATE, KEY].iter().any(|file| dir.join(file).exists());
-        if is_certified { plain.certified(dir) } else { Ok(plain) }
+        match Authority::of_links(dir).node() {
+            _ if is_certified => plain.certified(dir, false),
+            links if links.join(CERTIFICATE).exists() => plain.certified(&links, true),
+            _ => Ok(plain),
+        }
     }
 
     /// Whether every caller must speak TLS.
@@ -89,7 +93,7 @@ impl Membership {
         u32::from(shown as u16) << 16 | u32::from(other as u16)
     }
 
-    fn certified(self, dir: &Path) -> Result<Membership> {
+    fn certified(self, dir: &Path, are_optional: bool) -> Result<Membership> {
         let ca = read_text(&dir.join(CA))?;
         let roots = tls::roots(&ca).with_context(unusable(dir, CA))?;
         let identity = Identity::read(dir)?;
@@ -109,7 +113,7 @@ impl Membership {
         let http = server(WebPkiClientVerifier::no_client_auth())?;
         Ok(Membership {
             credentials: self.credentials.trusting(&ca)?,
-            servers: Some(ServerConfigs { frames, http, are_optional: dir.join(PLAIN_CALLERS).exists() }),
+            servers: Some(ServerConfigs { frames, http, are_optional }),
             links: Some(identity.client(roots)?),
             ..self
         })

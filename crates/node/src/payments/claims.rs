@@ -5,7 +5,7 @@
 //! The key alone chooses the register, so two cashiers meet there. A claim is sent as a payment from the register to the cashier.
 //! It moves nothing, but is remembered, forgotten and looked up like any outcome, and so a second cashier's gets a conflict.
 
-use ledger::{AccountId, Amount, Outcome, Rejection, Transfer};
+use ledger::{AccountId, Amount, Outcome, Rejection, Terms, Transfer};
 use wire::{Answer, DataOp, Format, TokenId, Unavailable};
 
 use super::refunds::Refunds;
@@ -21,9 +21,10 @@ pub(crate) fn needs_claim(transfer: Transfer, env: &Env) -> bool {
     transfer.from.is_cashier() && !transfer.to.serves_reserve() && env.format >= Format::V7
 }
 
+/// A node of the version before passes on any payment from a register, and history could not keep its amount or terms.
 #[inline]
-pub(crate) fn is_claim(transfer: Transfer, env: &Env) -> bool {
-    transfer.from.is_register() && env.format >= Format::V7
+pub(crate) fn is_claim(transfer: Transfer, terms: &Terms, env: &Env) -> bool {
+    transfer.from.is_register() && transfer.amount == Amount::MIN && terms.is_empty() && env.format >= Format::V7
 }
 
 impl Refunds {

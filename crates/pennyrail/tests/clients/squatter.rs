@@ -11,6 +11,8 @@ use crate::up::{Up, eventually};
 fn whoever_takes_a_stopped_nodes_port_is_not_told_the_secret() {
     let up = Up::start(1);
     let secret = std::fs::read_to_string(up.path("credentials/node/secret")).unwrap();
+    // Bugs 2232 and 2233: the version before, and a rotation, must find the folder as they always have.
+    assert!(["ca.pem", "node/ca.pem", "node/node.pem"].iter().all(|file| !up.path("credentials").join(file).exists()));
     up.signal(2, Signal::KILL);
     let squatter = eventually("the port is free", || TcpListener::bind(up.addr(2)).ok());
     for caller in squatter.incoming().take(2) {

@@ -144,7 +144,7 @@ impl Cluster {
         if plan.tls && earlier.is_none() {
             authority.certify(&[])?;
         } else if plan.tls_among_nodes {
-            authority.certify_for_nodes()?;
+            authority.certify_links()?;
         }
         let (admin, membership) = (authority.admin()?, Membership::read(&authority.node())?);
         let (mut nodes, own) = (layout.processes(plan, &dir, &membership), membership.credentials);

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use client::{Ask, PayError, Reply, Wait};
 use ledger::{AccountId, Prefix, Transfer, TransferId};
-use sim::{Shape, World};
+use sim::{Fault, Shape, World};
+
+use crate::fixtures::crowd::shards;
 
 const PAYEES: [u128; 4] = [1001, 1002, 1003, 1004];
 
@@ -19,7 +21,7 @@ fn top_up(id: TransferId, payee: u128) -> Ask {
 
 /// Two shards that forget keys after a second. Each payee's cashier is in funds.
 fn cluster(seed: u64) -> World {
-    let mut shape = Shape::plain(5);
+    let mut shape = Shape::plain(6);
     shape.limits.retry_window = Duration::from_secs(1);
     let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
     ask(&mut world, Ask::Issue(currency, 1_000_000.try_into().unwrap()));
@@ -60,4 +62,35 @@ fn one_key_pays_one_payee_in_a_race_and_after_it_has_been_forgotten_and_merged()
         world.ask(0, Ask::Merge("0".parse().unwrap())).and_then(|_| world.run_for(Duration::from_secs(2))).unwrap();
         assert_eq!(race(&mut world, id), first);
     }
+}
+
+/// Bug 2231.
+#[test]
+fn no_caller_pays_from_a_register() {
+    let mut world = cluster(0);
+    let (id, to) = (TransferId::new(world.date(), 1), AccountId::cashier("PNY".parse().unwrap(), PAYEES[0].into()));
+    for amount in [1, 5] {
+        let transfer = Transfer { id, from: AccountId::register(to, id), to, amount: amount.try_into().unwrap() };
+        let call = world.ask_with_token(0, 0, Ask::Pay(transfer, Wait::Committed), Duration::from_secs(1)).unwrap();
+        world.run_for(Duration::from_secs(1)).unwrap();
+        let reply = &world.calls()[call].reply;
+        assert!(matches!(reply, Some((_, Reply::Paid(Err(PayError::Invalid(_)))))), "{reply:?}");
+    }
+    race(&mut world, id);
+}
+
+#[test]
+#[should_panic(expected = "a top-up waits for another shard")]
+fn known_bug_2230_a_top_up_within_a_healthy_shard_is_paid_while_another_is_down() {
+    let mut world = cluster(0);
+    let (healthy, dead): (Vec<_>, Vec<_>) =
+        shards(&world).into_iter().partition(|it| it.0.contains(AccountId::from(PAYEES[0]).key()));
+    for &node in dead[0].1.iter().filter(|node| !healthy[0].1.contains(node)) {
+        world.inject(Fault::Stop(node)).unwrap();
+    }
+    let calls = Vec::from_iter((0..16).map(|key| top_up(TransferId::new(world.date(), key), PAYEES[0])));
+    let calls = Vec::from_iter(calls.into_iter().map(|ask| world.ask(0, ask).unwrap()));
+    world.run_for(Duration::from_secs(3)).unwrap();
+    assert!(calls.iter().any(|&call| world.calls()[call].paid().is_some()), "the healthy shard is down");
+    assert!(calls.iter().all(|&call| world.calls()[call].paid().is_some()), "a top-up waits for another shard");
 }

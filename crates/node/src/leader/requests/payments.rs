@@ -114,7 +114,7 @@ impl Leader {
             let keeps_breakdown = manner.keeps_breakdown || traces_all || refunded_amount.is_some() || traces_hold;
             let has_found_hold = request.has_found_hold && manner.told.is_some();
             let tells_owed = terms.rules().up_to && !terms.caps().is_empty();
-            let is_claim = is_claim(transfer, &cx.env);
+            let is_claim = is_claim(transfer, terms, &cx.env);
             let takes_back_shares = request.findings().has_shares_to_take_back(terms) && cx.env.format >= Format::V7;
             let mut manner = Manner {
                 is_claim,

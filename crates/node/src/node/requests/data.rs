@@ -7,6 +7,7 @@ use super::{admission::Sender, dispatch::local_owner};
 use crate::{
     Node,
     context::{Context, LongRead, PendingRequest, View, network},
+    env::output::Caller,
     payments::claims::needs_claim,
 };
 
@@ -27,6 +28,15 @@ impl Node {
     }
 
     pub(super) fn dispatch_data(&mut self, mut request: PendingRequest) {
+        if matches!(request.caller, Caller::Client(..))
+            && request.op.payment().is_some_and(|(it, _)| it.from.is_register())
+        {
+            return self
+                .cx
+                .env
+                .output
+                .answer(request.caller, Answer::Invalid("that id is kept for the ledger, and pays nobody".into()));
+        }
         self.refunds.share_progress(&mut request);
         if let Some(refusal) = self.refusal_by_token(&mut request) {
             return self.cx.env.output.answer(request.caller, refusal);

@@ -1,0 +1,18 @@
+# 2230 and 2231. What the claim of a top-up's key broke
+
+**Found by** independent testing of the fix of [bug 2013](2013-a-cashiers-key-pays-each-payee.md), on `dd9b181a`. No release had them.
+
+## 2231. A payment from a register stopped its shard
+
+**Fixed.** A caller with the scope `reserve` sent 5 from a register's id, and was told that it was paid. History keeps no amount for a claim, so a replaced replica later found another record in the place of its own, and the shard stopped for good.
+
+The cause was that any payment from such an id counted as a claim. A caller's is now refused, and only a payment of 1 with no terms is a claim. It costs nothing. The test is `no_caller_pays_from_a_register`.
+
+## 2230. A dead shard stops some top-ups in every shard
+
+**Open,** against promise 9. With one shard of two down, half of the top-ups within the other were told to try again, since their keys' registers were in the dead one.
+
+If a key may be sent to any cashier and pays once, then some one place must decide it, or else a cut between two shards lets both pay. So some top-ups of healthy payees must wait in any design. With the cashier chosen by the key, they would too.
+What the claim adds is a second shard: with a tenth of the shards down, 19% of the top-ups wait in place of 10%. The fix stays, since paying twice is worse. This argument has had no second reading.
+
+The test is `known_bug_2230_a_top_up_within_a_healthy_shard_is_paid_while_another_is_down`.
