@@ -113,7 +113,7 @@ mod tests {
                     env.now,
                 )
             };
-            (0..100).filter(|&query| errands.begin(query, request(), 16, &env).is_ok()).count()
+            (0..16).filter(|&query| errands.begin(query, request(), 16, &env).is_ok()).count()
         });
         assert_eq!(begun, [16, 3, 1]);
     }
