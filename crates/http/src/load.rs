@@ -71,10 +71,15 @@ impl Load {
         self.booked_until - self.now
     }
 
+    /// The times here suit a node that has all of its room. One that has less is as much slower, or short of CPU.
+    fn stretch(&self, time: Duration) -> Duration {
+        time * MAX_BATCHED_CALLS as u32 / self.room as u32
+    }
+
     /// Counts so many calls as refused, and gives their error.
     pub(crate) fn refuse(&mut self, calls: usize) -> Unknown {
         self.refusals += calls as u64;
-        let spacing = SPACING_PER_REFUSAL + SPACING_PER_CALL * calls as u32;
+        let spacing = self.stretch(SPACING_PER_REFUSAL + SPACING_PER_CALL * calls as u32);
         self.booked_until = (self.booked_until.max(self.now) + spacing).min(self.now + MAX_PAUSE);
         OVERLOADED
     }
@@ -89,7 +94,7 @@ impl Load {
 
     /// Takes so many bytes from the budget for validation, if it has them.
     pub(crate) fn afford_validation(&mut self, bytes: usize) -> bool {
-        if self.now >= self.renewed + VALIDATION_INTERVAL {
+        if self.now >= self.renewed + self.stretch(VALIDATION_INTERVAL) {
             (self.renewed, self.bytes_left) = (self.now, VALIDATION_BUDGET);
         }
         self.bytes_left.checked_sub(bytes).map(|left| self.bytes_left = left).is_some()
@@ -124,6 +129,8 @@ mod tests {
         let mut load = Load::new(Instant::now());
         assert!(load.afford_validation(VALIDATION_BUDGET) && !load.afford_validation(1));
         load.now += VALIDATION_INTERVAL;
-        assert!(load.afford_validation(VALIDATION_BUDGET / 2));
+        assert!(load.afford_validation(VALIDATION_BUDGET));
+        (load.now, load.room) = (load.now + VALIDATION_INTERVAL, load.room / 2);
+        assert!(!load.afford_validation(1), "a slow node has as large a budget");
     }
 }

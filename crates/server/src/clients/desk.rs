@@ -103,8 +103,7 @@ impl Desk {
         request: Admitted,
         body: Result<&[u8], Problem>,
     ) -> Result<Option<Job>, Problem> {
-        let open = self.edge.open_calls.load(Relaxed) + self.calls.len();
-        (self.load.now, self.load.unanswered) = (self.now, open.saturating_sub(self.edge.stalled_calls.load(Relaxed)));
+        (self.load.now, self.load.unanswered) = (self.now, self.edge.calls_that_take_room() + self.calls.len());
         self.load.room = self.edge.room.load(Relaxed);
         let (worker, job, token) = (self.worker, self.jobs.vacant_key() as u32, request.token());
         let (tag, made) = (Tag { worker, job, place: 0 }, self.calls.len());

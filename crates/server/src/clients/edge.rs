@@ -170,6 +170,14 @@ impl Edge {
         &self.posts[usize::from(worker)]
     }
 
+    /// The open calls, except those that wait for a shard in trouble. A node that is late to take its own requests looks like such
+    /// a shard, so as many count as wait for it.
+    pub fn calls_that_take_room(&self) -> usize {
+        let [open, stalled, queued] =
+            [&self.open_calls, &self.stalled_calls, &self.queued_requests].map(|count| count.load(Relaxed));
+        open.saturating_sub(stalled).max(open.min(queued))
+    }
+
     pub fn max_serving(&self) -> usize {
         self.posts.len() - usize::from(FIRST)
     }

@@ -56,9 +56,11 @@ impl Room {
         let rate = self.rates.into_iter().fold(0.0, f32::max);
         let fit = (rate * TARGET_LATENCY.as_secs_f32()) as usize;
         // Unless calls queue, the rate is only what callers have asked for.
-        let is_overloaded = (is_behind || self.has_met_congestion) && rate >= MIN_RATE && open > fit / 2;
-        let calls =
-            if is_overloaded { fit } else { (self.calls as f32 * span.div_duration_f32(DOUBLING).exp2()) as usize };
+        let calls = match (is_behind || self.has_met_congestion) && open > fit / 2 {
+            true if rate < MIN_RATE => self.calls,
+            true => fit,
+            false => (self.calls as f32 * span.div_duration_f32(DOUBLING).exp2()) as usize,
+        };
         *self = Room { calls: calls.clamp(MIN_CALLS, MAX_BATCHED_CALLS), rates: self.rates, ..Room::new(now) };
         Some(self.calls)
     }
@@ -81,6 +83,7 @@ mod tests {
     fn the_room_follows_the_rate_of_an_overloaded_node_and_then_comes_back() {
         let room = &mut Room::new(Instant::now());
         assert_eq!([3000, 9000, 300].map(|answers| after(room, 4, answers, 9000)), [3000, 9000, MIN_CALLS]);
+        assert_eq!(after(room, 20, 10, 9000), MIN_CALLS);
         assert_eq!(after(room, 20, 300, 10), MAX_BATCHED_CALLS);
     }
 
