@@ -10,7 +10,7 @@ use http::MAX_BATCHED_CALLS;
 use wire::{Answer, Response, Unavailable};
 
 /// The slowest calls take a few times as long, and should still end within the second after which callers commonly give up.
-const TARGET_LATENCY: Duration = Duration::from_millis(250);
+pub const TARGET_LATENCY: Duration = Duration::from_millis(250);
 
 /// The rate is the best of the last few intervals, so that one stall does not pass for a slow cluster.
 const INTERVAL: Duration = Duration::from_millis(250);
