@@ -1,6 +1,11 @@
 //! A node on a crowded host, which gets a small share of the time. It is stopped, not crowded, so other tests lose nothing.
 
 use std::{
+    mem,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -9,6 +14,7 @@ use ledger::Transfer;
 use serde_json::json;
 
 use crate::{
+    fairness::batch_of,
     harness::{Bench, top_up},
     web::Web,
 };
@@ -69,6 +75,42 @@ fn known_bug_47_payments_at_one_starved_node_are_answered_within_a_second() {
     let (follower, Transfer { from, to, .. }) = ((bench.leader() + 1) % 3, top_up());
     let body = json!({ "from": from.to_string(), "to": to.to_string(), "amount": 1 }).to_string();
     assert_within(longest_wait(&bench, follower, 768, "POST /v1/transfers", &body, limit), limit);
+}
+
+/// The callers always have more batches than the 32 that a sound node takes in. By Little's law, the time that they spend on batches
+/// that are answered gives how many of those are open on average.
+#[test]
+#[ignore = "long"]
+fn a_node_that_is_short_of_time_keeps_fewer_batches_open() {
+    let (bench, is_over, spent) = (Bench::start(1), AtomicBool::new(false), Mutex::new(Duration::ZERO));
+    let (node, body) = (&bench.cluster.nodes[0], batch_of(&Vec::from_iter((0..1000).map(|_| top_up()))));
+    let mean_open = |_| {
+        let began = Instant::now();
+        for _ in 0..10 {
+            node.pause().unwrap();
+            thread::sleep(Duration::from_millis(140));
+            node.resume().unwrap();
+            thread::sleep(Duration::from_millis(20));
+        }
+        mem::take(&mut *spent.lock().unwrap()).div_duration_f32(began.elapsed())
+    };
+    let has_fewer = thread::scope(|scope| {
+        for mut web in (0..40).map(|_| bench.web(0, &bench.cluster.admin)) {
+            let (is_over, spent, body) = (&is_over, &spent, &body);
+            scope.spawn(move || {
+                while let (false, began) = (is_over.load(Relaxed), Instant::now()) {
+                    match web.send("POST /v1/transfers/batch", body) {
+                        Some((200, _)) => *spent.lock().unwrap() += began.elapsed(),
+                        _ => thread::sleep(Duration::from_millis(100)),
+                    }
+                }
+            });
+        }
+        let has_fewer = (0..12).map(mean_open).inspect(|open| println!("{open}")).skip(2).any(|open| open < 16.0);
+        is_over.store(true, Relaxed);
+        has_fewer
+    });
+    assert!(has_fewer, "it went on keeping most of 32 batches open");
 }
 
 /// Each round begins when the nodes have gone back to long sleeps, in which some notice the stops sooner than others.
