@@ -2296,6 +2296,15 @@ Nobody else has read these.
 - `a_consumer_from_now_misses_no_payment_*` had never passed, since it also counted the earlier events of bug 636. It counts the 200 of the restored ledger.
 - The tests in `rollback.rs` sent `status` and `trust` only to the first node, even if they had just stopped it. That failed 21 runs of 72 on a busy machine. They now ask a node that runs, and assert the same.
 
+## The shipped log in salvages, and closings in a pause
+
+| change | why |
+| --- | --- |
+| The salvage's judge sends a rebuilt payment as the report has it, and a capture that kept a rest no longer counts as a release | It had dropped `keep_rest` (bug 1930). It still demands a replay. |
+| Half of the seeds of salvages have the shipped log, and half do not | With it there is less to rebuild. Those that have it must also keep all that it holds. |
+| `a_salvage_under_load_*` and `a_search_after_a_salvage_*` move the shipped log away before their salvages | They assert that some debit is rebuilt, or some payment lost, which the log prevents. Their assertions are unchanged. |
+| `a_lost_closing_sweeps_*` expects a closing with a new key to wait too | It had asserted the cause of bug 2010. |
+
 ## Holds and caps are weighed by their bytes
 
 Three tests pinned the old weights, which were bug 2032.
@@ -2319,7 +2328,17 @@ These went with the code that they tested. Each that also ran in format 6 still 
 | Three digests in `a_node_that_has_heard_first_confirms_*`, and the library's two tests of its count | Only a caller in format 5 sends those. |
 | 18 planted bugs | Their code is gone. |
 
+`nor_does_it_stop_a_bare_majority_for_which_the_archive_stands_in` went too, since it passed only without crews. The scripts of upgrades, `lost_disks` and `reservations` now name formats 6 and 7 where they named 5 and 6.
+The script `leaving-voter-is-needed` drains a voter that lags, where it isolated one, which would now be recorded as out. Its answers are the same.
+
 `a_log_marks_number_is_taken_once_*` now takes its 50 marks in the tree, since a flat folder closes at 32.
 
 **What is no longer tested.** The three tests of a hold that is open at the upgrade now cross from format 6 to 7, and so do not reach `holds/older.rs`. Only the samples and the ledger's tests of timers cover a hold of format 5.
 Nor does any test fail without `with_orders`, which carries a founder's or an old folder's orders with the votes.
+
+## Late writes, and lost keys
+
+| test | change | why |
+| --- | --- | --- |
+| `second_places_and_switch_overs_leave_one_ledger_*` | A switch-over that fails is tried once more, for the same cluster. The invariants, seeds and floor are as they were. | Its floor of 500 switch-overs was the mean: the released code gives 523 on seeds 0 to 999, and 485 on the next thousand. With a few more requests that can fail it gave 463. Repeated attempts are also where bug 2002 was. |
+| Tests that replace a cluster, and the outside check | They give `--judge-afresh`, or run `resume` after a promotion. | They send lost keys again, and expect what was then the default. Two tests check the new one. |

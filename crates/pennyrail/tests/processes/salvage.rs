@@ -36,6 +36,11 @@ fn salvage(bench: &Bench, lost: &str) -> Output {
     bench.run_as_nodes(words(bench, lost))
 }
 
+/// Later waybills may be written, but they lead to no base.
+fn lose_shipped_log(bench: &Bench) {
+    fs::rename(archive(bench).join("log"), bench.dir.path().join("lost-log")).unwrap();
+}
+
 /// The report of the backup whose name is the output's last line.
 pub fn report(bench: &Bench, output: Output) -> Value {
     let path = archive(bench).join("backups").join(said(output).lines().last().unwrap()).join("salvage.json");
@@ -99,6 +104,8 @@ fn a_salvage_under_load_keeps_what_healthy_shards_confirm_and_its_lost_nodes_can
         bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.kill());
         bench.cluster.nodes[lagging].start().unwrap();
         thread::sleep(Duration::from_secs(1));
+        // With the shipped log, there might be no debit left to rebuild.
+        lose_shipped_log(&bench);
         let output = bench.run(words(&bench, &lost.join(",")));
         is_done.store(true, Relaxed);
         (output, load.join().unwrap())
@@ -169,6 +176,18 @@ fn a_salvage_that_is_not_called_for_changes_nothing() {
 
 #[test]
 #[ignore = "long"]
+fn a_salvage_halts_nothing_while_the_fences_second_place_is_away() {
+    let mut bench = Bench::start(3);
+    let [first, second, away] = ["first", "second", "away"].map(|name| bench.dir.path().join(name));
+    let places = ["--move-to", first.to_str().unwrap(), "--second-place", second.to_str().unwrap()];
+    eventually(|| crate::leases::fence(&archive(&bench), &places).status.success().then_some(()));
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    fs::rename(&second, &away).unwrap();
+    assert_fails(&salvage(&bench, "n2,n3"), "this has changed nothing");
+}
+
+#[test]
+#[ignore = "long"]
 fn a_salvage_that_was_interrupted_can_be_run_again_after_a_reboot() {
     let mut bench = Bench::start(3);
     bench.pay(5);
@@ -217,6 +236,21 @@ fn a_shard_with_no_replica_left_is_salvaged_from_its_backup_and_the_archive() {
     let new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
     assert!(new.runtime.block_on(new.client.transfer_batch(&[later], Wait::Settled)).remove(0).unwrap().replayed);
     assert_eq!(new.balance(), 4);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_keeps_the_payments_that_only_the_shipped_log_has() {
+    let mut bench = Bench::start(3);
+    bench.pay(1);
+    eventually(|| bench.cluster.statuses().iter().all(|node| node.replicas.len() == 1).then_some(()));
+    bench.cluster.nodes[2].kill();
+    bench.pay(4);
+    crate::roll::await_cut(&bench);
+    bench.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes[2].start().unwrap();
+    let report = eventually(|| Some(salvage(&bench, "n1,n2")).filter(|it| it.status.success()));
+    assert_eq!(rehearse(&bench, said(report).lines().last().unwrap(), 1).balance(), 5);
 }
 
 #[test]
@@ -653,10 +687,15 @@ fn prune_keeps_the_backup_of_a_replacement_until_that_has_one_of_its_own() {
     said(output);
     let prune = || said(backups(&old, &["prune", "--keep", "1"])).contains(&format!("deleted {origin}"));
     assert!(!prune());
+    let cut =
+        || std::collections::BTreeSet::from_iter(said(backups(&old, &["cut", &origin])).lines().map(String::from));
+    let before = cut();
     bench.cluster.nodes[0].command = command;
     bench.cluster.nodes[0].start().unwrap();
     eventually(|| bench.run(["backup"]).status.success().then_some(()));
     assert!(prune());
+    // Analysts need that to leave out the lost entries.
+    assert!(before.len() > 2 && cut() == before);
 }
 
 #[test]
@@ -873,6 +912,7 @@ fn a_search_after_a_salvage_shows_just_the_payments_that_the_ledger_has() {
     let (lost, _) = two_shards_apart(&mut bench);
     bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.wipe().unwrap());
     gone.iter().for_each(|file| fs::remove_file(file).unwrap());
+    lose_shipped_log(&bench);
     let report = report(&bench, salvage(&bench, &lost.join(",")));
     let new = crate::backups::rehearse_with(&bench, report["name"].as_str().unwrap(), 1, true);
     let look_up = |it: Transfer| new.runtime.block_on(new.client.look_up(it.from, it.id)).ok().flatten();

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use types::{GroupId, Handoff, Prefix};
+use serde::{Deserialize, Serialize};
+use types::{GroupId, Handoff, Prefix, Timestamp};
 
 use crate::{Leg, ReplicaId, Tip};
 
@@ -31,6 +32,10 @@ types::extensible! {
         pub must_log: bool,
         /// Its leader must make a fresh base.
         pub must_copy: bool,
+        /// The leader's stand, at which a follower's leg is to end. Since format 7.
+        pub stand: Option<Tip>,
+        /// Its leader's node is [stalled](Reach::Stalled), so the others must find out whether they are. Since format 7.
+        pub must_probe: bool,
     }
 }
 
@@ -51,7 +56,20 @@ types::extensible! {
         /// Whether such a leg is being written.
         pub is_storing: bool,
         pub lead: Option<LeadReport>,
+        /// Its node's. Since format 7.
+        pub reach: Reach,
     }
+}
+
+/// How the archive has lately answered a node's write of nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Reach {
+    #[default]
+    Untried,
+    Trying,
+    Prompt,
+    /// It has failed, or is overdue.
+    Stalled,
 }
 
 types::extensible! {
@@ -81,6 +99,8 @@ types::extensible! {
         pub taking: Option<Handoff>,
         /// Of its records.
         pub digest: u64,
+        /// No record has a later date, but for those from before a step back of the clocks. Since format 7.
+        pub present: Timestamp,
     }
 }
 
