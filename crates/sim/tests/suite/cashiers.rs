@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, PayError, Reply, Wait};
 use ledger::{AccountId, Prefix, Transfer, TransferId};
-use sim::{Fault, Shape, World};
+use sim::{Shape, World};
 
 use crate::fixtures::crowd::shards;
 
@@ -25,6 +25,7 @@ fn cluster(seed: u64) -> World {
     shape.limits.retry_window = Duration::from_secs(1);
     let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
     ask(&mut world, Ask::Issue(currency, 1_000_000.try_into().unwrap()));
+    world.run_for(Duration::from_secs(5)).unwrap();
     ask(&mut world, Ask::Split(Prefix::ROOT));
     for payee in PAYEES {
         let (from, to) = (AccountId::reserve(currency), AccountId::cashier(currency, payee.into()));
@@ -85,8 +86,9 @@ fn known_bug_2230_a_top_up_within_a_healthy_shard_is_paid_while_another_is_down(
     let mut world = cluster(0);
     let (healthy, dead): (Vec<_>, Vec<_>) =
         shards(&world).into_iter().partition(|it| it.0.contains(AccountId::from(PAYEES[0]).key()));
-    for &node in dead[0].1.iter().filter(|node| !healthy[0].1.contains(node)) {
-        world.inject(Fault::Stop(node)).unwrap();
+    assert!(dead[0].1.iter().all(|node| !healthy[0].1.contains(node)), "the shards share a node");
+    for &node in &dead[0].1 {
+        world.inject(crate::hold_clocks::kill(node)).unwrap();
     }
     let calls = Vec::from_iter((0..16).map(|key| top_up(TransferId::new(world.date(), key), PAYEES[0])));
     let calls = Vec::from_iter(calls.into_iter().map(|ask| world.ask(0, ask).unwrap()));
