@@ -66,11 +66,6 @@ impl Orders {
         self.order.is_none() || self.standing().is_none() && self.reports.len() >= MAX_MISSED_REPORTS
     }
 
-    /// The lease that the primary must get back, if the command of a switch-over has been killed.
-    pub fn abandoned_switch(&self) -> Option<Duration> {
-        self.order.filter(|_| self.is_idle())?.resume_with
-    }
-
     /// When the report that this order answers was sent, if it is a recent one.
     fn answered(&self, order: StandbyOrder) -> Option<Instant> {
         self.reports.iter().find(|(beat, _)| *beat == order.beat).map(|&(_, sent)| sent)

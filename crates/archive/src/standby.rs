@@ -64,10 +64,10 @@ impl StandbyReport {
     }
 }
 
-/// A promotion has written to the primary's fence, or may be about to. If it is given up, it must be [called off](Fence::call_off).
+/// A promotion or a switch-over has written to the primary's fence, or may be about to. If it is given up, it must be [called off](Fence::call_off).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LooseEnd {
-    /// The primary's lease, if the promotion suspends it first.
+    /// The primary's lease, if it is suspended first.
     pub resume_with: Option<Duration>,
 }
 
@@ -130,6 +130,11 @@ impl StandbyOrder {
     pub fn after(report: &StandbyReport) -> StandbyOrder {
         let (id, beat) = (rand::random(), report.beat());
         StandbyOrder { id, beat, despite_gap: false, despite_credentials: false, resume_with: None, drained_link: None }
+    }
+
+    /// An earlier version counted its beats from zero, and a report's is at least a date.
+    pub fn is_of_earlier_version(&self) -> bool {
+        self.beat < 1 << 32
     }
 
     pub fn is_due(&self) -> bool {

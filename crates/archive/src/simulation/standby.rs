@@ -229,3 +229,22 @@ fn a_fence_that_is_given_up_shuts_its_second_place_or_needs_the_word_that_it_is_
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "versions in three hours")]
+fn known_bug_2053_no_object_at_the_fence_gains_versions_without_end() {
+    simulate(0, async {
+        let world = World::default();
+        world.found().await;
+        world.set_second(archive_of(FOUNDER), SecondPlace::At(at("second"))).await.unwrap();
+        let (archive, mut lookout) = (at(&archive_of(FOUNDER)), Lookout::default());
+        let bearings = Bearings { cluster: FOUNDER, archive, hint: None, is_restored: false, may_lack_fence: false };
+        for _ in 0..3 * 720 {
+            lookout.look(&bearings).await.unwrap();
+            lookout.leave_sign(Default::default()).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+        }
+        let most = cloud(|it| it.writes.values().copied().max().unwrap());
+        assert!(most < 2_000, "one name has got {most} versions in three hours");
+    });
+}

@@ -4,7 +4,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     future::pending,
     rc::Rc,
@@ -36,6 +36,8 @@ pub struct Cloud {
     /// The buckets that answer nothing to the nodes of a cluster, or with 0, to everybody else.
     pub cut_off: BTreeSet<(u64, String)>,
     pub requests: u64,
+    /// How often each name has been written, in any bucket.
+    pub writes: BTreeMap<Path, u64>,
     /// The writes that are still on their way, though their senders have been [killed](killed_at).
     late: Vec<(Contents, Path, PutPayload, PutOptions)>,
 }
@@ -54,8 +56,8 @@ thread_local! {
 /// From now on, every bucket that this thread connects to is simulated.
 pub fn begin(seed: u64) {
     let rng = SmallRng::seed_from_u64(seed);
-    let (objects, hung, cut_off, late) = Default::default();
-    CLOUD.set(Some(Cloud { objects, rng, faults: 0.0, hung, cut_off, requests: 0, late }));
+    let (objects, hung, cut_off, writes, late) = Default::default();
+    CLOUD.set(Some(Cloud { objects, rng, faults: 0.0, hung, cut_off, requests: 0, writes, late }));
 }
 
 /// Kills a command as it sends the write that follows so many others. That one [arrives late](deliver_late_writes). None if it was killed.
@@ -146,6 +148,7 @@ impl fmt::Display for Server {
 impl ObjectStore for Server {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let path = path.clone();
+        cloud(|it| *it.writes.entry(path.clone()).or_default() += 1);
         let is_last = |(left, kill): &(Cell<u64>, Rc<Notify>)| {
             let is_last = left.replace(left.get().saturating_sub(1)) == 0;
             is_last.then(|| kill.notify_one()).is_some()

@@ -278,3 +278,23 @@ fn the_list_has_what_was_only_shipped_and_an_old_row_undoes_no_later_change() {
     assert_eq!(listed, ["freeze 0", "thaw 1", "label 0", "freeze 2", "label 1"]);
     assert!(!bench.run(command(&rows[1])).status.success(), "an old thaw has undone a later freeze");
 }
+
+/// On a slow machine the restore takes so long that the key is held back.
+#[test]
+fn known_bug_2173_the_lost_key_of_a_caller_with_a_fast_clock_is_held_back() {
+    crate::known_bugs::may_fail_with("judged afresh", || {
+        let mut bench = Bench::start_with_a_short_lease(1, false);
+        let name = back_up(&bench);
+        let ahead = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() + 9_000;
+        let pay =
+            format!("pay reserve:PNY 1001 5 --key {:08x}-{:04x}-7000-8000-000000000001", ahead >> 16, ahead & 0xffff);
+        said(bench.run(pay.split(' ')));
+        bench.cluster.nodes[0].kill();
+        let (from, folder) = (archive(&bench), tempfile::tempdir().unwrap());
+        let id = crate::backups::cluster_of(&from);
+        bench.cluster.nodes[0].command = crate::backups::replace_with_only(&from, &bench, &name, &id, &folder, &[]).1;
+        bench.cluster.nodes[0].start().unwrap();
+        crate::harness::eventually(|| bench.run(["audit"]).status.success().then_some(()));
+        assert!(!bench.run(pay.split(' ').chain(["--timeout=1s"])).status.success(), "a lost key was judged afresh");
+    });
+}

@@ -27,6 +27,8 @@ mod harness;
 mod input;
 mod isolation;
 mod keys;
+#[path = "../common/known_bugs.rs"]
+mod known_bugs;
 mod late_orders;
 mod leases;
 mod leaving;

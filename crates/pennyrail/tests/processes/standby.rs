@@ -711,6 +711,45 @@ fn the_standby_resumes_a_primary_whose_switch_over_has_been_killed() {
 }
 
 #[test]
+#[ignore = "long"]
+fn a_late_withdrawal_leaves_no_primary_suspended_and_an_earlier_versions_order_is_refused() {
+    let (bench, _) = primary(1);
+    let region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    // With this lease the switch-over cannot end before it is killed.
+    said(fence(&archive(&bench), &["--lease=60s"]));
+    let is_suspended = || said(fence(&archive(&bench), &[])).contains("suspended");
+    let switch = Running::spawn(&mut region.command(&["switch"]));
+    region.await_report(|it| it.loose_end.is_some() && is_suspended());
+    drop(switch);
+    fs::write(region.copy.join("standby/order"), "null").unwrap();
+    eventually(|| (!is_suspended()).then_some(()));
+
+    fs::write(region.copy.join("standby/order"), r#"{"id": 7, "beat": 1, "drained_link": null}"#).unwrap();
+    region.await_report(|it| matches!(it.stage, archive::StandbyStage::Refused { order: 7, .. }));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_promotion_whose_suspension_has_stalled_needs_despite_gap_for_what_was_paid_meanwhile() {
+    let (bench, second) = primary_with_a_second_place_in_a_bucket();
+    let region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    second.refuse(|line| (line.starts_with("PUT") && line.contains("leases/bars")).then_some(503));
+    let promotion =
+        region.command(&["promote", "--yes"]).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    region.await_report(|it| it.loose_end.is_some());
+    fs::rename(archive(&bench), bench.dir.path().join("away")).unwrap();
+    eventually(|| {
+        bench.pay(1);
+        serde_json::from_slice::<StandbyReport>(&region.run(&["status", "--json"]).stdout).ok()?.gap
+    });
+    second.refuse(|_| None);
+    assert_fails(&promotion.wait_with_output().unwrap(), "give --despite-gap");
+    bench.pay(1);
+}
+
+#[test]
 fn a_standby_takes_no_place_that_is_in_use_and_warns_of_a_fence_that_would_stop_it() {
     let bench = Bench::start(1);
     let (live, dir) = (archive(&bench), bench.dir.path());
@@ -755,19 +794,24 @@ fn a_second_standby_of_one_copy_is_refused_and_joins_as_a_node_after_the_promoti
     eventually(|| twin.nodes[0].remote().status().ok()?.cluster_config);
 }
 
-/// The second place refuses the bar, which a restore tries again and again.
-#[test]
-#[ignore = "long"]
-fn a_promotion_that_cannot_close_the_fence_ends_with_its_order_and_takes_a_later_cut() {
+fn primary_with_a_second_place_in_a_bucket() -> (Bench, SlowStore) {
     let dir = tempfile::tempdir().unwrap();
     let second = SlowStore::start(dir.path().join("second"), StoreConditions::steady(0)).unwrap();
     let plan =
         Plan { variables: SlowStore::variables(), lease: Some(LEASE), ..Plan::new(PROGRAM, dir.path().into(), 1) };
-    let mut bench = Bench::start_as(&plan, dir);
+    let bench = Bench::start_as(&plan, dir);
     let (from, first, bucket) = (archive(&bench), bench.dir.path().join("first"), second.location().to_string());
     let args = ["--move-to", text(&first), "--second-place", &bucket];
     eventually(|| fence_in_buckets(&from, &args).status.success().then_some(()));
-    let mut region = Region::follow(&bench, &from, "b");
+    (bench, second)
+}
+
+/// The second place refuses the bar, which a restore tries again and again.
+#[test]
+#[ignore = "long"]
+fn a_promotion_that_cannot_close_the_fence_ends_with_its_order_and_takes_a_later_cut() {
+    let (mut bench, second) = primary_with_a_second_place_in_a_bucket();
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
     region.await_all(&bench);
     let is_closing = |it: &StandbyReport| it.stage == archive::StandbyStage::Promoting("closing the fence".into());
 

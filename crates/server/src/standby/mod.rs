@@ -81,7 +81,7 @@ struct Findings {
     orders: Orders,
     /// Whether a promotion is under way, or has succeeded.
     is_promoting: bool,
-    /// How many have begun in this run.
+    /// It rises whenever something may add to the loose end, so that a calling off which began earlier does not settle that.
     attempts: u64,
     /// How many copies of each shard the primary has.
     replicas: Option<u8>,

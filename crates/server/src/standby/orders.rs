@@ -1,10 +1,10 @@
 //! Reads the operator's orders, and undoes what those that were given up have begun.
 //!
-//! **Invariant:** once a promotion has been given up, status fails until none of its writes to the primary's fence can arrive.
+//! **Invariant:** once a promotion or a switch-over has been given up, status fails until none of its writes to the primary's fence can arrive.
 
 use std::{convert::Infallible, pin::pin, time::Duration};
 
-use archive::{Error, Fence, StandbyOrder, StandbyStage};
+use archive::{Error, Fence, LooseEnd, StandbyOrder, StandbyStage};
 use tokio::time::sleep;
 
 use super::{LOOSE_END, Standby, TICK, chores::POLL_INTERVAL, soon};
@@ -12,9 +12,13 @@ use super::{LOOSE_END, Standby, TICK, chores::POLL_INTERVAL, soon};
 impl Standby<'_> {
     pub(super) async fn take_orders(&self) -> Infallible {
         let read = async {
+            let mut last = None;
             loop {
                 if let Ok(order) = soon(self.copy.order()).await {
                     self.found.borrow_mut().orders.take(order);
+                    if let Some(order) = order.filter(|&it| last.replace(it) != Some(it)) {
+                        self.heed(order);
+                    }
                 }
                 sleep(POLL_INTERVAL).await;
             }
@@ -28,20 +32,29 @@ impl Standby<'_> {
         tokio::select! { never = read => never, never = undo => never }
     }
 
+    /// The duty to resume the primary outlasts the order, since a late withdrawal may replace that.
+    fn heed(&self, order: StandbyOrder) {
+        let found = &mut *self.found.borrow_mut();
+        if order.resume_with.is_some() {
+            (found.report.loose_end, found.attempts) =
+                (Some(LooseEnd { resume_with: order.resume_with }), found.attempts + 1);
+        }
+        if order.is_of_earlier_version() && !found.is_promoting {
+            let why = "this command is of an earlier version than the standby, so run the standby's own program".into();
+            found.report.stage = StandbyStage::Refused { order: order.id, why };
+        }
+    }
+
     async fn undo(&self) -> Result<(), Error> {
-        let (switch, loose_end, attempts) = {
+        let (loose_end, attempts) = {
             let found = self.found.borrow();
             let is_given_up = found.orders.is_idle() && !found.is_promoting && !found.has_closed_fence;
-            (found.orders.abandoned_switch(), found.report.loose_end.filter(|_| is_given_up), found.attempts)
+            (found.report.loose_end.filter(|_| is_given_up), found.attempts)
         };
         if let Some(loose_end) = loose_end {
             self.call_off(loose_end.resume_with).await?;
             let found = &mut *self.found.borrow_mut();
             found.report.loose_end.take_if(|_| found.attempts == attempts);
-        } else if switch.is_some() {
-            self.call_off(switch).await?;
-            self.copy.write_order(None).await?;
-            self.found.borrow_mut().orders.take(None);
         }
         Ok(())
     }
@@ -62,9 +75,12 @@ impl Standby<'_> {
     }
 
     pub(super) fn note_loose_end(&self) {
-        let is_loose = self.found.borrow().report.loose_end.is_some() && !self.found.borrow().is_promoting;
+        let is_loose = {
+            let found = self.found.borrow();
+            found.report.loose_end.is_some() && !found.is_promoting && found.orders.standing().is_none()
+        };
         let trouble =
-            "a promotion has been given up, and is still being called off. Until then it may stop the primary";
+            "a promotion or a switch-over has been given up, and may stop the primary until it has been called off";
         self.note(LOOSE_END, Vec::from_iter(is_loose.then(|| trouble.into())));
     }
 

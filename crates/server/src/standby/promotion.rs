@@ -107,6 +107,11 @@ impl Standby<'_> {
                 self.suspend(order, &mut fence, held).await?;
                 drained_link = Some(fence.state().number);
                 is_lossless = self.await_last_cut(&fence, || self.found.borrow().log_end == log_end, held).await;
+                if !is_lossless {
+                    // The suspension may have taken long, while the primary served on.
+                    soon(self.read_sign(&fence)).await?;
+                    self.check_wishes(order, &fence, held).await?;
+                }
             }
         }
         self.catch_up(held).await;
@@ -130,10 +135,7 @@ impl Standby<'_> {
         {
             let report = &mut self.found.borrow_mut().report;
             report.promotion = Some(promotion);
-            // The command of a switch-over, or its order, leads to a resumption, which takes the closing's number.
-            if order.is_some_and(|it| it.resume_with.is_none()) {
-                report.loose_end.get_or_insert_default();
-            }
+            report.loose_end.get_or_insert_default();
         }
         self.write_report().await?;
         let (written, mut failures) = (Instant::now(), 0);
