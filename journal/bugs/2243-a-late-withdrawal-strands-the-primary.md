@@ -1,6 +1,6 @@
 # 2243. A late withdrawal leaves the primary suspended
 
-**Found by** an independent attack on the fixes of the standby. No release had it in this form.
+**Found by** an independent attack on the fixes of the standby. `0765af22` has it too.
 
 **How it showed.** The withdrawal of an earlier switch-over arrived just after a second had been killed. Nobody resumed the primary.
 

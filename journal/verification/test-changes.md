@@ -2304,6 +2304,9 @@ Nobody else has read these.
 | Half of the seeds of salvages have the shipped log, and half do not | With it there is less to rebuild. Those that have it must also keep all that it holds. |
 | `a_salvage_under_load_*` and `a_search_after_a_salvage_*` move the shipped log away before their salvages | They assert that some debit is rebuilt, or some payment lost, which the log prevents. Their assertions are unchanged. |
 | `a_lost_closing_sweeps_*` expects a closing with a new key to wait too | It had asserted the cause of bug 2010. |
+| The checker lets a salvage's advance credit several pockets | It had taken that for a payment to `main`, in seed 70 of `unarchived-salvage`. Only payments with the salvage's reference are excused, and their shares must add up. |
+| The transcripts take the sums of every 64th cut from a copy of the shard | Those cuts are no longer counted (bug 2039). The published numbers are unchanged. |
+| The salvage's judge expects a rebuilt payment to be counted against its caps from the salvage on | It had expected that only from its retry on (bug 1451). |
 
 ## Holds and caps are weighed by their bytes
 
@@ -2335,6 +2338,11 @@ The script `leaving-voter-is-needed` drains a voter that lags, where it isolated
 
 **What is no longer tested.** The three tests of a hold that is open at the upgrade now cross from format 6 to 7, and so do not reach `holds/older.rs`. Only the samples and the ledger's tests of timers cover a hold of format 5.
 Nor does any test fail without `with_orders`, which carries a founder's or an old folder's orders with the votes.
+
+## The indexer asks the shards for their files
+
+`known_bug_1956_*` is now `a_file_that_only_a_shard_names_is_reported`. Its helper hands the indexer the files that shards link to, which is the fix, and its assertions are the same.
+It has no shard, so a new test on real processes covers the asking. In `past_balances_are_those_of_the_newest_earlier_entries_*`, `NotYet` gained a field.
 
 ## Late writes, and lost keys
 

@@ -298,3 +298,21 @@ fn known_bug_2173_the_lost_key_of_a_caller_with_a_fast_clock_is_held_back() {
         assert!(!bench.run(pay.split(' ').chain(["--timeout=1s"])).status.success(), "a lost key was judged afresh");
     });
 }
+
+/// A program sends every row, and does not stop at the first that is refused.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "a lost thaw has undone a new freeze")]
+fn known_bug_2242_no_row_undoes_a_freeze_of_the_restored_ledger() {
+    let old = Bench::start(1);
+    said(old.run(["open", "11", "PNY"]));
+    let name = back_up(&old);
+    ["freeze", "thaw"].iter().for_each(|change| _ = said(old.run([change, "11"])));
+    await_cut(&old);
+    let (list, new) = (said(backups(&archive(&old), &["lost", &name])), rehearse(&old, &name, 1));
+    said(new.run(["freeze", "11"]));
+    assert!(
+        rows_of(&list).iter().all(|row| !new.run(command(row)).status.success()),
+        "a lost thaw has undone a new freeze"
+    );
+}
