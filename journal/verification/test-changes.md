@@ -2304,7 +2304,7 @@ Nobody else has read these.
 | Half of the seeds of salvages have the shipped log, and half do not | With it there is less to rebuild. Those that have it must also keep all that it holds. |
 | `a_salvage_under_load_*` and `a_search_after_a_salvage_*` move the shipped log away before their salvages | They assert that some debit is rebuilt, or some payment lost, which the log prevents. Their assertions are unchanged. |
 | `a_lost_closing_sweeps_*` expects a closing with a new key to wait too | It had asserted the cause of bug 2010. |
-| The checker lets a salvage's advance credit several pockets | It had taken that for a payment to `main`, in seed 70 of `unarchived-salvage`. Only payments with the salvage's reference are excused, and their shares must add up. |
+| The checker lets a salvage's advance credit several pockets | It had taken that for a payment to `main`, in seed 70 of `unarchived-salvage`. Only a loss account's payments are excused, and their shares must add up. |
 | The transcripts take the sums of every 64th cut from a copy of the shard | Those cuts are no longer counted (bug 2039). The published numbers are unchanged. |
 | The salvage's judge expects a rebuilt payment to be counted against its caps from the salvage on | It had expected that only from its retry on (bug 1451). |
 

@@ -45,7 +45,7 @@ fn fault(payment: &Payment, hold: Option<&Payment>, refunded: Option<&Payment>) 
         allowed.extend(of_refunded.map_or(Shares::NONE, |it| it.credited.clone()).or_main(1).names());
     }
     allowed.extend(hold.iter().flat_map(|it| Vec::from_iter(it.terms().effects().drawn.or_main(1).names())));
-    let is_advance = terms.reference.as_ref().is_some_and(|it| it.as_str() == "salvage");
+    let is_advance = payment.transfer.from.is_loss();
     let due = match (extras.into, refunded) {
         (Some(pocket), _) => Shares::from_iter([(pocket, paid)]).unless_main(),
         (None, Some(sale)) => {

@@ -178,9 +178,8 @@ fn a_copy_of_the_archive_is_rolled_and_damage_names_the_time_that_can_be_reached
 fn a_roll_that_lacks_a_file_of_history_names_the_last_cut_before_that() {
     let mut old = Bench::start(1);
     wait_until_archived(&old);
-    let before = history(&old);
-    old.pay(1);
     await_cut(&old);
+    let before = history(&old);
     old.pay(1);
     wait_until_archived(&old);
     await_cut(&old);
@@ -190,7 +189,7 @@ fn a_roll_that_lacks_a_file_of_history_names_the_last_cut_before_that() {
     let refusal = backups(&archive(&old), &["roll"]);
     assert_fails(&refusal, "lacks history that it needs");
     let advice = String::from_utf8(refusal.stderr).unwrap();
-    let until = advice.split_whitespace().skip_while(|word| *word != "--until").nth(1).unwrap();
+    let until = advice.split_whitespace().skip_while(|word| *word != "--until").nth(1).expect(&advice);
     rehearse(&old, &roll(&archive(&old), &["--until", until.trim_end_matches('.')]).0, 1);
 }
 
