@@ -9,7 +9,7 @@
 **Fix.** The indexer waits out the fault model's 3 s between reading the state and listing the files.
 To have each writer wait until its file is listed would need no timer. It lost since it adds a listing to every write, and does nothing for the files of an earlier version.
 
-**Cost.** Each build of the index begins 3 s later. A search in a ledger's first 3 s waits for that, so that it need not say `unsearched`.
+**Cost.** Each build of the index begins 3 s later. A search in a ledger's first 3 s waits for that, so that it need not say `unsearched`. The index then has those seconds' files to read, so any search waits a second for an unfinished index, where it waited half of one.
 
 **What is left.** `backups lost` and the salvage list the files too. They were not examined for this.
 

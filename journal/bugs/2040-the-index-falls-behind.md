@@ -10,6 +10,8 @@
 
 **Cost.** None. A batch of full files takes about as much memory as before.
 
+**Result.** In one run of the same load, no file waited at the end, and a search took 1.1 s.
+
 **What is left.** By arithmetic the limit is now about 180 files a second at that store, or 1,800 busy shards, and deletions set it. Older files are still read two at a time, so a restored year takes months to index. Status does not show the backlog.
 
 **Test.** `a_backlog_of_small_files_is_taken_in_by_one_change_of_state`, which was seen to fail without the fix.

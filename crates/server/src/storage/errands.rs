@@ -8,14 +8,14 @@ use std::{
 
 use archive::{Archive, Error, LISTING_TIMEOUT, is_index_unbegun};
 use client::{Client, Credentials};
-use ledger::{PaymentPage, PaymentSearch, Unsearched};
+use ledger::{PaymentPage, PaymentSearch};
 use wire::Addr;
 
 use super::lost_files::LostFiles;
 
 /// A new ledger's index is complete within a few requests of its wait for late listings, so a search that finds it incomplete waits
 /// this much longer.
-const INDEXING_WAIT: Duration = Duration::from_millis(500);
+const INDEXING_WAIT: Duration = Duration::from_secs(1);
 const INDEXING_POLL: Duration = Duration::from_millis(50);
 /// The pause after the check of inherited history has failed. An ancestor may be gone for good.
 const CHECK_RETRY: Duration = Duration::from_secs(60);
@@ -73,8 +73,8 @@ pub(super) async fn find_payments(
     if page.unsearched.is_some() {
         tend_index(indexer, indexing);
     }
-    let patience = |it: Unsearched| if is_index_unbegun(it) { LISTING_TIMEOUT + INDEXING_WAIT } else { INDEXING_WAIT };
-    while page.unsearched.is_some_and(|it| it.is_indexing && began.elapsed() < patience(it)) {
+    let listing = if page.unsearched.is_some_and(is_index_unbegun) { LISTING_TIMEOUT } else { Duration::ZERO };
+    while page.unsearched.is_some_and(|it| it.is_indexing) && began.elapsed() < listing + INDEXING_WAIT {
         tokio::time::sleep(INDEXING_POLL.max(began.elapsed() / 16)).await;
         page = archive.find_payments(search, depth).await?;
     }
