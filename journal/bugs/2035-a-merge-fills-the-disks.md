@@ -14,5 +14,5 @@ A receiver says that it is short of disk even if it is also slow or out of memor
 
 **Cost.** A nearly full disk has up to 24 MiB less.
 
-**What stays open.** A node that is leaving does not also say that it is short of disk, since a packet has room for one condition. So its leader may still send it a merge.
+**What stays open.** A node that is leaving does not also say that it is short of disk, since a packet has room for one condition. So its leader may still send it a merge. The expected failure is `known_bug_2035_so_does_one_that_is_drained`.
 A disk that something else fills within two seconds, from over 1 GiB, has no reserve.

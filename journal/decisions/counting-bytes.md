@@ -53,6 +53,14 @@ Three nodes of 512 MiB had one shard, and took labels or holds until they refuse
 
 A rebooted node holds its shard twice, until the new replica has replaced the old. With autoscaling a shard is a sixteenth of the memory at most. Here it was off.
 
+With 3 GiB and 628,000 labelled accounts the same steps took 1,450, 1,782, 1,878, 1,878, 1,148 and 2,068 MiB, and the backup 53 s. On full nodes of 1 GiB, 900 lists at once took one to 697 MiB, and 1,115 of their 1,800 calls were refused.
+
+With one upgraded follower of 768 MiB, two leaders of `0765af22` stopped at 815,000 holds, and no node passed 692 MiB. A merge then took the two old nodes over their memory, and the new one to 717.
+
+## Speed
+
+`measure 4000000 1000 counted 2` ran three times each, alternately, on a busy machine. A payment took 477, 338 and 420 ns on `0765af22`, and 325, 386 and 434 ns now. The final digests were equal. The leader's admission was not timed.
+
 ## What is still not counted
 
 The sums of a bucket's currencies, sparse pages of receipts, a copy's backlog, the archive's cache of 128 MiB, and the pages that an HTTP server gathers. Only the backstop sees those.

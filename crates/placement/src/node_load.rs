@@ -307,6 +307,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "its leader goes on")]
+    fn known_bug_2035_so_does_one_that_is_drained() {
+        let mut load = NodeLoad { is_short_of_disk: true, ..NodeLoad::default() };
+        load.recount([ReplicaLoad { is_taking: true, ..ReplicaLoad::default() }].into_iter());
+        assert_eq!(load.condition(Intent::Drain, &LIMITS), Condition::ShortOfDisk, "its leader goes on with the merge");
+    }
+
+    #[test]
     fn a_recount_weighs_leaders_and_pending_groups() {
         let follower = ReplicaLoad { accounts: 600_000, ..ReplicaLoad::default() };
         let leader = ReplicaLoad { led_ops: Some(500), ..follower };
