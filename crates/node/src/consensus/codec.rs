@@ -25,6 +25,10 @@ pub(crate) fn is_vote(message: &RaftMessage) -> bool {
     KINDS.get(usize::from(message.kind)) == Some(&MessageType::MsgRequestVoteResponse) && !message.reject
 }
 
+pub(super) fn is_append(message: &RaftMessage) -> bool {
+    KINDS.get(usize::from(message.kind)) == Some(&MessageType::MsgAppend)
+}
+
 pub(crate) fn is_acknowledgement(message: &RaftMessage) -> bool {
     KINDS.get(usize::from(message.kind)) == Some(&MessageType::MsgAppendResponse) && !message.reject
 }

@@ -5,10 +5,9 @@
 //!
 //! Invariant: what is kept weighs at most [`MAX_BYTES`].
 
-use raft::eraftpb::MessageType;
 use wire::{Addr, LatestBoot, RaftEntry, RaftMessage};
 
-use super::Consensus;
+use super::{Consensus, codec::is_append};
 use crate::env::Env;
 
 const MAX_BYTES: usize = 32 << 10;
@@ -42,7 +41,7 @@ impl EarlyAppends {
 
 impl Consensus {
     pub fn receive(&mut self, from: &Addr, envelope: RaftMessage, boots: &[LatestBoot], env: &mut Env) {
-        let is_early = envelope.kind == MessageType::MsgAppend as u8 && envelope.index > self.last_index();
+        let is_early = is_append(&envelope) && envelope.index > self.last_index();
         if is_early && self.early_appends.bytes() + weight(&envelope) <= MAX_BYTES {
             self.early_appends.0.push(Append { from: from.clone(), envelope: envelope.clone(), boots: boots.to_vec() });
         }

@@ -5,7 +5,7 @@
 //! The key alone chooses the register, so two cashiers meet there. A claim is sent as a payment from the register to the cashier.
 //! It moves nothing, but is remembered, forgotten and looked up like any outcome, and so a second cashier's gets a conflict.
 
-use ledger::{AccountId, Amount, Outcome, Rejection, Terms, Transfer};
+use ledger::{AccountId, Amount, Outcome, Rejection, Shard, Terms, Transfer};
 use wire::{Answer, DataOp, Format, TokenId, Unavailable};
 
 use super::refunds::Refunds;
@@ -19,6 +19,15 @@ use crate::{
 #[inline]
 pub(crate) fn needs_claim(transfer: Transfer, env: &Env) -> bool {
     transfer.from.is_cashier() && !transfer.to.serves_reserve() && env.format >= Format::V7
+}
+
+/// Whether it must not be proposed yet. In a pause only a listed request is paid, which has had its claim.
+pub(crate) fn lacks_claim(transfer: Transfer, request: &PendingRequest, shard: &Shard, env: &Env) -> bool {
+    needs_claim(transfer, env)
+        && !request.is_claimed
+        && !request.is_unanswered()
+        && !shard.is_paused(transfer.from)
+        && shard.is_new(transfer.from, transfer.id, request.absence)
 }
 
 /// A node of the version before passes on any payment from a register, and history could not keep its amount or terms.

@@ -1,6 +1,6 @@
 //! Checks that nothing is sent that an earlier version could not read. Every simulated version is this code, and could.
 
-use ledger::{Command, Timestamp};
+use ledger::{Command, Manner, Timestamp};
 use wire::{Format, Formats, Op, Packet, PeerMessage, PeerOp, Request};
 
 use crate::Failure;
@@ -23,7 +23,16 @@ fn since(message: &PeerMessage) -> Format {
 
 fn since_command(command: &Command) -> Format {
     let row = postcard::to_stdvec(command).and_then(|bytes| postcard::from_bytes::<u32>(&bytes));
-    if row.expect("a command could not be encoded") < FIRST_NEW_COMMAND { Format::V6 } else { Format::V7 }
+    let is_new_row = row.expect("a command could not be encoded") >= FIRST_NEW_COMMAND;
+    if is_new_row || matches!(command, Command::Pay(it) if is_new_manner(it.manner())) {
+        Format::V7
+    } else {
+        Format::V6
+    }
+}
+
+fn is_new_manner(manner: Manner) -> bool {
+    manner.is_claim || manner.takes_back_shares || manner.keeps_expiry || manner.traces_all
 }
 
 pub fn check(packet: &Packet) -> Result<(), Failure> {

@@ -65,6 +65,28 @@ fn one_key_pays_one_payee_in_a_race_and_after_it_has_been_forgotten_and_merged()
     }
 }
 
+/// Bug 2234. A key that is dated ahead waits for a check of the clocks, and the pause ends meanwhile.
+#[test]
+fn a_key_that_arrives_as_a_pause_ends_pays_one_payee() {
+    let mut world = cluster(0);
+    let shard = AccountId::from(PAYEES[0]).key();
+    let paused = ask(&mut world, Ask::Pause(shard));
+    let ahead = world.date().plus(Duration::from_secs(5));
+    let (ids, mut calls) = (Vec::from_iter((0..16).map(|key| TransferId::new(ahead, key))), Vec::new());
+    for (sent, &id) in ids.iter().enumerate() {
+        if sent == 4 {
+            world.ask(0, Ask::Resume(shard)).unwrap();
+        }
+        calls.push(world.ask(0, top_up(id, PAYEES[0])).unwrap());
+        world.run_for(Duration::from_micros(300)).unwrap();
+    }
+    world.run_for(Duration::from_secs(3)).unwrap();
+    assert!(calls.iter().any(|&call| world.calls()[call].paid().is_some()), "{:?}", world.calls()[paused].reply);
+    for id in ids {
+        race(&mut world, id);
+    }
+}
+
 /// Bug 2231.
 #[test]
 fn no_caller_pays_from_a_register() {

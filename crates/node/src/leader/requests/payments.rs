@@ -17,7 +17,10 @@ use crate::{
         overdue::{awaits_expiry, has_holds},
     },
     leader::Leader,
-    payments::{claims::is_claim, timeouts::FUTURE_TOLERANCE},
+    payments::{
+        claims::{is_claim, lacks_claim},
+        timeouts::FUTURE_TOLERANCE,
+    },
     time::Members,
 };
 
@@ -105,6 +108,10 @@ impl Leader {
         }
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");
         let command = self.admit(transfer, terms, request.absence, group, cx).and_then(|manner| {
+            // A pause has ended, or the format has changed, since it was dispatched.
+            if lacks_claim(transfer, &request, &group.shard, &cx.env) {
+                return Err(Answer::Retry(Unavailable::Crowded));
+            }
             let refunded_amount = match request.findings().original {
                 Some(Original::Paid(amount)) => Some(amount),
                 _ => None,

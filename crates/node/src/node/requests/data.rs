@@ -8,7 +8,7 @@ use crate::{
     Node,
     context::{Context, LongRead, PendingRequest, View, network},
     env::output::Caller,
-    payments::claims::needs_claim,
+    payments::claims::lacks_claim,
 };
 
 impl Node {
@@ -64,13 +64,8 @@ impl Node {
             Some(Check::Pockets(payee)) => {
                 self.refunds.look_up_pockets(payee, request, &mut self.cx.waits, network!(self.cx))
             }
-            // In a pause only a listed request is paid, which has had its claim.
             None if let Some((transfer, _)) = request.op.payment()
-                && needs_claim(transfer, &self.cx.env)
-                && !request.is_claimed
-                && !request.is_unanswered()
-                && !group.shard.is_paused(transfer.from)
-                && group.shard.is_new(transfer.from, transfer.id, request.absence) =>
+                && lacks_claim(transfer, &request, &group.shard, &self.cx.env) =>
             {
                 self.refunds.claim(transfer, request, &mut self.cx.waits, network!(self.cx))
             }
