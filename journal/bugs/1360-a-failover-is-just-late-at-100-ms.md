@@ -28,7 +28,11 @@ The crew is recorded at 1,549 ms, and plays no part. One TCP connection does not
 
 Seed 398, which took 1.331 s, has another cause. Both followers campaigned and split the vote, in spite of [the rule for ties](37-other-limits-of-time.md). The old build had no failover that long in 1,500, and why the rule failed has not been traced.
 
-**Open.** A follower could keep an append that comes early until the gap is filled. Or the winner's first mark could record a silent leader as out, which saves the later marks but [may shut out a straggler](../decisions/crews.md#what-is-not-covered). Neither was tried.
+**Fix.** A follower keeps up to 32 KiB of appends that come early, and takes each in again once its gap is filled (`consensus/early.rs`). It still refuses them first, so the leader sees nothing new.
+The first hundred seeds had turned up a late one again, seed 60 at 1.005 s. With the fix, none of seeds 0 to 2,999 is late: the median is 865 ms and the longest 963. The split vote of seed 398 did not recur in those, and is still not explained.
 
-**Test.** The first hundred seeds pass again, by luck. `known_bug_1360_*` searches 900 more, and is expected to fail.
-Any change to the order of events deals the seeds afresh, so either may flip with no change in the odds. Compare some hundreds of seeds before calling that a fix or a regression.
+**Tried, and not kept.** The winner skipped its wait of 12 ms for the vote of a leader that had long been silent. That left one late failover in 1,000, and did not touch the cause.
+
+**Cost.** Those bytes for each replica, and one more acknowledgement for each such append. No real network was tried, and nothing was timed on real processes.
+
+**Test.** `so_it_is_in_900_more_failovers`, which was expected to fail until this fix.

@@ -66,17 +66,12 @@ fn a_leader_is_replaced_within_a_second_over_round_trips_of_100_ms() {
     assert_fast(100 * MS);
 }
 
-/// About one failover in a hundred is late, which the hundred seeds above may miss.
+/// Bug 1360 made one failover in a hundred late, which the hundred seeds above may miss.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "took over a second")]
-fn known_bug_1360_so_it_is_in_900_more_failovers() {
+fn so_it_is_in_900_more_failovers() {
     let (wait, seed) = (100..1000).into_par_iter().map(|it| (longest_wait(100 * MS, None, it), it)).max().unwrap();
-    assert!(
-        wait <= 1400 * MS,
-        "the failover of seed {seed} took {wait:?}, which is more than the bug is known to cost"
-    );
-    assert!(wait <= SECOND, "the failover of seed {seed} took over a second");
+    assert!(wait <= SECOND, "the failover of seed {seed} took {wait:?}");
 }
 
 /// An election, the new leader's first entry, the caller's discovery and its read take about seven round trips.
