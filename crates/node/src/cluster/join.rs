@@ -140,7 +140,9 @@ mod tests {
         let (disk, boot) = (testing::IDENTITY.disk, testing::IDENTITY.boot);
         let member =
             Member { replica: ReplicaId(1), name: "n1".into(), addr: "n1".into(), domain: "n1".into(), disk, boot };
-        let (roster, birth) = (Roster::of(vec![member.clone()]), Birth::Blank { anchor: Key(0), epoch: Epoch(1) });
+        let leader = Member { replica: ReplicaId(2), name: "n2".into(), addr: "n2".into(), ..member.clone() };
+        let roster = Roster { learners: vec![member.clone()], ..Roster::of(vec![leader]) };
+        let birth = Birth::Blank { anchor: Key(0), epoch: Epoch(1) };
         let create = PeerMessage::Create(Box::new(Create { member, group: GroupId(1), roster, birth }));
         node.handle(
             Now::default(),

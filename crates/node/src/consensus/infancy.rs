@@ -42,10 +42,11 @@ impl Consensus {
             0 => matches!(message.msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote),
             _ => message.commit > GENESIS.index,
         };
-        if is_shown && self.is_infant() && !self.may_be_empty {
+        let has_lost_log = is_shown && self.is_infant() && !self.may_be_empty;
+        if has_lost_log {
             self.vouching.revoke(env);
         }
-        self.remembers_nothing()
+        has_lost_log
     }
 
     /// The same for the roster of a snapshot that it is sent.

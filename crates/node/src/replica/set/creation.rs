@@ -16,12 +16,16 @@ use crate::{
 };
 
 impl Replica {
-    /// Whether it is an earlier replica of that one's group, with a log, whose voters are on the same disks.
+    /// Whether it is an earlier voter of that one's group, with a log, whose fellows are on the same disks. A replacement that has come
+    /// since the machine went back shows nothing, and is listed after the voter that it replaces.
     fn is_forebear_of(&self, heir: &Create) -> bool {
         let disks = |roster: &Roster| BTreeSet::from_iter(roster.voters.iter().map(|voter| voter.disk));
+        let roster = self.group.consensus.roster();
         self.group.applied.index > 0
             && self.origin.member != heir.member
-            && disks(self.group.consensus.roster()) == disks(&heir.roster)
+            && roster.version <= heir.roster.version
+            && roster.voters.iter().find(|it| it.disk == heir.member.disk) == Some(&self.origin.member)
+            && disks(roster) == disks(&heir.roster)
     }
 }
 
