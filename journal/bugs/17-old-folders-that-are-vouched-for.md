@@ -189,5 +189,6 @@ Nothing there knows a kind of record. A snapshot that can be neither checked nor
 **Price.** A shard that needs this voter, with its archive away and that disk full, waits. Until the upgrade the old look-up is used (`erasure/format5.rs`).
 
 **Not looked for.** A change that writes no record of history: a cleared cap, an order or a token. It is noticed only if a record follows it.
+A snapshot must now also have the replica's standing orders (`forks::a_replica_with_a_lost_token_*`). A replica that was replaced is still deleted, since no look-up asks for orders: `known_bug_17_*` shows that.
 
 **Tests.** The two that were `known_bug_17_*`, which failed before. No test has a fork within one millisecond.

@@ -28,3 +28,9 @@ A ballot with no digest also no longer tells a voter of a commit.
 So the append, which a busy shard needs since its snapshot ends after the probe, has no test. The rule for ballots has no test of its own, since the first fix keeps any story from reaching it.
 
 **Cost.** One small message and its answer for each snapshot.
+
+## The rest
+
+A receiver now installs a snapshot only once an append has named that very copy's end, and the sender always sends one. So a lost append costs one resent slice, and an earlier append cannot hide it.
+Whether a log already reaches the snapshot is judged by that digest too, so rival entries no longer pass for it. That part has no test of its own.
+`catching_up::a_snapshot_waits_until_its_sender_has_named_its_end` breaks each packet off after the last slice, and fails with the planted bug `snapshot-does-not-await-its-digest`.

@@ -2350,3 +2350,13 @@ It has no shard, so a new test on real processes covers the asking. In `past_bal
 | --- | --- | --- |
 | `second_places_and_switch_overs_leave_one_ledger_*` | A switch-over that fails is tried once more, for the same cluster. The seeds and the floor are as they were. "No lease since the drain" is now asked of the old ledger and those before it: in seed 33 a restore had replaced the *new* one between the attempts. | Its floor of 500 switch-overs was the mean: the released code gives 523 on seeds 0 to 999, and 485 on the next thousand. With a few more requests that can fail it gave 463. Repeated attempts are also where bug 2002 was. |
 | Tests that replace a cluster, and the outside check | They give `--judge-afresh`, or run `resume` after a promotion. | They send lost keys again, and expect what was then the default. Two tests check the new one. |
+
+## An order to rebuild must be repeated
+
+These follow from [bug 2001](../bugs/2001-a-restored-survivor-rebuilds-again.md) and [bug 2000](../bugs/2000-restored-spares-revive-a-shard.md). Nobody else has read them.
+
+| test | change | as strict? |
+| --- | --- | --- |
+| `rebuild/archive-is-away` | It had the survivor go on by itself on a remembered order, which is the bug. The operator now asks again. | **Weaker** on that. The payment has the same limit. |
+| The simulated operator, in the calm and in `repairs` and `zones` | It asked each survivor once. It now asks until the examination has ended, as the command does. | Yes. The total times are the same. |
+| `cluster::join::tests` | Their invitation was of a blank voter, which no node makes now. It is of a learner. | Yes. |

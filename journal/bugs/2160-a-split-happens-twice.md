@@ -1,0 +1,13 @@
+# 2160. A split happened twice
+
+**Found by** a story in the simulator, written to attack the fix of [bug 2000](2000-restored-spares-revive-a-shard.md). It needs packets to come again, which TCP does not do. By reading, two sleeping leaders of the giver would do as well.
+
+**How it showed.** All three first members were restored to before the split, after their shard had been merged away. The giver's messages came again, and the group was activated a second time, with the old balances.
+
+**Cause.** No member had a log, so none could show up the others. Nothing in the messages was fresh.
+
+**Fix.** A new group's leader asks the giver's, through that one's log, whether the split is still unsealed, before it agrees or takes its first parcel (`handoff/birthright.rs`). **The question is new in format 7,** so the gap stays open until the upgrade.
+
+**Test.** `restored_memory::nor_do_all_three_*`, which failed under 20 seeds of 20.
+
+**Cost.** A split begins one round trip and one commit later. The seal is no longer.
