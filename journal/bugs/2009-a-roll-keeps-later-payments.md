@@ -11,3 +11,5 @@
 **Tests.** `waybills_are_dated_like_their_entries_though_clocks_are_behind`. Every simulated cut is also checked for a record from after its time, and for a `began` that has not come.
 
 **Cost.** One field of a stand, in format 7.
+
+**2245** came with this fix, and was found by independent testing of it. The count misses a pause of all nodes, so after a pause of a minute every cut was named a minute too early, and a switch-over failed. `began` may now follow the wall clocks as far as the store's clock does. The test is `a_cut_is_named_for_its_own_time_after_a_pause_of_all_nodes`.

@@ -371,10 +371,10 @@ impl Rounds {
 }
 
 /// A time that has passed. One slow clock does not take it behind the last that the others agreed on, and a step of all clocks does not
-/// take it beyond the count.
+/// take it beyond both the count and the store's clock. The count alone misses a pause of all nodes.
 fn passed(clock: &Clock, now: Duration) -> Timestamp {
     let by_walls = clock.earliest().unwrap_or(clock.time(now)).max(clock.passed());
-    clock.kept().map_or(by_walls, |kept| kept.min(by_walls))
+    clock.kept().max(clock.by_store()).map_or(by_walls, |borne_out| borne_out.min(by_walls))
 }
 
 impl Head {

@@ -625,8 +625,14 @@ impl Clock {
 
     /// The last date on which the clocks agreed, or else the earliest that they show, the store's too.
     pub fn passed(&self) -> Timestamp {
-        let store = self.store.time(self.own, self.read_at).map(|it| it.time.low.plus(self.read_at));
-        self.estimate.passed.unwrap_or_else(|| store.into_iter().fold(self.time(self.read_at), Timestamp::min))
+        self.estimate
+            .passed
+            .unwrap_or_else(|| self.by_store().into_iter().fold(self.time(self.read_at), Timestamp::min))
+    }
+
+    /// The earliest that the store's clock may show.
+    pub fn by_store(&self) -> Option<Timestamp> {
+        self.store.time(self.own, self.read_at).map(|it| it.time.low.plus(self.read_at))
     }
 
     /// The date for an entry. None while the node waits for a check, and in a tie.

@@ -51,14 +51,16 @@ fn a_salvage_replays_the_archive_and_rebuilds_debits() {
 #[test]
 #[ignore = "long"]
 fn the_seeds_that_once_failed_pass() {
+    let run =
+        |faults, seed| seeded::salvage_without_log(faults, seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     for seed in [9_000_067, 9_000_247, 9_001_865, 9_003_827, 9_004_120, 9_002_442] {
-        reports(Faults::Salvage, seed..seed + 1);
+        run(Faults::Salvage, seed);
     }
     for seed in [9_000_385, 9_003_032, 9_003_569] {
-        reports(Faults::MisdatedSalvage, seed..seed + 1);
+        run(Faults::MisdatedSalvage, seed);
     }
     for seed in [60_000_087, 70_000_264, 70_000_290] {
-        reports(Faults::UnarchivedSalvage, seed..seed + 1);
+        run(Faults::UnarchivedSalvage, seed);
     }
-    reports(Faults::FindingSalvage, 70_000_211..70_000_212);
+    run(Faults::FindingSalvage, 70_000_211);
 }

@@ -317,3 +317,14 @@ fn waybills_are_dated_like_their_entries_though_clocks_are_behind() {
         assert!(is_recent(newest.time) && is_recent(began), "{began:?} to {:?} at {now:?}", newest.time);
     }
 }
+
+#[test]
+fn a_cut_is_named_for_its_own_time_after_a_pause_of_all_nodes() {
+    let (mut world, nodes) = three_nodes();
+    let pauses = nodes.map(|node| world.inject(Fault::Pause { node, suspended: false }).unwrap());
+    world.run_for(60 * SECOND).unwrap();
+    pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
+    pay_for(&mut world, 5 * SECOND);
+    let oldest = pay_for(&mut world, 5 * SECOND);
+    assert!(oldest < 3 * SECOND, "the newest whole cut was named {oldest:?} early");
+}

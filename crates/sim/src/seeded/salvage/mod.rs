@@ -23,7 +23,7 @@ pub use self::reinstating::Reinstatement;
 use super::{Adversary, Faults, Report, contend, load::Load, nemesis::Nemesis, pick, shape, span};
 use crate::{Damage, Failure, Fault, Parties, Party, Shape, World};
 
-pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
+pub fn simulate(faults: Faults, hides_log: bool, rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     let shape = shape::any(rng);
     let (nodes, backup_every) = (
         usize::from(shape.replicas) + pick(rng, &[0, 2, 3, 6]),
@@ -54,7 +54,7 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     outage.into_iter().try_for_each(|fault| old.heal(fault))?;
     contend(&mut old, &mut load, &mut Peace, span(rng, 1, 4000))?;
     // Without it a salvage loses more, and has more to rebuild.
-    if old.fingerprint().is_multiple_of(2) {
+    if hides_log || old.fingerprint().is_multiple_of(2) {
         old.hide_shipped_log();
     }
     if rng.random_ratio(1, 3) {
