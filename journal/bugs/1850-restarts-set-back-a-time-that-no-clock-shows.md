@@ -19,7 +19,9 @@ With 10 ms, those six restarts added about 30 ms. A node cannot tell how much of
 
 **Why the sketched fix was not built.** It was to judge holds by the latest possible time. Say that n1, n2 and n3 know the time only to within 150 ms, and a capture comes within that span of `expires_at`.
 If it came just before, "a hold lasts as long as asked" demands that it be paid. If it came just after, "it is not captured from `expires_at`" demands that it be refused. They see the same in both, so the sketch would only trade late captures for short holds.
-This argument has had no second reading.
+
+**A second reading refuted that,** on paper, for the case that the test has. The argument takes the counted lifetime and the told `expires_at` for one instant, and they are two. The test's hold is opened after the last leap, so its count is exact, and only the told date is early.
+To tell `expires_at` from the latest possible time, and close by the count as now, would keep both halves. A hold could then close up to that span before its told date. The argument stands for doubt that grows after the opening. **That fix is the next to try.**
 
 **What is left to try.** The span need not grow with each leap. The edges of the store's seconds, over many looks, would bound it by a round trip to the store.
 

@@ -1,4 +1,4 @@
-# 2230 and 2231. What the claim of a top-up's key broke
+# 2230, 2231 and 2234. What the claim of a top-up's key broke
 
 **Found by** independent testing of the fix of [bug 2013](2013-a-cashiers-key-pays-each-payee.md), on `dd9b181a`. No release had them.
 
@@ -7,6 +7,13 @@
 **Fixed.** A caller with the scope `reserve` sent 5 from a register's id, and was told that it was paid. History keeps no amount for a claim, so a replaced replica later found another record in the place of its own, and the shard stopped for good.
 
 The cause was that any payment from such an id counted as a claim. A caller's is now refused, and only a payment of 1 with no terms is a claim. It costs nothing. The test is `no_caller_pays_from_a_register`.
+
+## 2234. A top-up that arrived as a pause ended claimed no key
+
+**Fixed.** Top-ups ran through 20 pauses, with keys that were 2 s ahead. 73 keys of 1,024 then paid a second payee.
+
+A paused cashier's top-up skipped its claim, since the leader would refuse it. But a key that is ahead first waits for a check of the clocks, and the pause could end meanwhile. The leader now asks the same question again as it proposes, which also covers the moment of `upgrade`.
+Such a top-up is told to try again, and there is no other cost. The test is `a_key_that_arrives_as_a_pause_ends_pays_one_payee`, which was seen to fail without the fix.
 
 ## 2230. A dead shard stops some top-ups in every shard
 

@@ -2329,7 +2329,7 @@ These went with the code that they tested. Each that also ran in format 6 still 
 | The runs of `zones` in the older format, and `a_shard_made_while_a_zone_was_out_serves_without_another_*` | They passed only without crews. From format 6 on that story is bug 1330. |
 | Three tests of real processes: a token from before the upgrade, no rebuild before it, and a rebuilt capture of format 5 | The ledger's own test of the last remains. |
 | Three digests in `a_node_that_has_heard_first_confirms_*`, and the library's two tests of its count | Only a caller in format 5 sends those. |
-| 18 planted bugs | Their code is gone. |
+| 18 planted bugs | The code of 15 is gone. That of the three `*-without-orders` lives on, and their tests are gone. |
 
 `nor_does_it_stop_a_bare_majority_for_which_the_archive_stands_in` went too, since it passed only without crews. The scripts of upgrades, `lost_disks` and `reservations` now name formats 6 and 7 where they named 5 and 6.
 The script `leaving-voter-is-needed` drains a voter that lags, where it isolated one, which would now be recorded as out. Its answers are the same.
@@ -2338,6 +2338,10 @@ The script `leaving-voter-is-needed` drains a voter that lags, where it isolated
 
 **What is no longer tested.** The three tests of a hold that is open at the upgrade now cross from format 6 to 7, and so do not reach `holds/older.rs`. Only the samples and the ledger's tests of timers cover a hold of format 5.
 Nor does any test fail without `with_orders`, which carries a founder's or an old folder's orders with the votes.
+
+**A second reader,** a model that wrote none of it, found the rest as strict for formats 6 and 7, with two exceptions besides those planted bugs.
+The simulator's check that nothing new is sent in the old format looked only for new rows, and so could not fail. It now looks at a payment's manner too.
+And the two tests `a_deposed_leaders_release_stalls_no_drain*` have lost their proof that the race is met, so they may assert nothing. That is not mended.
 
 ## The indexer asks the shards for their files
 
