@@ -111,6 +111,7 @@ Older entries also use these words:
 - [bundles.md](decisions/bundles.md): batches that stay whole, and what a million a second breaks.
 - [edge.md](decisions/edge.md): one edge for both protocols.
 - [handshake-ration.md](decisions/handshake-ration.md): spreading the handshakes that follow a stall, and relay links on the event loop.
+- [overload-over-http.md](decisions/overload-over-http.md): callers that have left, the door's share of the CPU, and a room for batches that follows the rate.
 - [engine.md](decisions/engine.md): a cheaper engine.
 - [gathering-packages.md](decisions/gathering-packages.md): packages that gather.
 - [edge-floor.md](decisions/edge-floor.md): the edge against a bare echo, `io_uring` for sockets, and what trimming its own code gains.

@@ -3,6 +3,7 @@
 mod analyst;
 #[path = "../common/known_bugs.rs"]
 mod known_bugs;
+mod one_core;
 #[path = "../clients/python.rs"]
 mod python;
 mod restored;

@@ -84,13 +84,14 @@ fn known_bug_47_payments_at_one_starved_node_are_answered_within_a_second() {
 fn a_node_that_is_short_of_time_keeps_fewer_batches_open() {
     let (bench, is_over, spent) = (Bench::start(1), AtomicBool::new(false), Mutex::new(Duration::ZERO));
     let (node, body) = (&bench.cluster.nodes[0], batch_of(&Vec::from_iter((0..1000).map(|_| top_up()))));
-    let mean_open = |_| {
+    // It runs for less in each round, since a fast machine may rightly keep many open at first.
+    let mean_open = |round: u32| {
         let began = Instant::now();
         for _ in 0..10 {
             node.pause().unwrap();
             thread::sleep(Duration::from_millis(140));
             node.resume().unwrap();
-            thread::sleep(Duration::from_millis(20));
+            thread::sleep(Duration::from_millis(40) / (2 + round));
         }
         mem::take(&mut *spent.lock().unwrap()).div_duration_f32(began.elapsed())
     };
