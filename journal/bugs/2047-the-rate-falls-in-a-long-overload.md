@@ -16,5 +16,5 @@ It was traced and mended on three nodes that share one core. **It has not been r
 
 **Cost.** A full node refuses sooner, so a hiccup there can cost a batch a second more. While its callers' backlog is long, a refusal takes 250 ms, and asks for a pause of up to 4 s.
 
-**Tests.** `a_node_that_is_short_of_time_keeps_fewer_batches_open` fails with `0765af22` as the node. Its first draft failed once in 20 runs with the fix too: the node was fast enough for 16 batches, so it now gets less time in each round. The rest have unit tests in `server::clients::room`, `server::clients::sockets` and `http::load`, which are of new code.
+**Tests.** `a_node_that_is_short_of_time_keeps_fewer_batches_open_and_asks_for_longer_pauses` fails with `0765af22` as the node. Its first draft failed once in 20 runs with the fix too: the node was fast enough for 16 batches, so it now gets less time in each round. On crowded cores the old node then passed that count in three runs of four, so the test also wants a longer `Retry-After`. The rest have unit tests in `server::clients::room`, `server::clients::sockets` and `http::load`, which are of new code.
 No test shows cause 2, or the slower refusal.

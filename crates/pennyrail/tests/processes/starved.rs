@@ -4,7 +4,7 @@ use std::{
     mem,
     sync::{
         Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     thread,
     time::{Duration, Instant},
@@ -81,9 +81,10 @@ fn known_bug_47_payments_at_one_starved_node_are_answered_within_a_second() {
 /// that are answered gives how many of those are open on average.
 #[test]
 #[ignore = "long"]
-fn a_node_that_is_short_of_time_keeps_fewer_batches_open() {
+fn a_node_that_is_short_of_time_keeps_fewer_batches_open_and_asks_for_longer_pauses() {
     let (bench, is_over, spent) = (Bench::start(1), AtomicBool::new(false), Mutex::new(Duration::ZERO));
     let (node, body) = (&bench.cluster.nodes[0], batch_of(&Vec::from_iter((0..1000).map(|_| top_up()))));
+    let longest_pause = &AtomicU32::new(0);
     // It runs for less in each round, since a fast machine may rightly keep many open at first.
     let mean_open = |round: u32| {
         let began = Instant::now();
@@ -96,7 +97,7 @@ fn a_node_that_is_short_of_time_keeps_fewer_batches_open() {
         mem::take(&mut *spent.lock().unwrap()).div_duration_f32(began.elapsed())
     };
     let has_fewer = thread::scope(|scope| {
-        for mut web in (0..40).map(|_| bench.web(0, &bench.cluster.admin)) {
+        for mut web in (0..80).map(|_| bench.web(0, &bench.cluster.admin)) {
             let (is_over, spent, body) = (&is_over, &spent, &body);
             scope.spawn(move || {
                 while let (false, began) = (is_over.load(Relaxed), Instant::now()) {
@@ -104,14 +105,17 @@ fn a_node_that_is_short_of_time_keeps_fewer_batches_open() {
                         Some((200, _)) => *spent.lock().unwrap() += began.elapsed(),
                         _ => thread::sleep(Duration::from_millis(100)),
                     }
+                    longest_pause.fetch_max(web.retry_after.unwrap_or(0), Relaxed);
                 }
             });
         }
-        let has_fewer = (0..12).map(mean_open).inspect(|open| println!("{open}")).skip(2).any(|open| open < 16.0);
+        // A node that is very late refuses every batch in any case, so few open ones alone would show little.
+        let mut rounds = (0..24).map(mean_open).inspect(|open| println!("{open}")).skip(2);
+        let has_fewer = rounds.any(|open| open < 16.0 && longest_pause.load(Relaxed) > 1);
         is_over.store(true, Relaxed);
         has_fewer
     });
-    assert!(has_fewer, "it went on keeping most of 32 batches open");
+    assert!(has_fewer, "it kept most of 32 batches open, or asked for pauses of only {longest_pause:?} s");
 }
 
 /// Each round begins when the nodes have gone back to long sleeps, in which some notice the stops sooner than others.
