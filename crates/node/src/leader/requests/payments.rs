@@ -17,7 +17,10 @@ use crate::{
         overdue::{awaits_expiry, has_holds},
     },
     leader::Leader,
-    payments::{claims::is_claim, timeouts::FUTURE_TOLERANCE},
+    payments::{
+        claims::{is_claim, lacks_claim},
+        timeouts::FUTURE_TOLERANCE,
+    },
     time::Members,
 };
 
@@ -105,6 +108,10 @@ impl Leader {
         }
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");
         let command = self.admit(transfer, terms, request.absence, group, cx).and_then(|manner| {
+            // A pause has ended, or the format has changed, since it was dispatched.
+            if lacks_claim(transfer, &request, &group.shard, &cx.env) {
+                return Err(Answer::Retry(Unavailable::Crowded));
+            }
             let refunded_amount = match request.findings().original {
                 Some(Original::Paid(amount)) => Some(amount),
                 _ => None,
@@ -114,7 +121,7 @@ impl Leader {
             let keeps_breakdown = manner.keeps_breakdown || traces_all || refunded_amount.is_some() || traces_hold;
             let has_found_hold = request.has_found_hold && manner.told.is_some();
             let tells_owed = terms.rules().up_to && !terms.caps().is_empty();
-            let is_claim = is_claim(transfer, &cx.env);
+            let is_claim = is_claim(transfer, terms, &cx.env);
             let takes_back_shares = request.findings().has_shares_to_take_back(terms) && cx.env.format >= Format::V7;
             let mut manner = Manner {
                 is_claim,

@@ -7,7 +7,8 @@ use super::{admission::Sender, dispatch::local_owner};
 use crate::{
     Node,
     context::{Context, LongRead, PendingRequest, View, network},
-    payments::claims::needs_claim,
+    env::output::Caller,
+    payments::claims::lacks_claim,
 };
 
 impl Node {
@@ -27,6 +28,15 @@ impl Node {
     }
 
     pub(super) fn dispatch_data(&mut self, mut request: PendingRequest) {
+        if matches!(request.caller, Caller::Client(..))
+            && request.op.payment().is_some_and(|(it, _)| it.from.is_register())
+        {
+            return self
+                .cx
+                .env
+                .output
+                .answer(request.caller, Answer::Invalid("that id is kept for the ledger, and pays nobody".into()));
+        }
         self.refunds.share_progress(&mut request);
         if let Some(refusal) = self.refusal_by_token(&mut request) {
             return self.cx.env.output.answer(request.caller, refusal);
@@ -54,13 +64,8 @@ impl Node {
             Some(Check::Pockets(payee)) => {
                 self.refunds.look_up_pockets(payee, request, &mut self.cx.waits, network!(self.cx))
             }
-            // In a pause only a listed request is paid, which has had its claim.
             None if let Some((transfer, _)) = request.op.payment()
-                && needs_claim(transfer, &self.cx.env)
-                && !request.is_claimed
-                && !request.is_unanswered()
-                && !group.shard.is_paused(transfer.from)
-                && group.shard.is_new(transfer.from, transfer.id, request.absence) =>
+                && lacks_claim(transfer, &request, &group.shard, &self.cx.env) =>
             {
                 self.refunds.claim(transfer, request, &mut self.cx.waits, network!(self.cx))
             }
