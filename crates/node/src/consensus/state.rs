@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use raft::eraftpb::Message;
-use wire::{Addr, Crew, LatestBoot, PeerMessage, ReplicaId, Scribe, Tip};
+use wire::{Addr, Crew, LatestBoot, PeerMessage, RaftMessage, ReplicaId, Scribe, Tip};
 
 use super::tail::Position;
 
@@ -275,4 +275,15 @@ pub(super) struct AwaitedEnd {
     pub end: Position,
     /// The same with its digest, once an append has named it.
     pub named: Option<Tip>,
+}
+
+/// The vote that a replica logs from when it begins to lead alone until it has resigned. To Raft it is a vote for some other replica,
+/// so a folder of any format can hold it.
+pub(super) const NO_VOTE: u64 = u64::MAX;
+
+/// An append that came before the one that it follows.
+pub(super) struct EarlyAppend {
+    pub from: Addr,
+    pub envelope: RaftMessage,
+    pub boots: Vec<LatestBoot>,
 }
