@@ -10,4 +10,4 @@
 
 **Tests.** `an_order_that_arrives_late_does_not_stand`.
 
-**Cost.** A killed switch-over is called off after about 7 s, not 5. A command of an earlier version cannot give orders to a standby of this one.
+**Cost.** A killed switch-over is called off after about 7 s, not 5.

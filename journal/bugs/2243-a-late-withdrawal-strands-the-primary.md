@@ -8,6 +8,6 @@
 
 **Fix.** Reading such an order now makes a loose end, as a promotion does. That is in every report until it has been called off. So the standby has one way to undo, and writes no order itself.
 
-**Test.** `a_late_withdrawal_leaves_no_primary_suspended_*`.
+**Test.** `a_late_withdrawal_leaves_no_primary_suspended`.
 
 **Cost.** A switch-over that is called off gets a second link from the standby.

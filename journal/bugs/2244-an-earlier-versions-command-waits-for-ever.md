@@ -6,8 +6,8 @@
 
 **Cause.** Its orders repeat no report, so they never stand (bug 2004).
 
-**Fix.** The standby refuses such an order, and says which program to run. Carrying it out would bring bug 2004 back.
+**Fix.** Such an order stands while its count has reached four new heights within 5 s. A refusal with a reason was tried first, but a disaster is no time to look for another program.
 
-**Test.** `a_late_withdrawal_leaves_no_primary_suspended_*` ends with it.
+**Test.** `an_order_of_the_last_release_stands_only_while_its_count_keeps_rising`.
 
-**Cost.** The operator's program must be upgraded with the standby.
+**Cost.** It is weaker than an answer to a report: four writes of that command which had all failed, and then arrived in order, would pass. The rule can go with format 6.

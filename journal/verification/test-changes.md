@@ -2349,4 +2349,5 @@ It has no shard, so a new test on real processes covers the asking. In `past_bal
 | test | change | why |
 | --- | --- | --- |
 | `second_places_and_switch_overs_leave_one_ledger_*` | A switch-over that fails is tried once more, for the same cluster. The seeds and the floor are as they were. "No lease since the drain" is now asked of the old ledger and those before it: in seed 33 a restore had replaced the *new* one between the attempts. | Its floor of 500 switch-overs was the mean: the released code gives 523 on seeds 0 to 999, and 485 on the next thousand. With a few more requests that can fail it gave 463. Repeated attempts are also where bug 2002 was. |
+| The same storm's `resume` | It calls a suspension off, and leaves an open fence alone. | That is what `resume` did. `late_writes` calls off open fences. The floor still asks that over 500 switch-overs succeed and are judged, though more attempts now lead there. |
 | Tests that replace a cluster, and the outside check | They give `--judge-afresh`, or run `resume` after a promotion. | They send lost keys again, and expect what was then the default. Two tests check the new one. |

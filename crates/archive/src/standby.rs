@@ -132,11 +132,6 @@ impl StandbyOrder {
         StandbyOrder { id, beat, despite_gap: false, despite_credentials: false, resume_with: None, drained_link: None }
     }
 
-    /// An earlier version counted its beats from zero, and a report's is at least a date.
-    pub fn is_of_earlier_version(&self) -> bool {
-        self.beat < 1 << 32
-    }
-
     pub fn is_due(&self) -> bool {
         self.resume_with.is_none() || self.drained_link.is_some()
     }

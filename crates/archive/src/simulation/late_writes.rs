@@ -242,3 +242,22 @@ fn a_rehearsal_knows_what_was_revoked_after_a_promotion() {
         assert_eq!(revoked, [token].into());
     });
 }
+
+#[test]
+fn an_order_of_the_last_release_stands_only_while_its_count_keeps_rising() {
+    simulate(0, async {
+        let (mut orders, order) = (Orders::default(), StandbyOrder::after(&StandbyReport::default()));
+        let mut read = async |beat| {
+            orders.stamp(StandbyReport::default());
+            orders.take(Some(StandbyOrder { beat, ..order }));
+            sleep(Duration::from_secs(1)).await;
+            orders.is_fresh()
+        };
+        let mut fresh = String::new();
+        // It runs, and is killed. Its last write then arrives late, and so do copies of earlier ones.
+        for beat in [1, 2, 3, 4, 5, 5, 5, 5, 5, 5, 5, 6, 2, 3, 4, 5, 6] {
+            fresh.push(if read(beat).await { 'y' } else { '-' });
+        }
+        assert_eq!(fresh, "---yyyyy---------");
+    });
+}

@@ -712,7 +712,7 @@ fn the_standby_resumes_a_primary_whose_switch_over_has_been_killed() {
 
 #[test]
 #[ignore = "long"]
-fn a_late_withdrawal_leaves_no_primary_suspended_and_an_earlier_versions_order_is_refused() {
+fn a_late_withdrawal_leaves_no_primary_suspended() {
     let (bench, _) = primary(1);
     let region = Region::follow(&bench, &archive(&bench), "b");
     region.await_all(&bench);
@@ -724,9 +724,6 @@ fn a_late_withdrawal_leaves_no_primary_suspended_and_an_earlier_versions_order_i
     drop(switch);
     fs::write(region.copy.join("standby/order"), "null").unwrap();
     eventually(|| (!is_suspended()).then_some(()));
-
-    fs::write(region.copy.join("standby/order"), r#"{"id": 7, "beat": 1, "drained_link": null}"#).unwrap();
-    region.await_report(|it| matches!(it.stage, archive::StandbyStage::Refused { order: 7, .. }));
 }
 
 #[test]

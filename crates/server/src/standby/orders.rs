@@ -39,10 +39,6 @@ impl Standby<'_> {
             (found.report.loose_end, found.attempts) =
                 (Some(LooseEnd { resume_with: order.resume_with }), found.attempts + 1);
         }
-        if order.is_of_earlier_version() && !found.is_promoting {
-            let why = "this command is of an earlier version than the standby, so run the standby's own program".into();
-            found.report.stage = StandbyStage::Refused { order: order.id, why };
-        }
     }
 
     async fn undo(&self) -> Result<(), Error> {
