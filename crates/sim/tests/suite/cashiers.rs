@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, PayError, Reply, Wait};
 use ledger::{AccountId, Prefix, Transfer, TransferId};
-use sim::{Fault, Shape, World};
+use sim::{Shape, World};
 
 use crate::fixtures::crowd::shards;
 
@@ -25,6 +25,7 @@ fn cluster(seed: u64) -> World {
     shape.limits.retry_window = Duration::from_secs(1);
     let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
     ask(&mut world, Ask::Issue(currency, 1_000_000.try_into().unwrap()));
+    world.run_for(Duration::from_secs(5)).unwrap();
     ask(&mut world, Ask::Split(Prefix::ROOT));
     for payee in PAYEES {
         let (from, to) = (AccountId::reserve(currency), AccountId::cashier(currency, payee.into()));
@@ -64,6 +65,28 @@ fn one_key_pays_one_payee_in_a_race_and_after_it_has_been_forgotten_and_merged()
     }
 }
 
+/// Bug 2234. A key that is dated ahead waits for a check of the clocks, and the pause ends meanwhile.
+#[test]
+fn a_key_that_arrives_as_a_pause_ends_pays_one_payee() {
+    let mut world = cluster(0);
+    let shard = AccountId::from(PAYEES[0]).key();
+    let paused = ask(&mut world, Ask::Pause(shard));
+    let ahead = world.date().plus(Duration::from_secs(5));
+    let (ids, mut calls) = (Vec::from_iter((0..16).map(|key| TransferId::new(ahead, key))), Vec::new());
+    for (sent, &id) in ids.iter().enumerate() {
+        if sent == 4 {
+            world.ask(0, Ask::Resume(shard)).unwrap();
+        }
+        calls.push(world.ask(0, top_up(id, PAYEES[0])).unwrap());
+        world.run_for(Duration::from_micros(300)).unwrap();
+    }
+    world.run_for(Duration::from_secs(3)).unwrap();
+    assert!(calls.iter().any(|&call| world.calls()[call].paid().is_some()), "{:?}", world.calls()[paused].reply);
+    for id in ids {
+        race(&mut world, id);
+    }
+}
+
 /// Bug 2231.
 #[test]
 fn no_caller_pays_from_a_register() {
@@ -85,8 +108,9 @@ fn known_bug_2230_a_top_up_within_a_healthy_shard_is_paid_while_another_is_down(
     let mut world = cluster(0);
     let (healthy, dead): (Vec<_>, Vec<_>) =
         shards(&world).into_iter().partition(|it| it.0.contains(AccountId::from(PAYEES[0]).key()));
-    for &node in dead[0].1.iter().filter(|node| !healthy[0].1.contains(node)) {
-        world.inject(Fault::Stop(node)).unwrap();
+    assert!(dead[0].1.iter().all(|node| !healthy[0].1.contains(node)), "the shards share a node");
+    for &node in &dead[0].1 {
+        world.inject(crate::hold_clocks::kill(node)).unwrap();
     }
     let calls = Vec::from_iter((0..16).map(|key| top_up(TransferId::new(world.date(), key), PAYEES[0])));
     let calls = Vec::from_iter(calls.into_iter().map(|ask| world.ask(0, ask).unwrap()));
