@@ -2308,6 +2308,11 @@ Nobody else has read these.
 | The transcripts take the sums of every 64th cut from a copy of the shard | Those cuts are no longer counted (bug 2039). The published numbers are unchanged. |
 | The salvage's judge expects a rebuilt payment to be counted against its caps from the salvage on | It had expected that only from its retry on (bug 1451). |
 
+**A second reader,** a model that wrote none of it, read the diff and ran nothing. The rows are true, though the transcripts' numbers did change for the reason in the next section.
+The checker of pockets is **weaker**: it excuses any payment from a loss account that names no pocket, and does not ask whether the pockets are those that a rebuilt debit draws on. Seed 70 is not kept among those that once failed.
+The seeds are judged as strictly, but only about half now meet a salvage without the log, and their number has not grown. The new check of what was shipped is a gain.
+The transcripts no longer pin what the shard itself answers for every 64th cut. The rebuilt payment, the two tests that lose their log and the closing are as strict, and the caps are stricter.
+
 ## Holds and caps are weighed by their bytes
 
 Three tests pinned the old weights, which were bug 2032.
@@ -2356,12 +2361,23 @@ It has no shard, so a new test on real processes covers the asking. In `past_bal
 | The same storm's `resume` | It calls a suspension off, and leaves an open fence alone. | That is what `resume` did. `late_writes` calls off open fences. The floor still asks that over 500 switch-overs succeed and are judged, though more attempts now lead there. |
 | Tests that replace a cluster, and the outside check | They give `--judge-afresh`, or run `resume` after a promotion. | They send lost keys again, and expect what was then the default. Two tests check the new one. |
 
+**A second reader,** a model that wrote none of it, read the diff, ran nothing, and so has not checked the counts. Two of the three rows are **weaker**.
+The storm's floor is the same number, but a second attempt makes it easier to reach. That is a change of workload after a failure, and nothing now bounds how often a first attempt fails, so a real fall from 523 to 463 would pass. A floor on first attempts, set from many seeds, would mend that.
+"No lease since the drain" is narrower, and rightly so. It dates from the last attempt's drain. The check that no two ledgers hold leases at once is unchanged. The storm's `resume` is as strict, and its row is true.
+The last row leaves something out: `Region::swap` runs `resume` after a planned switch-over too. So the tests that use it would no longer notice if a switch-over that lost nothing kept old keys waiting. It should resume only after a promotion that may have lost something.
+`--judge-afresh` keeps the old assertions as they were, but no replacement in the outside check now runs with the default.
+
 ## An order to rebuild must be repeated
 
-These follow from [bug 2001](../bugs/2001-a-restored-survivor-rebuilds-again.md) and [bug 2000](../bugs/2000-restored-spares-revive-a-shard.md). Nobody else has read them.
+These follow from [bug 2001](../bugs/2001-a-restored-survivor-rebuilds-again.md) and [bug 2000](../bugs/2000-restored-spares-revive-a-shard.md).
 
 | test | change | as strict? |
 | --- | --- | --- |
 | `rebuild/archive-is-away` | It had the survivor go on by itself on a remembered order, which is the bug. The operator now asks again. | **Weaker** on that. The payment has the same limit. |
 | The simulated operator, in the calm and in `repairs` and `zones` | It asked each survivor once. It now asks until the examination has ended, as the command does. | Yes. The total times are the same. |
 | `cluster::join::tests` | Their invitation was of a blank voter, which no node makes now. It is of a learner. | Yes. |
+
+**A second reader,** a model that wrote none of it, read the diff and ran nothing. The rows are true. `archive-is-away` is **weaker**, as it says, and what it has lost was the bug. Its payment's five seconds now begin after the second `rebuild` has answered, so they no longer cover the rebuild.
+The operator is as strict: it repeats only an order that it had given, within the same times, and gives up sooner than the command does. The tests of joining assert what they did.
+The reader also went through the changes since `0765af22` to the simulator, the checkers, the archive's tests and the outside check, apart from format 5, memory limits, the door and searches, and found no other loosening.
+One change is not listed, and is stricter: `known_bug_1360_*` is now `so_it_is_in_900_more_failovers`, which allows a second where it allowed 1.4.
