@@ -2367,6 +2367,8 @@ The storm's floor is the same number, but a second attempt makes it easier to re
 The last row leaves something out: `Region::swap` runs `resume` after a planned switch-over too. So the tests that use it would no longer notice if a switch-over that lost nothing kept old keys waiting. It should resume only after a promotion that may have lost something.
 `--judge-afresh` keeps the old assertions as they were, but no replacement in the outside check now runs with the default.
 
+Since that reading, `Region::swap` resumes only after a promotion, and the storm has a floor of 430 first attempts in 1,000 seeds. That is two standard deviations under today's count, and still **lower than the old floor**.
+
 ## An order to rebuild must be repeated
 
 These follow from [bug 2001](../bugs/2001-a-restored-survivor-rebuilds-again.md) and [bug 2000](../bugs/2000-restored-spares-revive-a-shard.md).

@@ -48,6 +48,7 @@ struct History {
     revoked: BTreeMap<Fingerprint, u64>,
     changes: u64,
     switches: u64,
+    switches_at_once: u64,
     second_leases: u64,
     requests: u64,
     /// The first invariant that was broken. A panic would end only its own task.

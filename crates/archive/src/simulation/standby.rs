@@ -87,7 +87,10 @@ impl World {
         // Both attempts found the same cluster, as a standby's do.
         let switched = match mortal(60_000, switch()).await {
             None | Some(Err(_)) => mortal(60_000, switch()).await,
-            switched => switched,
+            switched => {
+                self.0.borrow_mut().switches_at_once += u64::from(is_counted);
+                switched
+            }
         };
         if let Some(Ok((drained, old, revoked))) = switched {
             {
@@ -158,9 +161,10 @@ impl World {
 fn second_places_and_switch_overs_leave_one_ledger_and_lose_nothing() {
     let run = |seed| run_as(seed, async |world| world.regional_storm().await);
     let histories = run_seeds("0..1000", run);
-    let [switches, from_second] =
-        [0, 1].map(|at| histories.iter().map(|it| [it.switches, it.second_leases][at]).sum::<u64>());
-    println!("{switches} switch-overs, and {from_second} leases from second places");
+    let [switches, at_once, from_second] = [0, 1, 2]
+        .map(|at| histories.iter().map(|it| [it.switches, it.switches_at_once, it.second_leases][at]).sum::<u64>());
+    assert!(histories.len() < 1000 || at_once > histories.len() as u64 * 43 / 100, "only {at_once} needed one attempt");
+    println!("{switches} switch-overs, {at_once} at the first attempt, and {from_second} leases from second places");
     assert!(histories.len() < 100 || switches.min(from_second) > histories.len() as u64 / 2, "the seeds do too little");
 }
 

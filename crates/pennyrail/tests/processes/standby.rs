@@ -133,6 +133,11 @@ impl Region {
     fn swap(&mut self, bench: &mut Bench) {
         bench.client = self.client(bench);
         std::mem::swap(&mut self.nodes, &mut bench.cluster.nodes);
+    }
+
+    /// After a promotion, which may have lost requests.
+    fn swap_and_resume(&mut self, bench: &mut Bench) {
+        self.swap(bench);
         bench.runtime.block_on(bench.client.resume()).unwrap();
     }
 
@@ -253,7 +258,7 @@ fn a_region_that_is_lost_under_load_and_handoffs_costs_only_its_last_seconds() {
     );
     let lost_from = lost_from(&said(region.run(&["promote", "--yes"])));
     assert!(lost_from + Duration::from_secs(10) > lost, "the last {:?} may be lost", lost.duration_since(lost_from));
-    region.swap(&mut bench);
+    region.swap_and_resume(&mut bench);
     assert_kept(&bench, &sent, lost_from);
     assert_eq!([&kept, &stolen].map(|it| bench.http(0, it, "GET /v1/tokens", "").0), [200, 401]);
     let backup = crate::backups::back_up(&bench);
@@ -386,7 +391,7 @@ fn either_place_gives_leases_and_a_promotion_waits_for_both() {
     region.await_report(|it| matches!(it.stage, archive::StandbyStage::Promoting(_)));
     fs::rename(&away, &places[1]).unwrap();
     said(promotion.wait_with_output().unwrap());
-    region.swap(&mut bench);
+    region.swap_and_resume(&mut bench);
     assert_eq!(bench.balance(), balance);
 }
 
@@ -415,7 +420,7 @@ fn a_standby_that_has_lagged_catches_up_and_restarts_without_its_primary() {
 
     // Its command now runs the node.
     region.restart();
-    region.swap(&mut bench);
+    region.swap_and_resume(&mut bench);
     assert_kept(&bench, &sent, SystemTime::now());
     // It may have been killed before it could report that.
     let status = region.copy.join("standby/status");
@@ -452,7 +457,7 @@ fn while_a_shard_is_down_a_switch_over_is_called_off_and_a_promotion_says_what_i
     });
     assert_fails(&region.run(&["promote", "--yes"]), "give --despite-gap");
     said(region.run(&["promote", "--yes", "--despite-gap"]));
-    region.swap(&mut bench);
+    region.swap_and_resume(&mut bench);
     assert_eq!(bench.runtime.block_on(bench.client.account(late)).unwrap(), None);
     bench.pay(1);
 }
@@ -592,7 +597,7 @@ fn a_promotion_keeps_what_the_primary_confirms_until_its_lease_ends_if_its_archi
     region.await_all(&bench);
     let (output, sent) = under_load(&bench.runtime, &bench.client, || region.run(&["promote", "--yes"]));
     assert!(said(output).contains("nothing has been lost"));
-    region.swap(&mut bench);
+    region.swap_and_resume(&mut bench);
     assert_kept(&bench, &sent, SystemTime::now());
 }
 
@@ -831,7 +836,7 @@ fn a_promotion_that_cannot_close_the_fence_ends_with_its_order_and_takes_a_later
     }
     second.refuse(|_| None);
     said(promotion.wait_with_output().unwrap());
-    region.swap(&mut bench);
+    region.swap_and_resume(&mut bench);
     assert!(bench.balance() > 1, "the promotion has used its first backup");
 }
 
@@ -985,7 +990,11 @@ fn by_hand_a_promotion_of_a_large_ledger() {
         true => println!("payments paused for {:?}", serves.duration_since(last_confirmed(&sent)).unwrap()),
         false => println!("the last {:?} may be lost", lost.duration_since(lost_from).unwrap()),
     }
-    region.swap(&mut bench);
+    if is_planned {
+        region.swap(&mut bench)
+    } else {
+        region.swap_and_resume(&mut bench)
+    };
     assert_kept(&bench, &sent, lost_from);
 }
 
