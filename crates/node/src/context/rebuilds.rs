@@ -34,8 +34,6 @@ pub(crate) struct Rebuilds {
     unrecorded: BTreeMap<GroupId, Tip>,
     stored: BTreeMap<GroupId, (Tip, Duration)>,
     is_recording: bool,
-    /// The length of the node's lease. No older one may be left when a rebuilt shard serves.
-    lease: Duration,
     next_recording: Duration,
     peers: BTreeMap<Addr, Peer>,
     /// What a peer counts as until it is heard: this node itself, as it started.
@@ -118,7 +116,7 @@ impl Rebuilds {
     /// Has a survivor's rebuild recorded, and returns whether it may go on. It waits for so long that a return to any earlier moment is a leap.
     pub fn record(&mut self, rebuilt: Rebuilt, env: &mut Env) -> bool {
         if let Some((_, since)) = self.stored.get(&rebuilt.group).filter(|(tip, _)| *tip == rebuilt.tip) {
-            return env.is_due(*since + wire::time_to_outlast(self.lease).max(MIN_LEAP));
+            return env.is_due(*since + MIN_LEAP);
         }
         rebuilt.add_to(&mut self.unrecorded);
         false
@@ -212,7 +210,6 @@ impl Rebuilds {
 
     /// Asks both the archive and the fence, and takes the first answer. It goes on asking after the hold has ended.
     pub fn search(&mut self, lease: &mut Leaseholder, env: &mut Env) {
-        self.lease = lease.status().length;
         let Some(Suspicion(since)) = self.suspected.filter(|&it| !self.is_cleared(it)) else { return };
         let pause = match self.asked {
             Some(asked) if asked >= since + SEARCH_TIMEOUT => LEASE_RETRY_INTERVAL,
