@@ -8,6 +8,6 @@
 
 **Fix.** A node has one recording under way, with all the rebuilds that wait in one link.
 
-**Test.** The fence's test of rebuilds records several in one link. No test counts a node's recordings.
+**Test.** The fence's test of rebuilds records several in one link. `a_node_has_one_recording_under_way_*` counts a node's. With the script that found it, all 128 served after 11 s and 11,833 requests, in one run on three busy cores with a debug build. That is still a second beyond promise 38, copying aside.
 
 **Cost.** A shard may wait for one recording before its own.

@@ -8,6 +8,6 @@
 
 **Fix.** A crew's leader that lacks the archive keeps the lead, unless its node is leaving, or has been cut off for 30 s while another node had the archive.
 
-**Test.** `crews::a_crews_leader_keeps_the_lead_*`, with the planted bug `crew-hands-over-without-the-archive`.
+**Test.** `crews::a_crews_leader_keeps_the_lead_*`, which fails with the planted bug `crew-hands-over-without-the-archive`. In the script that found it, the longest gap is now 0.1 s.
 
 **Cost.** If only that leader lacks the archive, reads of history fail for up to 30 s while a voter is out. A slow leader stays that long too.

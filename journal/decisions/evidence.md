@@ -39,10 +39,10 @@ A peer's leap is not used, since one stalled link would make every shard wait. A
 
 ## Case 8 of the fault model
 
-It is still open, and nothing was built. With three nodes, the old roster sees the same after a rebuild as after one reboot while the stores are away, so one of the two must wait.
+It is still open. With three nodes, the old roster sees the same after a rebuild as after one reboot while the stores are away, so one of the two must wait.
 
 | who waits | why not |
 | --- | --- |
-| The rebuild, for 1.1 leases, unless the lost voters have answered | A destroyed machine never answers, and an empty node at its address does not show that it is gone. So every true rebuild would take 16 minutes, where promise 38 has 10 seconds. |
-| A roster with a voter that has rebooted or leapt, until a store answers | Every reboot in an outage stops a shard, against promise 16. |
-| The same, unless most of the cluster's nodes answer, whom a rebuild must tell | In a cluster of three the old roster is all of them. |
+| The rebuild, for 1.1 leases, unless the lost voters have answered | **Built** without that exception as `6c2f625e`, and taken back. The story that forks then pays once, but 26 scripts of rebuilds fail, since no shard serves in time. The exception would not help: a destroyed machine never answers, and an empty node at its address does not show that it is gone. So every true rebuild would take 16 minutes, where promise 38 has 10 seconds. |
+| A roster with a voter that has rebooted or leapt, until a store answers | On paper. Every reboot in an outage stops a shard, against promise 16. |
+| The same, unless most of the cluster's nodes answer, whom a rebuild must tell | On paper. In a cluster of three the old roster is all of them. |

@@ -228,3 +228,31 @@ impl Rebuilds {
         self.answered = self.answered.max(Some(since));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Effect, env::wal::Wal, testing};
+
+    /// Bug 2041.
+    #[test]
+    fn a_node_has_one_recording_under_way_with_all_rebuilds_that_wait() {
+        let (config, wal) = (testing::config("n1"), Wal::new(0, 1));
+        let mut env = Env::new(config, testing::IDENTITY, Some(testing::CLUSTER), wal, Duration::ZERO);
+        let mut rebuilds = Rebuilds::default();
+        let of = |group| Rebuilt { group: GroupId(group), tip: Tip { term: 2, index: 9, digest: None } };
+        let begun_for = |groups: u64, rebuilds: &mut Rebuilds, env: &mut Env| {
+            env.now += 2 * LEASE_RETRY_INTERVAL;
+            (0..groups).for_each(|group| _ = rebuilds.record(of(group), env));
+            rebuilds.begin_recording(env);
+            Vec::from_iter(env.output.effects.drain(..).filter_map(|effect| match effect {
+                Effect::Archive(_, ArchiveTask::RecordRebuilds(batch)) => Some(batch.len()),
+                _ => None,
+            }))
+        };
+        assert_eq!(begun_for(2, &mut rebuilds, &mut env), [2]);
+        assert_eq!(begun_for(100, &mut rebuilds, &mut env), []);
+        rebuilds.recorded(vec![of(0), of(1)], &mut env);
+        assert_eq!(begun_for(100, &mut rebuilds, &mut env), [98]);
+    }
+}
