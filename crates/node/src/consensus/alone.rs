@@ -19,10 +19,6 @@ use super::{
 };
 use crate::env::Env;
 
-/// The vote that a replica logs from when it begins to lead alone until it has resigned. To Raft it is a vote for some other replica,
-/// so a folder of any format can hold it.
-pub(super) const NO_VOTE: u64 = u64::MAX;
-
 impl Consensus {
     /// The last roster in its log, which may not be committed.
     pub fn last_roster(&self) -> Roster {

@@ -111,6 +111,10 @@ pub(super) struct Unsynced {
     pub messages: Vec<(ReplicaId, PeerMessage)>,
 }
 
+/// The vote that a replica logs from when it begins to lead alone until it has resigned. To Raft it is a vote for some other replica,
+/// so a folder of any format can hold it.
+pub(super) const NO_VOTE: u64 = u64::MAX;
+
 /// How far a survivor has come in leading alone. It has ended as soon as the replica does not lead, whatever this says.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Solitude {
