@@ -17,11 +17,6 @@ use wire::{BackupName, Origin};
 
 use crate::{lost, restore};
 
-/// The newest files that a restore looks for before it founds the cluster. Each takes two requests, so for 12 shards that is
-/// some seconds.
-const RECENT_FILES: usize = 256;
-const RECENT_FILES_PER_SHARD: usize = 16;
-
 /// An incomplete backup that is younger may still be under way, and is not pruned.
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
 
@@ -81,14 +76,9 @@ async fn check(archive: &Archive, name: BackupName) -> Result<()> {
     Ok(writeln!(stdout(), "{}\nFiles of history checked: {}.", restore::summary(&backup), HumanCount(files))?)
 }
 
-/// How many of the newest files a restore of so many shards looks for.
-pub fn recent_files(shards: usize) -> usize {
-    RECENT_FILES + RECENT_FILES_PER_SHARD * shards
-}
-
 /// Fails if a restore would leave recent statements or keys without an answer. The new cluster checks the rest while it serves.
 pub async fn check_before_restore(archive: &Archive, backup: &AuditedBackup) -> Result<()> {
-    let count = recent_files(backup.outlines.len());
+    let count = restore::recent_files(backup.outlines.len());
     match archive.check_recent_history(backup.manifest.name, backup.links.iter().copied(), count).await {
         Ok(_) if !archive.files_that_salvage_lacked(backup.manifest.name).await?.is_empty() => anyhow::bail!(
             "the salvage that made this backup lacked files of history, so it may have lost payments that they hold. If they are back, run \

@@ -6,6 +6,11 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use server::restore::{AuditedBackup, Backup};
 use wire::BackupName;
 
+/// The newest files that a restore looks for before it founds the cluster. Each takes two requests, so for 12 shards that is
+/// some seconds.
+const RECENT_FILES: usize = 256;
+const RECENT_FILES_PER_SHARD: usize = 16;
+
 pub const OLD_KEYS_WAIT: &str = "A key from before it serves, and that it lacks, gets \"try again\" until you run `pennyrail resume`. To \
                                  bring the lost requests back as they were, first follow docs/reference/lost-requests.md.";
 
@@ -26,6 +31,11 @@ impl Source {
     pub fn get(&self) -> Option<(BackupName, Location)> {
         self.restore.zip(self.from.clone())
     }
+}
+
+/// How many of the newest files a restore of so many shards looks for.
+pub fn recent_files(shards: usize) -> usize {
+    RECENT_FILES + RECENT_FILES_PER_SHARD * shards
 }
 
 pub fn progress_bar() -> ProgressBar {

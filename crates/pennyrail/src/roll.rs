@@ -12,7 +12,7 @@ use indicatif::HumanCount;
 use ledger::{Key, Link, Shard, Timestamp};
 use server::roll::{NamedFiles, Rolled, Stopped};
 
-use crate::{backups::recent_files, lost::rfc3339, remote::audit, restore};
+use crate::{lost::rfc3339, remote::audit, restore};
 
 /// Between two lines of progress, where there is no terminal for a bar.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
@@ -49,7 +49,7 @@ pub async fn run(archive: &Archive, until: Option<SystemTime>) -> Result<()> {
     let name = rolled.write(archive, &progress).await?;
     bar.finish_and_clear();
     // A bucket's replica gets its objects in any order, so it may have a waybill and lack a file that this names.
-    match archive.check_recent_history(name, links, recent_files(shards)).await {
+    match archive.check_recent_history(name, links, restore::recent_files(shards)).await {
         Err(error @ Error::LacksHistory(..)) => bail!(
             "{error}. {}. Or put the file back, or give it up by restoring that backup with --skip-history-check",
             match last_cut_with_history(archive, &named_files).await? {
