@@ -9,7 +9,7 @@ use crate::{AdminOp, Answer, DataOp, PeerOp, TokenId, Unavailable};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Request {
-    /// The response repeats it. A caller gets it from [`Op::request_id`].
+    /// The response repeats it.
     pub id: u64,
     pub relay: Relay,
     /// Only a node is believed, when it passes on a request that came over HTTP or that it relays.
