@@ -48,7 +48,7 @@ pub struct ServerConfigs {
 }
 
 impl Membership {
-    /// From the `node` folder of an [`Authority`](crate::Authority).
+    /// From the `node` folder of an [`Authority`].
     pub fn read(dir: &Path) -> Result<Membership> {
         let (own, other) = (dir.join(SECRET), dir.join(OTHER_SECRET));
         let secret = read_secret(&own)?.with_context(|| format!("{} is empty", own.display()))?;
