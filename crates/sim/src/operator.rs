@@ -84,7 +84,7 @@ impl World {
         needy.filter(|place| !harmed.contains(place)).collect()
     }
 
-    /// Runs for so long, beside an operator who begins with [those rebuilds](World::order_rebuilds).
+    /// Runs for so long, beside an operator who begins with the rebuilds of `order_rebuilds`.
     pub fn rebuild_after_crews(&mut self, span: Duration) -> Result<(), Failure> {
         let (mut rebuilds, end) = (self.order_rebuilds()?, self.now() + span);
         while self.now() < end {
