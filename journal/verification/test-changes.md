@@ -2334,6 +2334,7 @@ These went with the code that they tested. Each that also ran in format 6 still 
 | The runs of `zones` in the older format, and `a_shard_made_while_a_zone_was_out_serves_without_another_*` | They passed only without crews. From format 6 on that story is bug 1330. |
 | Three tests of real processes: a token from before the upgrade, no rebuild before it, and a rebuilt capture of format 5 | The ledger's own test of the last remains. |
 | Three digests in `a_node_that_has_heard_first_confirms_*`, and the library's two tests of its count | Only a caller in format 5 sends those. |
+| `a_request_that_a_node_cannot_read_holds_up_no_other` | It staged a node that knows only format 5, for which the library had [a second driver](../bugs/2070-the-second-driver.md). Format 7 adds no request of a caller. |
 | 18 planted bugs | The code of 15 is gone. That of the three `*-without-orders` lives on, and their tests are gone. |
 
 `nor_does_it_stop_a_bare_majority_for_which_the_archive_stands_in` went too, since it passed only without crews. The scripts of upgrades, `lost_disks` and `reservations` now name formats 6 and 7 where they named 5 and 6.

@@ -86,6 +86,7 @@ pub use listings::LISTING_TIMEOUT;
 pub use lookout::{Bearings, Lookout, Verdict};
 pub use mirror::{Mirror, Step};
 pub use orders::Orders;
+pub use reader::limit_cache;
 pub use search::is_index_unbegun;
 pub use second::SecondPlace;
 pub use shipped::LOG_BLOCK;

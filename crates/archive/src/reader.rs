@@ -13,7 +13,7 @@ use std::{
     any::Any,
     collections::BTreeSet,
     ops::Range,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, AtomicU64, atomic::AtomicBool},
 };
 
 use bytes::Bytes;
@@ -39,7 +39,7 @@ use crate::{
 };
 
 /// Enough for the row groups of a million transfers, or for the indexes and filters of fifty million.
-const CACHE_BYTES: u64 = 128 << 20;
+static CACHE_BYTES: AtomicU64 = AtomicU64::new(128 << 20);
 /// Roughly what an entry of the cache takes, besides its part.
 const ENTRY_BYTES: usize = 256;
 /// Bytes read from the end of a file in the hope that they hold its index: enough for a full file with few late ids.
@@ -48,6 +48,11 @@ const TAIL_BYTES: u64 = 64 << 10;
 const MAX_REQUESTS: usize = 16;
 /// One search leaves half of those for others.
 const MAX_REQUESTS_PER_SEARCH: usize = MAX_REQUESTS / 2;
+
+/// Gives a smaller cache to every archive that this process opens from now on.
+pub fn limit_cache(bytes: u64) {
+    CACHE_BYTES.fetch_min(bytes, Ordering::Relaxed);
+}
 
 pub struct Reader {
     store: Store,
@@ -78,8 +83,11 @@ impl Weighter<(FileId, u64), Cached> for ByMemory {
 impl Reader {
     pub fn new(store: Store, ancestors: Ancestors) -> Reader {
         // One shard, because a part must fit in its shard's share of the capacity.
-        let options =
-            OptionsBuilder::new().shards(1).estimated_items_capacity(4096).weight_capacity(CACHE_BYTES).build();
+        let options = OptionsBuilder::new()
+            .shards(1)
+            .estimated_items_capacity(4096)
+            .weight_capacity(CACHE_BYTES.load(Ordering::Relaxed))
+            .build();
         let options = options.expect("the cache's options are not valid");
         let cache = Cache::with_options(options, ByMemory, DefaultHashBuilder::default(), Default::default());
         Reader { store, ancestors, cache, requests: Semaphore::new(MAX_REQUESTS), has_met_packs: false.into() }

@@ -138,20 +138,6 @@ async fn a_change_is_not_called_denied_after_an_attempt_that_may_have_made_it() 
     }
 }
 
-/// A node drops the connection at a request that it cannot read, as the previous release does at a key that is admitted as it was told.
-#[tokio::test]
-async fn a_request_that_a_node_cannot_read_holds_up_no_other() {
-    let node = node(|op| committed(0, None).filter(|_| !matches!(op, Op::Admin(wire::AdminOp::Admit(_)))));
-    let client = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::from_secs(1));
-    let patient = client.with_timeout(Duration::from_secs(2));
-    let lines =
-        [(1.into(), new_transfer_id(), types::Told { paid: Some(1), ..Default::default() }, types::ToldEffects::NONE)];
-    let orders = futures_util::future::join_all((0..1000).map(|_| patient.admit(&lines)));
-    let transfers = Vec::from_iter((1..=1000).map(transfer));
-    let (_, paid) = tokio::join!(orders, client.transfer_batch(&transfers, Wait::Committed));
-    assert!(paid.iter().all(Result::is_ok), "the payment was held up");
-}
-
 #[tokio::test]
 async fn a_conflict_is_not_reported_as_a_rejection_since_its_key_may_have_paid() {
     let outcome = Outcome::Rejected(Rejection::IdempotencyConflict);

@@ -29,7 +29,7 @@ use self::{baseline::Baseline, pieces::Pieces};
 pub use self::{order::in_causal_order, window::Exposure};
 use crate::{
     AccountId, BACKUP_CUT_STRIDE, Command, Contents, Currency, Excerpt, FileId, GroupId, HashSecret, Instruction,
-    Invalid, Key, Link, Prefix, Restore, Restored, Row, Shard, Timestamp, Wanted,
+    Invalid, Key, Link, Restore, Restored, Row, Shard, Timestamp, Wanted,
 };
 
 /// Why a restored cluster cannot be salvaged. Only that backup has the records that had not been archived at its cut.
@@ -86,9 +86,12 @@ impl From<&Contents> for WholeFile {
 
 impl WholeFile {
     /// The records that a shard has in memory, as if they had been archived after all others.
+    /// Those of keys that it neither serves nor has sealed are left out, since a copy in part may lack their terms.
     pub fn remembered_by(shard: &Shard) -> Vec<WholeFile> {
         let mut eras = BTreeMap::<_, Vec<_>>::new();
-        for history in shard.store.buckets(Prefix::ROOT).map(|bucket| &bucket.history) {
+        let sealed = shard.giving().filter(|it| it.is_sealed()).map(|it| it.handoff().moving());
+        let keys = shard.served().into_iter().chain(sealed.filter(|it| !shard.serves(it.first())));
+        for history in keys.flat_map(|prefix| shard.store.buckets(prefix)).map(|bucket| &bucket.history) {
             for (position, stored, _) in history.range(history.positions()) {
                 let row = Row { record: history.record(position, &stored), previous: None };
                 eras.entry(stored.time().era()).or_default().push(row);

@@ -72,6 +72,19 @@ fn the_payments_of_callers_that_left_during_a_stall_are_not_made() {
     assert_eq!(bench.balance(), 1);
 }
 
+/// Bug 2250. The last of them wait in the kernel for longer than a caller that has left is served.
+#[test]
+fn every_pipelined_payment_is_answered_though_its_caller_has_closed_its_sending_half() {
+    const PAYMENTS: usize = 2000;
+    let bench = Bench::start(1);
+    let requests = Vec::from_iter((0..PAYMENTS).flat_map(|_| payment(&bench)));
+    let (mut socket, mut answers) = (connect(&bench, true), String::new());
+    let mut writer = socket.try_clone().unwrap();
+    thread::spawn(move || writer.write_all(&requests).and_then(|()| writer.shutdown(Shutdown::Write)));
+    socket.read_to_string(&mut answers).unwrap();
+    assert_eq!(answers.matches("HTTP/1.1 200").count(), PAYMENTS);
+}
+
 /// Neither payment can be made. Each would be tried for 5 s, so the one that was sent first would end first.
 #[test]
 #[ignore = "long"]

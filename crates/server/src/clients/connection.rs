@@ -99,7 +99,9 @@ impl Connection {
                     Protocol::Frames(frames) => frames.token().is_some(),
                     // With TLS the last bytes may be the farewell, so their age alone does not tell.
                     Protocol::Http(http) => {
-                        http.awaits_input() && queued.max(stream.quiet_for()) >= HALF_CLOSED_TIMEOUT
+                        // Nor does it if they have waited behind the caller's own requests.
+                        http.awaits_input()
+                            && queued.max(stream.quiet_for()).min(http.unanswered_for()) >= HALF_CLOSED_TIMEOUT
                     }
                 })
     }
