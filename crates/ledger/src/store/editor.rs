@@ -1,7 +1,7 @@
 //! The only way to change a bucket. Each method keeps its digest and the store's counts, and notes the [`Change`] that
 //! would do the same in a copy.
 
-use std::{collections::BTreeSet, num::Wrapping};
+use std::{collections::BTreeSet, num::Wrapping, ops::Range};
 
 use serde::Serialize;
 
@@ -59,6 +59,7 @@ impl Editor<'_> {
             replace(self.digest, Some(terms), None);
         }
         self.counts.add_history(self.bucket);
+        self.derive_latest();
         self.note(Part::Header, |key| Change::Header(key, header));
     }
 
@@ -120,13 +121,23 @@ impl Editor<'_> {
     /// In place of any with the same start.
     pub fn link(&mut self, link: Link) {
         replace(self.digest, self.bucket.relink(link.start, Some(link)), Some(link));
-        *self.latest = link.feed_times().map_or(*self.latest, |(_, last)| last.max(*self.latest));
+        self.derive_latest();
         self.note(Part::Link(link.start), |key| Change::Link(key, link));
     }
 
     pub fn unlink(&mut self, start: u64) {
         replace(self.digest, self.bucket.relink(start, None), None);
+        self.derive_latest();
         self.note(Part::Link(start), |key| Change::Unlink(key, start));
+    }
+
+    /// It can fall, since a copy's digest does not show a link or a record that was damaged and has gone again.
+    fn derive_latest(&mut self) {
+        let Bucket { catalogue, history, .. } = &*self.bucket;
+        let Range { start, end } = history.positions();
+        let recorded = history.range(end.saturating_sub(1).max(start)..end).map(|(_, record, _)| record.time());
+        let linked = catalogue.iter().filter_map(Link::feed_times).map(|(_, last)| last);
+        *self.latest = linked.chain(recorded).max().unwrap_or_default();
     }
 
     pub fn set_supply(&mut self, currency: Currency, supply: Amount) {

@@ -167,7 +167,9 @@ impl World {
                 if waybill.format >= Format::V7 && ledger.shards().iter().any(|it| it.present().date() > waybill.time) {
                     return Err(bad(Invalid("it has a record from after its time")));
                 }
-                if self.latest_date(self.now).is_some_and(|latest| cut.began > latest) {
+                let has_right_clock = !self.has_wrong_store
+                    || self.nodes().any(|node| self.is_running(node) && !self.wrong_clocks.contains(&node));
+                if has_right_clock && self.latest_date(self.now).is_some_and(|latest| cut.began > latest) {
                     return Err(bad(Invalid("it names a time that has not come")));
                 }
                 if !ledger
