@@ -71,9 +71,10 @@ impl Consensus {
         }
     }
 
-    /// Keeps such a group's commits out of a message.
+    /// Keeps such a group's commits out of a message, until its roster is to change. Raft needs whoever holds one change to know
+    /// that the one before is committed, or that replica could be elected by a roster that is two changes old.
     pub(super) fn conceal_early_commit(&self, message: &mut Message) {
-        if self.may_lack_first_member() {
+        if self.may_lack_first_member() && self.raw.raft.pending_conf_index <= GENESIS.index {
             message.commit = message.commit.min(GENESIS.index);
         }
     }
