@@ -201,7 +201,9 @@ fn on_a_phone_it_looks_up_accounts_and_transfers_and_charts_what_failed() {
     let is_charted = |chart| browser.each(chart, "it.getBBox().width > 0 && it.getBBox().y < 100") == [true];
     eventually(|| {
         assert!(pay(new_transfer_id(), 100).is_err() && pay(tomorrow, 1).is_err());
-        (is_charted(".rejections .line") && is_charted(".refusals .line")).then_some(())
+        // The searches above were told to try again too, if the index was not built yet.
+        let is_mostly = browser.each(".refusals", "it.textContent.includes('mostly future id')") == [true];
+        (is_charted(".rejections .line") && is_charted(".refusals .line") && is_mostly).then_some(())
     });
     browser.wait_for(".refusals", &["mostly future id"]);
 
