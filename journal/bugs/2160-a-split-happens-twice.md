@@ -6,8 +6,10 @@
 
 **Cause.** No member had a log, so none could show up the others. Nothing in the messages was fresh.
 
-**Fix.** A new group's leader asks the giver's, through that one's log, whether the split is still unsealed, before it agrees or takes its first parcel (`handoff/birthright.rs`). **The question is new in format 7,** so the gap stays open until the upgrade.
+**Fix.** A new group's leader asks the giver's, through that one's log, whether the split is still unsealed, before it takes its first parcel (`handoff/birthright.rs`). **The question is new in format 7,** so the gap stays open until the upgrade.
 
 **Test.** `restored_memory::nor_do_all_three_*`, which failed under 20 seeds of 20.
 
-**Cost.** A split begins one round trip and one commit later. The seal is no longer.
+**Cost.** One call and one entry of the giver's, while that packs its first parcel. The seal is no longer.
+
+At first the new group also withheld its consent until it had the answer. On starved machines that made each split 100 ms longer, and the longest wait of the steep dusk rose from 4.9 s to 5.6, over its test's limit. Putting the question ahead of the giver's payments changed nothing there, but is kept.

@@ -1,8 +1,8 @@
 //! Keeps a split from happening twice. If a new group's first members are all restored to before it, and its messages come again,
 //! nothing on those machines tells the second time from the first.
 //!
-//! **Invariant:** a split's new group agrees to it, and takes its first parcel, only once the giver's log has shown that the split is not
-//! sealed yet. That question is asked after every first member has been made, and no earlier answer fits it.
+//! **Invariant:** a split's new group takes its first parcel only once the giver's log has shown that the split is not
+//! sealed yet. That question is asked after every first member has been made, and no earlier answer fits it. No giver seals before that parcel is taken.
 //!
 //! So no member is younger than the seal, and a machine that goes back later is shown up by the others' logs.
 
@@ -35,13 +35,13 @@ impl Default for Birthright {
 }
 
 impl Birthright {
-    /// Whether the giver's requests must wait for the proof. Earlier formats have no such question.
+    /// Whether the giver's parcels must wait for the proof. Earlier formats have no such question.
     pub fn is_lacked(&self, group: &Group, env: &Env) -> bool {
         let is_empty = group.shard.taking().is_some_and(|it| it.handoff().is_split() && it.next() == 0);
         is_empty && !matches!(self, Birthright::Proven) && env.format >= Format::V7
     }
 
-    /// Call it while such a request waits.
+    /// Call it when the giver asks for consent, and while a parcel waits.
     pub fn ask(&mut self, group: &Group, net: &mut Network) {
         if let (&mut Birthright::Unproven(due), Some(taking)) = (&mut *self, group.shard.taking())
             && self.is_lacked(group, net.env)

@@ -5,7 +5,7 @@ use wire::{Answer, Op, PeerOp, Unavailable};
 
 use crate::{
     cluster::quotas::Fullness,
-    context::{Context, PendingRequest},
+    context::{Context, PendingRequest, network},
     group::Group,
     leader::Leader,
     payments::proposals::Waiter,
@@ -27,12 +27,16 @@ impl Leader {
             PeerOp::Expect(_) if shard.marker().is_none() && !group.consensus.have_all_started() => {
                 return self.awaiting_members.push(request);
             }
-            PeerOp::Expect(_) | PeerOp::Import { .. } if self.birthright.is_lacked(group, &cx.env) => {
+            PeerOp::Import { .. } if self.birthright.is_lacked(group, &cx.env) => {
                 return self.awaiting_members.push(request);
             }
             // Any entry will do, and there is no cut 0.
             PeerOp::IsUnsealed { .. } => Ok(Command::Cut(0)),
-            PeerOp::Expect(handoff) => Ok(Step::Expect(**handoff).into()),
+            PeerOp::Expect(handoff) => {
+                // The answer comes while the giver packs its first parcel.
+                self.birthright.ask(group, network!(cx));
+                Ok(Step::Expect(**handoff).into())
+            }
             // No route names a new group, so its node passes for ready, and an operator may go on to restart the next.
             PeerOp::Import { is_sealed: false, .. }
                 if shard.marker().is_none() && self.repair.is_refused_by_a_voter(group, &cx.env) =>
