@@ -2384,3 +2384,22 @@ These follow from [bug 2001](../bugs/2001-a-restored-survivor-rebuilds-again.md)
 The operator is as strict: it repeats only an order that it had given, within the same times, and gives up sooner than the command does. The tests of joining assert what they did.
 The reader also went through the changes since `0765af22` to the simulator, the checkers, the archive's tests and the outside check, apart from format 5, memory limits, the door and searches, and found no other loosening.
 One change is not listed, and is stricter: `known_bug_1360_*` is now `so_it_is_in_900_more_failovers`, which allows a second where it allowed 1.4.
+
+## Memory, the door and searches
+
+**A second reader,** a model that wrote none of it, read the changed tests of these areas, and found them as strict or stricter, with two remarks.
+`transcripts` now pins holds and caps only through the digest. The new `a_node_that_is_short_of_time_keeps_fewer_batches_open` is weak, since one sample of ten is enough.
+
+## After the first whole run of format 7
+
+Nobody else has read these, nor the removal of `a_request_that_a_node_cannot_read_holds_up_no_other`.
+
+| test | change | why |
+| --- | --- | --- |
+| The check that no cut names a time that has not come | It is skipped where the store's clock and that of every running node are wrong. | The check is new. Such a story is case 6 of the fault model. |
+| The check that a salvage keeps what was shipped | It no longer counts a copy in part. | That is [bug 2262](../bugs/2262-a-copy-in-part-is-listed-as-lost.md), which it shared with the product. |
+| `a_lost_payment_is_listed_once_*` | It expects one more empty column. | Bug 2011's fix added that. |
+| `dashboard::on_a_phone_*` | It goes on sending keys from the future until they are the commonest refusal. | A search in a ledger's first 3 s is now refused too. |
+
+Three tests pass with little to spare, and any change to the order of events may fail them: the steep dusk (just under 5 s, and 3.5 to 4.4 under five other seeds), `flood-outlasts-a-merge`, and [the quiet node among 256](../bugs/1734-a-quiet-node-among-256-sends-too-much.md).
+`clones::a_roster_that_was_left_behind_*` once waited in vain for a `drain`, on a host with more than a full load. It then passed 25 runs of 25, and that was not traced.
