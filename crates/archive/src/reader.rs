@@ -13,7 +13,10 @@ use std::{
     any::Any,
     collections::BTreeSet,
     ops::Range,
-    sync::{Arc, AtomicU64, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
 };
 
 use bytes::Bytes;
