@@ -18,7 +18,7 @@ Each check was made by a model that wrote none of the code, on real processes, i
 | The standby, the shipped log and the salvage | Salvages amid splits, interrupted promotions, a standby that 0.3.0 began, and reinstated holds | 2240 to 2245 | 2002, 2003, 2005 to 2007, 2010, 2012, 2022, 1930, 1955 and 2140 |
 | Memory, the door and answers | Mixed versions through 50 splits, 14 merges and 5 kills, with lists, labels, past balances and searches; a rebuilt index; 10,000 payments a second on 256 MiB | 2250 and 2251 | 2103 and 2200 |
 
-The fixes of those finds have not been attacked in turn. Nor have those of 1150, 1360, 2031, 2034, 2035, 2047, 2142, 2143, 2160 and 2260 to 2262.
+The fixes of those finds have not been attacked in turn. Nor have those of 1150, 1360, 2031, 2034, 2035, 2047, 2142, 2143, 2160, 2260 to 2262 and 2264.
 
 ## Leads that nobody has followed
 

@@ -158,6 +158,7 @@ impl Repair {
         let (roster, env) = (group.consensus.roster(), &*cx.net.env);
         roster.members().count() == env.replicas().into()
             && roster.learners.is_empty()
+            && roster.joint.is_none()
             && group.consensus.can_change_roster()
             && group.shard.marker().is_some()
             && all_answer(group, env)
