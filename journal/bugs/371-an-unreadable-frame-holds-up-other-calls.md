@@ -14,3 +14,5 @@ The first script needs nodes of format 3, which no longer serve beside this vers
 **Cost.** `clear_cap` and `resume` each dial anew. Every call but a payment is encoded once more.
 
 **What was tried.** To ask each node for its newest format was not built: it needs a new operation itself, and a node may go back between the question and the request.
+
+The second driver and its test [went with format 5](2070-the-second-driver.md).

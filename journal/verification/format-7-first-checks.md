@@ -20,6 +20,10 @@ Each check was made by a model that wrote none of the code, on real processes, i
 
 The fixes of those finds have not been attacked in turn. Nor have those of 1150, 1360, 2031, 2034, 2035, 2047, 2142, 2143, 2160, 2260 to 2262 and 2264.
 
+## The last code but one fix
+
+On the build before the fix of bug 2264, `bench/rolling-upgrade` from `0765af22` passed. The finders' scripts of 2000, 2002 to 2006, 2010 to 2014, 2016, 2018, 2250 and 2251 no longer showed their bugs, in one run each. The others were not run on it.
+
 ## Leads that nobody has followed
 
 **Consensus and upgrades**
@@ -46,6 +50,7 @@ The fixes of those finds have not been attacked in turn. Nor have those of 1150,
 
 **Callers**
 
+- Since the fix of bug 2261 a bucket's latest time goes by its last record. The dates of era 0 are in no order, so there it may be too early. Whether the feed can then miss or delay an event was not traced.
 - One congested shard shrinks a node's room for batches to healthy shards too.
 - The feed's replay was a quarter slower at 512 MiB than in `0765af22`, in one run.
 - Bugs 2122 and 2126 may never end once the files' parts outgrow the cache.
