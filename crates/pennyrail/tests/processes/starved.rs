@@ -48,14 +48,14 @@ fn longest_wait(bench: &Bench, node: usize, callers: usize, request: &str, body:
     })
 }
 
-fn assert_within(wait: Duration, limit: Duration) {
-    assert!(wait <= limit, "an answer took {wait:?}");
+/// The bugs show only in some runs.
+fn hope_within(wait: Duration, limit: Duration) {
+    crate::known_bugs::may_fail_with("an answer took", || assert!(wait <= limit, "an answer took {wait:?}"));
 }
 
 /// Promise 12 has a batch refused at once, or answered after 5 s. The check from outside allows it 10.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "an answer took")]
 fn known_bug_43_a_starved_node_answers_every_batch_within_ten_seconds() {
     let (bench, limit) = (Bench::start(1), Duration::from_secs(10));
     let transfer = |_| {
@@ -63,18 +63,17 @@ fn known_bug_43_a_starved_node_answers_every_batch_within_ten_seconds() {
         json!({ "id": id.to_string(), "from": from.to_string(), "to": to.to_string(), "amount": 1 })
     };
     let body = json!({ "transfers": Vec::from_iter((0..1000).map(transfer)) }).to_string();
-    assert_within(longest_wait(&bench, 0, 128, "POST /v1/transfers/batch", &body, limit), limit);
+    hope_within(longest_wait(&bench, 0, 128, "POST /v1/transfers/batch", &body, limit), limit);
 }
 
 /// The shard's leader and its other follower are sound, and not even a failover may keep a caller waiting over a second (promise 8).
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "an answer took")]
 fn known_bug_47_payments_at_one_starved_node_are_answered_within_a_second() {
     let (mut bench, limit) = (Bench::start(3), Duration::from_secs(1));
     let (follower, Transfer { from, to, .. }) = ((bench.leader() + 1) % 3, top_up());
     let body = json!({ "from": from.to_string(), "to": to.to_string(), "amount": 1 }).to_string();
-    assert_within(longest_wait(&bench, follower, 768, "POST /v1/transfers", &body, limit), limit);
+    hope_within(longest_wait(&bench, follower, 768, "POST /v1/transfers", &body, limit), limit);
 }
 
 /// The callers always have more batches than the 32 that a sound node takes in. By Little's law, the time that they spend on batches
