@@ -306,14 +306,6 @@ pub(crate) async fn get_changes(
     Ok(([(CONTENT_TYPE, "application/json")], page_json(page?).expect("a page is not JSON")))
 }
 
-/// Says that each parameter may be left empty, which utoipa has no attribute for.
-pub(crate) fn describe_empty_parameters(description: &mut serde_json::Value) {
-    let parameters = description["paths"]["/v1/changes"]["get"]["parameters"].as_array_mut();
-    for parameter in parameters.expect("the description lacks the feed's parameters") {
-        parameter["allowEmptyValue"] = true.into();
-    }
-}
-
 /// The JSON of [`Changes`]. Nearly every event is the entry of a plain transfer, which this writes in a third of serde's time.
 fn page_json(mut page: client::Changes) -> io::Result<Vec<u8>> {
     let events = std::mem::take(&mut page.events);

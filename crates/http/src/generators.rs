@@ -4,6 +4,8 @@
 
 use serde_json::{Map, Value, json};
 
+use crate::finding::FILTERS;
+
 /// The enums that requests take. A node refuses any other value, so these stay closed.
 const ASKED: [&str; 2] = ["Scope", "Wait"];
 
@@ -14,10 +16,10 @@ pub(crate) fn suit(description: &mut Value) {
     }
     // The query of a page may leave an optional value empty, unless that would list more accounts.
     // A union with the empty string would become a type of its own.
-    for path in ["/v1/accounts/{id}/entries", "/v1/accounts", "/v1/balances", "/v1/transfers/search"] {
+    for path in ["/v1/accounts/{id}/entries", "/v1/accounts", "/v1/balances", "/v1/transfers/search", "/v1/changes"] {
         let parameters = description["paths"][path]["get"]["parameters"].as_array_mut().into_iter().flatten();
         let optional = parameters.filter(|it| it["in"] == "query" && it["required"] != true);
-        for parameter in optional.filter(|it| it["name"] != "currency" && it["name"] != "label") {
+        for parameter in optional.filter(|it| FILTERS.iter().all(|&filter| it["name"] != filter)) {
             parameter["allowEmptyValue"] = json!(true);
         }
     }

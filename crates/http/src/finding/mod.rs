@@ -12,6 +12,7 @@ use types::{AccountId, FindQuery, Label, Labelling, Labels, SetLabels};
 use utoipa::ToSchema;
 use wire::{DataOp, Op};
 
+pub(crate) use self::query::FILTERS;
 use crate::{
     Body, Problem, Segment,
     field::Members,

@@ -9,6 +9,9 @@ use wire::Grant;
 
 use crate::{Problem, input::pairs, parse};
 
+/// These narrow the accounts that are shown. A caller's unset variable must not show everybody's, so they cannot be empty.
+pub const FILTERS: [&str; 3] = ["account", "currency", "label"];
+
 pub struct Parameters<'a>(&'a str);
 
 impl Parameters<'_> {
@@ -25,7 +28,7 @@ impl Parameters<'_> {
     pub fn accounts(&self, grant: &Grant, default_limit: u16) -> Result<AccountList, Problem> {
         Ok(AccountList {
             prefix: self.parsed("prefix")?.unwrap_or(Prefix::ROOT),
-            filter: AccountFilter { currency: self.filter("currency")?, label: self.filter("label")? },
+            filter: AccountFilter { currency: self.parsed("currency")?, label: self.parsed("label")? },
             among: grant.payers.as_ref().map(|payers| payers.iter().copied().collect()),
             cursor: self.parsed("cursor")?,
             limit: self.limit(AccountScan::MAX_LIMIT)?.unwrap_or(default_limit),
@@ -42,7 +45,7 @@ impl Parameters<'_> {
             });
         let own = || grant.payers.iter().flatten().copied().collect();
         Ok(PaymentSearch {
-            accounts: self.filter("account")?.map_or_else(own, |account| vec![account]),
+            accounts: self.parsed("account")?.map_or_else(own, |account| vec![account]),
             period: parse::period(self.time("since").as_deref(), self.time("until").as_deref())?,
             before: self.parsed("cursor")?,
             limit: self.limit(PaymentSearch::MAX_LIMIT)?.unwrap_or(search.limit),
@@ -62,17 +65,12 @@ impl Parameters<'_> {
 
     /// A `+` is a space here, as forms and most libraries write one.
     fn parsed<T: FromStr<Err = Invalid>>(&self, name: &str) -> Result<Option<T>, Problem> {
+        if FILTERS.contains(&name) && pairs(self.0).any(|pair| pair == (name, "")) {
+            return Err(Problem::invalid(format!("{name}: give one, or leave it out")));
+        }
         let Some(value) = self.raw(name).map(|value| value.replace('+', " ")) else { return Ok(None) };
         let not_text = |_| Problem::invalid(format!("{name}: percent-encode it from UTF-8"));
         parse::text(name, &percent_decode_str(&value).decode_utf8().map_err(not_text)?).map(Some)
-    }
-
-    /// It narrows the accounts that are shown. A caller's unset variable must not show everybody's, so an empty one is refused.
-    fn filter<T: FromStr<Err = Invalid>>(&self, name: &str) -> Result<Option<T>, Problem> {
-        if pairs(self.0).any(|pair| pair == (name, "")) {
-            return Err(Problem::invalid(format!("{name}: give one, or leave it out")));
-        }
-        self.parsed(name)
     }
 
     fn limit(&self, most: u16) -> Result<Option<u16>, Problem> {

@@ -50,6 +50,30 @@ fn schemathesis_finds_no_fault() {
     assert!(up.command("audit").env("PENNYRAIL_TOKEN", secret).status().unwrap().success());
 }
 
+fn description() -> Value {
+    serde_json::from_slice(&Command::new(PROGRAM).arg("openapi").output().unwrap().stdout).unwrap()
+}
+
+/// Bug 2300. Schemathesis leaves a given parameter of an otherwise valid request empty only now and then.
+#[test]
+fn a_node_takes_an_empty_parameter_exactly_where_the_description_allows_one() {
+    let (up, description, mut tried) = (Up::with_accounts(1, 1), description(), 0);
+    let needed = [("at", "2020-01-01T00:00:00Z"), ("reference", "fare"), ("rejected", "1")];
+    for (path, item) in description["paths"].as_object().unwrap() {
+        let all = item["get"]["parameters"].as_array().into_iter().flatten();
+        let parameters = Vec::from_iter(all.filter(|it| it["in"] == "query"));
+        for empty in &parameters {
+            let name = empty["name"].as_str().unwrap();
+            let other = needed.iter().find(|it| it.0 != name && parameters.iter().any(|taken| taken["name"] == it.0));
+            let other = other.map_or(String::new(), |(name, value)| format!("&{name}={value}"));
+            let target = format!("{}?{name}={other}", path.replace("{id}", "1"));
+            assert_eq!(up.get(&target).status, if empty["allowEmptyValue"] == true { 200 } else { 400 }, "{target}");
+            tried += 1;
+        }
+    }
+    assert!(tried > 25);
+}
+
 /// The fields under this part of the description that take an integer of any size.
 fn unbounded<'a>(description: &'a Value, part: &'a Value) -> Vec<&'a Value> {
     let named = part["$ref"].as_str().and_then(|name| description.pointer(&name[1..]));
@@ -62,8 +86,7 @@ fn unbounded<'a>(description: &'a Value, part: &'a Value) -> Vec<&'a Value> {
 /// A node refuses one that does not fit in 64 bits. Schemathesis draws such a number only now and then.
 #[test]
 fn every_integer_in_a_request_has_a_maximum() {
-    let printed = Command::new(PROGRAM).arg("openapi").output().unwrap().stdout;
-    let description: Value = serde_json::from_slice(&printed).unwrap();
+    let description = description();
     let operations = description["paths"].as_object().unwrap().values().flat_map(|it| it.as_object().unwrap().values());
     let inputs = operations.flat_map(|operation| [&operation["requestBody"], &operation["parameters"]]);
     assert_eq!(Vec::from_iter(inputs.flat_map(|input| unbounded(&description, input))), [&Value::Null; 0]);
@@ -78,8 +101,7 @@ fn integers(part: &Value) -> Vec<&Value> {
 
 #[test]
 fn every_integer_in_the_description_is_an_int64() {
-    let printed = Command::new(PROGRAM).arg("openapi").output().unwrap().stdout;
-    let description: Value = serde_json::from_slice(&printed).unwrap();
+    let description = description();
     assert!(integers(&description).len() > 50);
     for integer in integers(&description) {
         assert!(integer["format"] == "int64" && integer.get("maximum").is_none_or(Value::is_i64), "{integer}");
