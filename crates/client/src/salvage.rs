@@ -316,6 +316,16 @@ impl Client {
     /// Lets these payers' requests with these keys through a pause, to be reinstated as they were told. A shard forgets
     /// them if its leader changes. Returns how many are for shards that have paused accounts. The others are judged as usual.
     pub async fn admit(&self, requests: &[Admission]) -> Result<usize, Error> {
+        // A top-up claims its key again, at a shard that may be paused too.
+        let top_ups = requests.iter().filter(|(payer, ..)| payer.is_cashier());
+        let claim = |&(cashier, id, ..): &Admission| {
+            (types::AccountId::register(cashier, id), id, Default::default(), Default::default())
+        };
+        self.admit_each(&Vec::from_iter(top_ups.map(claim))).await?;
+        self.admit_each(requests).await
+    }
+
+    async fn admit_each(&self, requests: &[Admission]) -> Result<usize, Error> {
         let mut admitted = 0;
         for requests in requests.chunks(MAX_ADMISSIONS) {
             let asks = requests.iter().map(|line| Ask::Admit(line.clone().into()));

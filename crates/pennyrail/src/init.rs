@@ -161,7 +161,10 @@ impl Args {
                 old.0,
                 humantime::format_duration(wait)
             ),
-            None => println!("This is a rehearsal: the live ledger is untouched, and the money here is only a copy."),
+            None => println!(
+                "This is a rehearsal: the live ledger is untouched, and the money here is only a copy.\n\
+                 Its nodes need --credentials. The live ledger's admin tokens are revoked here, so use a new one or the nodes' secret."
+            ),
         }
         match is_salvaged {
             true => println!("What may be lost is in backups/{name}/salvage.json at {from}."),

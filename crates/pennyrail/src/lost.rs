@@ -2,6 +2,9 @@
 //!
 //! **Invariant:** a row that names a command has all that its request had, and each has what its caller was told, so that the list
 //! can be [reinstated](ledger::Told). What is lost is decided by the backup's own state, and by no clock.
+//!
+//! A restored ledger uses versions again, so only the backup's shows that nothing has changed since. Of an account's freezes and thaws
+//! only the last has a row, which names that version. The same goes for its labels.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,7 +26,7 @@ use crate::restore;
 
 /// The fields of a [`Row`], which are printed even if there is none.
 const HEADER: &str = "time,key,from,to,amount,fees,currency,sequence,request,reference,fee,refund_of,partial,hold,up_to,cap,\
-                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held,excess,labels,if_version";
+                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held,excess,labels,if_version,times";
 
 /// One request. Where a column has the name of an option, it has that option's value.
 #[derive(Default, Serialize)]
@@ -71,8 +74,9 @@ struct Row {
     excess: Option<String>,
     /// All that the account was given, as a JSON object.
     labels: Option<String>,
-    /// The version that a freeze, a thaw or a change of labels followed. Without it an old row would undo a later change.
+    /// For a freeze, a thaw or a change of labels: the backup's version, and how many changes were lost after it.
     if_version: Option<u64>,
+    times: Option<u64>,
 }
 
 pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
@@ -103,11 +107,21 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
         _ => None,
     }));
 
+    // Sorted, so that the highest version of each stays.
+    let mut last_versions = BTreeMap::from_iter(BTreeSet::from_iter(records.iter().filter_map(Counter::version_in)));
+
     let mut backup = Backup { archive, accounted_for: ledger.unacknowledged(), ledger, listed: BTreeSet::new() };
     let mut out = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
     out.write_record(HEADER.split(','))?;
     for record in records {
-        if backup.lacks_request_of(&record).await? {
+        if let Some((counter, version)) = Counter::version_in(&record) {
+            let kept = backup.version(counter)?;
+            if version > kept && last_versions.get(&counter) == Some(&version) {
+                last_versions.remove(&counter);
+                let row = Row::of(&record, None).expect("a change of a version has no row");
+                out.serialize(Row { if_version: Some(kept), times: Some(version - kept), ..row })?;
+            }
+        } else if backup.lacks_request_of(&record).await? {
             let end = ends.get(&(record.transfer.from, record.transfer.id)).copied();
             Row::of(&record, end).into_iter().try_for_each(|row| out.serialize(row))?;
         }
@@ -130,6 +144,20 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
     Ok(())
 }
 
+/// What has a version.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Counter {
+    Freezes(AccountId),
+    Labels(AccountId),
+}
+
+impl Counter {
+    fn version_in(record: &Record) -> Option<(Counter, u64)> {
+        let of_labels = || Some((Counter::Labels(record.account()), record.labelling()?.version));
+        record.version().map(|version| (Counter::Freezes(record.account()), version)).or_else(of_labels)
+    }
+}
+
 struct Backup<'a> {
     archive: &'a Archive,
     ledger: Restored,
@@ -140,6 +168,13 @@ struct Backup<'a> {
 }
 
 impl Backup<'_> {
+    fn version(&self, counter: Counter) -> Result<u64> {
+        Ok(match counter {
+            Counter::Freezes(id) => self.ledger.owner(id).account(id)?.map_or(0, |it| it.version),
+            Counter::Labels(id) => self.ledger.owner(id).labelling(id).version,
+        })
+    }
+
     /// Whether the record shows a request that came after the backup, and that no earlier record has shown.
     async fn lacks_request_of(&mut self, record: &Record) -> Result<bool> {
         let (id, key) = (record.account(), (record.transfer.from, record.transfer.id));
@@ -161,8 +196,8 @@ impl Backup<'_> {
             Fact::Credited(_) => !self.accounted_for.contains(&key),
             Fact::Opened(_) => account.is_none() && !id.is_reserve(),
             Fact::PocketMade => record.terms().extras().into.is_some_and(|name| !shard.has_pocket(id, name)),
-            Fact::Frozen | Fact::Thawed => record.version() > account.map(|it| it.version),
-            Fact::Labelled => record.labelling().is_some_and(|it| it.version > shard.labelling(id).version),
+            // These go by their versions.
+            Fact::Frozen | Fact::Thawed | Fact::Labelled => false,
             Fact::Held | Fact::NothingSwept { .. } => !self.has_outcome(key).await? && self.listed.insert(key),
             Fact::HoldClosed(_) => shard.has_open_hold(id, key.1) || self.listed.contains(&key),
             Fact::Rejected(_) | Fact::Refunded | Fact::Claimed | Fact::Closed => false,
@@ -184,8 +219,7 @@ impl Row {
     fn of(record: &Record, end: Option<HoldEnd>) -> Option<Row> {
         let Transfer { id, from, to, amount } = record.transfer;
         let currency = record.currency().map(|it| it.to_string());
-        let if_version = record.version().or(record.labelling().map(|it| it.version)).map(|it| it.saturating_sub(1));
-        let row = Row { time: rfc3339(record.at), from: from.to_string(), currency, if_version, ..Row::default() };
+        let row = Row { time: rfc3339(record.at), from: from.to_string(), currency, ..Row::default() };
         let (key, amount, terms) = (Some(id.to_string()), Some(amount.get()), record.terms());
         Some(match record.fact {
             Fact::Issued(_) => Row { request: "currency", amount, ..row },

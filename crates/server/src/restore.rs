@@ -18,7 +18,7 @@ use archive::{Archive, Error, Fence, Succession};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{AccountId, GroupId, Key, Link, Outline, Provenance, Restored, Shard, Timestamp, Total};
 use node::Config;
-use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, Token};
+use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, Scope, Token};
 
 use crate::{
     ArchivePlace, DataFolder, FencePlan,
@@ -154,7 +154,7 @@ impl Successor<'_> {
         let archive = self.archive.location(cluster).map_err(Error::from)?;
         let succession =
             Succession { archive, fence, cluster, replaces, stopped, without_fence, longest_lease, drained_link };
-        let (wait, revoked) =
+        let (wait, mut revoked) =
             succession.take_over(source, (manifest.name, manifest.format, manifest.cluster_config.origin)).await?;
         let origin =
             if replaces.is_some() { Origin::Replacement(manifest.name) } else { Origin::Rehearsal(manifest.name) };
@@ -162,6 +162,9 @@ impl Successor<'_> {
         manifest.policy.backup_every.take_if(|_| replaces.is_none());
         let found_folder = async {
             self.archive.connect(self.cluster)?.inherit_losses_of(source, manifest.name).await?;
+            // An application that reaches a rehearsal by mistake must not be told that it has paid. The nodes let other tokens only read.
+            let admins = manifest.tokens.iter().filter(|it| replaces.is_none() && it.grant.has(Scope::Admin));
+            revoked.extend(admins.map(|it| it.fingerprint));
             revoke(&mut manifest.tokens, revoked);
             let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
             let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };

@@ -94,7 +94,7 @@ impl Leaseholder {
         self.peer_clocks.hear(from, packet);
     }
 
-    fn left(&self) -> Duration {
+    pub fn left(&self) -> Duration {
         self.lease.left(Now { uptime: self.now.uptime.max(self.peer_clocks.uptime()), ..self.now })
     }
 

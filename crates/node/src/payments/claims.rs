@@ -4,6 +4,7 @@
 //!
 //! The key alone chooses the register, so two cashiers meet there. A claim is sent as a payment from the register to the cashier.
 //! It moves nothing, but is remembered, forgotten and looked up like any outcome, and so a second cashier's gets a conflict.
+//! A restore loses it with its top-up. So the operator's list lets both through a pause, and the top-up claims its key again.
 
 use ledger::{AccountId, Amount, Outcome, Rejection, Shard, Terms, Transfer};
 use wire::{Answer, DataOp, Format, TokenId, Unavailable};
@@ -21,12 +22,11 @@ pub(crate) fn needs_claim(transfer: Transfer, env: &Env) -> bool {
     transfer.from.is_cashier() && !transfer.to.serves_reserve() && env.format >= Format::V7
 }
 
-/// Whether it must not be proposed yet. In a pause only a listed request is paid, which has had its claim.
+/// Whether it must not be proposed yet.
 pub(crate) fn lacks_claim(transfer: Transfer, request: &PendingRequest, shard: &Shard, env: &Env) -> bool {
     needs_claim(transfer, env)
         && !request.is_claimed
         && !request.is_unanswered()
-        && !shard.is_paused(transfer.from)
         && shard.is_new(transfer.from, transfer.id, request.absence)
 }
 

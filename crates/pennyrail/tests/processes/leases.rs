@@ -444,7 +444,7 @@ fn a_fence_that_has_the_mark_of_its_earlier_folder_is_no_copy() {
 #[ignore = "long"]
 fn a_restore_from_the_original_revives_no_token_that_a_copy_of_a_local_cluster_has_revoked() {
     let mut first = Bench::start(1);
-    let (stolen, token) = first.token(crate::tokens::grant(&["admin"], None));
+    let (stolen, token) = first.token(crate::tokens::grant(&["read"], None));
     let (name, dir) = (back_up(&first), tempdir().unwrap());
     first.cluster.nodes[0].kill();
     fs::rename(copy(first.dir.path()), dir.path()).unwrap();
@@ -454,5 +454,5 @@ fn a_restore_from_the_original_revives_no_token_that_a_copy_of_a_local_cluster_h
     let revoked = archive(&first).join("revoked");
     eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
     drop(second);
-    assert_eq!(crate::backups::rehearse(&first, &name, 1).http(0, &stolen, "GET /v1/tokens", "").0, 401);
+    assert_eq!(crate::backups::rehearse(&first, &name, 1).http(0, &stolen, "GET /v1/accounts/1001", "").0, 401);
 }

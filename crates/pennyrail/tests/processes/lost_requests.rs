@@ -27,6 +27,10 @@ fn command(row: &Row) -> Vec<String> {
         "currency" => words.extend(columns(&["currency", "amount"])),
         "open" => words.extend(columns(&["from", "currency"])),
         "freeze" | "thaw" => words.extend(columns(&["from"])),
+        "label" => {
+            let labels: BTreeMap<String, String> = serde_json::from_str(&row["labels"]).unwrap();
+            words.extend(columns(&["from"]).into_iter().chain(labels.iter().map(|it| format!("{}={}", it.0, it.1))));
+        }
         "release-hold" => return [words, columns(&["from", "key"])].concat(),
         "close" => words.extend([row["from"].clone(), option("sweep_to", &row["to"])]),
         "hold" => {
@@ -36,8 +40,8 @@ fn command(row: &Row) -> Vec<String> {
         _ if row["up_to"].is_empty() => words.extend(columns(&["from", "to", "amount"])),
         _ => words.extend(columns(&["from", "to", "up_to"]).into_iter().chain(["--up-to".into()])),
     }
-    for name in ["key", "reference", "refund_of", "hold", "cap", "if_sequence", "if_version"] {
-        let value = &row[name];
+    for name in ["key", "reference", "refund_of", "hold", "cap", "if_sequence", "if_version", "times"] {
+        let Some(value) = row.get(name) else { continue };
         words.extend((!value.is_empty()).then(|| option(name, value.strip_prefix('\'').unwrap_or(value))));
     }
     words.extend(row["fee"].split_whitespace().map(|fee| option("fee", fee)));
@@ -274,45 +278,74 @@ fn the_list_has_what_was_only_shipped_and_an_old_row_undoes_no_later_change() {
     }
     await_cut(&bench);
     let rows = rows_of(&said(backups(&archive(&bench), &["lost", &name])));
-    let listed = Vec::from_iter(rows.iter().map(|row| format!("{} {}", row["request"], row["if_version"])));
-    assert_eq!(listed, ["freeze 0", "thaw 1", "label 0", "freeze 2", "label 1"]);
-    assert!(!bench.run(command(&rows[1])).status.success(), "an old thaw has undone a later freeze");
+    let listed = Vec::from_iter(rows.iter().map(|row| command(row).join(" ")));
+    assert_eq!(listed, ["freeze 11 --if-version=0 --times=3", "label 11 tier=gold --if-version=0 --times=2"]);
+    assert!(rows.iter().all(|row| !bench.run(command(row)).status.success()), "an old row has made a change");
 }
 
-/// On a slow machine the restore takes so long that the key is held back.
-#[test]
-fn known_bug_2173_the_lost_key_of_a_caller_with_a_fast_clock_is_held_back() {
-    crate::known_bugs::may_fail_with("judged afresh", || {
-        let mut bench = Bench::start_with_a_short_lease(1, false);
-        let name = back_up(&bench);
-        let ahead = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() + 9_000;
-        let pay =
-            format!("pay reserve:PNY 1001 5 --key {:08x}-{:04x}-7000-8000-000000000001", ahead >> 16, ahead & 0xffff);
-        said(bench.run(pay.split(' ')));
-        bench.cluster.nodes[0].kill();
-        let (from, folder) = (archive(&bench), tempfile::tempdir().unwrap());
-        let id = crate::backups::cluster_of(&from);
-        bench.cluster.nodes[0].command = crate::backups::replace_with_only(&from, &bench, &name, &id, &folder, &[]).1;
-        bench.cluster.nodes[0].start().unwrap();
-        crate::harness::eventually(|| bench.run(["audit"]).status.success().then_some(()));
-        assert!(!bench.run(pay.split(' ').chain(["--timeout=1s"])).status.success(), "a lost key was judged afresh");
-    });
-}
-
-/// A program sends every row, and does not stop at the first that is refused.
+/// Bug 2173. The old cluster confirms the key as early as it will, and the new one has the shortest wait.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "a lost thaw has undone a new freeze")]
-fn known_bug_2242_no_row_undoes_a_freeze_of_the_restored_ledger() {
+fn the_lost_key_of_a_caller_with_a_fast_clock_is_held_back() {
+    let mut bench = Bench::start_with_a_short_lease(1, false);
+    let name = back_up(&bench);
+    let ahead = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() + 9_000;
+    let pay = format!("pay reserve:PNY 1001 5 --key {:08x}-{:04x}-7000-8000-000000000001", ahead >> 16, ahead & 0xffff);
+    said(bench.run(pay.split(' ').chain(["--timeout=60s"])));
+    bench.cluster.nodes[0].kill();
+    let (from, folder) = (archive(&bench), tempfile::tempdir().unwrap());
+    let id = crate::backups::cluster_of(&from);
+    bench.cluster.nodes[0].command = crate::backups::replace_with_only(&from, &bench, &name, &id, &folder, &[]).1;
+    bench.cluster.nodes[0].start().unwrap();
+    eventually(|| bench.run(["audit"]).status.success().then_some(()));
+    assert!(!bench.run(pay.split(' ').chain(["--timeout=1s"])).status.success(), "a lost key was judged afresh");
+}
+
+/// Bug 2242. A program sends every row, and does not stop at the first that is refused. Only account 11 has changed since the restore.
+#[test]
+#[ignore = "long"]
+fn no_row_undoes_a_change_of_the_restored_ledger_and_the_others_end_at_their_lost_versions() {
     let old = Bench::start(1);
-    said(old.run(["open", "11", "PNY"]));
+    let run = |bench: &Bench, line: &str| said(bench.run(line.split(' ')));
+    ["open 11 PNY", "open 12 PNY", "freeze 12"].iter().for_each(|line| drop(run(&old, line)));
     let name = back_up(&old);
-    ["freeze", "thaw"].iter().for_each(|change| _ = said(old.run([change, "11"])));
+    for change in ["freeze ID", "thaw ID", "label ID tier=silver", "label ID tier=gold"] {
+        ["11", "12"].iter().for_each(|id| drop(run(&old, &change.replace("ID", id))));
+    }
     await_cut(&old);
     let (list, new) = (said(backups(&archive(&old), &["lost", &name])), rehearse(&old, &name, 1));
-    said(new.run(["freeze", "11"]));
-    assert!(
-        rows_of(&list).iter().all(|row| !new.run(command(row)).status.success()),
-        "a lost thaw has undone a new freeze"
-    );
+    ["freeze 11", "label 11 tier=tin"].iter().for_each(|line| drop(run(&new, line)));
+    let state = |bench, id| ["balance", "label"].map(|word| run(bench, &format!("{word} {id} --json")));
+    let changed = state(&new, 11);
+    rows_of(&list).iter().for_each(|row| drop(new.run(command(row))));
+    assert_eq!(state(&new, 11), changed, "a lost change has undone a new one");
+    assert_eq!(state(&new, 12), state(&old, 12));
+}
+
+/// Bug 2013. A caller sends the key with the wrong payee at each stage of the restore.
+#[test]
+#[ignore = "long"]
+fn a_reinstated_top_ups_key_pays_no_other_payee() {
+    let mut bench = Bench::start_with_a_short_lease(1, false);
+    for line in ["open 11 PNY", "open 12 PNY", "cashiers PNY 10"] {
+        said(bench.run(line.split(' ')));
+    }
+    let (name, key) = (back_up(&bench), new_transfer_id().to_string());
+    let top_up = |bench: &Bench, payee, timeout| bench.run(["pay", "cashier:PNY", payee, "5", "--key", &key, timeout]);
+    said(top_up(&bench, "11", "--timeout=60s"));
+    await_cut(&bench);
+    bench.cluster.nodes[0].kill();
+    let (from, folder) = (archive(&bench), tempfile::tempdir().unwrap());
+    let (id, list) = (crate::backups::cluster_of(&from), folder.path().join("lost.csv"));
+    std::fs::write(&list, said(backups(&from, &["lost", &name]))).unwrap();
+    bench.cluster.nodes[0].command = crate::backups::replace_with_only(&from, &bench, &name, &id, &folder, &[]).1;
+    bench.cluster.nodes[0].start().unwrap();
+    eventually(|| bench.run(["audit"]).status.success().then_some(()));
+    for step in [&["audit"][..], &["pause"], &["resume", "--only", list.to_str().unwrap()]] {
+        said(bench.run(step));
+        assert!(!top_up(&bench, "12", "--timeout=500ms").status.success());
+    }
+    said(top_up(&bench, "11", "--timeout=60s"));
+    said(bench.run(["resume"]));
+    assert_fails(&top_up(&bench, "12", "--timeout=60s"), "Search for the key");
 }

@@ -610,14 +610,15 @@ fn a_client_whose_connections_were_closed_for_its_revoked_token_is_told_why() {
 #[test]
 fn a_restore_does_not_bring_back_a_token_that_was_revoked_after_its_backup() {
     let old = Bench::start(1);
-    let (stolen, id) = stolen_token(&old);
+    // A rehearsal would revoke an admin's anyway.
+    let [(stolen, id), (kept, _)] = [(); 2].map(|()| old.token(grant(&["read"], None)));
     let name = back_up(&old);
     revoke_without(&old, 0, id, &[]);
     wait_until_archived(&old);
 
     let new = rehearse(&old, &name, 1);
-    assert_eq!(new.http(0, &stolen, "GET /v1/tokens", "").0, 401);
-    eventually(|| (new.http(0, &old.cluster.admin, "GET /v1/tokens", "").0 == 200).then_some(()));
+    assert_eq!(new.http(0, &stolen, "GET /v1/accounts/1001", "").0, 401);
+    eventually(|| (new.http(0, &kept, "GET /v1/accounts/1001", "").0 == 200).then_some(()));
 }
 
 #[test]

@@ -192,6 +192,7 @@ fn the_guide_replaces_the_authority_and_the_secret_and_no_payment_fails() {
     let mut site = Site::start(3);
     site.0.cluster.split_to(4, TEST_TIMEOUT).unwrap();
     site.0.pay(1);
+    let (reader, _) = site.0.token(crate::tokens::grant(&["read"], None));
     let backup = back_up(&site.0);
     let (_, page) = site.0.http(0, &site.0.cluster.admin, "GET /v1/changes?cursor=now", "");
     let ((shop, _), (revoked, id)) = (site.0.token(Grant::unlimited("shop")), site.0.token(Grant::unlimited("gone")));
@@ -263,7 +264,7 @@ fn the_guide_replaces_the_authority_and_the_secret_and_no_payment_fails() {
     let (status, page) =
         bench.http(1, admin, &format!("GET /v1/changes?cursor={}", page["cursor"].as_str().unwrap()), "");
     assert!(status == 200 && page["events"][0]["type"] == "entry", "{page}");
-    let (restored, token) = (rehearse(bench, &backup, 1), Credentials::new(admin.secret().reveal()));
+    let (restored, token) = (rehearse(bench, &backup, 1), Credentials::new(reader.secret().reveal()));
     eventually(|| (restored.http(0, &token, "GET /v1/accounts/1001", "").1["balance"] == 1).then_some(()));
     said(bench.run(["credentials", &site.keys()]));
     site.0.cluster.nodes[2].wipe().unwrap();

@@ -36,7 +36,7 @@ impl Auth {
         let latest = Some((tokens.version(), are_current));
         if self.told != latest {
             self.told = latest;
-            let is_rehearsal = node.cluster_config().is_some_and(|it| matches!(it.origin, Origin::Rehearsal(_)));
+            let is_rehearsal = is_rehearsal(node);
             let tokens =
                 Vec::from_iter(tokens.all().map(|it| if is_rehearsal { in_rehearsal(it) } else { it.clone() }));
             self.keyring.learn(tokens.iter().map(Arc::as_ref), are_current);
@@ -44,7 +44,12 @@ impl Auth {
     }
 }
 
-/// An application that reaches a rehearsal by mistake must not be told that it has paid. So only an admin changes anything there.
+pub fn is_rehearsal(node: &Node) -> bool {
+    node.cluster_config().is_some_and(|it| matches!(it.origin, Origin::Rehearsal(_)))
+}
+
+/// An application that reaches a rehearsal by mistake must not be told that it has paid. So only an admin changes anything there,
+/// and the live ledger's admins are revoked as it is founded.
 fn in_rehearsal(token: &Arc<Token>) -> Arc<Token> {
     let mut token = token.clone();
     if !token.grant.has(Scope::Admin) {

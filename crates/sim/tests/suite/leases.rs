@@ -74,6 +74,25 @@ fn a_revocation_is_in_force_at_once_and_is_confirmed_only_while_the_fence_can_be
     assert!(matches!(reply_to(&mut world, revoke), Some(Reply::TokenPut(Ok(_)))));
 }
 
+/// Bug 2173. A replacement holds back only the keys that are dated before it serves.
+#[test]
+fn a_key_that_is_dated_after_the_leases_end_waits_until_one_covers_it() {
+    let mut world = cluster();
+    let outage = world.inject(cut(Parties::NODES)).unwrap();
+    world.run_for(LEASE / 2).unwrap();
+    let [covered, beyond] = [2, 9].map(|ahead| {
+        let id = ledger::TransferId::new(world.date().plus(ahead * SECOND), ahead.into());
+        let from = ledger::AccountId::reserve("PNY".parse().unwrap());
+        let transfer = ledger::Transfer { id, from, to: 1.into(), amount: ledger::Amount::MIN };
+        world.ask(0, Ask::Pay(transfer, client::Wait::Committed)).unwrap()
+    });
+    let paid = |world: &World| [covered, beyond].map(|call| world.calls()[call].paid().is_some());
+    world.run_for(3 * SECOND).unwrap();
+    assert_eq!(paid(&world), [true, false]);
+    world.heal(outage).and_then(|()| world.run_for(2 * SECOND)).unwrap();
+    assert_eq!(paid(&world), [true, true]);
+}
+
 #[test]
 fn a_restart_keeps_a_lease_and_does_not_lengthen_it_though_the_clocks_go_back() {
     let mut world = cluster_of(1, Formats::OF_THIS_BUILD);

@@ -3,7 +3,7 @@
 //! **Invariant:** one rule admits every payment, whether it comes alone, in a bundle, or after a check of the clocks.
 
 use ledger::{
-    Absence, AccountId, Command, Instruction, Manner, Original, Payee, Query, Record, Shard, Terms, Transfer,
+    Absence, AccountId, Command, Instruction, Manner, Original, Payee, Query, Record, Shard, Terms, Told, Transfer,
 };
 use wire::{Answer, Format, Unavailable};
 
@@ -67,6 +67,16 @@ impl Leader {
             && self.admit(transfer, Terms::NONE, Absence::default(), group, cx).is_ok_and(|it| it.told.is_none())
     }
 
+    /// Such a top-up claims no key, since its key may be a lost one that belongs to another payee.
+    pub fn awaits_operator(&self, transfer: Transfer, shard: &Shard) -> bool {
+        awaits_operator(transfer, Manner { told: self.told(transfer), ..Manner::default() }, shard)
+    }
+
+    #[inline]
+    fn told(&self, transfer: Transfer) -> Option<Told> {
+        self.admitted.get(&(transfer.from, transfer.id)).map(|(told, _)| *told)
+    }
+
     /// Whether a command that is queued or proposed may open a hold of this account.
     pub fn is_opening_hold(&mut self, account: AccountId) -> bool {
         self.proposals.unapplied(account).new_holds > 0
@@ -108,7 +118,7 @@ impl Leader {
         }
         let (transfer, terms) = request.op.payment().expect("the request is not a payment");
         let command = self.admit(transfer, terms, request.absence, group, cx).and_then(|manner| {
-            // A pause has ended, or the format has changed, since it was dispatched.
+            // It has been let through a pause, or the format has changed, since it was dispatched.
             if lacks_claim(transfer, &request, &group.shard, &cx.env) {
                 return Err(Answer::Retry(Unavailable::Crowded));
             }
@@ -164,7 +174,7 @@ impl Leader {
         {
             return Err(Answer::Invalid(invalid.to_string()));
         }
-        let told = self.admitted.get(&(transfer.from, transfer.id)).map(|(told, _)| *told);
+        let told = self.told(transfer);
         let manner = Manner {
             keeps_breakdown: !terms.fees.is_empty(),
             told,
@@ -190,17 +200,17 @@ impl Leader {
         let cost = shard.cost_of_payment(transfer.from, terms);
         let others = terms.legs(transfer).map(|leg| leg.to.key());
         let others = others.filter(|&payee| !shard.serves(payee) && !transfer.from.is_register());
-        let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
-        let reason = if latest.is_some_and(|latest| date > latest) {
+        let (date, latest) = (transfer.id.date(), cx.clock.latest_possible());
+        // A replacement holds back the keys that are dated before the leases end, so no later one may get an outcome here.
+        let lead = FUTURE_TOLERANCE.min(cx.lease.left());
+        let reason = if latest.is_some_and(|latest| date.minus(FUTURE_TOLERANCE) > latest) {
             Unavailable::FutureId
-        } else if shard.pause_defers(transfer, manner)
-            || shard.holds_back(transfer) && !shard.reinstates(transfer.from, manner)
-        {
+        } else if awaits_operator(transfer, manner, shard) {
             // Its token is not charged for this refusal, so it must cost no entry.
             Unavailable::Paused
         } else if cx.clock.is_tied() {
             Unavailable::Crowded
-        } else if Some(date) > cx.clock.latest().or_else(|| cx.clock.kept()) {
+        } else if Some(date.minus(lead)) > cx.clock.latest().or_else(|| cx.clock.kept()) {
             // Only this key must wait. `NoOwner` would make its caller take the whole shard for down.
             Unavailable::Crowded
         } else if !shard.reinstates(transfer.from, manner)
@@ -217,6 +227,12 @@ impl Leader {
         };
         shard.is_new(transfer.from, transfer.id, absence).then_some(reason)
     }
+}
+
+/// Whether a pause or a restore keeps this transfer waiting, if it is new.
+#[inline]
+fn awaits_operator(transfer: Transfer, manner: Manner, shard: &Shard) -> bool {
+    shard.pause_defers(transfer, manner) || shard.holds_back(transfer) && !shard.reinstates(transfer.from, manner)
 }
 
 /// The command for a transfer that has been admitted.

@@ -65,7 +65,9 @@ impl Node {
                 self.refunds.look_up_pockets(payee, request, &mut self.cx.waits, network!(self.cx))
             }
             None if let Some((transfer, _)) = request.op.payment()
-                && lacks_claim(transfer, &request, &group.shard, &self.cx.env) =>
+                && lacks_claim(transfer, &request, &group.shard, &self.cx.env)
+                && let Some(leader) = self.replicas.of(group.id).and_then(|it| it.leader.as_ref())
+                && !leader.awaits_operator(transfer, &group.shard) =>
             {
                 self.refunds.claim(transfer, request, &mut self.cx.waits, network!(self.cx))
             }
