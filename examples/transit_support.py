@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The transit wallet's support desk and its accountant, who need no database either. Run `transit_wallet.py` first.
 
-    python3 examples/transit_support.py http://127.0.0.1:7101
+    python3 examples/transit_support.py https://127.0.0.1:7101
 
 It needs an admin's token in PENNYRAIL_TOKEN, from which it makes one that can label accounts and read them, but not pay.
 """
@@ -58,10 +58,11 @@ def main() -> None:
     if "PENNYRAIL_TOKEN" not in os.environ:
         parser.error("set PENNYRAIL_TOKEN to an admin's token")
 
-    admin = Client(nodes, os.environ["PENNYRAIL_TOKEN"])
+    ca = os.environ.get("PENNYRAIL_CA") or None
+    admin = Client(nodes, os.environ["PENNYRAIL_TOKEN"], ca=ca)
     token = admin.create_token(SupportDesk.RIGHTS)
     try:
-        desk = SupportDesk(Client(nodes, token["token"]))
+        desk = SupportDesk(Client(nodes, token["token"], ca=ca))
         desk.register(RIDER, *EMAIL)
         desk.show_cards(EMAIL)
         desk.trace("bank deposit 7741")
@@ -70,7 +71,7 @@ def main() -> None:
         # The rider's own app gets a token for one session, which reads only that card.
         expiry = (datetime.now(UTC) + timedelta(minutes=15)).isoformat()
         session = admin.create_token({"name": "rider", "scopes": ["read"], "payers": [RIDER], "expires_at": expiry})
-        print("the rider's app sees", [card["id"] for card in Client(nodes, session["token"]).accounts()])
+        print("the rider's app sees", [card["id"] for card in Client(nodes, session["token"], ca=ca).accounts()])
     finally:
         admin.revoke_token(token["id"])
 

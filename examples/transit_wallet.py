@@ -2,8 +2,8 @@
 """A transit wallet with no database of its own, and one rider's day on it.
 
     pip install ./clients/python
-    export PENNYRAIL_TOKEN=...   # an admin's
-    python3 examples/transit_wallet.py http://127.0.0.1:7101 http://127.0.0.1:7103
+    export PENNYRAIL_CA=... PENNYRAIL_TOKEN=...   # as `pennyrail up` prints them
+    python3 examples/transit_wallet.py https://127.0.0.1:7101 https://127.0.0.1:7103
 
 Every key is derived from the name and time of an event, such as a tap. So the program can be killed at any moment and
 run again for that day: what it has done is replayed, and nothing is paid twice.
@@ -252,12 +252,13 @@ def main() -> None:
     if "PENNYRAIL_TOKEN" not in os.environ:
         parser.error("set PENNYRAIL_TOKEN to an admin's token")
 
-    admin = Client(options.nodes, os.environ["PENNYRAIL_TOKEN"])
+    ca = os.environ.get("PENNYRAIL_CA") or None
+    admin = Client(options.nodes, os.environ["PENNYRAIL_TOKEN"], ca=ca)
     reserve = admin.create_currency(CURRENCY, 1_000_000_000)["reserve"]
     # They expire, so a run that is killed leaves no token behind for long.
     expiry = (datetime.now(UTC) + timedelta(hours=1)).isoformat()
     tokens = [admin.create_token(rights | {"expires_at": expiry}) for rights in [BackOffice.RIGHTS, Gate.RIGHTS, Notifier.RIGHTS]]
-    office, gate, feed = (Client(options.nodes, token["token"]) for token in tokens)
+    office, gate, feed = (Client(options.nodes, token["token"], ca=ca) for token in tokens)
     try:
         notifier = Notifier(feed)
         play(datetime.fromisoformat(options.day).replace(tzinfo=UTC), BackOffice(office, reserve), Gate(gate))

@@ -100,7 +100,7 @@ impl Authority {
         Authority(node.join(LINKS))
     }
 
-    /// Has the nodes speak TLS to each other, so that whoever takes a stopped one's port is not told their secret. Callers do without
+    /// Has the nodes speak TLS to each other, so that whoever takes a stopped one's port is not told their secret. Callers may do without
     /// it until the folder is [certified](Self::certify).
     pub fn certify_links(&self) -> Result<()> {
         let links = Authority::of_links(&self.node());
@@ -122,6 +122,11 @@ impl Authority {
 
     pub fn ca(&self) -> PathBuf {
         self.0.join(CA)
+    }
+
+    /// What a caller trusts: [`ca`](Self::ca), or until there is one, that of the links.
+    pub fn callers_ca(&self) -> PathBuf {
+        Some(self.ca()).filter(|ca| ca.exists()).unwrap_or_else(|| Authority::of_links(&self.node()).ca())
     }
 
     pub fn admin(&self) -> Result<Credentials> {

@@ -87,7 +87,8 @@ impl Args {
                 println!("{:<5} {}  {}", node.name, node.addr, node.http);
             }
             println!("The cluster is serving; see {}. Ctrl-C stops it.", announcement.display());
-            println!("To use it: export PENNYRAIL_TOKEN=$(cat {})", cluster.authority.admin_token().display());
+            let (ca, token) = (cluster.authority.callers_ca(), cluster.authority.admin_token());
+            println!("To use it: export PENNYRAIL_CA={} PENNYRAIL_TOKEN=$(cat {})", ca.display(), token.display());
             // Anything but a terminal may be a log.
             let token = stdout().is_terminal().then(|| format!("#token={}", cluster.admin.secret().reveal()));
             println!("To watch it: {}/{}", cluster.nodes[0].http, token.unwrap_or_default());

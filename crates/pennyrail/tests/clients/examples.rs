@@ -29,9 +29,9 @@ pub fn path_with_program() -> String {
 }
 
 /// Runs a document's shell commands against `up`, which has other ports and another folder than the document's cluster.
-fn run_commands(up: &Up, script: &str) {
+pub fn run_commands(up: &Up, script: &str) {
     let script = script
-        .replace("http://127.0.0.1:7101", up.url(0))
+        .replace("://127.0.0.1:7101", up.url(0).trim_start_matches("http"))
         .replace("data/", up.path("").to_str().unwrap())
         .replace("examples/", &format!("{ROOT}/examples/"))
         .replace("./clients/", &format!("{ROOT}/clients/"))
@@ -39,6 +39,12 @@ fn run_commands(up: &Up, script: &str) {
     let mut bash = Command::new("bash");
     bash.args(["-exo", "pipefail", "-c", &script]).env("PATH", path_with_program()).env("PENNYRAIL_NODE", up.addr(0));
     assert!(bash.current_dir(up.path("")).status().unwrap().success());
+}
+
+/// The README's commands, after the block that installs the program and starts a cluster.
+pub fn first_payment() -> String {
+    let section = README.split("\n## ").find(|section| section.starts_with("A first payment")).unwrap();
+    blocks(section, "sh\n")[1..].concat()
 }
 
 #[test]
@@ -49,10 +55,8 @@ fn the_tutorial_shows_the_rust_example_as_it_is() {
 #[test]
 #[ignore = "needs curl"]
 fn the_readme_makes_a_first_payment() {
-    let section = README.split("\n## ").find(|section| section.starts_with("A first payment")).unwrap();
-    // The first block installs the program and starts a cluster.
     let up = Up::start(1);
-    run_commands(&up, &blocks(section, "sh\n")[1..].concat());
+    run_commands(&up, &first_payment());
 
     eventually("the fare has arrived", || (up.balance(1002) == 250).then_some(()));
     assert_eq!(up.balance(1001), 4750);

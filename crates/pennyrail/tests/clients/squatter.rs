@@ -4,7 +4,10 @@ use std::{io::Read, net::TcpListener, time::Duration};
 
 use rustix::process::Signal;
 
-use crate::up::{Up, eventually};
+use crate::{
+    examples::{first_payment, run_commands},
+    up::{Up, eventually},
+};
 
 /// Bug 2220.
 #[test]
@@ -21,4 +24,35 @@ fn whoever_takes_a_stopped_nodes_port_is_not_told_the_secret() {
         _ = (&mut caller).take(1 << 16).read_to_end(&mut heard);
         assert!(!String::from_utf8_lossy(&heard).contains(secret.trim()), "a node has told its secret");
     }
+}
+
+/// Runs these commands while the squatter has the first node's two ports. Each command gives up at once.
+fn assert_tells_no_token(commands: &str) {
+    let up = Up::start(1);
+    (0..3).for_each(|node| up.signal(node, Signal::KILL));
+    let ports = [up.addr(0), up.url(0).trim_start_matches("http://")];
+    let squatters = ports.map(|port| eventually("the port is free", || TcpListener::bind(port).ok()));
+    let hasty = r#"pennyrail() { command pennyrail "$@" --timeout 1s; }; curl() { command curl "$@" --max-time 1; }"#;
+    run_commands(&up, &format!("set +e; {hasty}\n{commands}\ntrue"));
+    let mut heard = Vec::new();
+    for squatter in squatters {
+        squatter.set_nonblocking(true).unwrap();
+        squatter.incoming().map_while(Result::ok).for_each(|mut caller| _ = caller.read_to_end(&mut heard));
+    }
+    assert!(!heard.is_empty(), "nobody has called");
+    assert!(!String::from_utf8_lossy(&heard).contains(&up.token), "a caller has told its token");
+}
+
+/// Bug 2220.
+#[test]
+#[ignore = "needs curl"]
+fn the_readmes_commands_tell_the_squatter_no_token() {
+    assert_tells_no_token(&first_payment());
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "a caller has told its token")]
+fn known_bug_2220_a_caller_that_is_given_no_authority_tells_the_squatter_no_token() {
+    assert_tells_no_token("export PENNYRAIL_TOKEN=$(cat data/credentials/admin.token); pennyrail balance 1");
 }
