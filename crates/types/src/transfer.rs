@@ -170,6 +170,15 @@ impl Transfer {
         self.is_first_funding() || self.from.serves_reserve() && self.to.serves_reserve()
     }
 
+    /// The claim of its key at that key's [register](AccountId::register), if it is a cashier's top-up. A refill's payments name their
+    /// cashiers, and may share a key.
+    #[inline]
+    pub fn claim(&self) -> Option<Transfer> {
+        let Transfer { id, from: cashier, to, .. } = *self;
+        let claim = || Transfer { id, from: AccountId::register(cashier, id), to: cashier, amount: Amount::MIN };
+        (cashier.is_cashier() && !to.serves_reserve()).then(claim)
+    }
+
     /// Why a request about a key that a salvage has left undecided can never be answered.
     pub const UNDECIDED: &str = "a salvage has lacked the history that could tell whether this key has paid, or how the payment \
         that it refunds stands, so it will never have an outcome. Do not send it again: ask the payee, and pay what is still \

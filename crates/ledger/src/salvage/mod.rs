@@ -11,6 +11,7 @@
 
 mod baseline;
 mod captures;
+mod claims;
 mod closings;
 mod doubt;
 mod gaps;
@@ -235,6 +236,7 @@ fn attempt<E: Evidence>(
     report.exposed = pieces.all.iter().filter_map(|piece| piece.exposure).collect();
     report.unexplained = losses::unexplained(&pieces, &orphans);
     losses::book(&mut pieces, &orphans, lost_openings, now, evidence, &mut report)?;
+    claims::restore(&mut pieces, archived.claims, now, evidence)?;
     for exposure in &mut report.exposed {
         let mut books = pieces.books(exposure.keys.first(), now);
         books.pause(now);

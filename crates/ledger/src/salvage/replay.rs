@@ -8,12 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{
     Evidence, Provenance, Setback, WholeFile,
     baseline::Baseline,
+    claims,
     order::{self, Timed},
     pairing::{self, Payments},
     pieces::{EntryName, Pieces},
 };
 use crate::{
-    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Record, Row, Shares, Timestamp, TransferId,
+    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Key, Link, Record, Row, Shares, Timestamp, Transfer,
+    TransferId,
     books::Books,
     store::{Found, StoredRecord},
 };
@@ -23,6 +25,8 @@ pub(super) struct Archived {
     /// The records that exposed keys may lack, with each event once.
     pub late: Vec<Timed>,
     pub payments: Payments,
+    /// The claims that exposed keys may lack.
+    pub claims: Vec<Transfer>,
     /// The latest era of any file.
     pub era: u16,
     pub unreadable: Vec<FileId>,
@@ -35,13 +39,14 @@ pub(super) fn gather<E: Evidence>(
     baseline: &Baseline,
 ) -> Result<Archived, Setback<E::Error>> {
     let (mut late, mut payments, mut latest_era, mut demoted) = (Vec::new(), Payments::default(), 0, None);
-    let mut chained = BTreeSet::new();
+    let (mut chained, mut claims) = (BTreeSet::new(), Vec::new());
     let mut take = |WholeFile { era, mark, rows }| {
         latest_era = era.max(latest_era);
         for Row { record, previous } in rows {
             let (piece, time) = (pieces.of(record.account().key()), FeedTime::new(era, record.at));
             let is_lacking = record.sequence() > Some(pieces.sequence(record.account()));
             chained.extend(previous.filter(|_| is_lacking));
+            claims.extend(claims::at_stake(pieces, era, &record));
             match piece.exposure {
                 None if is_lacking || era > 0 && time > piece.shard.present() => {
                     demoted = Some(Setback::Demoted(piece.source, Provenance::Minority))
@@ -59,7 +64,7 @@ pub(super) fn gather<E: Evidence>(
     let late = order::join(late);
     match demoted.or_else(|| Some(Setback::Demoted(contradicted_tail(pieces, &late)?, Provenance::Past))) {
         Some(setback) => Err(setback),
-        None => Ok(Archived { late, payments, era: latest_era, unreadable }),
+        None => Ok(Archived { late, payments, claims, era: latest_era, unreadable }),
     }
 }
 
@@ -211,8 +216,8 @@ impl Books<'_> {
         Ok(())
     }
 
-    /// For a rejection, the opening of a hold, or the closing of an empty account.
-    fn decide_again(&mut self, record: &Record) {
+    /// For a rejection, a claim, the opening of a hold, or the closing of an empty account.
+    pub(super) fn decide_again(&mut self, record: &Record) {
         let (id, terms) = (record.account(), record.terms());
         self.token = record.token;
         if let (Fact::Held, Some(account), Some(lifetime)) = (record.fact, self.store.find(id), terms.opens_hold()) {

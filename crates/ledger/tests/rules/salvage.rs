@@ -651,6 +651,30 @@ fn the_retry_of_a_rebuilt_capture_ends_its_hold_though_that_was_lost_and_has_bee
     }
 }
 
+/// Bug 2013. The top-up is in a survivor's memory, or only in the archive.
+#[test]
+fn a_top_up_that_survives_gets_its_lost_claim_again() {
+    for is_archived in [false, true] {
+        let (mut cluster, payee) = (Cluster::new(0, SUPPLY), under("0", 0));
+        let cashier = AccountId::cashier(pny(), payee);
+        for account in [payee, cashier] {
+            cluster.commit(0, Command::Open { account, currency: pny() }).unwrap();
+        }
+        cluster.pay(0, transfer(100, AccountId::reserve(pny()), cashier, 5).into());
+        cluster.split();
+        cluster.keep(1, Provenance::Minority);
+        let mut top_ups = (101..).map(|id| transfer(id, cashier, payee, 5));
+        let top_up = top_ups.find(|it| prefix("1").contains(it.claim().unwrap().from.key())).unwrap();
+        cluster.pay(0, top_up.into());
+        if is_archived {
+            cluster.archive_all(0);
+        }
+        cluster.keep(0, Provenance::Majority);
+        let (ledger, claim) = (cluster.salvage().unwrap().ledger, top_up.claim().unwrap());
+        assert_eq!(cluster.look_up(&ledger, claim).map(|it| (it.transfer, it.fact)), Some((claim, Fact::Claimed)));
+    }
+}
+
 #[test]
 fn an_account_that_a_tail_or_the_archive_shows_as_closed_stays_closed() {
     assert!(with_rebuilt(vec![closing(2)], vec![closing(2)]).account(under("0", 0)).unwrap().unwrap().closed);

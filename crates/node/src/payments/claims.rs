@@ -1,12 +1,12 @@
 //! Gives all of a currency's cashiers one space of keys, so that a top-up's key pays once whatever its payee.
 //!
-//! **Invariant:** a cashier judges a new key only once that key's [register](AccountId::register) has logged it for this cashier.
+//! **Invariant:** a cashier judges a new key only once that key's [register](ledger::AccountId::register) has logged it for this cashier.
 //!
 //! The key alone chooses the register, so two cashiers meet there. A claim is sent as a payment from the register to the cashier.
 //! It moves nothing, but is remembered, forgotten and looked up like any outcome, and so a second cashier's gets a conflict.
 //! A restore loses it with its top-up. So the operator's list lets both through a pause, and the top-up claims its key again.
 
-use ledger::{AccountId, Amount, Outcome, Rejection, Shard, Terms, Transfer};
+use ledger::{Amount, Outcome, Rejection, Shard, Terms, Transfer};
 use wire::{Answer, DataOp, Format, TokenId, Unavailable};
 
 use super::refunds::Refunds;
@@ -16,10 +16,9 @@ use crate::{
     flow::waits::Waits,
 };
 
-/// Whether it is a cashier's top-up. A refill's payments name their cashiers, and may share a key.
 #[inline]
 pub(crate) fn needs_claim(transfer: Transfer, env: &Env) -> bool {
-    transfer.from.is_cashier() && !transfer.to.serves_reserve() && env.format >= Format::V7
+    transfer.claim().is_some() && env.format >= Format::V7
 }
 
 /// Whether it must not be proposed yet.
@@ -38,8 +37,7 @@ pub(crate) fn is_claim(transfer: Transfer, terms: &Terms, env: &Env) -> bool {
 
 impl Refunds {
     pub fn claim(&mut self, top_up: Transfer, request: PendingRequest, waits: &mut Waits, net: &mut Network) {
-        let Transfer { id, from: cashier, .. } = top_up;
-        let claim = Transfer { id, from: AccountId::register(cashier, id), to: cashier, amount: Amount::MIN };
+        let claim = top_up.claim().expect("a key is claimed for a payment that is no top-up");
         let tag = |request, wait| RpcTag::Claim(Box::new(request), wait);
         self.ask(DataOp::Pay(claim), TokenId::NONE, request, tag, waits, net)
     }
