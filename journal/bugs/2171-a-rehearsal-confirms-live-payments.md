@@ -8,8 +8,14 @@
 
 **Fix.** At a rehearsal's nodes every token but an admin's only reads. Narrowing the stored grants was tried first, in `74b4cedc`. The shards hold the grants too, and a token with two is revoked.
 
-**Open.** An application that has an admin's token, or a cluster with no credentials, is still confirmed. Demanding `rehearsal=true` of each write would end that, but needs a new form of each in all four libraries.
+That left an admin's token, and a cluster with no credentials. Now the restore revokes the backup's admins in the rehearsal, and a rehearsal's node refuses to start without credentials. A revocation needs no new state, and wins over the shards' copies of a grant.
 
-**Tests.** `a_rehearsal_takes_no_payment_from_an_applications_live_token`. The rest is `known_bug_2171_*`.
+| other option for admins | verdict |
+| --- | --- |
+| Demand `rehearsal=true` of each write | It needs a new form of each write in all four libraries. |
+| Only the nodes' secret pays | A rehearsed application would hold the live nodes' secret, and the token of `up --restore` would stop paying. |
+| Mark the tokens that a rehearsal makes | It changes the format, and cannot mark a first token. |
 
-**Cost.** A rehearsal of an application's payments needs an admin's token.
+**Tests.** `a_rehearsal_takes_no_payment_from_*` and `a_rehearsal_does_not_start_without_credentials`. Each was seen to fail without its fix.
+
+**Cost.** A rehearsal's payments need an admin's token of its own, or the nodes' secret. A live admin cannot read there either. A rehearsal that 0.3.0 has founded keeps its live admins.

@@ -16,6 +16,14 @@ The first form, in `dd9b181a`, used the usual files and a marker. Independent te
 
 **Cost.** The nodes of `up` encrypt what they send each other. That was not timed.
 
-**What is left.** A caller without `PENNYRAIL_CA` still sends its own token in the clear. `demo`, and a drill without `--tls`, send their throwaway secrets so.
+**Callers.** `up` now prints `PENNYRAIL_CA` beside the token, and the README, the tutorial and the examples use it and `https`. `the_readmes_commands_tell_the_squatter_no_token` runs the README's commands at such a port.
+
+**Open.** A caller that is given only its token still sends it in the clear, which `known_bug_2220_*` shows. So does the dashboard's link, and `cluster.json` has `http` addresses. `demo`, and a drill without `--tls`, send their throwaway secrets so. These cures were weighed, and not built:
+
+| option | what stands in its way |
+| --- | --- |
+| Nodes demand TLS | A plain caller has sent its token before it is refused. Every script for 0.3.0 stops, and browsers warn of the authority. |
+| The token carries the authority's hash | It helps the command line and the libraries, but not curl or a browser. |
+| `up` keeps a stopped node's ports | The token outlives `up`, and the ports are free then. |
 
 **Test.** `whoever_takes_a_stopped_nodes_port_is_not_told_the_secret`.

@@ -6,6 +6,16 @@
 
 **2242.** An account was frozen and thawed after the backup, and frozen anew in the restored ledger. That freeze took version 1, as the lost one had. The list's freeze was refused, but its thaw, which follows version 1, was taken.
 
-The page had said to pass over a refused row. It now says to send no more rows of that kind for the account, and a promotion's list is made from a roll to the promoted cut, so that no old row is refused.
+The cause is that a restored ledger uses versions again, so only the backup's version shows that nothing has changed since. Labels had the same fault.
 
-**Open** for a program that goes on after a refusal. The cause is that a restored ledger uses versions again. Two cures in the list were weighed. Only each account's last change, against the backup's version, is safe here, but leaves the version low, so a late duplicate of a lost thaw would be taken. Rows in reverse order would break programs that do not send `if_version`.
+| option | verdict |
+| --- | --- |
+| Tell programs to stop at a refusal | Tried first. It is only a note. |
+| Rows in reverse order | The thaw is taken all the same. |
+| Only each account's last change, against the backup's version | Safe here, but it leaves the version low, so a late duplicate of a lost thaw could be taken. |
+| The first change after a restore makes the version leap | It would also stop a late duplicate when no list is sent. But callers are promised that a change raises the version by one, and the checkers, the feed's consumers and refills count on that. Not built. |
+| **That last change, made as many times as changes were lost** | Chosen. The row has `times`. Each step follows the version that the step before it has made, and the command stops at a refusal. A program that ignores the column is safe too. |
+
+**Test.** `no_row_undoes_a_change_of_the_restored_ledger_*`, which was seen to fail without the fix.
+
+**Cost.** A column and an option. The feed shows the last state that many times, and not the states between. A list from an older backup than the one that was restored has its rows refused.

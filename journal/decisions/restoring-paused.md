@@ -22,6 +22,6 @@ An option is no fix: by default a lost key was still judged afresh, and a promot
 
 The last date is the founding's, plus the wait for the old leases. It goes by the later of the founder's clock and the fence's store. It is a cursor of its own, in format 7, and only leaders read it.
 
-**What is left.** A key may be 10 s ahead. So one from a caller whose clock is that fast passes, if the old cluster confirmed it in the last 10 s before the new one could serve. That needs a lease of under 100 s. Covering it would hold back the keys of the new cluster's first seconds. `--paused` has no such gap.
+A key may be 10 s ahead, so the old cluster [takes none that is dated after its lease](../bugs/2173-a-fast-callers-lost-key-is-judged-afresh.md).
 
 **The cost.** A request that was in flight at the disaster, or was first sent during the outage, waits for `resume` too. Status does not show that keys are held back; their callers are told. Each payment reads one more cursor at its leader, which was not measured.

@@ -2410,3 +2410,15 @@ Three tests pass with little to spare, and any change to the order of events may
 `clones::a_roster_that_was_left_behind_*` once waited in vain for a `drain`, on a host with more than a full load. It then passed 25 runs of 25, and that was not traced.
 
 Since the door's fixes, `known_bug_43_a_starved_node_*` has met its limit in one run. It and `known_bug_47_*` keep their limits, but a run that meets them no longer fails the suite. Nobody else has read that.
+
+## With the fixes of bugs 2171, 2173 and 2242
+
+| test | change | why |
+| --- | --- | --- |
+| The helper `rehearse`, and four tests that start a rehearsal themselves | They use the rehearsal's own token or the nodes' secret, and give its node credentials. | A rehearsal revokes the live admins. |
+| `a_restore_does_not_bring_back_a_token_*`, `a_restore_from_the_original_revives_no_token_*`, and the restore after a rotation | Their tokens are readers', not admins'. | An admin's would be refused anyway, so the first two would show nothing. |
+| `the_list_has_what_was_only_shipped_*` | It expects one row for each kind, and that every row is refused. | The list has only the last change. |
+| `a_lost_payment_is_listed_once_*` | It expects one more empty column. | `times` is new. |
+| `known_bug_2173_*` | It is an ordinary test, and gives its first payment 60 s. | That key now waits for the lease. |
+
+Nobody else has read these.

@@ -94,8 +94,13 @@ impl Leaseholder {
         self.peer_clocks.hear(from, packet);
     }
 
-    pub fn left(&self) -> Duration {
+    fn left(&self) -> Duration {
         self.lease.left(Now { uptime: self.now.uptime.max(self.peer_clocks.uptime()), ..self.now })
+    }
+
+    /// How far the date of the lease's end is ahead. A step back of the wall clock has not moved that date.
+    pub fn dates_left(&self) -> Duration {
+        self.left() + lead(self.lease.wall_end, self.now.wall.plus(self.lease.left(self.now)))
     }
 
     pub fn is_held(&self) -> bool {

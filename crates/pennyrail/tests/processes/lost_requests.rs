@@ -349,3 +349,15 @@ fn a_reinstated_top_ups_key_pays_no_other_payee() {
     said(bench.run(["resume"]));
     assert_fails(&top_up(&bench, "12", "--timeout=60s"), "Search for the key");
 }
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "has paid a second payee")]
+fn known_bug_2013_nor_does_a_key_from_before_the_upgrade() {
+    let (bench, key) = (Bench::start_before_the_upgrade(1), new_transfer_id());
+    let top_up = |payee| format!("pay cashier:PNY {payee} 5 --key {key}");
+    for line in ["open 11 PNY", "open 12 PNY", "cashiers PNY 10", &top_up(11), "upgrade"] {
+        said(bench.run(line.split(' ')));
+    }
+    assert!(!bench.run(top_up(12).split(' ')).status.success(), "the key has paid a second payee");
+}

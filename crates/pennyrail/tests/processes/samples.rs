@@ -152,7 +152,7 @@ fn do_everything(bench: &mut Bench) {
     eventually(|| bench.cluster.statuses()[0].replicas.iter().all(|replica| replica.receipts == 0).then_some(()));
 }
 
-/// Leaves a cap, a partial refund, a payment that was cut short, and a new account that has been closed twice.
+/// Leaves a cap, a partial refund, a payment that was cut short, a claim, and a new account that has been closed twice.
 fn use_every_rule(bench: &Bench) {
     let run = |words: &str| said(bench.run(words.split(' ')));
     let (card, sale) = (rand::random::<u64>(), client::new_transfer_id());
@@ -160,6 +160,8 @@ fn use_every_rule(bench: &Bench) {
     run(&format!("pay 1001 {card} 30 --key {sale} --cap fares:1:1000"));
     run(&format!("pay {card} 1001 5 --refund-of {sale} --partial --if-sequence 1"));
     run(&format!("pay {card} 1002 20 --up-to --cap fares:1:7"));
+    // There are no cashiers, but the key is claimed first.
+    assert!(!bench.run(["pay", "cashier:PNY", "1001", "1"]).status.success());
     (0..2).for_each(|_| _ = run(&format!("close {card} --sweep-to 1001")));
 }
 

@@ -79,18 +79,17 @@ fn a_revocation_is_in_force_at_once_and_is_confirmed_only_while_the_fence_can_be
 fn a_key_that_is_dated_after_the_leases_end_waits_until_one_covers_it() {
     let mut world = cluster();
     let outage = world.inject(cut(Parties::NODES)).unwrap();
-    world.run_for(LEASE / 2).unwrap();
-    let [covered, beyond] = [2, 9].map(|ahead| {
-        let id = ledger::TransferId::new(world.date().plus(ahead * SECOND), ahead.into());
+    world.run_for(3 * SECOND).unwrap();
+    let [covered, beyond] = [5, 9].map(|ahead| ledger::TransferId::new(world.date().plus(ahead * SECOND), 0));
+    let pays = |world: &mut World, id| {
         let from = ledger::AccountId::reserve("PNY".parse().unwrap());
         let transfer = ledger::Transfer { id, from, to: 1.into(), amount: ledger::Amount::MIN };
-        world.ask(0, Ask::Pay(transfer, client::Wait::Committed)).unwrap()
-    });
-    let paid = |world: &World| [covered, beyond].map(|call| world.calls()[call].paid().is_some());
-    world.run_for(3 * SECOND).unwrap();
-    assert_eq!(paid(&world), [true, false]);
-    world.heal(outage).and_then(|()| world.run_for(2 * SECOND)).unwrap();
-    assert_eq!(paid(&world), [true, true]);
+        world.ask(0, Ask::Pay(transfer, client::Wait::Committed)).and_then(|_| world.run_for(2 * SECOND)).unwrap();
+        has_paid(world)
+    };
+    assert_eq!([beyond, covered].map(|id| pays(&mut world, id)), [false, true]);
+    world.heal(outage).unwrap();
+    assert!(pays(&mut world, beyond));
 }
 
 #[test]

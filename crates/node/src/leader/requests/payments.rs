@@ -200,17 +200,15 @@ impl Leader {
         let cost = shard.cost_of_payment(transfer.from, terms);
         let others = terms.legs(transfer).map(|leg| leg.to.key());
         let others = others.filter(|&payee| !shard.serves(payee) && !transfer.from.is_register());
-        let (date, latest) = (transfer.id.date(), cx.clock.latest_possible());
-        // A replacement holds back the keys that are dated before the leases end, so no later one may get an outcome here.
-        let lead = FUTURE_TOLERANCE.min(cx.lease.left());
-        let reason = if latest.is_some_and(|latest| date.minus(FUTURE_TOLERANCE) > latest) {
+        let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
+        let reason = if latest.is_some_and(|latest| date > latest) {
             Unavailable::FutureId
         } else if awaits_operator(transfer, manner, shard) {
             // Its token is not charged for this refusal, so it must cost no entry.
             Unavailable::Paused
         } else if cx.clock.is_tied() {
             Unavailable::Crowded
-        } else if Some(date.minus(lead)) > cx.clock.latest().or_else(|| cx.clock.kept()) {
+        } else if Some(date) > cx.clock.latest().or_else(|| cx.clock.kept()) || outlives_lease(transfer, cx) {
             // Only this key must wait. `NoOwner` would make its caller take the whole shard for down.
             Unavailable::Crowded
         } else if !shard.reinstates(transfer.from, manner)
@@ -227,6 +225,13 @@ impl Leader {
         };
         shard.is_new(transfer.from, transfer.id, absence).then_some(reason)
     }
+}
+
+/// Whether its key is dated after the lease's end. A replacement holds back only earlier keys, and would judge this one afresh.
+#[inline]
+fn outlives_lease(transfer: Transfer, cx: &Context) -> bool {
+    let left = cx.lease.dates_left();
+    left < FUTURE_TOLERANCE && Some(transfer.id.date().minus(left)) > cx.clock.latest().or_else(|| cx.clock.kept())
 }
 
 /// Whether a pause or a restore keeps this transfer waiting, if it is new.
