@@ -18,7 +18,7 @@
 - `resume --only` now lets a listed top-up's claim through the pause too, and the top-up claims as any other does. One that is paused or held back claims nothing, so a wrong payee cannot take a lost key first. The test is `a_reinstated_top_ups_key_pays_no_other_payee`.
 - A salvage claims again for each top-up that it keeps or rebuilds, if the register's state may be from before it. The test is `a_top_up_that_survives_gets_its_lost_claim_again`, in the ledger alone.
 
-Both tests were seen to fail without their fixes. A listed top-up now needs its register's shard, and `resume --only` again if that has a new leader.
+Both tests were seen to fail without their fixes. After a conflict at a cashier the command line now advises `find`, since `transfer` would look only at the wrong cashier. A listed top-up now needs its register's shard, and `resume --only` again if that has a new leader.
 
 **Open.** A key that was first used before `pennyrail upgrade` has no claim. Sent with another payee, it pays once more. `known_bug_2013_*` shows it. These cures were weighed, and none has been built:
 

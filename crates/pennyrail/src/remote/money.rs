@@ -184,6 +184,8 @@ pub fn given_or_new(key: Option<TransferId>) -> TransferId {
 pub fn with_next_step(error: PayError, payer: AccountId, id: TransferId) -> Problem {
     let next_step = match error {
         PayError::Rejected { .. } => String::new(),
+        // Another cashier may have paid it.
+        PayError::Conflict if payer.is_cashier() => format!(": pennyrail find {id}"),
         PayError::Conflict => format!(": pennyrail transfer {payer} {id}"),
         PayError::Invalid(_) | PayError::Unknown(_) => format!(": --key {id}"),
     };

@@ -347,7 +347,7 @@ fn a_reinstated_top_ups_key_pays_no_other_payee() {
     }
     said(top_up(&bench, "11", "--timeout=60s"));
     said(bench.run(["resume"]));
-    assert_fails(&top_up(&bench, "12", "--timeout=60s"), "Search for the key");
+    assert_fails(&top_up(&bench, "12", "--timeout=60s"), "pennyrail find");
 }
 
 #[test]
