@@ -80,6 +80,11 @@ fn a_roster_that_was_left_behind_elects_nobody_though_only_clones_know_of_the_la
     let clones =
         [("c1", port), ("c2", port + 2)].map(|(name, port)| start_clone(&bench.cluster.nodes[spare], name, port));
     await_roster(&bench, &bench.cluster.nodes[sleeper].addr, 2);
+    // The sleeper is on record as out. Until the archive has dropped that record, no voter can be drained.
+    eventually(|| {
+        let mut replicas = bench.cluster.statuses().into_iter().flat_map(|node| node.replicas);
+        replicas.all(|it| it.missing.is_empty()).then_some(())
+    });
     let (archive, away) = (bench.dir.path().join("archive"), bench.dir.path().join("away"));
     fs::rename(&archive, &away).unwrap();
     drain(&bench, spare, 1);
