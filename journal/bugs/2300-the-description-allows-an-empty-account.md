@@ -11,3 +11,5 @@
 **Test.** `a_node_takes_an_empty_parameter_exactly_where_the_description_allows_one` leaves each parameter of each read empty in turn, so it needs no luck. It was seen to fail without the fix.
 
 **Cost.** None.
+
+**A second fault, in the test.** One of 16 further runs failed because the hook that knows the rules beyond the schema took the payer `cashier:CODE` for a UUID, and crashed. It now reads that.

@@ -1,6 +1,6 @@
 # 2301. A test of clones took the archive away too soon
 
-**Found by** a loop of `a_roster_that_was_left_behind_*` on busy cores, after it had once failed on an overloaded host. It failed in 2 runs of about 60.
+**Found by** a loop of `a_roster_that_was_left_behind_*` on busy cores, after it had once failed on an overloaded host. It failed in 2 runs of 63.
 
 **How it showed.** Its second `drain` never ended. The roster stayed joint, and the leader listed both clones as missing.
 

@@ -2415,11 +2415,12 @@ Since the door's fixes, `known_bug_43_a_starved_node_*` has met its limit in one
 
 | test | change | why |
 | --- | --- | --- |
-| The helper `rehearse`, and four tests that start a rehearsal themselves | They use the rehearsal's own token or the nodes' secret, and give its node credentials. | A rehearsal revokes the live admins. |
-| `a_restore_does_not_bring_back_a_token_*`, `a_restore_from_the_original_revives_no_token_*`, and the restore after a rotation | Their tokens are readers', not admins'. | An admin's would be refused anyway, so the first two would show nothing. |
+| The helper `rehearse`, and the tests that start a rehearsal themselves, or a sample's folder | They use the rehearsal's own token or the nodes' secret, and give its node credentials. | A rehearsal revokes the live admins. |
+| `a_restore_does_not_bring_back_a_token_*`, `a_restore_from_the_original_revives_no_token_*`, `a_roll_to_an_earlier_time_*`, and the restore after a rotation | Their tokens are readers', not admins'. | An admin's would be refused anyway, so its refusal would show nothing. |
 | `the_list_has_what_was_only_shipped_*` | It expects one row for each kind, and that every row is refused. | The list has only the last change. |
 | `a_lost_payment_is_listed_once_*` | It expects one more empty column. | `times` is new. |
 | `clones::a_roster_that_was_left_behind_*` | Before it takes the archive away, it waits until no voter is missing. Its limits and its verdict are the same. | Its set-up had [a race](../bugs/2301-a-test-takes-the-archive-away-too-soon.md). |
+| The hooks of Schemathesis | They can read the payer `cashier:CODE`. No rule is added. | They [crashed on it](../bugs/2300-the-description-allows-an-empty-account.md). |
 | `known_bug_2173_*` | It is an ordinary test, and gives its first payment 60 s. | That key now waits for the lease. |
 
 Nobody else has read these.

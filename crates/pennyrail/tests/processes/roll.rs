@@ -128,10 +128,10 @@ fn the_loss_of_every_node_under_load_and_handoffs_costs_only_the_last_seconds() 
 #[test]
 fn a_roll_to_an_earlier_time_undoes_payments_and_new_tokens_but_no_revocation() {
     let mut old = Bench::start(1);
-    let [(kept, _), (stolen, id)] = [(); 2].map(|()| old.token(grant(&["admin"], None)));
+    let [(kept, _), (stolen, id)] = [(); 2].map(|()| old.token(grant(&["read"], None)));
     old.pay(3);
     let earlier = await_cut(&old);
-    let (later, _) = old.token(grant(&["admin"], None));
+    let (later, _) = old.token(grant(&["read"], None));
     said(old.run(["token", "revoke", &format!("{id:016x}")]));
     old.pay(4);
     await_cut(&old);
@@ -142,7 +142,10 @@ fn a_roll_to_an_earlier_time_undoes_payments_and_new_tokens_but_no_revocation() 
         assert_eq!(roll(&archive(&old), args).0, name);
         let new = rehearse(&old, &name, 1);
         assert_eq!(new.balance(), balance);
-        assert_eq!([&kept, &stolen, &later].map(|it| new.http(0, it, "GET /v1/tokens", "").0), [200, 401, later_gets]);
+        assert_eq!(
+            [&kept, &stolen, &later].map(|it| new.http(0, it, "GET /v1/accounts/1001", "").0),
+            [200, 401, later_gets]
+        );
     }
     assert_fails(&backups(&archive(&old), &["roll", "--until", "2020-01-01T00:00:00Z"]), "no whole cut as early as");
 }

@@ -90,9 +90,15 @@ fn the_program_starts_on_the_folder_of_every_format_and_leaves_the_same_accounts
         let (data, ((port, _reserved), addr)) = (dir.path().join("n1"), (reserve_any(2).unwrap(), address_in(&folder)));
         copy(&folder, &data);
         let (listen, http) = (format!("127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1));
-        let words = format!("node --data n1 --witness-dir . --advertise {addr} --listen {listen} --http {http}");
+        // The samples are rehearsals, which need credentials.
+        let authority = access::Authority(dir.path().join("keys"));
+        authority.make_secrets().unwrap();
+        let secret = access::Membership::read(&authority.node()).unwrap().credentials;
+        let words = format!(
+            "node --data n1 --credentials keys/node --witness-dir . --advertise {addr} --listen {listen} --http {http}"
+        );
         let node = Running::spawn(Command::new(PROGRAM).args(words.split(' ')).current_dir(&dir).stderr(Stdio::null()));
-        let answer = eventually(|| ask(&listen.as_str().into(), &Default::default(), Op::Admin(AdminOp::Status)).ok());
+        let answer = eventually(|| ask(&listen.as_str().into(), &secret, Op::Admin(AdminOp::Status)).ok());
         assert!(matches!(answer, Answer::Status(it) if it.format == format.max(Formats::OF_THIS_BUILD.oldest)));
         drop(node);
         assert_eq!(accounts(&data), accounts(&folder), "{ADVICE}");

@@ -17,6 +17,8 @@ POCKET = "PUT /v1/accounts/{id}/pockets/{name}"
 
 
 def number(account):
+    if account.startswith("cashier:"):  # the payee chooses it, and no drawn id is that one
+        return None
     if account.startswith("reserve:"):
         return RESERVES << 64 | int.from_bytes(account.removeprefix("reserve:").encode())
     return int(account) if account.isdigit() else uuid.UUID(account).int
