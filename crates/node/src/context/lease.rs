@@ -23,7 +23,7 @@ use crate::{
     ArchiveTask, Lease, Now,
     cluster::{gossip::Hints, peers::Peers},
     env::{Env, output::Output},
-    time::{MAX_SKEW, MIN_INTERVAL, lead},
+    time::{MAX_SKEW, MIN_LOOK_INTERVAL, lead},
 };
 
 /// The most nodes that are asked for their lease in one round.
@@ -198,7 +198,7 @@ impl Leaseholder {
 
     /// Looks without waiting for a tick.
     pub fn look_soon(&mut self, env: &mut Env) {
-        if self.look_began.is_none() && env.is_due(self.look_ended + MIN_INTERVAL) {
+        if self.look_began.is_none() && env.is_due(self.look_ended + MIN_LOOK_INTERVAL) {
             self.look(env);
         }
     }

@@ -32,8 +32,11 @@ pub(super) const MAX_ROUND_TRIP: Duration = MAX_GAP.saturating_sub(MAX_JITTER);
 /// Once a quorum has answered, a new hold waits for the rest of a check for so many of its usual round trips, or else this long.
 pub(super) const PATIENT_ROUND_TRIPS: u32 = 4;
 pub(super) const MIN_PATIENCE: Duration = Duration::from_millis(5);
-/// The least time between two checks, or two looks at the fence, that requests ask for. So their number does not grow with the load.
-pub(crate) const MIN_INTERVAL: Duration = Duration::from_millis(10);
+/// The least time between two checks that requests ask for, so that their number does not grow with the load. It is a busy node's
+/// beat. Every new hold waits for a check, and a rush has enough holds to set its p99. See journal/decisions/busy-loops.md.
+pub(super) const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(3);
+/// The same for looks at the fence.
+pub(crate) const MIN_LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// The least time between two checks for which no request waits, and between two questions of one check to one node.
 pub(super) const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The least time between the looks at the fence that follow new holds. Each costs about 2 ms of a core.

@@ -31,7 +31,7 @@ use wire::{Addr, Jumps, Note, PeerMessage};
 pub(crate) use self::{
     check::Members,
     estimate::Standing,
-    limits::{MAX_JITTER, MAX_SKEW, MAX_UNWITNESSED, MIN_INTERVAL},
+    limits::{MAX_JITTER, MAX_SKEW, MAX_UNWITNESSED, MIN_LOOK_INTERVAL},
     origin::{lead, millis},
     poll::{Answer, Interval, Poll},
 };
@@ -39,8 +39,8 @@ use self::{
     check::{Check, Witnesses, quorum},
     estimate::{Estimate, is_contested, is_vouched},
     limits::{
-        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_LAG, MAX_ROUND_TRIP, MIN_PATIENCE,
-        OUTLIER_TIMEOUT, PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
+        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_LAG, MAX_ROUND_TRIP, MIN_CHECK_INTERVAL,
+        MIN_PATIENCE, OUTLIER_TIMEOUT, PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
     },
     origin::{Bounds, Running},
     poll::Polls,
@@ -517,7 +517,7 @@ impl Clock {
             (Standing::Unconfirmed | Standing::SteppedForward | Standing::SteppedBack, _) => true,
             (_, Some(check)) => 1 + check.answers.len() >= quorum(env) && env.is_due(check.began + self.patience()),
             (_, None) => {
-                self.interval = self.interval.min(MIN_INTERVAL);
+                self.interval = self.interval.min(MIN_CHECK_INTERVAL);
                 env.wake_by(env.now.max(self.checked_at + self.interval));
                 false
             }

@@ -8,7 +8,7 @@ use wire::Addr;
 use super::{
     Clock,
     check::{Members, ask, quorum},
-    limits::MIN_INTERVAL,
+    limits::MIN_CHECK_INTERVAL,
     origin::{lead, millis},
     poll::{Answer, Interval, Open, Poll},
 };
@@ -48,7 +48,7 @@ impl Clock {
         nodes: impl FnOnce() -> BTreeSet<Addr>,
         env: &mut Env,
     ) -> bool {
-        if self.polls.asked.0 < since && env.is_due(self.polls.asked.0 + MIN_INTERVAL) {
+        if self.polls.asked.0 < since && env.is_due(self.polls.asked.0 + MIN_CHECK_INTERVAL) {
             let mut nodes = nodes();
             nodes.remove(&env.config.addr);
             nodes.iter().for_each(|node| ask(node, env));
