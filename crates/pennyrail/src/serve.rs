@@ -205,7 +205,7 @@ impl Args {
             insecure: self.insecure,
             drill: self.drill,
             is_overloaded: &crate::heap::IS_OVERLOADED,
-            logs_fast: &crate::heap::LOGS_FAST,
+            applies_fast: &crate::heap::APPLIES_FAST,
         };
         Ok((config, options))
     }

@@ -18,6 +18,7 @@
 //! | [`waits`] | how many of the open requests may wait for any one shard |
 //! | [`batching`] | how often to propose an entry |
 //! | [`long_beats`] | when a node that is short of CPU proposes half as often |
+//! | [`log_pace`] | when a node puts off checkpoints, and keeps the memory that it has freed |
 //! | [`upload_size`] | how much to send to the archive at once |
 
 pub(crate) mod backpressure;

@@ -14,7 +14,6 @@ use crate::{
     cluster::lost_disks::LostDisks,
     context::Context,
     env::{Env, wal::Record},
-    flow::log_pace::LogPace,
 };
 
 /// A node whose snapshots are small does not let its log reach the limit. It checkpoints once the log is this many times
@@ -37,7 +36,6 @@ const RESIDENT_PER_LOG_BYTE: u64 = 4;
 pub(crate) struct Checkpoint {
     /// During a checkpoint, the replicas that still need a snapshot, and the index that each must reach.
     needed: Option<BTreeMap<ReplicaId, u64>>,
-    pub log_pace: LogPace,
 }
 
 /// Whether a fast log may go on growing, though it is due a checkpoint.
@@ -60,7 +58,7 @@ impl Checkpoint {
             let limit = cx.env.config.limits.log_bytes.min(MIN_LOG_BYTES.max(LOG_PER_SNAPSHOT * snapshot_bytes));
             let early_limit = MIN_LOG_BYTES.min(limit / LOG_PER_SNAPSHOT).max(snapshot_bytes / LOG_PER_SNAPSHOT);
             let bytes = cx.env.wal.bytes();
-            let is_put_off = || self.log_pace.is_fast(cx.env.now) && has_room_to_grow(snapshot_bytes, &cx.env);
+            let is_put_off = || cx.log_pace.grows_fast(cx.env.now) && has_room_to_grow(snapshot_bytes, &cx.env);
             let most = cx.env.config.limits.max_resident / RESIDENT_PER_LOG_BYTE;
             let is_due = bytes > limit.max(snapshot_bytes) && !is_put_off() || bytes > most;
             if is_due || bytes > early_limit && cx.env.is_short_of_disk {

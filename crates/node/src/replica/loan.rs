@@ -88,6 +88,7 @@ impl Tally {
 
     pub fn report(mut self, group: &mut Group, cx: &mut Context) {
         group.commands += self.commands as u64;
+        cx.log_pace.count_applied(self.commands, cx.env.now);
         cx.load.record_applied(self.transfers);
         (0..self.imports).for_each(|_| cx.budget.imported(cx.env.now));
         cx.seen_payees.paid.append(&mut self.payees);

@@ -49,9 +49,9 @@ const ROUNDS_BETWEEN_PURGES: usize = 40;
 /// Nor does a node that is still reading its disk, which would outrun any reserve. Both get huge pages as they go.
 pub static IS_OVERLOADED: AtomicBool = AtomicBool::new(false);
 
-/// A node whose log grows fast gives nothing back. Giving back part of a huge page breaks it up, and applying entries to a shard
+/// A node that applies many commands gives nothing back. Giving back part of a huge page breaks it up, and applying entries to a shard
 /// in small pages is about a fifth dearer. See journal/decisions/festival.md.
-pub static LOGS_FAST: AtomicBool = AtomicBool::new(false);
+pub static APPLIES_FAST: AtomicBool = AtomicBool::new(false);
 
 /// From so many resident bytes on, the process gives back all that is free, however busy it is.
 static MAX_KEPT_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
@@ -94,7 +94,7 @@ pub fn keep_warm() {
                         purge();
                     }
                 } else if !IS_OVERLOADED.load(Ordering::Relaxed) {
-                    tend((resident / 4).min(MAX_RESERVE_BYTES), round == 0 && !LOGS_FAST.load(Ordering::Relaxed));
+                    tend((resident / 4).min(MAX_RESERVE_BYTES), round == 0 && !APPLIES_FAST.load(Ordering::Relaxed));
                     let _ = disable_transparent_huge_pages(true);
                 }
                 thread::sleep(INTERVAL);
