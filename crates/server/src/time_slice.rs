@@ -5,14 +5,14 @@
 
 #![expect(unsafe_code, reason = "sched_setattr has no safe binding")]
 
-use std::io;
+use std::{io, time::Duration};
 
-/// The least that the kernel allows, in nanoseconds.
-const SHORTEST_SLICE: u64 = 100_000;
+/// The least that the kernel allows.
+pub const SHORTEST: Duration = Duration::from_micros(100);
 
-/// Asks for the shortest slice for this thread. It keeps its niceness, and any policy that an operator has given it.
-pub fn shorten() -> io::Result<()> {
-    let attributes = libc::sched_attr { sched_runtime: SHORTEST_SLICE, ..attributes()? };
+/// Asks for this slice for this thread. It keeps its niceness, and any policy that an operator has given it.
+pub fn shorten(slice: Duration) -> io::Result<()> {
+    let attributes = libc::sched_attr { sched_runtime: slice.as_nanos() as u64, ..attributes()? };
     if attributes.sched_policy != libc::SCHED_OTHER as u32 {
         return Ok(());
     }
@@ -42,9 +42,9 @@ mod tests {
             rustix::process::setpriority_process(None, 19).unwrap();
             // A sandbox may forbid these calls, and a kernel that has no such slices reports none.
             let Ok(before) = attributes() else { return };
-            shorten().unwrap();
+            shorten(SHORTEST).unwrap();
             let after = attributes().unwrap();
-            assert_eq!((after.sched_nice, after.sched_runtime), (19, before.sched_runtime.min(SHORTEST_SLICE)));
+            assert_eq!((after.sched_nice, after.sched_runtime), (19, before.sched_runtime.min(100_000)));
         };
         std::thread::spawn(test).join().unwrap();
     }
