@@ -4,6 +4,7 @@
 //! gap or a step forward in three ways alone. Another node has kept the time meanwhile, and so *vouches* for it. Or the wall
 //! clocks and the [store's](super::store) agree that an outage has passed. Or the step has lasted, and then it is added to the [`Jumps`],
 //! which go wherever the kept time does, so that no hold from before the step expires by it.
+//! The real time that is hidden in a leap is [regained](super::regain) apart.
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use super::{
         MAX_GAP, MAX_JITTER, MAX_LEAD, MAX_OUTAGE, MAX_SKEW, MAX_UNWITNESSED, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT,
     },
     origin::{Bounds, Running, lead},
+    regain::Loss,
     store::{StoreClock, StoreTime},
     ties::{Known, by_their_counts, without_losers},
 };
@@ -54,6 +56,9 @@ pub(super) struct Estimate {
     pub keeps_time: bool,
     /// Those that the kept time has not been carried over. None if nothing bounds them, as after a reboot.
     pub gaps: Option<Gaps>,
+    /// Whether the last check found every wall clock in reach at odds with the store's, and went by the counts.
+    pub goes_by_counts: bool,
+    pub loss: Loss,
     /// What the first majority of this run showed beyond the kept time. It bounds the outage where no uptime does.
     /// Unlike the gaps it is no evidence for a clock, since it comes from the wall clocks.
     pub max_outage: Option<Duration>,
@@ -84,6 +89,8 @@ impl Estimate {
             kept: logged.map(|it| Running { origin: it.time.minus(now.elapsed), own }),
             keeps_time: false,
             gaps: logged.and_then(|it| Gaps::since(it.uptime?, now)),
+            goes_by_counts: false,
+            loss: Loss::default(),
             max_outage: None,
             earliest: wall,
             date: wall,
@@ -144,10 +151,11 @@ impl Estimate {
         }
     }
 
-    fn keep(&mut self, origin: Timestamp, own: Timestamp) {
+    pub fn keep(&mut self, origin: Timestamp, own: Timestamp) {
         let gain = lead(origin, self.kept(own).unwrap_or(origin));
         self.gaps = self.gaps.map(|it| Gaps { all: it.all.saturating_sub(gain), stops: it.stops.saturating_sub(gain) });
         self.max_outage = self.max_outage.map(|it| it.saturating_sub(gain));
+        self.loss.make_good(gain);
         self.kept = Some(Running { origin, own });
     }
 
@@ -185,6 +193,7 @@ impl Estimate {
         });
         if disputed.is_none() {
             (self.standing, self.step, self.gaps) = (Standing::Confirmed, None, Some(Gaps::default()));
+            self.loss.clear(env.now);
         }
         // The node's own outage is then accounted for, though the count that it inherits may have gaps.
         if !self.keeps_time && (self.standing != Standing::SteppedBack || inherited.is_some()) {
@@ -239,6 +248,7 @@ impl Estimate {
             .map(|it| it.wall)
             .filter(|it| store.is_some_and(|store| it.is_near(store.time, MAX_JITTER)));
         let witnessed = witnessed.map(|it| it.high).max();
+        let are_all_wrong = store.is_some_and(|store| !readings.iter().any(|it| it.wall.is_near(store.time, MAX_SKEW)));
         let readings = &store
             .filter(|it| it.has_vote && !may_be_right(it.time))
             .map_or_else(|| readings.to_vec(), |store| by_their_counts(readings, store.time));
@@ -259,6 +269,7 @@ impl Estimate {
         let counted = winners.iter().flatten().map(|it| Some(it.kept?.low)).fold(self.kept(own), Option::max);
         self.passed = self.passed.max(agreed.min(counted).map(|origin| origin.plus(asked)));
         (self.standing, self.is_tied) = (Standing::Unconfirmed, winners.is_none());
+        self.goes_by_counts = are_all_wrong && self.keeps_time && !self.is_tied;
     }
 
     fn go_by(&mut self, readings: &[Reading], own: Timestamp) {
@@ -270,6 +281,8 @@ impl Estimate {
             let origin = self.kept(own).filter(|_| self.keeps_time).map_or(reached, |kept| kept.max(reached));
             self.keep(origin, own);
             if time <= origin.plus(MAX_JITTER) {
+                // A count that is inherited lacks the delay of its answer.
+                self.loss.add(if self.keeps_time { Duration::ZERO } else { MAX_JITTER });
                 (self.keeps_time, self.gaps) = (true, Some(Gaps::default()));
             }
         }

@@ -19,6 +19,8 @@ pub(super) const MAX_GAP: Duration = Duration::from_millis(250);
 pub(super) const MAX_LAG: Duration = Duration::from_millis(190);
 /// The slower of a machine's two clocks runs at most this many times too fast. A time daemon can speed them up by a tenth.
 pub(super) const MAX_RATE: u32 = 4;
+/// A sound clock loses no more than one part in so many. A time daemon allows for half of that.
+pub(super) const DRIFT_SHARE: u32 = 1000;
 /// Clocks that are behind the log after a restart are wrong, and nothing says for how long the nodes were off. Unless the store's
 /// clock tells, a key that is up to this far ahead of the log may be right, so it waits and is not called early.
 pub(super) const MAX_OUTAGE: Duration = Duration::from_mins(15);

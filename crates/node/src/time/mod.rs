@@ -15,6 +15,7 @@ mod limits;
 mod origin;
 mod poll;
 mod polling;
+mod regain;
 mod stopwatch;
 mod store;
 mod ties;
@@ -199,6 +200,7 @@ impl Clock {
         }
         if span > MAX_GAP {
             kept.iter_mut().for_each(|time| time.origin = time.origin.minus(span));
+            self.estimate.loss.add(MAX_GAP);
             // No pause ends just at the time that a peer's clock showed before it.
             let had_shown_it = |peer: &Peer| lead(peer.shown.minus(peer.heard), own).abs_diff(span) <= MAX_JITTER;
             if !self.peers.values().any(had_shown_it) {
@@ -333,6 +335,7 @@ impl Clock {
             // The node may be the only one.
             self.conclude(members, env);
         }
+        self.regain_lost_time(env);
         self.advance_polls(members, env);
         assert!(!self.is_tied() || self.standing() != Standing::Confirmed, "tied clocks have confirmed the time");
         self.compare_store();

@@ -3,7 +3,10 @@
 //! **Invariant:** a reading counts only if its look began after the node's last gap. The node's own clocks carry it forward, so
 //! an older one would only repeat what they say of that gap. One that is not *fresh* can make entries wait, but dates none.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use ledger::Timestamp;
 
@@ -43,8 +46,9 @@ struct Reading {
     earliest: Running,
     latest: Running,
     fresh_until: Duration,
-    /// When its look began.
+    /// When its look began, and when that ended.
     since: Duration,
+    ended: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -84,7 +88,7 @@ impl StoreClock {
         if let Some(shown) = shown.filter(|_| since.elapsed >= self.doubted_at) {
             let earliest = Running { origin: shown.start().minus(now), own };
             let latest = Running { origin: shown.end().minus(since.elapsed), own: since.wall.minus(since.elapsed) };
-            let reading = Reading { earliest, latest, fresh_until: now + VOTE_TTL, since: since.elapsed };
+            let reading = Reading { earliest, latest, fresh_until: now + VOTE_TTL, since: since.elapsed, ended: now };
             (self.reading, self.wanted_at) = (Some(reading), None);
             self.has_been_read = true;
         }
@@ -92,6 +96,11 @@ impl StoreClock {
 
     pub fn was_read_after(&self, moment: Duration) -> bool {
         !self.is_silent && self.reading.is_some_and(|it| it.since >= moment)
+    }
+
+    /// The span of the look that gave the reading.
+    pub fn last_look(&self) -> Option<Range<Duration>> {
+        self.reading.map(|it| it.since..it.ended)
     }
 
     pub fn time(&self, own: Timestamp, now: Duration) -> Option<StoreTime> {

@@ -158,22 +158,43 @@ fn so_is_it_if_its_account_keeps_moving() {
 }
 
 /// Every node's clocks leap, so only their counts keep the time, and each leap takes a little off those.
-#[test]
-#[should_panic(expected = "captured after its date")]
-fn known_bug_1850_no_hold_is_captured_after_its_date_while_every_clock_is_wrong() {
-    let mut world = cluster(0, 3);
+fn leap_and_restart_in_turn(world: &mut World, leaps: usize) {
     world.keep_fence_in_the_archive();
-    for node in 0..3 {
+    for node in (0..3).cycle().take(leaps) {
         let leap = world.inject(Fault::Leap { store: false, first: Parties::NODES, span: 30 * SECOND }).unwrap();
         world.heal(leap).and_then(|()| world.run_for(3 * SECOND)).unwrap();
-        restart(&mut world, node, MS);
+        restart(world, node, MS);
         world.run_for(7 * SECOND).unwrap();
     }
-    let (id, amount) = (TransferId::new(world.date(), 1), 10.try_into().unwrap());
-    let hold = Hold { id, account: RIDER.into(), amount, expires_in: 4.try_into().unwrap() };
-    let Outcome::Held { expires } = outcome(&mut world, Ask::Hold(hold)) else { panic!("no hold was opened") };
-    world.run_for(Duration::from_millis(expires.0 - world.date().0) + 50 * MS).unwrap();
-    let capture = send(&mut world, expires, Some(HoldTerm::Capture(id)));
-    world.run_for(2 * SECOND).unwrap();
-    assert!(!is_paid(&world, capture), "the hold was captured after its date");
+}
+
+/// Bug 1850. A bucket tells only whole seconds in the odd seeds.
+#[test]
+fn a_hold_is_captured_until_its_date_and_no_longer_while_every_clock_is_wrong() {
+    for (seed, leaps) in [(0, 3), (1, 3), (2, 9), (3, 9), (5, 3), (7, 6)] {
+        let mut world = cluster(seed, 3);
+        leap_and_restart_in_turn(&mut world, leaps);
+        for (offset_ms, is_owed) in [(50, false), (-50, true)] {
+            let (id, amount) = (TransferId::new(world.date(), 1), 10.try_into().unwrap());
+            let hold = Hold { id, account: RIDER.into(), amount, expires_in: 4.try_into().unwrap() };
+            let Outcome::Held { expires } = outcome(&mut world, Ask::Hold(hold)) else { panic!("no hold was opened") };
+            world.run_for(Duration::from_millis(expires.0.saturating_add_signed(offset_ms) - world.date().0)).unwrap();
+            let capture = send(&mut world, expires, Some(HoldTerm::Capture(id)));
+            world.run_for(2 * SECOND).unwrap();
+            assert_eq!(is_paid(&world, capture), is_owed, "a capture {offset_ms} ms after the date, in seed {seed}");
+        }
+    }
+}
+
+/// Its lead looks just like time that was hidden in the leap.
+#[test]
+fn a_store_that_is_ahead_takes_no_more_off_a_hold_than_a_leap_may_hide() {
+    for seed in 0..2 {
+        let mut world = cluster(seed, 3);
+        let (end, hold) = (world.now() + 14 * SECOND, hold_all(&mut world, 14));
+        world.inject(Fault::StoreClock { skew_ms: 900 }).unwrap();
+        leap_and_restart_in_turn(&mut world, 1);
+        world.run_for(end - 350 * MS - world.now()).unwrap();
+        assert!(matches!(tap_out(&mut world, hold), Outcome::Committed { .. }), "the hold is short, in seed {seed}");
+    }
 }
