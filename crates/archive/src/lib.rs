@@ -25,6 +25,7 @@ mod gateway;
 mod hedging;
 mod index;
 mod late_revocations;
+mod leaps;
 mod lineage;
 mod listings;
 mod location;

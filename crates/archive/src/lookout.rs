@@ -10,6 +10,7 @@ use futures_util::{
     future::{BoxFuture, OptionFuture},
     stream::FuturesOrdered,
 };
+use ledger::Leap;
 use tokio::{
     sync::{OnceCell, watch},
     task::JoinHandle,
@@ -126,7 +127,17 @@ impl Lookout {
 
     /// As [`Fence::read_clock`], at the place that the last look has relied on. None until one has found the fence.
     pub fn read_clock(&self) -> Option<impl Future<Output = Option<Shown>> + use<>> {
-        Some(self.second.place().or(self.fence().map(Fence::place))?.store.clone().read_clock())
+        Some(self.place()?.store.clone().read_clock())
+    }
+
+    /// Stores the `new` leap at that place, and gives all that are kept there.
+    pub fn share_leaps(&self, new: Option<Leap>) -> Option<impl Future<Output = Result<Vec<Leap>, Error>> + use<>> {
+        let place = self.place()?.patient();
+        Some(async move { within(&mut { FIRST_LOOK_TIMEOUT }, place.share_leaps(new)).await })
+    }
+
+    fn place(&self) -> Option<&Archive> {
+        self.second.place().or(self.fence().map(Fence::place))
     }
 
     /// Comes after a look that has given a lease. If it fails, the node must not take that lease.

@@ -151,6 +151,7 @@ pub enum ArchiveTask {
     /// Asks the fence for a lease that begins at `since`.
     LookAtFence {
         since: Now,
+        leaps: Option<LeapErrand>,
     },
     /// Stores the mark, and only then the files, of which there is at least one.
     Write {
@@ -214,6 +215,13 @@ pub enum ArchiveTask {
     },
 }
 
+/// A look that reaches the fence also does this, and then gives [`ArchiveResult::Leaps`]. The lease does not wait for it.
+#[derive(Clone, Copy, Debug)]
+pub struct LeapErrand {
+    /// To be stored there.
+    pub new: Option<ledger::Leap>,
+}
+
 /// The result of an [`ArchiveTask`]. An error is a sentence for the operator.
 #[derive(Debug)]
 pub enum ArchiveResult {
@@ -229,6 +237,8 @@ pub enum ArchiveResult {
         since: Now,
         shown: Option<std::ops::RangeInclusive<Timestamp>>,
     },
+    /// All that the fence keeps, after a [`LeapErrand`]. Nothing is told of a failure, since each look has the errand until this comes.
+    Leaps(Vec<ledger::Leap>),
     /// Another result of a look at the fence: a restore has replaced this cluster.
     FenceClosed,
     /// Another: a salvage has ended it.

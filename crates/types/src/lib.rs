@@ -47,7 +47,7 @@ pub use query::{Bookmark, FileId, Page, Place, Query, QueryResult, Stamp};
 pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
 pub use record::{Entry, Fact, HoldEnd, Record};
 pub use rules::{Cap, CapName, CapTotal, ClearCap, Closing, Ruled, Rules, Ruling};
-pub use stopwatch::{Millis, Reading};
+pub use stopwatch::{Leap, Millis, Reading};
 pub use terms::{Breakdown, Fee, Instruction, Opening, Reference, Terms, Traces};
 pub use terms_codec::LastTerm;
 pub use token::TokenId;

@@ -3,6 +3,30 @@
 /// A count of milliseconds. Only the difference between two of one stopwatch, or of one timeline, means anything.
 pub type Millis = i64;
 
+/// What a node has seen its clocks gain at once, which no other node has borne out. It is kept at the fence, in case that node
+/// is down when the others ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Leap {
+    /// As in a [`Reading`].
+    pub watch: u32,
+    pub jumped: Millis,
+    pub jumped_lately: Millis,
+    /// The most that the store's clock showed soon afterwards.
+    pub at: Millis,
+}
+
+impl Leap {
+    /// The fence keeps so many, each of another stopwatch. All nodes that ran have seen the same leap, so any one of them will do.
+    const MAX_KEPT: usize = 16;
+
+    /// Adds it to those that the fence keeps, in the place of its stopwatch's last one, or else of the oldest.
+    pub fn add_to(self, leaps: &mut Vec<Leap>) {
+        leaps.retain(|it| it.watch != self.watch);
+        leaps.insert(0, self);
+        leaps.truncate(Leap::MAX_KEPT);
+    }
+}
+
 crate::extensible! {
     /// What one node's stopwatch shows. Its four sums go on from one run of the node to the next, and no peer corrects them.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -20,7 +20,7 @@ use super::{
     timeouts::{LEASE_RETRY_INTERVAL, OWN_LOOK_INTERVAL, SCOUTS_PAUSE, SLOW_LOOK, URGENT_LEASE_INTERVAL},
 };
 use crate::{
-    ArchiveTask, Lease, Now,
+    ArchiveTask, LeapErrand, Lease, Now,
     cluster::{gossip::Hints, peers::Peers},
     env::{Env, output::Output},
     time::{MAX_SKEW, MIN_INTERVAL, lead},
@@ -62,6 +62,8 @@ pub(crate) struct Leaseholder {
     scouting: Scouting,
     /// When the node last began a look of its own.
     last_own_look: Duration,
+    /// What the next look must do besides.
+    pub leap_errand: Option<LeapErrand>,
 }
 
 impl Leaseholder {
@@ -152,7 +154,7 @@ impl Leaseholder {
         (self.look_began, self.origins_at_look) = (Some(env.now), self.peer_clocks.origins());
         self.last_own_look = env.now;
         self.scouting.begin_look();
-        env.use_archive(ArchiveTask::LookAtFence { since: self.now });
+        env.use_archive(ArchiveTask::LookAtFence { since: self.now, leaps: self.leap_errand });
     }
 
     /// Has a [scout](super::scouts) look for this node, or looks for others. A node with any doubt about the time sees for itself.

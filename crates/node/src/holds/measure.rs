@@ -14,7 +14,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{Anchor, Millis, Timekeeper, Timeline, TimelineId};
+use ledger::{Anchor, Leap, Millis, Timekeeper, Timeline, TimelineId};
 use wire::Addr;
 
 use super::timeouts::{MAX_ANCHOR_AGE_MS, MAX_DEPARTURE_MS};
@@ -130,12 +130,13 @@ impl<'a> Evidence<'a> {
         } else {
             let seen = median(&pairs, |it| it.seen().low).filter(|_| has_second).unwrap_or(anchor.count);
             let claimed = self.claimed(anchor, &pairs, majority).filter(|&it| it > seen + MAX_DEPARTURE_MS);
-            let proven = claimed.zip(self.poll.store).map(|(claimed, store)| {
+            let store = self.poll.store.filter(|_| self.poll.leaps.is_some());
+            let proven = claimed.zip(store).map(|(claimed, store)| {
                 if claimed <= store.high - anchor.store_origin { claimed } else { store.low - anchor.store_origin }
             });
             let count = proven.map_or(seen, |it| it.max(seen));
             let may_gain = pairs.iter().any(|it| it.outage() > 0) || self.witnessed_pause(anchor, &pairs).is_some();
-            let awaits_store = may_gain && self.poll.store.is_none();
+            let awaits_store = may_gain && store.is_none();
             let needs_more = awaits_store || self.needs_others(anchor);
             Measure { count: Interval { low: count, high: count }, is_settled: pairs.len() >= majority && !needs_more }
         };
@@ -173,11 +174,18 @@ impl<'a> Evidence<'a> {
         self.poll.answers.values().filter(|it| !pairs.iter().any(|pair| std::ptr::eq(pair.now, *it)))
     }
 
-    /// The most that any node which is no timekeeper has seen its clocks jump, as far as that was since the anchor.
+    /// The most that any node which is no timekeeper, or has not answered, has seen its clocks jump, as far as that was since the anchor.
     fn jumps_of_others(self, anchor: &Anchor, pairs: &[Pair]) -> Millis {
         let others = self.others(pairs);
         let since = anchor.store_origin + anchor.count - millis(MAX_UNWITNESSED);
-        others.filter(|it| it.reading.jumped_to >= since).map(|it| it.reading.jumped_lately).max().unwrap_or(0)
+        let told = others.filter(|it| it.reading.jumped_to >= since).map(|it| it.reading.jumped_lately);
+        let has_answered = |leap: &Leap| self.poll.answers.values().any(|it| it.reading.watch == leap.watch);
+        let noted = self.poll.leaps.as_deref().into_iter().flatten().filter(|it| it.at >= since && !has_answered(it));
+        let noted = noted.map(|leap| match anchor.timekeepers.iter().find(|it| it.reading.watch == leap.watch) {
+            Some(then) => leap.jumped - then.reading.jumped,
+            None => leap.jumped_lately,
+        });
+        told.chain(noted).fold(0, Millis::max)
     }
 
     fn hears_most(self) -> bool {

@@ -37,6 +37,7 @@ impl Node {
                 self.cx.lease.hear_store(shown.clone());
                 self.hear_store(since, shown)
             }
+            ArchiveResult::Leaps(leaps) => self.cx.clock.hear_leaps(leaps),
             ArchiveResult::FirstStart(clocks) => self.cx.lease.recall_first_start(clocks),
             ArchiveResult::FenceTakesWrites(takes) => self.cx.lease.is_fence_unwritable = !takes,
             // The last run stopped before it had logged the revocations that came with that lease.

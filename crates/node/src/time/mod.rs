@@ -11,6 +11,7 @@
 mod check;
 mod estimate;
 mod gaps;
+mod leaps;
 mod limits;
 mod origin;
 mod poll;
@@ -39,6 +40,7 @@ pub(crate) use self::{
 use self::{
     check::{Check, Witnesses, quorum},
     estimate::{Estimate, is_contested, is_vouched},
+    leaps::Leaps,
     limits::{
         BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_LAG, MAX_ROUND_TRIP, MIN_PATIENCE,
         OUTLIER_TIMEOUT, PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
@@ -65,6 +67,7 @@ pub(crate) struct Clock {
     /// Whether no check has ended yet. Any gap until then is part of the outage.
     is_starting: bool,
     stopwatch: Stopwatch,
+    leaps: Leaps,
     polls: Polls,
     estimate: Estimate,
     store: StoreClock,
@@ -129,12 +132,14 @@ impl Clock {
         entropy: u64,
     ) -> Clock {
         let own = now.wall.minus(now.elapsed);
+        let stopwatch = Stopwatch::start(now, reading, ledger::digest(&(entropy, "stopwatch")));
         Clock {
             own,
             read_at: now.elapsed,
             last: now,
             is_starting: true,
-            stopwatch: Stopwatch::start(now, reading, ledger::digest(&(entropy, "stopwatch"))),
+            leaps: Leaps::new(stopwatch.reading()),
+            stopwatch,
             polls: Polls::default(),
             estimate: Estimate::new(own, now, logged, jumps),
             store: StoreClock::with_lead(logged.unwrap_or_default().store_lead),
@@ -336,6 +341,7 @@ impl Clock {
             self.conclude(members, env);
         }
         self.regain_lost_time(env);
+        self.note_leaps(env);
         self.advance_polls(members, env);
         assert!(!self.is_tied() || self.standing() != Standing::Confirmed, "tied clocks have confirmed the time");
         self.compare_store();

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Millis, Reading, Timestamp};
+use ledger::{Leap, Millis, Reading, Timestamp};
 use wire::Addr;
 
 use super::{
@@ -46,6 +46,8 @@ pub(crate) struct Poll {
     /// None if the store's clock has not been read since the node's last gap, or if the last look at it failed.
     pub store: Option<Interval>,
     pub date: Option<Millis>,
+    /// Those that watchers have left at the fence. None until the node has read them.
+    pub leaps: Option<Arc<[Leap]>>,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -103,6 +103,6 @@ impl Clock {
             let [low, high] = [store.time.low, store.time.high].map(|origin| then(origin.plus(self.read_at)));
             Interval { low, high }
         });
-        Poll { store, date: self.date(self.read_at).map(then), ..poll }
+        Poll { store, date: self.date(self.read_at).map(then), leaps: self.leaps.kept.clone(), ..poll }
     }
 }

@@ -14,7 +14,7 @@ use archive::{Bearings, Error, Fence, FenceState, Location, LogCover, Lookout, S
 use disk::{KeptLease, LocalFile};
 use futures_util::future::join_all;
 use ledger::Timestamp;
-use node::{ArchiveResult, Event, Lease, Now};
+use node::{ArchiveResult, Event, LeapErrand, Lease, Now};
 use tokio::{
     runtime::Builder,
     task::JoinHandle,
@@ -41,6 +41,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Look {
     pub cluster: ClusterId,
     pub since: Now,
+    pub leaps: Option<LeapErrand>,
     /// What the node's clocks are [read](crate::clock::read) with.
     pub clocks: (Instant, i64),
     /// Whether the cluster was founded from a backup.
@@ -102,6 +103,8 @@ pub fn spawn(
     };
     let (sender, looks) = channel();
     thread::Builder::new().name("fence".into()).spawn(move || {
+        // One that hangs is not joined by another.
+        let mut sharing = None::<JoinHandle<()>>;
         for look in looks {
             let Look { since, clocks, cut, .. } = look;
             let (found, bearings) = (watch.lookout.fence().map(Fence::for_task), watch.bearings(&look).ok());
@@ -129,6 +132,11 @@ pub fn spawn(
             let link = watch.lookout.fence().filter(|_| has_read).map(Fence::state).or(watch.lookout.last_read());
             let found = link.filter(|_| has_lease).map(FenceState::rebuilds);
             tell(ArchiveResult::Rebuilds { since: since.elapsed, found });
+            let errand = look.leaps.filter(|_| verdict.is_ok() && sharing.as_ref().is_none_or(JoinHandle::is_finished));
+            if let Some(shared) = errand.and_then(|it| watch.lookout.share_leaps(it.new)) {
+                let tell = tell.clone();
+                sharing = Some(runtime.spawn(async move { _ = shared.await.map(ArchiveResult::Leaps).map(tell) }));
+            }
             let shown = runtime.block_on(watch.read_clock(since, has_read));
             // One node's wrong clock must not vouch for the future.
             let at = shown.as_ref().map_or(since.wall, |it| *it.start());

@@ -155,7 +155,11 @@ impl World {
         if result.is_ok() && matches!(&task, ArchiveTask::Read { parts, .. } if part + 1 < parts.len()) {
             return self.start_archive_request(node, ArchiveRequest { task, part: part + 1, times_out });
         }
-        if let ArchiveTask::LookAtFence { since } = task {
+        if let ArchiveTask::LookAtFence { since, leaps } = task {
+            if let Some(errand) = leaps.filter(|_| result.is_ok()) {
+                errand.new.into_iter().for_each(|it| it.add_to(&mut self.leases.leaps));
+                self.hosts[node].tell(self.now, Event::Archive(ArchiveResult::Leaps(self.leases.leaps.clone())));
+            }
             let shown = result.is_ok().then(|| self.read_store_clock());
             self.hosts[node].tell(self.now, Event::Archive(ArchiveResult::StoreTime { since, shown }));
             let found = result.is_ok().then(|| self.leases.rebuilds());

@@ -34,6 +34,8 @@ pub struct Leases {
     pub is_coarse: bool,
     /// The sum of the leaps that it has followed.
     pub leapt_ms: i64,
+    /// Those that nodes have noted there.
+    pub leaps: Vec<ledger::Leap>,
     pub rebuilt: std::collections::BTreeMap<ledger::GroupId, wire::Tip>,
     /// Looks draw from a stream of their own, as the network does, so that they leave the course of other faults alone.
     pub rng: SmallRng,
@@ -51,6 +53,7 @@ impl Leases {
             is_halted: false,
             is_coarse: seed % 2 == 1,
             leapt_ms: 0,
+            leaps: Vec::new(),
             rebuilt: Default::default(),
             rng: SmallRng::seed_from_u64(!seed),
         }

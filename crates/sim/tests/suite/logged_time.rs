@@ -307,17 +307,38 @@ fn a_hold_is_whole_though_every_clock_leaps_while_only_one_node_watches() {
     [3, 5, 12].into_iter().for_each(assert_whole_though_only_one_node_watches_a_leap);
 }
 
+/// Bug 1821. Among twelve, some watchers are no timekeepers.
 #[test]
-#[should_panic(expected = "closed before its date")]
-fn known_bug_1821_so_is_it_if_that_node_is_down_when_the_others_return() {
-    let story = |world: &mut World| {
-        let outages = [1, 2].map(|node| world.inject(kill(node)).unwrap());
-        let leap = Fault::Leap { first: Parties::NODES, span: 20 * SECOND, store: true };
-        world.inject(leap).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND)).unwrap();
-        world.inject(kill(0)).unwrap();
-        outages.into_iter().for_each(|it| world.heal(it).unwrap());
-    };
-    assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=63);
+fn so_is_it_if_that_node_is_down_when_the_others_return() {
+    for (nodes, watcher) in [3, 12].into_iter().flat_map(|nodes| (0..nodes).map(move |watcher| (nodes, watcher))) {
+        let story = |world: &mut World| {
+            let others = (0..nodes).filter(|&node| node != watcher);
+            let outages = Vec::from_iter(others.map(|node| world.inject(kill(node)).unwrap()));
+            let leap = Fault::Leap { first: Parties::NODES, span: 20 * SECOND, store: true };
+            world.inject(leap).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND)).unwrap();
+            world.inject(kill(watcher)).unwrap();
+            outages.into_iter().for_each(|it| world.heal(it).unwrap());
+        };
+        assert_lasted(time_a_hold(&mut cluster(watcher as u64, nodes), Duration::ZERO, story), 60..=63);
+    }
+}
+
+#[test]
+fn a_leap_that_a_dead_node_has_noted_is_not_taken_off_a_later_outage() {
+    let mut world = cluster(0, 3);
+    let leap = Fault::Leap { first: Parties::NODES, span: 20 * SECOND, store: true };
+    world.inject(leap).and_then(|it| world.heal(it)).and_then(|()| world.run_for(30 * SECOND)).unwrap();
+    // Its key bears the date that the clocks show.
+    let (asked, account) = (world.now(), RIDER.into());
+    let (id, amount) = (TransferId::new(world.date().plus(20 * SECOND), 1), 900.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account, amount, expires_in: 60.try_into().unwrap() }));
+    let outages = [0, 1, 2].map(|node| world.inject(kill(node)).unwrap());
+    world.run_for(30 * SECOND).unwrap();
+    outages[1..].iter().for_each(|&it| world.heal(it).unwrap());
+    world.run_for(asked + 59 * SECOND - world.now()).unwrap();
+    assert_eq!(held(&mut world), 900, "the hold is short");
+    world.run_for(3 * SECOND).unwrap();
+    assert_eq!(held(&mut world), 0, "the hold is long");
 }
 
 /// Pauses leave the nodes' counts behind, so those can no longer stand in for the wrong clock.

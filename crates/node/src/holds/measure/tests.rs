@@ -176,6 +176,7 @@ impl History {
             answers: reached.iter().map(answer).collect(),
             store: (self.now >= self.store_away_until).then_some(Interval::exactly(self.store)),
             date: nth_highest(reached.len() / 2 + 1, reached.iter().map(|it| it.wall).collect()),
+            leaps: Some([].into()),
             ..Poll::default()
         })
     }

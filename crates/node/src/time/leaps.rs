@@ -1,0 +1,70 @@
+//! Leaves word of a leap at the fence. The nodes that were down take it for their outage, and its watcher may be down when they ask.
+//!
+//! **Invariant:** a jump of the node's clocks is stored unless the time has been confirmed since, and no outage counts
+//! for a hold until the node has read what the others have stored.
+//!
+//! Say that n2 and n3 are stopped, every clock leaps by a minute, and n1 then dies. When n2 and n3 return, their uptimes and
+//! the store's clock all show a minute's outage. Only n1's note shows that it was none.
+
+use std::{sync::Arc, time::Duration};
+
+use ledger::{Leap, Millis, Reading};
+
+use super::{Clock, Standing, limits::CHECK_TIMEOUT};
+use crate::{LeapErrand, env::Env};
+
+pub(super) struct Leaps {
+    /// As the fence had them when this run last asked. None until it has.
+    pub kept: Option<Arc<[Leap]>>,
+    /// The stopwatch's sum of jumps, as of the last turn.
+    jumped: Millis,
+    own: Own,
+}
+
+/// What has become of the node's latest jump.
+enum Own {
+    Settled,
+    /// It came at this moment. Most are a pause, which a peer that has counted through it soon bears out.
+    Watched(Duration),
+    Unstored(Leap),
+}
+
+impl Leaps {
+    pub fn new(reading: Reading) -> Leaps {
+        Leaps { kept: None, jumped: reading.jumped, own: Own::Settled }
+    }
+}
+
+impl Clock {
+    /// Runs in each turn.
+    pub(super) fn note_leaps(&mut self, env: &mut Env) {
+        let Reading { watch, jumped, jumped_lately, .. } = self.stopwatch.reading();
+        if std::mem::replace(&mut self.leaps.jumped, jumped) != jumped {
+            self.leaps.own = Own::Watched(env.now);
+        }
+        let Own::Watched(since) = self.leaps.own else { return };
+        if self.standing() == Standing::Confirmed && self.checked_at >= since {
+            self.leaps.own = Own::Settled;
+        } else if env.is_due(since + CHECK_TIMEOUT)
+            && self.store.want_after(since)
+            && let Some(store) = self.store.time(self.own, env.now).filter(|_| self.store.was_read_after(since))
+        {
+            let at = store.time.high.plus(since).0 as Millis;
+            self.leaps.own = Own::Unstored(Leap { watch, jumped, jumped_lately, at });
+            self.store.want_after(env.now);
+        }
+    }
+
+    /// What the next look at the fence must do besides.
+    pub fn leap_errand(&self) -> Option<LeapErrand> {
+        let new = if let Own::Unstored(leap) = self.leaps.own { Some(leap) } else { None };
+        (new.is_some() || self.leaps.kept.is_none()).then_some(LeapErrand { new })
+    }
+
+    pub fn hear_leaps(&mut self, kept: Vec<Leap>) {
+        if matches!(&self.leaps.own, Own::Unstored(leap) if kept.contains(leap)) {
+            self.leaps.own = Own::Settled;
+        }
+        self.leaps.kept = Some(kept.into());
+    }
+}
