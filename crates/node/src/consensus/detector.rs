@@ -35,6 +35,7 @@ impl Detector {
             lost_tie_to: None,
             gave_way_for: 0,
             is_slow: false,
+            has_its_share: false,
         }
     }
 
@@ -110,13 +111,15 @@ impl Consensus {
         self.detector.timeout_ticks(env).saturating_sub(self.raw.raft.election_elapsed)
     }
 
-    /// The followers take turns in the roster's order, so that they do not split the vote. Slow nodes go last.
+    /// The followers take turns in the roster's order, so that they do not split the vote. Slow nodes go last, and so does
+    /// the first if it has its [share](super::leads). Its place is then free, so the followers need not agree on any load.
     fn give_up_on_leader(&mut self, env: &Env) {
         let raft = &mut self.raw.raft;
         let mut followers = self.roster.voters.iter().filter(|voter| voter.replica.0 != raft.leader_id);
         let place = followers.position(|voter| voter.replica.0 == raft.id);
         let Some(place) = place.filter(|_| raft.leader_id != INVALID_ID && self.vouching.is_vouched()) else { return };
-        let place = place + if self.detector.is_slow { self.roster.voters.len() - 1 } else { 0 };
+        let goes_last = self.detector.is_slow || place == 0 && self.detector.has_its_share;
+        let place = place + if goes_last { self.roster.voters.len() - 1 } else { 0 };
         raft.become_follower(raft.term, INVALID_ID);
         self.detector.countdown = Some((place * STAGGER_TICKS, raft.term));
         if let Some((request, _)) =

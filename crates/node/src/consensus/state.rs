@@ -48,6 +48,8 @@ pub(super) struct Detector {
     pub gave_way_for: u64,
     /// Whether this node is known to be slow, and so would make a poor leader.
     pub is_slow: bool,
+    /// Whether this node already leads, or campaigns in, half of its groups.
+    pub has_its_share: bool,
 }
 
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! The node's periodic work. `ticker` decides when it runs.
 
 use super::{inquiries::Inquiries, load};
-use crate::{Node, context::network, group::Groups, time::Standing};
+use crate::{Node, consensus::Leads, context::network, group::Groups, time::Standing};
 
 impl Node {
     /// Whether a peer stalls, and needs to know whether this node does. The driver should then sample that closely.
@@ -74,9 +74,12 @@ impl Node {
 
         cx.load.recount(self.replicas.values_mut().map(|replica| load::replica_load(replica, cx.env.now)));
         let has_heartbeat = self.replicas.values().any(|replica| replica.group.consensus.is_due_heartbeat());
+        let mut leads = Leads::among(self.replicas.values().map(|replica| &replica.group.consensus));
         for replica in self.replicas.values_mut() {
             replica.group.consensus.note_given_up(|disk| self.lost_disks.includes(disk));
+            leads.before(&mut replica.group.consensus);
             replica.tick(cx);
+            leads.after(&replica.group.consensus);
             if has_heartbeat {
                 replica.group.consensus.join_heartbeat();
             }

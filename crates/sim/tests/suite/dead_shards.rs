@@ -49,15 +49,7 @@ fn the_other_shards_serve_while_the_dead_ones_are_called_too() {
 #[test]
 #[ignore = "long"]
 fn saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards() {
-    (1..=3).chain(5..=11).for_each(|seed| serve_beside_dead_shards(seed, true, 10, SECOND));
-}
-
-/// Under this seed one survivor has led two of the lost shards, and wins all three elections.
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "payments waited over 1s")]
-fn known_bug_2263_so_they_do_if_one_of_them_comes_to_lead_every_healthy_shard() {
-    serve_beside_dead_shards(4, true, 10, SECOND);
+    (1..=10).for_each(|seed| serve_beside_dead_shards(seed, true, 10, SECOND));
 }
 
 /// Every node is up, and tells the crowd that the shard is lost. Then they can reach each other again.
