@@ -74,8 +74,14 @@ impl Consensus {
     /// Keeps such a group's commits out of a message, until its roster is to change. Raft needs whoever holds one change to know
     /// that the one before is committed, or that replica could be elected by a roster that is two changes old.
     pub(super) fn conceal_early_commit(&self, message: &mut Message) {
-        if self.may_lack_first_member() && self.raw.raft.pending_conf_index <= GENESIS.index {
+        if self.conceals_commits() {
             message.commit = message.commit.min(GENESIS.index);
         }
+    }
+
+    /// A change of scribes relies on the same, but never comes so early. Only a group that has keys hires any, and it takes those
+    /// only once all of its members have started. A winner whose log has an entry conceals nothing, since Raft takes that for a change.
+    pub(super) fn conceals_commits(&self) -> bool {
+        self.may_lack_first_member() && self.raw.raft.pending_conf_index <= GENESIS.index
     }
 }

@@ -83,6 +83,7 @@ impl Consensus {
     /// Enlists three scribes in a group that has none, or dismisses those that it has.
     pub fn propose_scribes(&mut self, scribes: &[Scribe]) {
         assert!(self.can_change_scribes(), "scribes were to change while can_change_scribes was false");
+        assert!(!self.conceals_commits(), "scribes were to change while commits are concealed");
         assert_eq!(scribes.len() + self.scribes().len(), SCRIBES, "scribes were to be replaced in one step");
         let index = self.propose(&[&CHANGE[..], &encode(&scribes)].concat());
         self.last_change_of_scribes = self.last_change_of_scribes.max(index);

@@ -35,8 +35,8 @@ pub(crate) struct PendingRequest {
     pub is_claimed: bool,
     /// What its token may hold in all, if it opens a hold.
     pub hold_limit: Option<ledger::HoldLimit>,
-    /// The first outcome of its key, if the archive has that.
-    pub archived_answer: Option<Box<Answer>>,
+    /// An answer that no entry gives, such as a first outcome from the archive. It waits until the token is known not to be revoked.
+    pub unlogged_answer: Option<Box<Answer>>,
     /// The check of its token that must pass before it is redirected or given that, once one has begun.
     pub ticket: Option<Ticket>,
 }
@@ -74,7 +74,7 @@ impl PendingRequest {
             has_found_hold: false,
             is_claimed: false,
             hold_limit: None,
-            archived_answer: None,
+            unlogged_answer: None,
             ticket: None,
         }
     }

@@ -16,26 +16,23 @@ pub(crate) struct Watchers {
 }
 
 impl Watchers {
-    pub fn push(&mut self, request: PendingRequest, shard: &Shard, env: &mut Env) {
-        if has_news(&request, shard) { answer(request, shard, env) } else { self.requests.push(request) }
-    }
-
-    pub fn review(&mut self, shard: &Shard, env: &mut Env) {
+    /// Those that have news, or have waited long enough.
+    pub fn take_due(&mut self, shard: &Shard, env: &mut Env) -> Vec<PendingRequest> {
         let has_grown = std::mem::replace(&mut self.appended, shard.appended()) != shard.appended();
         let (mut watched, now) = (0..if has_grown { MAX_WATCHED } else { 0 }, env.now);
         let is_due = |it: &mut PendingRequest| it.deadline <= now || watched.next().is_some() && has_news(it, shard);
-        self.requests.extract_if(.., is_due).for_each(|request| answer(request, shard, env));
+        let due = self.requests.extract_if(.., is_due).collect();
         if let Some(first) = self.requests.first() {
             env.wake_by(first.deadline);
         }
+        due
     }
 }
 
-fn has_news(request: &PendingRequest, shard: &Shard) -> bool {
+pub(crate) fn has_news(request: &PendingRequest, shard: &Shard) -> bool {
     request.op.feed_query().is_some_and(|query| shard.may_have_news(query.stretch))
 }
 
-fn answer(request: PendingRequest, shard: &Shard, env: &mut Env) {
-    let news = FeedAnswer::News(has_news(&request, shard));
-    env.output.answer(request.caller, Answer::Feed(news.into()));
+pub(crate) fn news(has_any: bool) -> Answer {
+    Answer::Feed(FeedAnswer::News(has_any).into())
 }

@@ -56,7 +56,7 @@ impl Node {
     /// Gives an answer that has gone through no log, once a quorum has been asked about its token.
     pub(super) fn answer_once_checked(&mut self, mut request: PendingRequest) {
         if self.has_passed_check(request.token, &mut request) {
-            let answer = request.archived_answer.expect("the request has no answer");
+            let answer = request.unlogged_answer.expect("the request has no answer");
             return self.cx.env.output.answer(request.caller, *answer);
         }
         self.await_check(request);

@@ -9,7 +9,7 @@
 //! as a payment does: every voter answers, or a leader is seen to commit an entry, or the fence lists its revocations. If the fence is
 //! away, the node has a leader commit one. Without any of those, only the nodes' secret sees status.
 //!
-//! Payments, reads and orders need no such check, since they go through a log. A retry that the archive answers does. So does a
+//! Payments, reads and orders need no such check, since they go through a log, as does any other fact that a leader tells. A retry that the archive answers does. So does a
 //! redirect, as it tells a route. Its check begins as soon as the request has to wait, so that it runs beside the election or the handoff.
 
 use std::{collections::BTreeMap, time::Duration};

@@ -10,7 +10,7 @@ use std::{
 };
 
 use client::{Client, Credentials, Error, PayError, Unknown, Wait};
-use ledger::{AccountId, FeedAnswer, FeedQuery, FeedTime, Prefix, Stretch, Want};
+use ledger::{AccountId, FeedAnswer, FeedQuery, FeedTime, Key, Prefix, ReceiptId, Stream, Stretch, Want};
 use serde_json::{Value, json};
 use server::{
     drill::{Faults, Nodes},
@@ -23,7 +23,7 @@ use wire::{
 
 use crate::{
     backups::{archive, back_up, cluster_of, rehearse, said},
-    harness::{Bench, TEST_TIMEOUT, assert_fails, eventually, top_up},
+    harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up},
     tokens::{expect, grant},
 };
 
@@ -354,6 +354,36 @@ fn a_leader_that_has_just_been_cut_off_gives_no_events() {
     });
     isolate(&bench, leader, false);
     assert!(!has_events(query(until, Want::Events { limit: 1 })), "the token may have been revoked");
+}
+
+/// Bug 2101. Each of these is a fact that it could tell from its memory.
+#[test]
+fn nor_does_it_tell_of_a_credit_a_missing_account_or_news() {
+    let mut bench = Bench::start(3);
+    let ((stolen, _), leader) = (stolen_token(&bench), bench.leader());
+    let cluster = u64::from_str_radix(&cluster_of(&archive(&bench)), 16).unwrap();
+    let news_since = |since| {
+        let stretch = Stretch { keys: Prefix::ROOT.into(), since, until: FeedTime(1 << 60), head: None };
+        DataOp::Feed(FeedQuery { cluster, stretch, want: Want::News }.into())
+    };
+    let questions = [
+        DataOp::AwaitCredit { payee: top_up().to, receipt: ReceiptId { stream: Stream(Key(0)), number: 0 } },
+        DataOp::ProbeOpen { account: 777.into(), currency: currency() },
+        news_since(FeedTime::START),
+        news_since(FeedTime(1 << 60)),
+    ];
+    let is_fact = |answer| matches!(answer, Some(Answer::Done | Answer::NotOpen { .. } | Answer::Feed(_)));
+    let mut askers = questions.map(|question| {
+        let mut call = connect(&bench.cluster.nodes[leader].addr, &stolen);
+        move || is_fact(call(Op::Data(question.clone())))
+    });
+    eventually(|| {
+        let is_leader = bench.leader() == leader;
+        (!is_leader || askers.iter_mut().all(|ask| ask())).then_some(())
+    });
+    isolate(&bench, leader, false);
+    let told = thread::scope(|scope| askers.map(|ask| scope.spawn(ask)).map(|it| it.join().unwrap()));
+    assert_eq!(told, [false; 4], "the token may have been revoked");
 }
 
 /// Makes a node deaf and mute to all others.

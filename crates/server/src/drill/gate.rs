@@ -89,7 +89,9 @@ impl Gate {
                     ArchiveResult::WaybillWritten(_) => ArchiveResult::WaybillWritten(None),
                     ArchiveResult::WaybillRead(_) => ArchiveResult::WaybillRead(None),
                     ArchiveResult::KeptAtFence(_) => ArchiveResult::KeptAtFence(None),
-                    ArchiveResult::Revoked(_) | ArchiveResult::FenceTakesWrites(_) => return None,
+                    ArchiveResult::Leaps(_) | ArchiveResult::Revoked(_) | ArchiveResult::FenceTakesWrites(_) => {
+                        return None;
+                    }
                     lost @ ArchiveResult::Lost(_) => lost,
                 }))
             }

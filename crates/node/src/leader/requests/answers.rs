@@ -1,5 +1,7 @@
 //! Answers the requests of an entry when it is applied.
 
+use std::time::Duration;
+
 use ledger::{AccountId, Applied, Cut, FeedProgress, Giving, Prefix, Query, Refusal, Rejection, Transfer, Want};
 use wire::{Answer, DataOp, Note, Op, PeerOp, RaftEntry, SalvageAnswer, Stage, Unavailable};
 
@@ -76,7 +78,7 @@ impl Leader {
         }
         proposal.reads.bundles.into_iter().for_each(|reads| answer_reads(reads, group, cx));
         proposal.reads.singles.into_iter().for_each(|(account, request)| answer_read(account, request, group, cx));
-        self.review_awaited_credits(has_credited, group, cx);
+        self.review_awaited_credits(has_credited, proposal.proposed, group, cx);
     }
 
     /// Takes one result for each call.
@@ -116,8 +118,8 @@ impl Leader {
         }
     }
 
-    /// Hands back the requests whose payee has moved, and answers those whose credit has come.
-    fn review_awaited_credits(&mut self, has_credited: bool, group: &Group, cx: &mut Context) {
+    /// Hands back the requests whose payee has moved, and answers those whose credit has come in an entry that was `proposed` then.
+    fn review_awaited_credits(&mut self, has_credited: bool, proposed: Duration, group: &Group, cx: &mut Context) {
         if group.shard.giving().is_some_and(Giving::is_sealed) {
             let has_moved =
                 |request: &mut PendingRequest| request.op.key().is_some_and(|payee| !group.shard.serves(payee));
@@ -128,9 +130,12 @@ impl Leader {
                 Op::Data(DataOp::AwaitCredit { payee, receipt }) => group.shard.is_credited(payee, receipt),
                 _ => false,
             };
-            self.awaiting_credit
-                .extract_if(.., is_credited)
-                .for_each(|request| cx.env.output.answer(request.caller, Answer::Done));
+            for request in Vec::from_iter(self.awaiting_credit.extract_if(.., is_credited)) {
+                match request.arrival() < proposed {
+                    true => cx.env.output.answer(request.caller, Answer::Done),
+                    false => self.tell(Answer::Done, request, &mut cx.env),
+                }
+            }
         }
     }
 }
@@ -247,6 +252,9 @@ fn answer_feed(request: PendingRequest, group: &Group, cx: &mut Context) {
 }
 
 fn answer_read(account: Option<AccountId>, request: PendingRequest, group: &Group, cx: &mut Context) {
+    if let Some(answer) = request.unlogged_answer {
+        return cx.env.output.answer(request.caller, *answer);
+    }
     if let Op::Data(DataOp::Find(_)) = request.op {
         return cx.read_in_turn(request.token, LongRead::Statement(group.id, Box::new(request)));
     }

@@ -3,6 +3,7 @@
 //! **Invariant:** every answer about money comes from an entry that was proposed after the request arrived, at the
 //! moment that it is applied. A leader that has been deposed without knowing it can commit nothing, so it can answer
 //! nothing. What is said without an entry is "try again", "go on", or a fact that stays true once it is.
+//! A token gets even the last two only after an entry, since such a leader may have missed its revocation.
 //!
 //! `data`, `admin` and `peer` each take the requests of one audience, and `answers` answers them all.
 
@@ -14,7 +15,7 @@ mod peer;
 mod room;
 
 use ledger::{AccountId, Command};
-use wire::{Answer, Op, Unavailable};
+use wire::{Answer, Op, TokenId, Unavailable};
 
 use super::Leader;
 use crate::{
@@ -50,6 +51,14 @@ impl Leader {
             Ok(command) => self.proposals.push(command, Waiter::Caller(request)),
             Err(answer) => env.output.answer(request.caller, answer),
         }
+    }
+
+    /// Gives an answer that needs no entry but for the token's sake.
+    pub(super) fn tell(&mut self, answer: Answer, request: PendingRequest, env: &mut Env) {
+        if request.token == TokenId::NONE {
+            return env.output.answer(request.caller, answer);
+        }
+        self.proposals.read(None, PendingRequest { unlogged_answer: Some(answer.into()), ..request });
     }
 
     /// Has the account read when the next entry is applied.

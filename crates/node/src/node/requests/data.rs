@@ -41,7 +41,7 @@ impl Node {
         if let Some(refusal) = self.refusal_by_token(&mut request) {
             return self.cx.env.output.answer(request.caller, refusal);
         }
-        if request.archived_answer.is_some() {
+        if request.unlogged_answer.is_some() {
             return self.answer_once_checked(request);
         }
         let group = match local_owner(&request, Shard::serves, &self.replicas, &self.cx) {
