@@ -462,12 +462,12 @@ fn a_restore_from_the_original_revives_no_token_that_a_copy_of_a_local_cluster_h
 fn a_node_leaves_word_at_the_fence_of_a_leap_that_no_other_has_counted_through() {
     let bench = Bench::start(3);
     let note = archive(&bench).join("leases/leaps");
-    std::fs::write(&note, "damaged").unwrap();
+    fs::write(&note, "damaged").unwrap();
     bench.cluster.nodes.iter().for_each(|node| node.pause().unwrap());
     std::thread::sleep(Duration::from_secs(2));
     bench.cluster.nodes.iter().for_each(|node| node.resume().unwrap());
     eventually(|| {
-        let leaps: Vec<ledger::Leap> = serde_json::from_slice(&std::fs::read(&note).ok()?).ok()?;
+        let leaps: Vec<ledger::Leap> = serde_json::from_slice(&fs::read(&note).ok()?).ok()?;
         leaps.iter().any(|leap| leap.jumped_lately >= 1500).then_some(())
     });
 }
