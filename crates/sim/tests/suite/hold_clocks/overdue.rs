@@ -191,8 +191,11 @@ fn a_hold_is_captured_until_its_date_and_no_longer_while_every_clock_is_wrong() 
 fn a_store_that_is_ahead_takes_no_more_off_a_hold_than_a_leap_may_hide() {
     for seed in 0..2 {
         let mut world = cluster(seed, 3);
+        world.keep_fence_in_the_archive();
+        set_clocks_of_nodes(&mut world, &[0, 1, 2], HOUR_MS);
+        world.run_for(5 * SECOND).unwrap();
         let (end, hold) = (world.now() + 14 * SECOND, hold_all(&mut world, 14));
-        world.inject(Fault::StoreClock { skew_ms: 900 }).unwrap();
+        world.inject(Fault::StoreClock { skew_ms: 800 }).unwrap();
         leap_and_restart_in_turn(&mut world, 1);
         world.run_for(end - 350 * MS - world.now()).unwrap();
         assert!(matches!(tap_out(&mut world, hold), Outcome::Committed { .. }), "the hold is short, in seed {seed}");
