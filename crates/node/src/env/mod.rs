@@ -36,6 +36,8 @@ pub(crate) struct Env {
     pub may_have_resized: bool,
     /// The latest that the cluster is known to write. Nothing may be written that a build with only this one cannot read.
     pub format: Format,
+    /// Whether callers need tokens, which may be revoked.
+    pub requires_tokens: bool,
     /// Monotonic time, as of the present event or turn.
     pub now: Duration,
     /// The only source of randomness, so that a seed replays exactly.
@@ -80,6 +82,7 @@ impl Env {
         Env {
             rng: SmallRng::seed_from_u64(config.entropy),
             format: config.formats.oldest,
+            requires_tokens: false,
             config,
             identity,
             cluster_config,

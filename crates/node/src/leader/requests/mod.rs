@@ -55,7 +55,7 @@ impl Leader {
 
     /// Gives an answer that needs no entry but for the token's sake.
     pub(super) fn tell(&mut self, answer: Answer, request: PendingRequest, env: &mut Env) {
-        if request.token == TokenId::NONE {
+        if request.token == TokenId::NONE || !env.requires_tokens {
             return env.output.answer(request.caller, answer);
         }
         self.proposals.read(None, PendingRequest { unlogged_answer: Some(answer.into()), ..request });
