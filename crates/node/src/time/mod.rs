@@ -205,7 +205,7 @@ impl Clock {
         }
         if span > MAX_GAP {
             kept.iter_mut().for_each(|time| time.origin = time.origin.minus(span));
-            self.estimate.loss.add(MAX_GAP);
+            self.estimate.loss.add_gap(span);
             // No pause ends just at the time that a peer's clock showed before it.
             let had_shown_it = |peer: &Peer| lead(peer.shown.minus(peer.heard), own).abs_diff(span) <= MAX_JITTER;
             if !self.peers.values().any(had_shown_it) {

@@ -1,7 +1,7 @@
 //! Regains what the kept time has lost in gaps and restarts, while every wall clock in reach is wrong and so the counts date entries.
 //!
-//! **Invariant:** the kept time gains only what the store's clock has surely shown, and no more than it may have lost. So a wrong
-//! store moves it no further than a leap that is too short to notice would.
+//! **Invariant:** the kept time gains only what the store's clock has surely shown, and no more than it may have lost. So after
+//! a long leap, a wrong store moves it no further than a leap that is too short to notice would.
 //!
 //! A bucket tells only whole seconds. So looks are aimed at the moments when its second may turn, and each halves what is in doubt.
 
@@ -11,12 +11,12 @@ use ledger::Timestamp;
 
 use super::{
     Clock, Standing,
-    limits::{DRIFT_SHARE, MAX_LEAD, MIN_INTERVAL},
+    limits::{DRIFT_SHARE, MAX_GAP, MAX_UNWITNESSED, MIN_INTERVAL},
     origin::{Running, lead},
 };
 use crate::env::Env;
 
-/// By how much the kept time may be behind, if its node was never paused.
+/// By how much the kept time may be behind.
 #[derive(Default)]
 pub(super) struct Loss {
     most: Duration,
@@ -26,7 +26,13 @@ pub(super) struct Loss {
 
 impl Loss {
     pub fn add(&mut self, span: Duration) {
-        self.most = MAX_LEAD.min(self.most + span);
+        self.most = MAX_UNWITNESSED.min(self.most + span);
+    }
+
+    /// A short gap may all be a pause. Had a long one been, the count would no longer agree with the store's clock. So that
+    /// was a leap, which hides only the time between two turns.
+    pub fn add_gap(&mut self, span: Duration) {
+        self.add(if span <= MAX_UNWITNESSED { span } else { MAX_GAP });
     }
 
     pub fn make_good(&mut self, gain: Duration) {

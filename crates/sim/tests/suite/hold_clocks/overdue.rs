@@ -168,21 +168,37 @@ fn leap_and_restart_in_turn(world: &mut World, leaps: usize) {
     }
 }
 
+fn assert_captured_until_its_date_and_no_longer(world: &mut World, seed: u64) {
+    for (offset_ms, is_owed) in [(50, false), (-50, true)] {
+        let (id, amount) = (TransferId::new(world.date(), 1), 10.try_into().unwrap());
+        let hold = Hold { id, account: RIDER.into(), amount, expires_in: 4.try_into().unwrap() };
+        let Outcome::Held { expires } = outcome(world, Ask::Hold(hold)) else { panic!("no hold was opened") };
+        world.run_for(Duration::from_millis(expires.0.saturating_add_signed(offset_ms) - world.date().0)).unwrap();
+        let capture = send(world, expires, Some(HoldTerm::Capture(id)));
+        world.run_for(2 * SECOND).unwrap();
+        assert_eq!(is_paid(world, capture), is_owed, "a capture {offset_ms} ms after the date, in seed {seed}");
+    }
+}
+
 /// Bug 1850. A bucket tells only whole seconds in the odd seeds.
 #[test]
 fn a_hold_is_captured_until_its_date_and_no_longer_while_every_clock_is_wrong() {
     for (seed, leaps) in [(0, 3), (1, 3), (2, 9), (3, 9), (5, 3), (7, 6)] {
         let mut world = cluster(seed, 3);
         leap_and_restart_in_turn(&mut world, leaps);
-        for (offset_ms, is_owed) in [(50, false), (-50, true)] {
-            let (id, amount) = (TransferId::new(world.date(), 1), 10.try_into().unwrap());
-            let hold = Hold { id, account: RIDER.into(), amount, expires_in: 4.try_into().unwrap() };
-            let Outcome::Held { expires } = outcome(&mut world, Ask::Hold(hold)) else { panic!("no hold was opened") };
-            world.run_for(Duration::from_millis(expires.0.saturating_add_signed(offset_ms) - world.date().0)).unwrap();
-            let capture = send(&mut world, expires, Some(HoldTerm::Capture(id)));
-            world.run_for(2 * SECOND).unwrap();
-            assert_eq!(is_paid(&world, capture), is_owed, "a capture {offset_ms} ms after the date, in seed {seed}");
-        }
+        assert_captured_until_its_date_and_no_longer(&mut world, seed);
+    }
+}
+
+#[test]
+fn so_is_it_if_those_nodes_have_all_been_paused() {
+    for seed in 0..4 {
+        let mut world = cluster(seed, 3);
+        set_clocks_of_nodes(&mut world, &[0, 1, 2], HOUR_MS);
+        world.run_for(5 * SECOND).unwrap();
+        out_of_reach::pause_all(&mut world, 700 * MS);
+        world.run_for(5 * SECOND).unwrap();
+        assert_captured_until_its_date_and_no_longer(&mut world, seed);
     }
 }
 
@@ -199,5 +215,20 @@ fn a_store_that_is_ahead_takes_no_more_off_a_hold_than_a_leap_may_hide() {
         leap_and_restart_in_turn(&mut world, 1);
         world.run_for(end - 350 * MS - world.now()).unwrap();
         assert!(matches!(tap_out(&mut world, hold), Outcome::Committed { .. }), "the hold is short, in seed {seed}");
+    }
+}
+
+/// The store's whole seconds have not yet shown how much of the gap was time.
+#[test]
+#[should_panic(expected = "captured after its date")]
+fn known_bug_1850_no_hold_is_captured_after_its_date_just_after_a_pause_while_every_clock_is_wrong() {
+    for phase in 0..5 {
+        let mut world = cluster(1, 3);
+        set_clocks_of_nodes(&mut world, &[0, 1, 2], HOUR_MS);
+        world.run_for(5 * SECOND + phase * 200 * MS).unwrap();
+        let hold = hold_all(&mut world, 2);
+        world.run_for(1400 * MS).unwrap();
+        out_of_reach::pause_all(&mut world, 700 * MS);
+        assert!(!matches!(tap_out(&mut world, hold), Outcome::Committed { .. }), "it was captured after its date");
     }
 }
