@@ -37,7 +37,7 @@ impl Leaps {
 
 impl Clock {
     /// Runs in each turn.
-    pub(super) fn note_leaps(&mut self, env: &mut Env) {
+    pub(super) fn note_leaps(&mut self, env: &Env) {
         let Reading { watch, jumped, jumped_lately, .. } = self.stopwatch.reading();
         if std::mem::replace(&mut self.leaps.jumped, jumped) != jumped {
             self.leaps.own = Own::Watched(env.now);
@@ -45,7 +45,7 @@ impl Clock {
         let Own::Watched(since) = self.leaps.own else { return };
         if self.standing() == Standing::Confirmed && self.checked_at >= since {
             self.leaps.own = Own::Settled;
-        } else if env.is_due(since + CHECK_TIMEOUT)
+        } else if env.now >= since + CHECK_TIMEOUT
             && self.store.want_after(since)
             && let Some(store) = self.store.time(self.own, env.now).filter(|_| self.store.was_read_after(since))
         {
