@@ -223,6 +223,9 @@ impl Counting {
         if poll.store.is_none() && timeline.earlier.is_some() {
             clock.follow_up_with_store(parts.env.now);
         }
+        if timeline.earlier.is_some() {
+            clock.want_leaps();
+        }
         if evidence.is_too_narrow(timeline) {
             clock.want_wide_poll();
         }

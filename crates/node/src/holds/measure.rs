@@ -130,12 +130,13 @@ impl<'a> Evidence<'a> {
         } else {
             let seen = median(&pairs, |it| it.seen().low).filter(|_| has_second).unwrap_or(anchor.count);
             let claimed = self.claimed(anchor, &pairs, majority).filter(|&it| it > seen + MAX_DEPARTURE_MS);
-            let store = self.poll.store.filter(|_| self.poll.leaps.is_some());
+            let has_outage = pairs.iter().any(|it| it.outage() > 0);
+            let store = self.poll.store.filter(|_| self.poll.leaps.is_some() || !has_outage);
             let proven = claimed.zip(store).map(|(claimed, store)| {
                 if claimed <= store.high - anchor.store_origin { claimed } else { store.low - anchor.store_origin }
             });
             let count = proven.map_or(seen, |it| it.max(seen));
-            let may_gain = pairs.iter().any(|it| it.outage() > 0) || self.witnessed_pause(anchor, &pairs).is_some();
+            let may_gain = has_outage || self.witnessed_pause(anchor, &pairs).is_some();
             let awaits_store = may_gain && store.is_none();
             let needs_more = awaits_store || self.needs_others(anchor);
             Measure { count: Interval { low: count, high: count }, is_settled: pairs.len() >= majority && !needs_more }

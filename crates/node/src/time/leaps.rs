@@ -16,6 +16,8 @@ use crate::{LeapErrand, env::Env};
 pub(super) struct Leaps {
     /// As the fence had them when this run last asked. None until it has.
     pub kept: Option<Arc<[Leap]>>,
+    /// A node that has restarted reads them at once. Any other does only if it finds that timekeepers have had an outage.
+    are_wanted: bool,
     /// The stopwatch's sum of jumps, as of the last turn.
     jumped: Millis,
     own: Own,
@@ -30,8 +32,8 @@ enum Own {
 }
 
 impl Leaps {
-    pub fn new(reading: Reading) -> Leaps {
-        Leaps { kept: None, jumped: reading.jumped, own: Own::Settled }
+    pub fn new(reading: Reading, has_restarted: bool) -> Leaps {
+        Leaps { kept: None, are_wanted: has_restarted, jumped: reading.jumped, own: Own::Settled }
     }
 }
 
@@ -58,7 +60,11 @@ impl Clock {
     /// What the next look at the fence must do besides.
     pub fn leap_errand(&self) -> Option<LeapErrand> {
         let new = if let Own::Unstored(leap) = self.leaps.own { Some(leap) } else { None };
-        (new.is_some() || self.leaps.kept.is_none()).then_some(LeapErrand { new })
+        (new.is_some() || self.leaps.are_wanted && self.leaps.kept.is_none()).then_some(LeapErrand { new })
+    }
+
+    pub fn want_leaps(&mut self) {
+        self.leaps.are_wanted = true;
     }
 
     pub fn hear_leaps(&mut self, kept: Vec<Leap>) {
