@@ -13,13 +13,21 @@ The store's clock bore that out. The other two had seen their clocks jump by 36 
 
 **The price.** If one node is paused while the others are stopped, holds are now late by that time. Every reading is then the same as in the leap. A jump of a node that is no timekeeper likewise takes that much off an outage of the others, as it did off a reboot.
 
-**What is left.** A watcher vetoes only if the poll has its answer. One that is down or cut off by then does not, and nor may one that is not asked in a large cluster.
-That is **open**, and `known_bug_1821_so_is_it_if_that_node_is_down_when_the_others_return` shows it.
+**What that left.** A watcher vetoed only if the poll had its answer. One that was down or cut off by then did not, and nor might one that was not asked in a large cluster.
 
 **An attempt that failed** is in `4a65e9ea`: count no outage while a timekeeper is silent. The hold was then whole, at 63.04 s. But `a_hold_from_before_a_restart_expires_on_time_though_most_nodes_are_gone` lasted 122 s in place of 60,
 since the nodes that answer see the same in both histories. So no rule on their readings keeps both halves of promise 25.
 
-**A fix that is left to try.** The watcher leaves a note of its jump at the fence, and an outage counts only once the notes have been read. Every pause of over 250 ms looks like a jump, so the notes need names that change, and pruning.
-A watcher that dies before its note is stored is then case 6 of the fault model.
+**The second fix.** A node whose jump no check has borne out within 500 ms stores it in `leases/leaps` at the fence. An outage counts only once its leader's node has read that, and each note of a node that has not answered vetoes as its answer would.
+It is one object with the latest 16 watchers, which is read and rewritten. Notes with names of their own would need pruning, and a listing, which may lack one for 3 s. Nodes of 0.3.0 ignore the object, so it needs no new format.
 
-**Test.** `a_hold_is_whole_though_every_clock_leaps_while_only_one_node_watches`, among 3, 5 and 12 nodes. It fails with its planted bug.
+A first version read it at every start. That one more event dealt runs without any fault afresh, and two tests that pass narrowly then failed. A node on a new disk now reads it only when it needs to.
+
+**Its cost.** One read of the fence after a restart. A starved node whose check takes over 500 ms after a stall writes a note, and if it is down after an outage within the minute, holds are late by its stalls.
+
+**Its limits.** A watcher that dies before its note is stored is case 6 of the fault model. A note stays at the place that the look had reached, so it follows neither a move of the fence nor a switch to its second place.
+
+**On real processes,** among four nodes, a hold of 40 s lasted 20.5 s on `0765af22` after a leap of 20, and 40.5 s with the fix.
+
+**Tests.** `a_hold_is_whole_though_every_clock_leaps_while_only_one_node_watches`, among 3, 5 and 12 nodes. It fails with its planted bug.
+So does `so_is_it_if_that_node_is_down_when_the_others_return`. `a_node_leaves_word_at_the_fence_*` checks the note on real processes.

@@ -1,6 +1,6 @@
 # 1850. Restarts set back a time that no node's clock shows
 
-**Found by** the scene `holds_through_leaps` on starved cores, on `da12cf7d`. **Open.** The scene held on quieter cores.
+**Found by** the scene `holds_through_leaps` on starved cores, on `da12cf7d`. **Fixed in part:** the lag no longer lasts or adds up. The scene held on quieter cores.
 
 The clocks of all three nodes had leapt ahead, and the store's was right. The nodes then restarted in turn. After that, 281 of 733 calls that were sent 50 ms or more after a hold's `expires_at`
 captured the hold, or were rejected because of it.
@@ -21,10 +21,21 @@ With 10 ms, those six restarts added about 30 ms. A node cannot tell how much of
 If it came just before, "a hold lasts as long as asked" demands that it be paid. If it came just after, "it is not captured from `expires_at`" demands that it be refused. They see the same in both, so the sketch would only trade late captures for short holds.
 
 **A second reading refuted that,** on paper, for the case that the test has. The argument takes the counted lifetime and the told `expires_at` for one instant, and they are two. The test's hold is opened after the last leap, so its count is exact, and only the told date is early.
-To tell `expires_at` from the latest possible time, and close by the count as now, would keep both halves. A hold could then close up to that span before its told date. The argument stands for doubt that grows after the opening. **That fix is the next to try.**
+To tell `expires_at` from the latest possible time, and close by the count as now, would keep both halves. A hold could then close up to that span before its told date. The argument stands for doubt that grows after the opening. It was not built either: the ledger keeps one date for both purposes, so it needs a new format, and it leaves every date lagging.
 
-**What is left to try.** The span need not grow with each leap. The edges of the store's seconds, over many looks, would bound it by a round trip to the store.
+**Fix.** While the counts date entries, a node keeps a bound on what they may have lost, and regains it from the store's clock (`time/regain.rs`). A bucket tells whole seconds, so each look is aimed at the moment when the
+second would turn if half of the bound had been lost. That halves the bound about once a second, down to two round trips to the store.
 
-**Test.** `known_bug_1850_no_hold_is_captured_after_its_date_while_every_clock_is_wrong`.
+The bound grows by a whole gap of up to 3 s, by 250 ms for a longer one, by 50 ms at a restart, and by a thousandth of the time that passes. A first version allowed 250 ms for any gap, which by reading left most of a short pause unregained.
 
-**A lead.** In the same story, the first leap tied the clocks for the 12 s until the second, though the store's clock was right and answered. That was not traced.
+**Cost.** A store that is ahead by under a second looks just like lost time. So it can make a hold overdue early, by no more than that bound. Until the bound has shrunk, such nodes look at the fence a little more often, and all at the same moments.
+
+**What is left.** For the few seconds that the halving takes, dates lag by what the last gap hid. That is up to 60 ms for a leap of idle nodes, and up to a second for a pause.
+A capture in that span may be in time or late, and the nodes see the same. It could wait for the looks, but the ledger would then judge it by its entry's later date. Judging it by its arrival needs a new command, and has not been tried.
+
+**Tests.** `a_hold_is_captured_until_its_date_and_no_longer_while_every_clock_is_wrong` and `so_is_it_if_those_nodes_have_all_been_paused` fail without the fix, and so they do if looks are not aimed.
+`a_store_that_is_ahead_takes_no_more_*` checks the bound, and `known_bug_1850_*` shows what is left. The scene held on full cores, in 841 checks of overdue holds. Its store is a folder, so aimed looks have run only in the simulator.
+
+**The tie after the first leap** is meant. A leap of every node's clocks looks just like a pause in which the store's stood still (`may_be_right` in `time/estimate.rs`).
+
+**Case 5 of the fault model** does not go with this. Frozen clocks leave no gap, so nothing tells a node to look. Each capture would have to wait for the store, and could not wait for one that hangs.

@@ -13,4 +13,10 @@ After reboots and a rollback of n1, n3 was elected by the first roster, and over
 
 **Test.** `no_interleaving_does_so_while_followers_give_up_on_sound_leaders`, unchanged. All five searches pass 60,000 seeds.
 
-**A lead.** Changes of scribes and of crews are also applied at their commit. Whether two of those can be made while commits are concealed has not been examined.
+**Scribes and crews** do not have this flaw, by reading.
+
+- Only a leader that won with an empty log conceals, since Raft takes any entry that it wins with for a pending change. It stops for good once every member has started.
+- A group hires scribes only once it has keys, and takes those only once every member has started. `propose_scribes` now asserts that nothing is concealed.
+- A crew is recorded in the archive, and counts by what its members have acknowledged to the leader. No rule of crews reads a follower's commit index.
+
+It also follows that a second leader conceals nothing. A first member that is still empty then deletes itself, and is replaced, as above.

@@ -2410,3 +2410,6 @@ Three tests pass with little to spare, and any change to the order of events may
 `clones::a_roster_that_was_left_behind_*` once waited in vain for a `drain`, on a host with more than a full load. It then passed 25 runs of 25, and that was not traced.
 
 Since the door's fixes, `known_bug_43_a_starved_node_*` has met its limit in one run. It and `known_bug_47_*` keep their limits, but a run that meets them no longer fails the suite. Nobody else has read that.
+
+With the fix of bug 2263, `saturated_survivors_*` has its seeds 1 to 10 back. The story of `known_bug_1850_*` is now an ordinary test under six seeds, which also demands that a capture 50 ms before the date is paid.
+That of `known_bug_1821_*` is one for each watcher among 3 and 12 nodes.
