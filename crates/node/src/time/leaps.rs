@@ -44,10 +44,11 @@ impl Clock {
         if std::mem::replace(&mut self.leaps.jumped, jumped) != jumped {
             self.leaps.own = Own::Watched(env.now);
         }
-        let Own::Watched(since) = self.leaps.own else { return };
-        if self.standing() == Standing::Confirmed && self.checked_at >= since {
+        let is_unchecked = matches!(self.leaps.own, Own::Watched(since) if self.checked_at < since);
+        if self.standing() == Standing::Confirmed && !is_unchecked {
             self.leaps.own = Own::Settled;
-        } else if env.now >= since + CHECK_TIMEOUT
+        } else if let Own::Watched(since) = self.leaps.own
+            && env.now >= since + CHECK_TIMEOUT
             && self.store.want_after(since)
             && let Some(store) = self.store.time(self.own, env.now).filter(|_| self.store.was_read_after(since))
         {
@@ -59,8 +60,12 @@ impl Clock {
 
     /// What the next look at the fence must do besides.
     pub fn leap_errand(&self) -> Option<LeapErrand> {
-        let new = if let Own::Unstored(leap) = self.leaps.own { Some(leap) } else { None };
-        (new.is_some() || self.leaps.are_wanted && self.leaps.kept.is_none()).then_some(LeapErrand { new })
+        match self.leaps.own {
+            // A fence that takes no writes must not keep an outage from counting.
+            _ if self.leaps.are_wanted && self.leaps.kept.is_none() => Some(LeapErrand { new: None }),
+            Own::Unstored(leap) => Some(LeapErrand { new: Some(leap) }),
+            Own::Settled | Own::Watched(_) => None,
+        }
     }
 
     pub fn want_leaps(&mut self) {
