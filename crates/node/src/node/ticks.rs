@@ -1,7 +1,7 @@
 //! The node's periodic work. `ticker` decides when it runs.
 
 use super::{inquiries::Inquiries, load};
-use crate::{Node, consensus::Leads, context::network, group::Groups, time::Standing};
+use crate::{Node, consensus::leads::Leads, context::network, group::Groups, time::Standing};
 
 impl Node {
     /// Whether a peer stalls, and needs to know whether this node does. The driver should then sample that closely.

@@ -16,8 +16,8 @@ use super::{
     limits::{
         MAX_GAP, MAX_JITTER, MAX_LEAD, MAX_OUTAGE, MAX_SKEW, MAX_UNWITNESSED, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT,
     },
+    loss::Loss,
     origin::{Bounds, Running, lead},
-    regain::Loss,
     store::{StoreClock, StoreTime},
     ties::{Known, by_their_counts, without_losers},
 };

@@ -8,16 +8,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{Leap, Millis, Reading};
+use ledger::{Leap, Millis, Reading, Timestamp};
 
-use super::{Clock, Standing, limits::CHECK_TIMEOUT};
-use crate::{LeapErrand, env::Env};
+use super::{limits::CHECK_TIMEOUT, store::StoreClock};
+use crate::LeapErrand;
 
 pub(super) struct Leaps {
     /// As the fence had them when this run last asked. None until it has.
     pub kept: Option<Arc<[Leap]>>,
     /// A node that has restarted reads them at once. Any other does only if it finds that timekeepers have had an outage.
-    are_wanted: bool,
+    pub are_wanted: bool,
     /// The stopwatch's sum of jumps, as of the last turn.
     jumped: Millis,
     own: Own,
@@ -35,47 +35,46 @@ impl Leaps {
     pub fn new(reading: Reading, has_restarted: bool) -> Leaps {
         Leaps { kept: None, are_wanted: has_restarted, jumped: reading.jumped, own: Own::Settled }
     }
-}
 
-impl Clock {
-    /// Runs in each turn.
-    pub(super) fn note_leaps(&mut self, env: &Env) {
-        let Reading { watch, jumped, jumped_lately, .. } = self.stopwatch.reading();
-        if std::mem::replace(&mut self.leaps.jumped, jumped) != jumped {
-            self.leaps.own = Own::Watched(env.now);
+    /// Runs in each turn. `confirmed` is when the last check began, if the time stands confirmed.
+    pub fn review(
+        &mut self,
+        reading: Reading,
+        confirmed: Option<Duration>,
+        store: &mut StoreClock,
+        own: Timestamp,
+        now: Duration,
+    ) {
+        let Reading { watch, jumped, jumped_lately, .. } = reading;
+        if std::mem::replace(&mut self.jumped, jumped) != jumped {
+            self.own = Own::Watched(now);
         }
-        let is_unchecked = matches!(self.leaps.own, Own::Watched(since) if self.checked_at < since);
-        if self.standing() == Standing::Confirmed && !is_unchecked {
-            self.leaps.own = Own::Settled;
-        } else if let Own::Watched(since) = self.leaps.own
-            && env.now >= since + CHECK_TIMEOUT
-            && self.store.want_after(since)
-            && let Some(store) = self.store.time(self.own, env.now).filter(|_| self.store.was_read_after(since))
+        let watched = if let Own::Watched(since) = self.own { Some(since) } else { None };
+        if confirmed.is_some() && confirmed >= watched {
+            self.own = Own::Settled;
+        } else if let Some(since) = watched.filter(|&since| now >= since + CHECK_TIMEOUT)
+            && store.want_after(since)
+            && let Some(shown) = store.time(own, now).filter(|_| store.was_read_after(since))
         {
-            let at = store.time.high.plus(since).0 as Millis;
-            self.leaps.own = Own::Unstored(Leap { watch, jumped, jumped_lately, at });
-            self.store.want_after(env.now);
+            let at = shown.time.high.plus(since).0 as Millis;
+            self.own = Own::Unstored(Leap { watch, jumped, jumped_lately, at });
+            store.want_after(now);
         }
     }
 
-    /// What the next look at the fence must do besides.
-    pub fn leap_errand(&self) -> Option<LeapErrand> {
-        match self.leaps.own {
+    pub fn errand(&self) -> Option<LeapErrand> {
+        match self.own {
             // A fence that takes no writes must not keep an outage from counting.
-            _ if self.leaps.are_wanted && self.leaps.kept.is_none() => Some(LeapErrand { new: None }),
+            _ if self.are_wanted && self.kept.is_none() => Some(LeapErrand { new: None }),
             Own::Unstored(leap) => Some(LeapErrand { new: Some(leap) }),
             Own::Settled | Own::Watched(_) => None,
         }
     }
 
-    pub fn want_leaps(&mut self) {
-        self.leaps.are_wanted = true;
-    }
-
-    pub fn hear_leaps(&mut self, kept: Vec<Leap>) {
-        if matches!(&self.leaps.own, Own::Unstored(leap) if kept.contains(leap)) {
-            self.leaps.own = Own::Settled;
+    pub fn hear(&mut self, kept: Vec<Leap>) {
+        if matches!(&self.own, Own::Unstored(leap) if kept.contains(leap)) {
+            self.own = Own::Settled;
         }
-        self.leaps.kept = Some(kept.into());
+        self.kept = Some(kept.into());
     }
 }

@@ -13,6 +13,7 @@ mod estimate;
 mod gaps;
 mod leaps;
 mod limits;
+mod loss;
 mod origin;
 mod poll;
 mod polling;
@@ -341,7 +342,8 @@ impl Clock {
             self.conclude(members, env);
         }
         self.regain_lost_time(env);
-        self.note_leaps(env);
+        let confirmed = (self.standing() == Standing::Confirmed).then_some(self.checked_at);
+        self.leaps.review(self.stopwatch.reading(), confirmed, &mut self.store, self.own, env.now);
         self.advance_polls(members, env);
         assert!(!self.is_tied() || self.standing() != Standing::Confirmed, "tied clocks have confirmed the time");
         self.compare_store();

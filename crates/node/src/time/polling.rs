@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use ledger::{Millis, Timestamp};
+use ledger::{Leap, Millis, Timestamp};
 use wire::Addr;
 
 use super::{
@@ -12,7 +12,7 @@ use super::{
     origin::{lead, millis},
     poll::{Answer, Interval, Open, Poll},
 };
-use crate::env::Env;
+use crate::{LeapErrand, env::Env};
 
 impl Clock {
     /// Runs in each turn, once the turn's answers have been taken.
@@ -70,6 +70,20 @@ impl Clock {
         if self.polls.open.is_none() {
             self.want_urgent_check();
         }
+    }
+
+    /// Has the next look at the fence read the [leaps](super::leaps) there, unless this run has.
+    pub fn want_leaps(&mut self) {
+        self.leaps.are_wanted = true;
+    }
+
+    /// What the next look must do besides.
+    pub fn leap_errand(&self) -> Option<LeapErrand> {
+        self.leaps.errand()
+    }
+
+    pub fn hear_leaps(&mut self, kept: Vec<Leap>) {
+        self.leaps.hear(kept);
     }
 
     /// Has the next poll stand for the whole cluster.
