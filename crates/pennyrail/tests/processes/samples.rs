@@ -90,9 +90,15 @@ fn the_program_starts_on_the_folder_of_every_format_and_leaves_the_same_accounts
         let (data, ((port, _reserved), addr)) = (dir.path().join("n1"), (reserve_any(2).unwrap(), address_in(&folder)));
         copy(&folder, &data);
         let (listen, http) = (format!("127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1));
-        let words = format!("node --data n1 --witness-dir . --advertise {addr} --listen {listen} --http {http}");
+        // The samples are rehearsals, which need credentials.
+        let authority = access::Authority(dir.path().join("keys"));
+        authority.make_secrets().unwrap();
+        let secret = access::Membership::read(&authority.node()).unwrap().credentials;
+        let words = format!(
+            "node --data n1 --credentials keys/node --witness-dir . --advertise {addr} --listen {listen} --http {http}"
+        );
         let node = Running::spawn(Command::new(PROGRAM).args(words.split(' ')).current_dir(&dir).stderr(Stdio::null()));
-        let answer = eventually(|| ask(&listen.as_str().into(), &Default::default(), Op::Admin(AdminOp::Status)).ok());
+        let answer = eventually(|| ask(&listen.as_str().into(), &secret, Op::Admin(AdminOp::Status)).ok());
         assert!(matches!(answer, Answer::Status(it) if it.format == format.max(Formats::OF_THIS_BUILD.oldest)));
         drop(node);
         assert_eq!(accounts(&data), accounts(&folder), "{ADVICE}");
@@ -152,7 +158,7 @@ fn do_everything(bench: &mut Bench) {
     eventually(|| bench.cluster.statuses()[0].replicas.iter().all(|replica| replica.receipts == 0).then_some(()));
 }
 
-/// Leaves a cap, a partial refund, a payment that was cut short, and a new account that has been closed twice.
+/// Leaves a cap, a partial refund, a payment that was cut short, a claim, and a new account that has been closed twice.
 fn use_every_rule(bench: &Bench) {
     let run = |words: &str| said(bench.run(words.split(' ')));
     let (card, sale) = (rand::random::<u64>(), client::new_transfer_id());
@@ -160,6 +166,8 @@ fn use_every_rule(bench: &Bench) {
     run(&format!("pay 1001 {card} 30 --key {sale} --cap fares:1:1000"));
     run(&format!("pay {card} 1001 5 --refund-of {sale} --partial --if-sequence 1"));
     run(&format!("pay {card} 1002 20 --up-to --cap fares:1:7"));
+    // There are no cashiers, but the key is claimed first.
+    assert!(!bench.run(["pay", "cashier:PNY", "1001", "1"]).status.success());
     (0..2).for_each(|_| _ = run(&format!("close {card} --sweep-to 1001")));
 }
 
