@@ -11,10 +11,13 @@
 mod check;
 mod estimate;
 mod gaps;
+mod leaps;
 mod limits;
+mod loss;
 mod origin;
 mod poll;
 mod polling;
+mod regain;
 mod stopwatch;
 mod store;
 mod ties;
@@ -38,6 +41,7 @@ pub(crate) use self::{
 use self::{
     check::{Check, Witnesses, quorum},
     estimate::{Estimate, is_contested, is_vouched},
+    leaps::Leaps,
     limits::{
         BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_LAG, MAX_ROUND_TRIP, MIN_CHECK_INTERVAL,
         MIN_PATIENCE, OUTLIER_TIMEOUT, PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
@@ -64,6 +68,7 @@ pub(crate) struct Clock {
     /// Whether no check has ended yet. Any gap until then is part of the outage.
     is_starting: bool,
     stopwatch: Stopwatch,
+    leaps: Leaps,
     polls: Polls,
     estimate: Estimate,
     store: StoreClock,
@@ -128,12 +133,14 @@ impl Clock {
         entropy: u64,
     ) -> Clock {
         let own = now.wall.minus(now.elapsed);
+        let stopwatch = Stopwatch::start(now, reading, ledger::digest(&(entropy, "stopwatch")));
         Clock {
             own,
             read_at: now.elapsed,
             last: now,
             is_starting: true,
-            stopwatch: Stopwatch::start(now, reading, ledger::digest(&(entropy, "stopwatch"))),
+            leaps: Leaps::new(stopwatch.reading(), reading.is_some()),
+            stopwatch,
             polls: Polls::default(),
             estimate: Estimate::new(own, now, logged, jumps),
             store: StoreClock::with_lead(logged.unwrap_or_default().store_lead),
@@ -199,6 +206,7 @@ impl Clock {
         }
         if span > MAX_GAP {
             kept.iter_mut().for_each(|time| time.origin = time.origin.minus(span));
+            self.estimate.loss.add_gap(span);
             // No pause ends just at the time that a peer's clock showed before it.
             let had_shown_it = |peer: &Peer| lead(peer.shown.minus(peer.heard), own).abs_diff(span) <= MAX_JITTER;
             if !self.peers.values().any(had_shown_it) {
@@ -333,6 +341,9 @@ impl Clock {
             // The node may be the only one.
             self.conclude(members, env);
         }
+        self.regain_lost_time(env);
+        let confirmed = (self.standing() == Standing::Confirmed).then_some(self.checked_at);
+        self.leaps.review(self.stopwatch.reading(), confirmed, &mut self.store, self.own, env.now);
         self.advance_polls(members, env);
         assert!(!self.is_tied() || self.standing() != Standing::Confirmed, "tied clocks have confirmed the time");
         self.compare_store();
