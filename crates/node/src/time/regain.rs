@@ -7,7 +7,7 @@
 
 use super::{
     Clock, Standing,
-    limits::MIN_INTERVAL,
+    limits::MIN_LOOK_INTERVAL,
     origin::{Running, lead},
 };
 use crate::env::Env;
@@ -29,7 +29,7 @@ impl Clock {
             estimate.date = Running { origin: regained.max(estimate.date.at(own).high), own };
         }
         // A look proves nothing about less than its own length.
-        if estimate.loss.most > 2 * (look.end - look.start) + MIN_INTERVAL {
+        if estimate.loss.most > 2 * (look.end - look.start) + MIN_LOOK_INTERVAL {
             let turn = estimate.loss.next_turn(regained, look.start);
             if env.is_due(turn) {
                 self.store.want_after(turn);
