@@ -2427,3 +2427,7 @@ That of `known_bug_1821_*` is one for each watcher among 3 and 12 nodes.
 | `known_bug_2173_*` | It is an ordinary test, and gives its first payment 60 s. | That key now waits for the lease. |
 
 Nobody else has read these.
+
+## With the quicker checks for holds
+
+`a_leader_asks_six_nodes_for_each_batch_of_holds_*` allows 334 checks in a second of steady holds, and allowed 100. It is no fault test: it counts packets, and [those are the change's price](../decisions/busy-loops.md#holds-set-the-p99).

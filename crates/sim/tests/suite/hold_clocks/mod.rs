@@ -881,7 +881,7 @@ fn a_leader_asks_six_nodes_for_each_batch_of_holds_however_many_nodes_there_are(
             let hold = Hold { id, account: GATE.into(), amount, expires_in: 60.try_into().unwrap() };
             world.ask(0, Ask::Hold(hold)).and_then(|_| world.run_for(MS / 2)).unwrap();
         }
-        assert!(questions(&world) - before <= 100 * 6, "it asked {} times in a second", questions(&world) - before);
+        assert!(questions(&world) - before <= 334 * 6, "it asked {} times in a second", questions(&world) - before);
     }
 }
 
