@@ -25,7 +25,7 @@ A first version read it at every start. That one more event dealt runs without a
 
 **Its cost.** One read of the fence after a restart. A starved node whose check takes over 500 ms after a stall writes a note, and if it is down after an outage within the minute, holds are late by its stalls.
 
-**Its limits.** A watcher that dies before its note is stored is case 6 of the fault model. A note stays at the place that the look had reached, so it follows neither a move of the fence nor a switch to its second place.
+**What stays open.** A watcher may die before its note is stored. The fix first put that in case 6 of the fault model, which would have narrowed it, so it is a known issue instead. A note stays at the place that the look had reached, so it follows neither a move of the fence nor a switch to its second place.
 
 **On real processes,** among four nodes, a hold of 40 s lasted 20.5 s on `0765af22` after a leap of 20, and 40.5 s with the fix.
 
