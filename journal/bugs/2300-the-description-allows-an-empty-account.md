@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**A second fault, in the test.** One of 16 further runs failed because the hook that knows the rules beyond the schema took the payer `cashier:CODE` for a UUID, and crashed. It now reads that.
+**A second fault, in the test.** One of 16 further runs failed because the hook that knows the rules beyond the schema took the payer `cashier:CODE` for a UUID, and crashed. It now reads that. Four larger runs, of 30,900 requests in all, then found nothing.
