@@ -322,6 +322,41 @@ fn no_row_undoes_a_change_of_the_restored_ledger_and_the_others_end_at_their_los
     assert_eq!(state(&new, 12), state(&old, 12));
 }
 
+/// The restored ledger's freeze takes the version that the lost freeze had.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "a lost thaw has undone a new freeze")]
+fn known_bug_2242_nor_does_a_callers_duplicate_of_a_lost_thaw() {
+    let (mut bench, key) = (Bench::start_with_a_short_lease(1, false), new_transfer_id());
+    let thaw = |bench: &Bench| {
+        eventually(|| {
+            let mut web = bench.web(0, &bench.cluster.admin);
+            web.ask_with_key("PATCH /v1/accounts/1001", r#"{"frozen": false, "version": 1}"#, key)?;
+            web.answer().filter(|(status, _)| *status != 503)
+        })
+    };
+    let name = back_up(&bench);
+    said(bench.run(["freeze", "1001"]));
+    assert_eq!(thaw(&bench).0, 200);
+    await_cut(&bench);
+    bench.cluster.nodes[0].kill();
+    let (from, folder) = (archive(&bench), tempfile::tempdir().unwrap());
+    let (id, rows) = (crate::backups::cluster_of(&from), rows_of(&said(backups(&from, &["lost", &name]))));
+    let (output, node) = crate::backups::replace_with_only(&from, &bench, &name, &id, &folder, &["--paused"]);
+    said(output);
+    bench.cluster.nodes[0].command = node;
+    bench.cluster.nodes[0].start().unwrap();
+    eventually(|| bench.run(["audit"]).status.success().then_some(()));
+
+    said(bench.run(["freeze", "1001"]));
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| bench.run(command(row)).status.success())), [false]);
+    said(bench.run(["resume"]));
+    let is_frozen = || said(bench.run(["balance", "1001", "--json"])).parse::<Value>().unwrap()["frozen"] == true;
+    assert!(is_frozen());
+    let answer = thaw(&bench);
+    assert!(is_frozen(), "a lost thaw has undone a new freeze: {answer:?}");
+}
+
 /// Bug 2013. A caller sends the key with the wrong payee at each stage of the restore.
 #[test]
 #[ignore = "long"]

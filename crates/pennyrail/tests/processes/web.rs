@@ -38,9 +38,13 @@ impl Web {
     }
 
     pub fn ask(&mut self, request: &str, body: &str) -> Option<()> {
+        self.ask_with_key(request, body, client::new_transfer_id())
+    }
+
+    pub fn ask_with_key(&mut self, request: &str, body: &str, key: ledger::TransferId) -> Option<()> {
         let bearer =
             if self.token.is_empty() { String::new() } else { format!("Authorization: Bearer {}\r\n", self.token) };
-        let (key, length) = (client::new_transfer_id(), body.len());
+        let length = body.len();
         let text =
             format!("{request} HTTP/1.1\r\n{bearer}Idempotency-Key: {key}\r\nContent-Length: {length}\r\n\r\n{body}");
         self.stream.get_mut().write_all(text.as_bytes()).ok()
