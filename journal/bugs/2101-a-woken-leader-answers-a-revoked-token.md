@@ -18,3 +18,5 @@ A round of statuses for each would be dear. So these now ride on the next entry,
 **Its cost.** With credentials, one more commit for an opening that is probed, for news of the feed, and for a settlement whose credit was proposed before it was awaited. Under load they share entries. It was not timed.
 
 **Tests.** `a_leader_that_has_just_been_cut_off_gives_no_outcome_from_the_archive` and `nor_does_it_tell_of_a_credit_a_missing_account_or_news`. Each was seen to fail without its fix.
+
+**What stays open.** That "no news". `known_bug_2101_nor_does_it_say_no_news_on_the_word_of_delayed_packets` shows a leader that says it though no other node has heard from it since the question. Like the tests above, it revokes no token, since the leader could not tell.

@@ -19,3 +19,5 @@ That left an admin's token, and a cluster with no credentials. Now the restore r
 **Tests.** `a_rehearsal_takes_no_payment_from_*` and `a_rehearsal_does_not_start_without_credentials`. Each was seen to fail without its fix.
 
 **Cost.** A rehearsal's payments need an admin's token of its own, or the nodes' secret. A live admin cannot read there either. A rehearsal that 0.3.0 has founded keeps its live admins.
+
+**What stays open.** Found by independent testing of the fixes. The restore revokes only the tokens in the backup, and a node learns the first admin's token from its credentials. So if the backup is from before the cluster had its present credentials, and the rehearsal's nodes are given those, the rehearsal confirms that live admin's payment. `known_bug_2171_nor_does_a_rehearsal_of_a_backup_from_before_the_credentials` shows it.

@@ -19,3 +19,5 @@ The cause is that a restored ledger uses versions again, so only the backup's ve
 **Test.** `no_row_undoes_a_change_of_the_restored_ledger_*`, which was seen to fail without the fix.
 
 **Cost.** A column and an option. The feed shows the last state that many times, and not the states between. A list from an older backup than the one that was restored has its rows refused.
+
+**What stays open of 2242.** Found by independent testing of the fixes. The list's row is refused, so the account stays at version 1. The caller's own duplicate of its lost thaw, with its old key and that version, is then taken, and undoes the new freeze. It is refused if the list was sent before that freeze. `known_bug_2242_nor_does_a_callers_duplicate_of_a_lost_thaw` shows it.

@@ -361,16 +361,11 @@ fn a_leader_that_has_just_been_cut_off_gives_no_events() {
 fn nor_does_it_tell_of_a_credit_a_missing_account_or_news() {
     let mut bench = Bench::start(3);
     let ((stolen, _), leader) = (stolen_token(&bench), bench.leader());
-    let cluster = u64::from_str_radix(&cluster_of(&archive(&bench)), 16).unwrap();
-    let news_since = |since| {
-        let stretch = Stretch { keys: Prefix::ROOT.into(), since, until: FeedTime(1 << 60), head: None };
-        DataOp::Feed(FeedQuery { cluster, stretch, want: Want::News }.into())
-    };
     let questions = [
         DataOp::AwaitCredit { payee: top_up().to, receipt: ReceiptId { stream: Stream(Key(0)), number: 0 } },
         DataOp::ProbeOpen { account: 777.into(), currency: currency() },
-        news_since(FeedTime::START),
-        news_since(FeedTime(1 << 60)),
+        news_since(&bench, FeedTime::START),
+        news_since(&bench, FeedTime(1 << 60)),
     ];
     let is_fact = |answer| matches!(answer, Some(Answer::Done | Answer::NotOpen { .. } | Answer::Feed(_)));
     let mut askers = questions.map(|question| {
@@ -384,6 +379,33 @@ fn nor_does_it_tell_of_a_credit_a_missing_account_or_news() {
     isolate(&bench, leader, false);
     let told = thread::scope(|scope| askers.map(|ask| scope.spawn(ask)).map(|it| it.join().unwrap()));
     assert_eq!(told, [false; 4], "the token may have been revoked");
+}
+
+/// Nothing that the leader sends after the question arrives, so it hears only answers to earlier packets. One must come in
+/// its short wait for news, which a busy machine can prevent, so there are many attempts.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "delayed packets have vouched for a token")]
+fn known_bug_2101_nor_does_it_say_no_news_on_the_word_of_delayed_packets() {
+    let mut bench = Bench::start(3);
+    let ((stolen, _), question) = (stolen_token(&bench), Op::Data(news_since(&bench, FeedTime(1 << 60))));
+    let late = Faults { delay: Duration::from_millis(100), ..Faults::default() };
+    for _ in 0..30 {
+        bench.cluster.nodes.iter().for_each(|node| node.remote().set_faults(&late).unwrap());
+        let leader = bench.leader();
+        let leader = &bench.cluster.nodes[leader];
+        let mut call = connect(&leader.addr, &stolen);
+        bench.pay(1);
+        leader.remote().set_faults(&Faults { mute_to: Nodes::All, ..Faults::default() }).unwrap();
+        let answer = call(question.clone());
+        assert!(!matches!(answer, Some(Answer::Feed(_))), "delayed packets have vouched for a token: {answer:?}");
+    }
+}
+
+fn news_since(bench: &Bench, since: FeedTime) -> DataOp {
+    let cluster = u64::from_str_radix(&cluster_of(&archive(bench)), 16).unwrap();
+    let stretch = Stretch { keys: Prefix::ROOT.into(), since, until: FeedTime(1 << 60), head: None };
+    DataOp::Feed(FeedQuery { cluster, stretch, want: Want::News }.into())
 }
 
 /// Makes a node deaf and mute to all others.
