@@ -153,7 +153,7 @@ impl<'a> Evidence<'a> {
         let by_walls = by_walls.filter(|_| anchor.has_read_store && self.hears_most());
         let unrefuted = by_uptimes.max(by_walls).map(|claimed| {
             let vetoes = pairs.iter().filter(|it| it.jumped() > 0).map(|&it| claim(it));
-            vetoes.fold(claimed - self.jumps_of_others(anchor, pairs), Millis::min)
+            vetoes.fold(claimed - self.jumps_of_others(anchor, pairs, claimed), Millis::min)
         });
         unrefuted.max(self.witnessed_pause(anchor, pairs))
     }
@@ -176,12 +176,16 @@ impl<'a> Evidence<'a> {
     }
 
     /// The most that any node which is no timekeeper, or has not answered, has seen its clocks jump, as far as that was since the anchor.
-    fn jumps_of_others(self, anchor: &Anchor, pairs: &[Pair]) -> Millis {
+    /// A note that is dated beyond both the `claimed` count and the store's clock is from a time when that was wrong.
+    fn jumps_of_others(self, anchor: &Anchor, pairs: &[Pair], claimed: Millis) -> Millis {
         let others = self.others(pairs);
         let since = anchor.store_origin + anchor.count - millis(MAX_UNWITNESSED);
         let told = others.filter(|it| it.reading.jumped_to >= since).map(|it| it.reading.jumped_lately);
         let has_answered = |leap: &Leap| self.poll.answers.values().any(|it| it.reading.watch == leap.watch);
-        let noted = self.poll.leaps.as_deref().into_iter().flatten().filter(|it| it.at >= since && !has_answered(it));
+        let until =
+            self.poll.store.map_or(0, |it| it.high).max(anchor.store_origin + claimed) + millis(MAX_UNWITNESSED);
+        let noted = self.poll.leaps.as_deref().into_iter().flatten();
+        let noted = noted.filter(|it| (since..=until).contains(&it.at) && !has_answered(it));
         let noted = noted.map(|leap| match anchor.timekeepers.iter().find(|it| it.reading.watch == leap.watch) {
             Some(then) => leap.jumped - then.reading.jumped,
             None => leap.jumped_lately,

@@ -324,6 +324,19 @@ fn so_is_it_if_that_node_is_down_when_the_others_return() {
 }
 
 #[test]
+#[should_panic(expected = "the hold was closed before its date")]
+fn known_bug_1821_so_is_it_if_that_node_dies_before_its_note_is_stored() {
+    let story = |world: &mut World| {
+        let outages = [1, 2].map(|node| world.inject(kill(node)).unwrap());
+        let leap = Fault::Leap { first: Parties::NODES, span: 20 * SECOND, store: true };
+        world.inject(leap).and_then(|it| world.heal(it)).and_then(|()| world.run_for(SECOND / 4)).unwrap();
+        world.inject(kill(0)).unwrap();
+        outages.into_iter().for_each(|it| world.heal(it).unwrap());
+    };
+    assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=63);
+}
+
+#[test]
 fn a_leap_that_a_dead_node_has_noted_is_not_taken_off_a_later_outage() {
     let mut world = cluster(0, 3);
     let leap = Fault::Leap { first: Parties::NODES, span: 20 * SECOND, store: true };
@@ -339,6 +352,27 @@ fn a_leap_that_a_dead_node_has_noted_is_not_taken_off_a_later_outage() {
     assert_eq!(held(&mut world), 900, "the hold is short");
     world.run_for(3 * SECOND).unwrap();
     assert_eq!(held(&mut world), 0, "the hold is long");
+}
+
+/// Bug 2320. All nodes stall while the store's clock is a day ahead. Among twelve, the one that is then lost may be no timekeeper.
+#[test]
+fn nor_is_one_that_a_wrong_store_has_dated_ahead() {
+    for lost in 0..12 {
+        let mut world = cluster(0, 12);
+        world.inject(Fault::StoreClock { skew_ms: 24 * HOUR_MS }).unwrap();
+        let pauses = Vec::from_iter((0..12).map(|node| world.inject(Fault::Pause { node, suspended: false }).unwrap()));
+        world.run_for(20 * SECOND).unwrap();
+        pauses.into_iter().for_each(|it| world.heal(it).unwrap());
+        world.run_for(10 * SECOND).and_then(|()| world.inject(Fault::StoreClock { skew_ms: 0 })).unwrap();
+        world.inject(kill(lost)).and_then(|_| world.run_for(30 * SECOND)).unwrap();
+        let story = |world: &mut World| {
+            let others = (0..12).filter(|&node| node != lost);
+            let outages = Vec::from_iter(others.map(|node| world.inject(kill(node)).unwrap()));
+            world.run_for(30 * SECOND).unwrap();
+            outages.into_iter().for_each(|it| world.heal(it).unwrap());
+        };
+        assert_lasted(time_a_hold(&mut world, Duration::ZERO, story), 60..=63);
+    }
 }
 
 /// Pauses leave the nodes' counts behind, so those can no longer stand in for the wrong clock.
