@@ -184,6 +184,10 @@ impl Ask {
     }
 
     /// The transfer that it asks for, its terms, and how far it must get.
+    pub fn xp(&self) -> u128 {
+        match self { Ask::Hold(hold) => hold.id.into(), _ => self.payment().map_or(0, |it| it.0.id.into()) }
+    }
+
     pub fn payment(&self) -> Option<(Transfer, &Terms, Wait)> {
         match self {
             Ask::Pay(transfer, wait) => Some((*transfer, Terms::NONE, *wait)),

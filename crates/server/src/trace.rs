@@ -27,6 +27,7 @@ pub struct Trace {
     kernel: Kernel,
     frames: VecDeque<Frame>,
     open: Frame,
+    sum: Frame,
     /// When the open frame, the present pass and the present phase began.
     frame_began: Instant,
     pass_began: Instant,
@@ -68,6 +69,7 @@ impl Trace {
             kernel: Kernel::new(),
             frames: VecDeque::new(),
             open: Frame::default(),
+            sum: Frame::default(),
             frame_began: now,
             pass_began: now,
             phase_began: now,
@@ -89,12 +91,12 @@ impl Trace {
     /// Ends a phase of the pass.
     pub fn lap(&mut self, phase: &'static str) {
         let began = std::mem::replace(&mut self.phase_began, Instant::now());
-        self.open.charge(phase, self.phase_began - began);
+        self.open.note(self.thread, phase, self.phase_began - began);
     }
 
     /// Accounts for part of the present phase under another name.
     pub fn charge(&mut self, work: &'static str, spent: Duration) {
-        self.open.charge(work, spent);
+        self.open.note(self.thread, work, spent);
         self.phase_began += spent;
     }
 
@@ -128,6 +130,12 @@ impl Trace {
         // In a quiet thread's long frame, many short waits may add up to as much as one long one.
         if self.open.usage.runnable > self.open.length / 2 {
             self.delayed("getting a core", self.open.usage.runnable);
+        }
+        self.sum.add(&self.open);
+        if self.sum.length > Duration::from_millis(100) {
+            let (sum, thread) = (std::mem::take(&mut self.sum), xp::word(self.thread));
+            sum.phases.iter().for_each(|(phase, spent)| xp::mark(31, xp::word(phase), spent.as_micros() as u64, thread));
+            xp::mark(32, sum.passes.into(), sum.usage.faults, thread);
         }
         self.frames.truncate(FRAMES_KEPT - 1);
         self.frames.push_front(std::mem::take(&mut self.open));
@@ -172,6 +180,13 @@ impl Trace {
 }
 
 impl Frame {
+    fn note(&mut self, thread: &str, phase: &'static str, spent: Duration) {
+        if spent > Duration::from_micros(700) {
+            xp::mark(30, xp::word(phase), spent.as_micros() as u64, xp::word(thread));
+        }
+        self.charge(phase, spent)
+    }
+
     fn charge(&mut self, phase: &'static str, spent: Duration) {
         match self.phases.iter_mut().find(|(known, _)| std::ptr::eq(*known, phase) || *known == phase) {
             Some((_, sum)) => *sum += spent,

@@ -95,6 +95,7 @@ impl<T> Sockets<T> {
 
     /// Starts to connect. What is sent meanwhile waits.
     pub fn connect(&mut self, client: usize, node: &Addr, purpose: T) -> io::Result<usize> {
+        xp::mark(21, 0, 0, 0);
         let stream = tuned(TcpStream::connect(self.resolve(node)?)?)?;
         let socket = match &mut self.handshakes {
             Some(handshakes) => Socket::Away(handshakes.start(client, stream, Token(self.connections.vacant_key()))?),

@@ -172,7 +172,7 @@ impl Env {
     }
 
     pub fn ships_log(&self) -> bool {
-        self.config.limits.cut_interval.is_some()
+        self.config.limits.cut_interval.is_some() && !xp::on(xp::S::noship)
     }
 
     pub fn use_archive(&mut self, task: ArchiveTask) {

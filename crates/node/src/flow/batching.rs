@@ -56,7 +56,7 @@ impl BatchTimer {
     }
 
     fn has_long_beats(&self) -> bool {
-        self.is_busy && self.long_beats.are_on()
+        self.is_busy && self.long_beats.are_on() && !xp::on(xp::S::nolong)
     }
 
     /// How busy the node would be without long beats. That decides when to split, since a handoff brings short ones back.
@@ -81,6 +81,9 @@ impl BatchTimer {
 
     /// When the next beat falls. It has passed if nothing has been proposed lately.
     pub fn next_beat(&self) -> Duration {
+        if xp::on(xp::S::beat) && self.is_busy {
+            return Duration::from_micros((self.last.as_micros() as u64 + 1).next_multiple_of(xp::get(xp::S::beat)));
+        }
         let interval = (self.commit_time / 2).clamp(INTERVAL[0], INTERVAL[1]);
         if !self.is_busy {
             return self.last + interval;

@@ -149,7 +149,8 @@ impl CopyJob {
     pub fn step_size(&mut self, priority: Priority, inflow: u64, limits: &Limits) -> u32 {
         let slice = u64::from(limits.slice_records);
         let needed = self.arrears(inflow) * self.records_per_inflow;
-        let size = needed.clamp(slice * priority.slices(), slice * MAX_STEP_SLICES);
+        let size = needed.clamp(if xp::on(xp::S::slice) { xp::get(xp::S::slice).min(slice * priority.slices()) } else { slice * priority.slices() }, slice * MAX_STEP_SLICES);
+        xp::mark(33, priority as u64, size, 0);
         // A frugal copy has no margin, so later steps make up for what this one cannot.
         let is_frugal = self.records_per_inflow == FRUGAL_RECORDS_PER_INFLOW;
         self.inflow = inflow - if is_frugal { needed.saturating_sub(size) / self.records_per_inflow } else { 0 };

@@ -517,7 +517,7 @@ impl Clock {
             (Standing::Unconfirmed | Standing::SteppedForward | Standing::SteppedBack, _) => true,
             (_, Some(check)) => 1 + check.answers.len() >= quorum(env) && env.is_due(check.began + self.patience()),
             (_, None) => {
-                self.interval = self.interval.min(MIN_INTERVAL);
+                self.interval = self.interval.min(xp::micros(xp::S::a).unwrap_or(MIN_INTERVAL));
                 env.wake_by(env.now.max(self.checked_at + self.interval));
                 false
             }

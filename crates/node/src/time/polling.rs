@@ -48,7 +48,7 @@ impl Clock {
         nodes: impl FnOnce() -> BTreeSet<Addr>,
         env: &mut Env,
     ) -> bool {
-        if self.polls.asked.0 < since && env.is_due(self.polls.asked.0 + MIN_INTERVAL) {
+        if self.polls.asked.0 < since && env.is_due(self.polls.asked.0 + xp::micros(xp::S::a).unwrap_or(MIN_INTERVAL)) {
             let mut nodes = nodes();
             nodes.remove(&env.config.addr);
             nodes.iter().for_each(|node| ask(node, env));

@@ -49,6 +49,7 @@ pub struct Desk {
 }
 
 pub struct OpenJob {
+    pub xp: u128,
     pub job: Job,
     pub connection: Serial,
     pub began: Instant,
@@ -87,6 +88,10 @@ impl Desk {
 
     pub fn deliver(&mut self, from: Serial, requests: Vec<Request>) {
         if !requests.is_empty() {
+            if xp::on(xp::S::trace) {
+                let own = u64::from(from == crate::clients::edge::RELAY);
+                requests.iter().filter_map(|it| it.op.payment()).for_each(|it| xp::pay(6, it.0.id.into(), own, 0));
+            }
             self.request_count += requests.len();
             self.requests.push((client_id(self.worker, from), requests));
         }
@@ -109,10 +114,12 @@ impl Desk {
         let (tag, made) = (Tag { worker, job, place: 0 }, self.calls.len());
         let job = request.start(body, &mut self.load, add_to(&mut self.calls, tag, token))?;
         time(&mut self.calls[made..], &job);
+        let xp = self.calls.get(made).map_or(0, |it| it.ask.xp());
+        xp::pay(3, xp, 0, 0);
         if job.is_done() {
             return Ok(Some(job));
         }
-        let key = self.jobs.insert(OpenJob { job, connection, began: self.now, line_due: None });
+        let key = self.jobs.insert(OpenJob { job, connection, xp, began: self.now, line_due: None });
         self.plan_line(key);
         Ok(None)
     }

@@ -45,7 +45,9 @@ impl Staffing {
         let is_calm = all < SHRINK_BELOW * self.threads.saturating_sub(1) as f32 && !is_strained;
         self.calm_windows = if is_calm { self.calm_windows + 1 } else { 0 };
         self.was_strained = is_strained && !must_grow;
-        if must_grow {
+        if xp::on(xp::S::edge) {
+            self.threads = self.max_threads.min(xp::get(xp::S::edge) as usize - 1);
+        } else if must_grow {
             self.threads = self.max_threads.min(self.threads + 1);
         } else if self.calm_windows == CALM_WINDOWS || self.threads == 1 && event_loop + all < RECALL_BELOW {
             (self.threads, self.calm_windows) = (self.threads - 1, 0);

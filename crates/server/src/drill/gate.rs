@@ -138,6 +138,7 @@ impl Gate {
 
     pub fn take_due(&mut self, now: Instant) -> Option<(Addr, Packet)> {
         let due = self.delayed.iter_mut().find_map(|queue| queue.pop_front_if(|(due, ..)| *due <= now));
+        due.iter().filter(|it| it.2.messages.iter().any(PeerMessage::is_replication)).for_each(|it| xp::mark(41, it.0.elapsed().as_micros() as u64, 0, 0));
         due.map(|(_, to, packet)| (to, packet))
     }
 }

@@ -340,6 +340,7 @@ impl HttpClients {
         ids.iter().for_each(|&id| self.calls[id].note_attempt(node, self.nodes.len()));
 
         let (addr, Call { ask, failures, .. }) = (&self.nodes[node], &self.calls[first]);
+        xp::pay(2, ask.xp(), node as u64, 0);
         let sent = self.sockets.send(key, |bytes| match kind.filter(|_| ids.len() > 1) {
             Some(wait) => self.writer.batch(ids.iter().map(|&id| &self.calls[id].ask), wait, addr, bytes),
             None => self.writer.single(ask, addr, bytes),
