@@ -58,6 +58,7 @@ pub use config::{Config, Identity, Limits, max_unarchived};
 pub use consensus::entries::is_about_backing;
 pub use env::profile::Profile;
 pub use flow::batching::BEAT_CYCLE;
+pub use group::loan::{Appliers, Loan};
 pub use io::{
     ArchiveResult, ArchiveTask, ClientId, Effect, Event, Lease, LogWrite, Now, Office, SnapshotId, SnapshotWrite,
 };
@@ -65,7 +66,6 @@ pub use node::{Node, departure::Departure, status::Victory};
 pub use placement::{HealthSample, MachineLoad, node_load::max_accounts, params::HEALTH_PERIOD};
 pub use replica::{
     founding::{found, found_restored},
-    loan::{Appliers, Loan},
     recovery::Recovery,
     replay::{CaughtUp, Damaged, Replay},
 };

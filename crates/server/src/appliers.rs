@@ -13,7 +13,7 @@ use std::{
 use node::{Appliers, Loan};
 
 /// Entries of this many bytes take about 0.2 ms to apply, which is several times what a wake-up costs.
-const MIN_LENT_BYTES: usize = 16 << 10;
+const MIN_LENT_BYTES: usize = 1 << 10;
 
 /// The cores that are left to the event loop, and to the clients and the log.
 const RESERVED_CORES: usize = 2;
@@ -34,13 +34,11 @@ pub struct ApplierThreads {
 struct Shared {
     state: Mutex<State>,
     has_waiting: Condvar,
-    has_applied: Condvar,
 }
 
 #[derive(Default)]
 struct State {
-    waiting: VecDeque<Box<Loan>>,
-    applied: VecDeque<Box<Loan>>,
+    waiting: VecDeque<Arc<Loan>>,
     threads: usize,
     /// Those of them that have a loan.
     busy: usize,
@@ -56,13 +54,13 @@ impl ApplierThreads {
 
 impl Appliers for ApplierThreads {
     fn wants(&self, bytes: usize) -> bool {
-        bytes >= MIN_LENT_BYTES
+        bytes >= if xp::on(xp::S::d) { xp::get(xp::S::d) as usize } else { MIN_LENT_BYTES }
     }
 
-    fn lend(&mut self, loan: Box<Loan>) {
+    fn lend(&mut self, loan: Arc<Loan>) {
         let mut state = self.shared.lock();
         state.waiting.push_back(loan);
-        if state.threads < self.max_threads.min(state.busy + state.waiting.len()) {
+        if state.threads < (if xp::on(xp::S::e) { 1 } else { self.max_threads }).min(state.busy + state.waiting.len()) {
             let shared = self.shared.clone();
             // Without the thread the node is only slower.
             state.threads +=
@@ -72,16 +70,6 @@ impl Appliers for ApplierThreads {
         self.shared.has_waiting.notify_one();
     }
 
-    fn take_back(&mut self) -> Box<Loan> {
-        let mut state = self.shared.lock();
-        if let Some(mut loan) = state.waiting.pop_back() {
-            drop(state);
-            loan.apply();
-            return loan;
-        }
-        let mut state = self.shared.has_applied.wait_while(state, |state| state.applied.is_empty()).expect(POISONED);
-        state.applied.pop_front().expect("the event loop was woken with no loan applied")
-    }
 }
 
 impl Shared {
@@ -94,14 +82,12 @@ impl Shared {
         loop {
             (state, _) =
                 self.has_waiting.wait_timeout_while(state, IDLE_TIMEOUT, |it| it.waiting.is_empty()).expect(POISONED);
-            let Some(mut loan) = state.waiting.pop_front() else { break };
+            let Some(loan) = state.waiting.pop_front() else { break };
             state.busy += 1;
             drop(state);
             loan.apply();
             state = self.lock();
             state.busy -= 1;
-            state.applied.push_back(loan);
-            self.has_applied.notify_one();
         }
         state.threads -= 1;
     }

@@ -3,7 +3,7 @@
 import sys,os,subprocess,time,json,argparse,shutil,glob,ctypes,struct,random,re
 p=argparse.ArgumentParser()
 for k,v in dict(bin='target/release/pennyrail',cc='29-31',nodes=6,shards=8,load=.3,clients=3000,riders=2000000,merchants=200000,w=1.0,dur=30,ramp=4,warm=0.,auto=0,
-  base='trace=8',sets='',factors='',perf=0,extra='',steal='',flags='--tls --http',above=20000,real=0,judge=0,perf_at=0.).items():p.add_argument('--'+k,type=type(v),default=v)
+  base='trace=8',sets='',factors='',perf=0,extra='',steal='',flags='--tls --http',above=20000,real=0,judge=0,perf_at='').items():p.add_argument('--'+k,type=type(v),default=v)
 p.add_argument('dir');a=p.parse_args()
 D=os.path.abspath(a.dir);shutil.rmtree(D,ignore_errors=True);os.makedirs(D+'/tmp')
 t=real=open('scenarios/production-rush.toml').read()
@@ -82,8 +82,8 @@ while time.time()+a.w<t0+a.dur-1-a.perf and pr.poll() is None:
     if not order:order=random.sample(sets,len(sets))
     s=order.pop()
     if a.factors:s=' '.join(random.choice(['']+f.split('|')) for f in a.factors.split(','))
-    if a.perf_at and time.time()>t0+a.perf_at:
-        a.perf_at=0;subprocess.Popen(['perf','record','-q','-e','cpu-clock','-F','1499','-o',D+'/perf.data','-p',','.join(str(p) for p,k in P.items() if k=='node'),'--','sleep','4'])
+    if a.perf_at and time.time()>t0+float(a.perf_at.split(',')[0]):
+        at,_,a.perf_at=a.perf_at.partition(',');subprocess.Popen(['perf','record','-q','-e','cpu-clock','-F','1499','-g','-C','0-20','-o',f'{D}/perf.{at}','--','sleep','4'])
     tb=time.time();switch(s);outside(s);time.sleep(max(0,tb+a.w-time.time()));y=sample();W.append(dict(s=s,a=x,b=y));x=y
 0 and sum(int(open(f'/proc/{p}/statm').read().split()[1]) for p,k in P.items() if k=='node')/256 if pr.poll() is None else 0
 if a.perf:

@@ -69,6 +69,9 @@ for s,ws in sorted(G.items()):
         print('  cores,queued,kwakes:',*[f'{n[5:] if n[0]=="n" else n} {v/1e9/sp:.2f},{q[n]/1e9/sp:.2f},{k[n]/sp/1e3:.0f}' for n,v in c.most_common(11)],'| loops',*[f'{v/1e7/sp:.0f}' for v in sorted(each.values())])
         print('  /s entries syncs marks dials',*[f'{within(K[kk][:,0],ws).sum()/sp:.0f}' for kk in(23,13,20,21)],f"checked {100*(S[x&whole&(kind==0),6]>.2).mean():.1f}% sync {pc(sy,50):.2f}/{pc(sy,99):.1f}/{pc(sy,100):.0f} gate late {pc(late,50):.2f}/{pc(late,99):.2f} disk w/s {dk[4]/sp:.0f} MB/s {dk[6]/2e3/sp:.0f} busy {dk[9]/10/sp:.0f}%")
         m=K[42][within(K[42][:,0],ws),2];print('  kpackets/s',*[f'{word(w)} {n*32/sp/1e3:.1f}' for w,n in collections.Counter(m.tolist()).most_common(9)])
+        m=K[43][within(K[43][:,0],ws)];z=collections.Counter()
+        for r in m.tolist():z[word(r[2]),r[3]]+=r[4]
+        print('  blocked ms/s/node',*[f'{a}:{b} {v/1e3/sp/12:.1f}' for (a,b),v in z.most_common(6)])
     if 'p' in opt:
       for th in('event lo','clients'):
         ths=[w for w in np.unique(K[31][:,4]) if word(w)[:3]==th[:3] or th[0]=='e' and 'loop' in word(w)];pick=lambda k:K[k][np.isin(K[k][:,4],ths)&within(K[k][:,0],ws)]

@@ -83,11 +83,11 @@ impl Consensus {
 
     /// Lifts a deferred doubt that this leader has only from votes, once the others are enough to have elected it without one, or
     /// if its shard is active.
-    pub fn drop_borrowed_doubt(&mut self, is_active: bool, env: &mut Env) {
+    pub fn drop_borrowed_doubt(&mut self, is_active: impl FnOnce() -> bool, env: &mut Env) {
         if self.caveat == Caveat::Deferred
             && self.leads()
             && self.doubt_borrowed_in == Some((self.term(), self.roster.version))
-            && (is_active || self.vouching.has_quorum_without_caveats(&self.raw.raft))
+            && (is_active() || self.vouching.has_quorum_without_caveats(&self.raw.raft))
         {
             self.set_caveat(Caveat::None, env);
         }

@@ -8,6 +8,7 @@ use wire::Answer;
 use super::Node;
 use crate::{
     context::{Check, network},
+    env::output::Caller,
     payments::payees::cold::{Thawed, payees_of},
 };
 
@@ -20,6 +21,9 @@ impl Node {
     pub(super) fn check_payees(&mut self) {
         self.payees.fill_cache(&mut self.cx.seen_payees, &mut self.cx.env);
         self.payees.nearby.review(&self.cx.peers);
+        for (asker, accounts) in std::mem::take(&mut self.payees.unanswered) {
+            self.answer_payee_check(asker, accounts);
+        }
         for request in self.payees.ask_for_bundles(&mut self.cx.waits, network!(self.cx)) {
             self.dispatch(request);
         }
@@ -36,6 +40,17 @@ impl Node {
             }
             self.payees.ask_owners(by_owner, &mut self.cx.waits, network!(self.cx));
         }
+        self.payees.nearby.has_passed_over = false;
+    }
+
+    /// A question is about one shard. While that is lent, the question waits and the node does not.
+    pub(super) fn answer_payee_check(&mut self, asker: Caller, accounts: Vec<AccountId>) {
+        let owner = accounts.first().and_then(|account| self.cx.hints.owner(account.key()));
+        if owner.and_then(|owner| self.replicas.of(owner)).is_some_and(|it| it.group.shard.is_lent()) {
+            return self.payees.unanswered.push((asker, accounts));
+        }
+        let answer = self.payees.answer_payee_check(&asker, &accounts, &self.replicas, &self.cx.hints);
+        self.cx.env.output.answer(asker, answer);
     }
 
     pub(super) fn conclude_bundles(&mut self, question: u64, answer: Answer) {

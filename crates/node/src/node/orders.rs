@@ -33,7 +33,7 @@ impl Node {
     /// It must run after the replicas have applied their entries, and before a new leader is given any request.
     pub(super) fn advance_orders(&mut self) {
         let cx = &mut self.cx;
-        for Replica { group, heeded_orders, .. } in self.replicas.values_mut() {
+        for Replica { group, heeded_orders, .. } in self.replicas.values_mut().filter(|it| !it.group.shard.is_lent()) {
             heed(group, heeded_orders, &mut self.tokens, &mut cx.hints, &mut cx.env);
         }
         for Replica { leader, group, .. } in self.replicas.values_mut() {

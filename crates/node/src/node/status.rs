@@ -189,7 +189,7 @@ impl Node {
 
     /// Each replica's state, and the index of the last entry applied to it.
     pub fn shards(&self) -> impl Iterator<Item = (ReplicaId, u64, &Shard)> {
-        self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index, &replica.group.shard))
+        self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index, &*replica.group.shard))
     }
 
     /// The bytes of log entries that its replicas hold in memory.
@@ -232,7 +232,7 @@ pub struct Victory {
 
 impl Replica {
     fn status(&self, is_demoted: bool, is_archive_failing: bool, env: &Env) -> ReplicaStatus {
-        let Group { id, consensus, shard, applied, commands, .. } = &self.group;
+        let Group { id, consensus, shard, applied } = &self.group;
         let giving = shard.giving().map(|giving| (giving.handoff(), giver::stage(giving)));
         let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
         let bars_trust = |voter| match consensus.is_old_copy() || is_demoted {
@@ -269,7 +269,7 @@ impl Replica {
                 || consensus.wins_in_vain(),
             term: consensus.term(),
             applied: applied.index,
-            commands: *commands,
+            commands: shard.commands(),
             accounts: if shard.taking().is_some() { self.own_accounts } else { shard.accounts() },
             receipts: shard.receipts(),
             records: shard.records(),

@@ -56,7 +56,7 @@ impl Checkpoint {
             // Checkpoint when the log is as large as the snapshots would be, so that about as many bytes go to each.
             // The size of the last snapshots would mislead: a shard shrinks to a third once it has forgotten the
             // opening of its accounts.
-            let snapshot_bytes: u64 = replicas.values().map(|replica| replica.group.shard.copy_bytes()).sum();
+            let snapshot_bytes: u64 = replicas.values().map(|replica| replica.group.shard.rough_copy_bytes()).sum();
             let limit = cx.env.config.limits.log_bytes.min(MIN_LOG_BYTES.max(LOG_PER_SNAPSHOT * snapshot_bytes));
             let early_limit = MIN_LOG_BYTES.min(limit / LOG_PER_SNAPSHOT).max(snapshot_bytes / LOG_PER_SNAPSHOT);
             let bytes = cx.env.wal.bytes();
@@ -70,7 +70,9 @@ impl Checkpoint {
         };
         needed.retain(|id, index| replicas.get(id).is_some_and(|replica| replica.snapshot_index() < *index));
         if let Some(replica) = needed.keys().next().and_then(|id| replicas.get_mut(id)) {
-            replica.snapshots.save(&mut replica.group, &mut cx.budget.slots(&cx.delay), &mut cx.env);
+            if !replica.group.shard.is_lent() {
+                replica.snapshots.save(&mut replica.group, &mut cx.budget.slots(&cx.delay), &mut cx.env);
+            }
         } else {
             self.needed = None;
             cx.env.wal.after_sync(Effect::TrimLog);

@@ -26,3 +26,6 @@ pub(super) const SCRIBES_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A stranded replica reads the newest log mark once a voter has been silent for this long, and again this often until that succeeds.
 pub(super) const SELF_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How often a replica looks whether the entries that it has lent are applied. A busy node's turns come sooner anyway.
+pub(super) const LOAN_INTERVAL: Duration = Duration::from_millis(1);

@@ -31,9 +31,7 @@ impl Node {
             PeerOp::CurrencyOf(account) if let Some(currency) = currencies_held_here(&[account], &self.replicas)[0] => {
                 Answer::Holds(currency)
             }
-            PeerOp::CurrenciesOf(accounts) => {
-                self.payees.answer_payee_check(&sender.caller, &accounts, &self.replicas, &self.cx.hints)
-            }
+            PeerOp::CurrenciesOf(accounts) => return self.answer_payee_check(sender.caller, accounts),
             PeerOp::CheckedImport { handoff, parcel, is_sealed, .. } => {
                 return self.open_request(sender, Op::Peer(PeerOp::Import { handoff, parcel, is_sealed }));
             }

@@ -60,6 +60,8 @@ pub(crate) struct Payees {
     cold: Cold,
     popular: Popular,
     pub nearby: Nearby,
+    /// Questions about the accounts of a shard that is lent.
+    pub unanswered: Vec<(Caller, Vec<AccountId>)>,
 }
 
 /// The payments in these bundles wait for their payees' owners.
@@ -74,9 +76,9 @@ struct Cold {
 
 impl Payees {
     pub fn new(capacity: usize, secret: HashSecret) -> Payees {
-        let (unchecked, asked, is_asking_around, heard, cold, nearby) = Default::default();
+        let (unchecked, asked, is_asking_around, heard, cold, nearby, unanswered) = Default::default();
         let (cache, popular) = (Cache::new(capacity, secret), Popular::new(capacity, secret));
-        Payees { unchecked, asked, is_asking_around, heard, awaited_page: None, cache, cold, popular, nearby }
+        Payees { unchecked, asked, is_asking_around, heard, awaited_page: None, cache, cold, popular, nearby, unanswered }
     }
 
     pub fn open_requests(&self) -> usize {
@@ -113,16 +115,19 @@ impl Payees {
 
     /// The currency of each account, if this node has it in its cache or in a replica.
     pub fn known(&mut self, accounts: &[AccountId], groups: &impl Groups) -> Vec<Option<Currency>> {
-        if xp::on(xp::S::b) {
-            return vec!["PNY".parse().ok(); accounts.len()];
+        static ONLY: std::sync::OnceLock<Currency> = std::sync::OnceLock::new();
+        if xp::on(xp::S::b) && let Some(&only) = ONLY.get() {
+            return vec![Some(only); accounts.len()];
         }
         self.cache.prefetch(accounts.iter().copied());
         let mut known = Vec::from_iter(accounts.iter().map(|&account| self.cache.get(account)));
+        known.iter().flatten().take(1).for_each(|&it| _ = ONLY.set(it));
         let uncached = accounts.iter().zip(&known).filter(|(_, cached)| cached.is_none());
         let uncached = Vec::from_iter(uncached.map(|(&account, _)| account));
         if uncached.is_empty() {
             return known;
         }
+        self.nearby.has_passed_over |= groups.all().any(|group| group.shard.is_lent());
         let mut held = currencies_held_here(&uncached, groups).into_iter();
         for (&account, currency) in accounts.iter().zip(&mut known).filter(|(_, cached)| cached.is_none()) {
             *currency = held.next().flatten().or_else(|| self.deduce_reserve(account, groups));
@@ -263,9 +268,11 @@ impl Payees {
     }
 }
 
+/// It passes over the shards that are lent.
 pub(crate) fn currencies_held_here(accounts: &[AccountId], groups: &impl Groups) -> Vec<Option<Currency>> {
     let mut currencies = vec![None; accounts.len()];
-    groups.all().for_each(|group| group.shard.fill_currencies(accounts, &mut currencies));
+    let at_home = groups.all().filter(|group| !group.shard.is_lent());
+    at_home.for_each(|group| group.shard.fill_currencies(accounts, &mut currencies));
     currencies
 }
 

@@ -19,6 +19,8 @@ use crate::{
 pub(crate) struct Nearby {
     /// The nodes that have not answered in time, and when.
     failed: BTreeMap<Addr, Duration>,
+    /// Whether a look at this node's own replicas has passed over one, since the last questions were asked.
+    pub has_passed_over: bool,
 }
 
 impl Nearby {
@@ -36,6 +38,9 @@ impl Nearby {
     /// None in a large cluster, whose nodes have links only to their neighbours in the overlay.
     fn replica_of(&self, account: AccountId, net: &Network) -> Option<Addr> {
         let (route, own) = (net.hints.routes().get(account.key())?, &net.env.config);
+        if self.has_passed_over && route.roster.voters.iter().any(|it| it.addr == own.addr) {
+            return Some(own.addr.clone());
+        }
         let mut replicas = route.leader().into_iter().chain(&route.roster.voters).filter(|it| it.addr != own.addr);
         let near = replicas.find(|it| it.domain.shares_zone(&own.domain) && !self.failed.contains_key(&it.addr))?;
         (!net.overlay.is_large()).then(|| near.addr.clone())

@@ -15,12 +15,12 @@ use std::{
 use ledger::GroupId;
 use wire::ReplicaId;
 
-use super::{Replica, loan::Appliers};
+use super::Replica;
 use crate::{
     consensus::Consensus,
     context::Context,
     flow::budget::Job,
-    group::{Group, Groups},
+    group::{Group, Groups, loan::Appliers},
     leader::Leader,
     membership::posts::Posts,
 };
@@ -81,42 +81,19 @@ impl Replicas {
         }
     }
 
-    /// Gives each replica its turn. A follower's entries are [lent](super::loan) if this thread has others to apply meanwhile.
+    /// Gives each replica its turn.
     pub fn advance(&mut self, cx: &mut Context) {
         self.take_in_what_was_set_aside(cx);
         self.may_have_put_off = true;
-        let mut behind = self.values().filter(|it| it.group.applied.index < it.group.consensus.applicable()).count();
-        let Some(appliers) = self.appliers.as_mut().filter(|_| behind > 1) else {
-            return self.values_mut().for_each(|replica| replica.advance(cx));
-        };
-        let mut lent = 0;
-        for follower in self.by_id.values_mut().filter(|replica| replica.leader.is_none()) {
-            let committed = follower.take_committed(cx);
-            behind = behind.saturating_sub(usize::from(!committed.is_empty()));
-            if behind > 0
-                && appliers.wants(committed.iter().map(|entry| entry.data.len()).sum())
-                && !committed.iter().any(|entry| entry.changes_roster)
-            {
-                appliers.lend(follower.lend(committed, &cx.env));
-                lent += 1;
-            } else {
-                follower.apply_or_put_off(committed, cx);
-                follower.act(cx);
-            }
-        }
-        self.by_id.values_mut().filter(|replica| replica.leader.is_some()).for_each(|leader| leader.advance(cx));
-        for _ in 0..lent {
-            let loan = appliers.take_back();
-            let follower = self.by_id.get_mut(&loan.replica).expect("a replica was removed while its shard was lent");
-            follower.take_back(*loan, cx);
-            follower.act(cx);
-        }
+        self.by_id.values_mut().for_each(|replica| replica.advance(self.appliers.as_deref(), cx));
     }
 
     pub fn apply_put_off(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.may_have_put_off) {
             cx.env.profiler.resume();
-            self.values_mut().for_each(|replica| replica.apply_put_off(cx));
+            for replica in self.by_id.values_mut() {
+                replica.lend_or_apply_put_off(self.appliers.as_mut().map(|it| &mut **it as _), cx);
+            }
         }
     }
 

@@ -31,7 +31,7 @@ use crate::{
         wal::{Record, Saved},
     },
     flow::budget::Slots,
-    group::Group,
+    group::{Group, loan::Lendable},
 };
 
 /// The shard that a leader's snapshot has replaced, and the last snapshot that was saved of it.
@@ -134,7 +134,6 @@ impl Snapshots {
         env.wal.append(&Record::Appended { replica, hard_state, entries: Vec::new() });
 
         group.applied = Position { index, term };
-        group.commands = commands;
         let start = Start {
             group: group.id,
             base: group.applied,
@@ -148,7 +147,7 @@ impl Snapshots {
         };
         group.consensus.restart(start, env);
         env.output.note(Note::Restored { group: group.id, replica });
-        (std::mem::replace(&mut group.shard, shard), old)
+        (std::mem::replace(&mut group.shard, Lendable::new(shard, commands)).into_shard(), old)
     }
 
     pub fn abandon(&mut self, group: &mut Group, env: &mut Env) {

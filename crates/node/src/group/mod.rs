@@ -1,20 +1,22 @@
-//! One replica's Raft state and shard, and the format of the log entries that connect the two.
+//! One replica's Raft state and shard.
+
+mod change;
+pub(crate) mod loan;
+mod tally;
 
 use std::{ops::Range, sync::Arc};
 
-use ledger::{Command, GroupId, Key, Shard, Timestamp};
+use ledger::{GroupId, Key};
 use placement::Peers;
 use routing::Target;
-use serde::{Deserialize, Serialize};
-use wire::{Condition, Member, Note, PeerOp, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd};
+use wire::{Condition, Member, Note, PeerOp, ReplicaId, Roster, Route, SnapshotEnd};
 
+pub(crate) use self::change::{Batch, Change};
+use self::loan::Lendable;
 use crate::{
     Effect, Office,
     cluster::gossip::Hints,
-    consensus::{
-        Consensus, Position,
-        entries::{enlisted_by, is_about_backing},
-    },
+    consensus::{Consensus, Position},
     context::{LeaderRpc, Network, RpcTag},
     env::Env,
 };
@@ -24,46 +26,12 @@ const RESPONSIVE_TICKS: u32 = 20;
 /// A voter that is this many entries behind is catching up, and worth waiting for. One further behind is not.
 const CATCHING_UP: Range<u64> = 8..512;
 
-/// The contents of an ordinary log entry.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Batch {
-    pub at: Timestamp,
-    pub commands: Vec<Command>,
-}
-
-/// What a log entry holds.
-pub(crate) enum Change {
-    /// An empty entry: a new leader's no-op, or a probe of the followers' disks. Or the recall of a crew, or a change of scribes.
-    Nothing,
-    Batch(Batch),
-    Roster(Roster),
-}
-
-impl Change {
-    /// Whether the entry holds a batch. It decodes nothing.
-    pub fn is_batch(entry: &RaftEntry) -> bool {
-        !(entry.changes_roster || entry.data.is_empty() || is_about_backing(&entry.data))
-    }
-
-    /// It passes over the digest with which an entry of format 5 ends.
-    pub fn of(entry: &RaftEntry) -> postcard::Result<Change> {
-        match &entry.data[..] {
-            data if entry.changes_roster => postcard::from_bytes(data).map(Change::Roster),
-            data if let Some(scribes) = enlisted_by(data) => scribes.map(|_| Change::Nothing),
-            _ if !Change::is_batch(entry) => Ok(Change::Nothing),
-            data => postcard::from_bytes(data).map(Change::Batch),
-        }
-    }
-}
-
 /// One replica's view of its group: its Raft state, and its shard as of the last entry applied.
 pub(crate) struct Group {
     pub id: GroupId,
     pub consensus: Consensus,
-    pub shard: Shard,
+    pub shard: Lendable,
     pub applied: Position,
-    /// Commands applied since the group began.
-    pub commands: u64,
 }
 
 /// A node's groups, for the features that read them and lie in a layer below its replicas.
@@ -127,7 +95,7 @@ impl Group {
 
     /// A running count of what adds to a copy of the shard: commands applied, and records appended.
     pub fn inflow(&self) -> u64 {
-        self.commands + self.shard.appended()
+        self.shard.commands() + self.shard.appended()
     }
 
     /// Whether it has applied this entry, and still has all that follow it in memory.
@@ -138,7 +106,7 @@ impl Group {
     pub fn snapshot_end(&self) -> SnapshotEnd {
         let Position { index, term } = self.applied;
         let (roster, scribes) = (self.consensus.roster().clone(), self.consensus.applied_scribes().into());
-        SnapshotEnd { index, term, commands: self.commands, roster, scribes }
+        SnapshotEnd { index, term, commands: self.shard.commands(), roster, scribes }
     }
 
     /// Calls another node for this group's leader, which gets the answer only if it still leads in this term.
