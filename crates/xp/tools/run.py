@@ -3,7 +3,7 @@
 import sys,os,subprocess,time,json,argparse,shutil,glob,ctypes,struct,random,re
 p=argparse.ArgumentParser()
 for k,v in dict(bin='target/release/pennyrail',cc='29-31',nodes=6,shards=8,load=.3,clients=3000,riders=2000000,merchants=200000,w=1.0,dur=30,ramp=4,warm=0.,auto=0,
-  base='trace=8',sets='',factors='',perf=0,extra='',steal='',flags='--tls --http',above=20000,real=0,judge=0,perf_at='').items():p.add_argument('--'+k,type=type(v),default=v)
+  base='trace=8',sets='',factors='',perf=0,extra='',steal='',flags='--tls --http',above=20000,real=0,judge=0,perf_at='',perf_for=20).items():p.add_argument('--'+k,type=type(v),default=v)
 p.add_argument('dir');a=p.parse_args()
 D=os.path.abspath(a.dir);shutil.rmtree(D,ignore_errors=True);os.makedirs(D+'/tmp')
 t=real=open('scenarios/production-rush.toml').read()
@@ -54,16 +54,18 @@ def sched(tid,slice_us,policy=0):libc.syscall(314,tid,struct.pack('IIQiIQQQ',48,
 state=[{}]
 def outside(s):
     o={k:int(v) for k,v in (x.split('=') for x in (a.base+' '+s).split() if x.startswith('_'))}
-    if o==state[0]:return
     state[0]=o;nodes=[p for p,k in P.items() if k=='node']
     for pid,tid,n in threads():
         if not n.startswith('node'):continue
         try:
             c=nc[:o.get('_cores',999)]
             if '_pin' in o:i=nodes.index(pid);c=[c[i]] if n=='node:main' else c
-            os.sched_setaffinity(tid,c)
+            if '_pin' in o and n!='node:main' and o['_pin']==2:c=c[len(nodes):]
+            if '_pin' in a.factors+a.sets+a.base:os.sched_setaffinity(tid,c)
             k={'node:main':'_loop','node:log':'_log','node:clients':'_edge'}.get(n)
-            if k:sched(tid,o.get(k,0))
+            if k:sched(tid,o.get(k,100*(k=='_log')),o.get(k+'p',0))
+            if n in('node:archive','node:heap','node:snapshots','node:door') and '_back' in a.factors+a.sets+a.base:sched(tid,0,o.get('_back',0))
+            if n=='node:apply':sched(tid,0,o.get('_apply',0))
         except OSError:pass
 while pr.poll() is None and 'gen' not in procs().values():time.sleep(.05)
 if cc:os.sched_setaffinity(0,cc)
@@ -83,7 +85,7 @@ while time.time()+a.w<t0+a.dur-1-a.perf and pr.poll() is None:
     s=order.pop()
     if a.factors:s=' '.join(random.choice(['']+f.split('|')) for f in a.factors.split(','))
     if a.perf_at and time.time()>t0+float(a.perf_at.split(',')[0]):
-        at,_,a.perf_at=a.perf_at.partition(',');subprocess.Popen(['perf','record','-q','-e','cpu-clock','-F','1499','-g','-C','0-20','-o',f'{D}/perf.{at}','--','sleep','4'])
+        at,_,a.perf_at=a.perf_at.partition(',');subprocess.Popen(['perf','record','-q','-e','cpu-clock','-F','997','-k','monotonic','-a','-o',f'{D}/perf.{at}','--','sleep',str(a.perf_for)])
     tb=time.time();switch(s);outside(s);time.sleep(max(0,tb+a.w-time.time()));y=sample();W.append(dict(s=s,a=x,b=y));x=y
 0 and sum(int(open(f'/proc/{p}/statm').read().split()[1]) for p,k in P.items() if k=='node')/256 if pr.poll() is None else 0
 if a.perf:
@@ -95,7 +97,7 @@ if not a.judge:
         try:os.kill(p,9)
         except OSError:pass
 pr.wait()
-json.dump(dict(W=W,t0=t0,args=vars(a)),open(D+'/w.json','w'))
+json.dump(dict(W=W,t0=t0,mono=time.time()-time.monotonic(),args=vars(a)),open(D+'/w.json','w'))
 for f in glob.glob(D+'/k/**/*.log',recursive=True):shutil.copy(f,D+'/'+f[len(D)+3:].replace('/','.'))
 shutil.rmtree(D+'/k',ignore_errors=True);shutil.rmtree(D+'/tmp',ignore_errors=True)
 try:

@@ -104,3 +104,24 @@ for o in ([o for o in opt if '-' in o] or ['10-45','50-100'])*bool(J['args']['fa
         out.append(100*(np.exp(b)-1));errs.append(200*sg/np.sqrt(max(1,len(y))))
     print('% p50 p99 mov50 mov99 settle95 cpu; err',*[f'{e:.0f}' for e in errs])
     for i,f in enumerate(fs):print(f,*[f'{o[i]:+.0f}' for o in out])
+if 'e' in opt:
+    lo,hi=map(float,[o for o in opt if '-' in o][0].split('-'));x=(due/1e6-T0>=lo)&(due/1e6-T0<hi)&(kind==0)&ended;cut=pc(wait[x],98.5);slow=x&(wait>cut);b=((due/1e6-T0)*20).astype(int)
+    n=np.bincount(b[slow]);top=np.argsort(-n);print(f'over {cut:.1f}: share in the worst 5,20,50,100 of',int((hi-lo)*20),'bins',*[f'{n[top[:k]].sum()/n.sum():.2f}' for k in(5,20,50,100)])
+    for i in sorted(top[:24]):
+        y=slow&(b==i);z=y&whole;t0=(T0+i/20)*1e6;near=lambda m:m[(m[:,0]>t0)&(m[:,0]<t0+8e4)];L=near(K[30]);L=L[np.argsort(-L[:,3])[:4]];st=S[z].mean(0) if z.any() else np.zeros(len(names));sy=near(K[13])[:,3]
+        print(f'{i/20:.2f} {y.sum()}/{(x&(b==i)).sum()} mov {(y&moving).sum()} w {wait[y].mean():.0f} leaders {len(np.unique(d[9][y,3]))}',*[f'{names[j]}:{st[j]:.0f}' for j in np.argsort(-st)[:3]],'|',*[f'{word(r[4])[0]}{r[5]}.{word(r[2])}:{r[3]/1e3:.0f}' for r in L.tolist()],f'| sync {sy.max()/1e3 if len(sy) else 0:.0f}',*[word(r[2]) for r in near(K[40]).tolist()])
+if 'f' in opt:
+  for o in [o for o in opt if '-' in o]:
+    lo,hi=map(float,o.split('-'));u=due/1e6-T0;x=(u>=lo)&(u<hi)&(kind==0)&ended;slow=x&(wait>pc(wait[x],98))
+    print(o,'slowest 2% by 20th of a second:',*(np.bincount((u[slow]%1*20).astype(int),minlength=20)*100//slow.sum()))
+  for name in sorted(glob.glob(D+'/perf.*')):
+    import subprocess
+    rows=[l.split(None,3) for l in subprocess.run(['perf','script','-i',name,'-F','comm,time,ip,sym'],capture_output=True,text=True).stdout.replace('tokio-','').splitlines()];rows=[r for r in rows if len(r)==4 and r[1][-1]==':']
+    t=np.array([float(r[1][:-1]) for r in rows])+J['mono'];t0=t.min();nb=int((t.max()-t0)*100);b=((t-t0)*100).astype(int);mid=((due/1e6+wait/2e3-t0)*100).astype(int);x=(mid>=0)&(mid<nb)&(kind==0)&ended
+    m=np.array([pc(wait[x&(mid==i)],75) for i in range(nb)]);base=np.array([np.median(m[max(0,i-100):i+100]) for i in range(nb)]);bad=np.r_[m/base>pc(m/base,93),[False]*2];bad=bad|np.roll(bad,-1)
+    print(name[-7:],f'bad bins {bad.mean():.2f}: p75 {m[bad[:nb]].mean():.0f} vs {m[~bad[:nb]].mean():.0f}');w=np.where(bad[b],1/bad.sum(),-1/(~bad).sum())/10
+    for keyf,n in((lambda r:r[0],10),(lambda r:r[0][:5]+':'+r[3][-44:],22)):
+        c=collections.Counter();a=collections.Counter()
+        for r,v in zip(rows,w.tolist()):c[keyf(r)]+=v;a[keyf(r)]+=.1/nb
+        print('  excess cores (mean):',*[f'{k} {v:+.2f}({a[k]:.2f})' for k,v in c.most_common(n)],f'| samples {sum(c.values()):+.1f}')
+if 'g' in opt:print('purges',len(K[44]),'ms',*[f'{pc(K[44][:,2],q)/1e3:.1f}' for q in(50,90,100)],'MB',*[f'{pc(K[44][:,3],q)/1e6:.0f}' for q in(50,90,100)])

@@ -60,6 +60,12 @@ pub(super) struct Check {
     /// When each node was last asked. One that is not on the panel counts only where the panel has no majority.
     asked: BTreeMap<Addr, Duration>,
     pub answers: BTreeMap<Addr, Answer>,
+    /// The [origin](super::origin) of the node's wall clock when it began. A round trip lacks any time in which the machine was
+    /// suspended, but this shows it.
+    own: Timestamp,
+    /// A narrow check that has begun before this one's end, for the requests that came too late for this one. It takes this one's place
+    /// if that confirms the time, and is dropped with it otherwise.
+    pub next: Option<Box<Check>>,
 }
 
 #[derive(Clone, Copy)]
@@ -85,21 +91,21 @@ pub(super) struct Majority {
 }
 
 impl Check {
-    pub fn wide(members: &Members, env: &mut Env) -> Check {
+    pub fn wide(own: Timestamp, members: &Members, env: &mut Env) -> Check {
         let size = MAX_PANEL.min(env.config.limits.max_polled.max(narrow_size(env)));
-        Check::begin(members.sample(size, &env.config.addr).cloned().collect(), true, members, env)
+        Check::begin(members.sample(size, &env.config.addr).cloned().collect(), true, own, members, env)
     }
 
     /// None if nodes have come or gone since the witnesses were chosen.
-    pub fn narrow(witnesses: &Witnesses, members: &Members, env: &mut Env) -> Option<Check> {
-        (witnesses.among == members.nodes.len()).then(|| Check::begin(witnesses.nodes.clone(), false, members, env))
+    pub fn narrow(witnesses: &Witnesses, own: Timestamp, members: &Members, env: &mut Env) -> Option<Check> {
+        (witnesses.among == members.nodes.len()).then(|| Check::begin(witnesses.nodes.clone(), false, own, members, env))
     }
 
-    fn begin(others: BTreeSet<Addr>, is_wide: bool, members: &Members, env: &mut Env) -> Check {
+    fn begin(others: BTreeSet<Addr>, is_wide: bool, own: Timestamp, members: &Members, env: &mut Env) -> Check {
         let mut panel = BTreeMap::from_iter(others.iter().map(|node| (node.clone(), members.machine_of(node))));
         panel.insert(env.config.addr.clone(), Some(env.config.domain.machine().into()));
         let (among, (asked, answers)) = (members.nodes.len(), Default::default());
-        let mut check = Check { began: env.now, is_wide, among, panel, asked, answers };
+        let mut check = Check { began: env.now, is_wide, among, panel, asked, answers, own, next: None };
         others.iter().for_each(|node| check.ask(node, env));
         check
     }
@@ -124,6 +130,25 @@ impl Check {
     /// How long ago this question was asked, if it is one of this check's.
     pub fn round_trip(&self, question: u64, env: &Env) -> Option<Duration> {
         asked_at(question, env).filter(|asked| asked.as_micros() >= self.began.as_micros()).map(|asked| env.now - asked)
+    }
+
+    /// Takes an answer to a question that was asked so long ago. It counts for the next check too, if it is one of that one's.
+    pub fn hear(&mut self, from: Addr, answer: Answer, env: &Env) {
+        if let Some(next) = self.next.as_mut().filter(|it| (env.now - answer.round_trip).as_micros() >= it.began.as_micros()) {
+            next.hear(from.clone(), answer, env);
+        }
+        self.answers.insert(from, Answer { round_trip: answer.round_trip + self.suspension(answer.wall.own), ..answer });
+    }
+
+    /// For how long the machine may have been suspended since it began.
+    pub fn suspension(&self, own: Timestamp) -> Duration {
+        lead(own, self.own)
+    }
+
+    /// Follows a gap, which its answers' bounds leave out.
+    pub fn forget_answers(&mut self) {
+        self.answers.clear();
+        self.next = None;
     }
 
     pub fn asked(&self) -> BTreeSet<Addr> {
@@ -253,7 +278,7 @@ mod tests {
         let mut env = Env::new(testing::config("a"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
         let (nodes, own) = (BTreeSet::from(["b", "c", "d", "e", "f", "g"].map(Addr::from)), Timestamp(1_000_000));
         let members = Members { nodes: &nodes, records: &BTreeMap::new() };
-        let mut check = Check::begin(nodes.clone(), false, &members, &mut env);
+        let mut check = Check::begin(nodes.clone(), false, own, &members, &mut env);
         let showing = |origin| Answer { wall: Running { origin, own }, kept: None, round_trip: Duration::ZERO };
         check.answers.extend(nodes.iter().skip(1).map(|node| (node.clone(), showing(own))));
         let verdicts = [None, Some(own.plus(Duration::from_secs(8))), Some(own)].map(|time| {
@@ -278,7 +303,7 @@ mod tests {
             formats: wire::Formats::OF_THIS_BUILD,
         };
         let records = &BTreeMap::from_iter((0..30).map(|number| (addr(number), record(number))));
-        let mut check = Check::wide(&Members { nodes: &(0..known).map(addr).collect(), records }, &mut env);
+        let mut check = Check::wide(own, &Members { nodes: &(0..known).map(addr).collect(), records }, &mut env);
         let answer = Answer { wall: Running { origin: own, own }, kept: None, round_trip: Duration::ZERO };
         check.answers.extend((1..30).filter(|&number| answers(number)).map(|number| (addr(number), answer)));
         let members = Members { nodes: &(0..30).map(addr).collect(), records };

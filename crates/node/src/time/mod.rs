@@ -72,6 +72,8 @@ pub(crate) struct Clock {
     has_heard_store: bool,
     peers: BTreeMap<Addr, Peer>,
     check: Option<Check>,
+    /// Whether a request has come too late for that one.
+    wants_next: bool,
     /// How many checks have begun, and the number of the last that confirmed the time.
     checks: u64,
     confirmed: u64,
@@ -84,8 +86,6 @@ pub(crate) struct Clock {
     is_asking_again: bool,
     /// Whether quick answers have borne out the node's wall clock, and nothing has spoken against it since.
     is_steady: bool,
-    /// What `own` was when that began. A round trip lacks any time in which the machine was suspended, but this shows it.
-    own_at_check: Timestamp,
     witnesses: Option<Witnesses>,
     /// When the last check that has ended began, and the nodes that did not answer it.
     checked_at: Duration,
@@ -141,6 +141,7 @@ impl Clock {
             has_heard_store: false,
             peers: BTreeMap::new(),
             check: None,
+            wants_next: false,
             checks: 0,
             confirmed: 0,
             round_trip: Duration::ZERO,
@@ -148,7 +149,6 @@ impl Clock {
             checked_lead: Duration::ZERO,
             is_asking_again: false,
             is_steady: false,
-            own_at_check: own,
             witnesses: None,
             checked_at: now.elapsed,
             silent: BTreeSet::new(),
@@ -205,7 +205,7 @@ impl Clock {
                 self.estimate.gaps.iter_mut().for_each(|it| it.all += span);
             }
             self.store.forget(self.read_at);
-            self.check.iter_mut().for_each(|check| check.answers.clear());
+            self.check.iter_mut().for_each(Check::forget_answers);
         }
         if span > MAX_SKEW || has_moved(self.own) {
             self.begin_afresh();
@@ -329,9 +329,17 @@ impl Clock {
             self.conclude(members, env);
         }
         if self.check.is_none() && env.now >= self.checked_at + self.interval {
-            self.begin_check(members, env);
+            let check = self.narrow_check(members, env).unwrap_or_else(|| Check::wide(self.own, members, env));
+            self.note_beginning(&check, env);
+            self.check = Some(check);
             // The node may be the only one.
             self.conclude(members, env);
+        } else if self.next_beginning().is_some_and(|due| env.now >= due)
+            && std::mem::take(&mut self.wants_next)
+            && let Some(next) = self.narrow_check(members, env)
+        {
+            self.note_beginning(&next, env);
+            self.check.as_mut().expect("a check was to follow none").next = Some(next.into());
         }
         self.advance_polls(members, env);
         assert!(!self.is_tied() || self.standing() != Standing::Confirmed, "tied clocks have confirmed the time");
@@ -367,17 +375,14 @@ impl Clock {
             }
             if let Some(check) = &mut self.check {
                 if let Some(round_trip) = round_trip {
-                    let round_trip = round_trip + lead(own, self.own_at_check);
                     let running = |time: Timestamp| Running { origin: time.minus(now), own };
-                    check
-                        .answers
-                        .insert(from, check::Answer { wall: running(wall), kept: kept.map(running), round_trip });
+                    check.hear(from, check::Answer { wall: running(wall), kept: kept.map(running), round_trip }, env);
                     // An answer may be the first sign of a freeze, so entries wait for the rest of the check.
                     let shown = peer.shown.minus(now);
                     if peer.known <= date.plus(MAX_SKEW) && shown > date.plus(MAX_LAG).max(peer.known.plus(ROUNDING)) {
                         self.estimate.standing = Standing::Unknown;
                     }
-                    (peer.known, has_answers) = (shown.plus(round_trip), true);
+                    (peer.known, has_answers) = (shown.plus(round_trip + check.suspension(own)), true);
                 } else {
                     check.remind(&from, env);
                 }
@@ -395,17 +400,25 @@ impl Clock {
         has_answers
     }
 
-    fn begin_check(&mut self, members: &Members, env: &mut Env) {
+    fn narrow_check(&self, members: &Members, env: &mut Env) -> Option<Check> {
+        let witnesses = self.witnesses.as_ref().filter(|_| self.standing() == Standing::Confirmed)?;
+        Check::narrow(witnesses, self.own, members, env)
+    }
+
+    /// When a check may begin though one is open. None if it may not.
+    fn next_beginning(&self) -> Option<Duration> {
+        let open = self.check.as_ref().filter(|it| !it.is_wide && it.next.is_none() && xp::on(xp::S::f))?;
+        Some(open.began + xp::micros(xp::S::a).unwrap_or(MIN_INTERVAL))
+    }
+
+    fn note_beginning(&mut self, check: &Check, env: &mut Env) {
         let date = self.estimate.date.at(self.own).high;
         self.peers.retain(|_, peer| {
             peer.known = peer.known.max(peer.shown.minus(peer.heard));
             env.now < peer.heard + if peer.known > date.plus(MAX_JITTER) { OUTLIER_TIMEOUT } else { IDLE_INTERVAL }
         });
         self.interval = if self.estimate.kept.is_some() { IDLE_INTERVAL } else { URGENT_INTERVAL };
-        (self.own_at_check, self.checks) = (self.own, self.checks + 1);
-        let witnesses = self.witnesses.as_ref().filter(|_| self.estimate.standing == Standing::Confirmed);
-        let narrow = witnesses.and_then(|witnesses| Check::narrow(witnesses, members, env));
-        let check = self.check.insert(narrow.unwrap_or_else(|| Check::wide(members, env)));
+        (self.checks, self.wants_next) = (self.checks + 1, false);
         self.polls.join(check, env);
     }
 
@@ -440,7 +453,7 @@ impl Clock {
         });
         if !is_confirmed && !check.is_wide {
             if is_over {
-                self.check = Some(Check::wide(members, env));
+                self.check = Some(Check::wide(own, members, env));
             }
             return;
         }
@@ -473,7 +486,7 @@ impl Clock {
             if self.standing() == Standing::Confirmed {
                 let slowest =
                     check.answers.values().map(|it| it.round_trip).fold(self.round_trip * 7 / 8, Duration::max);
-                (self.confirmed, self.round_trip) = (self.checks, slowest);
+                (self.confirmed, self.round_trip) = (self.checks - u64::from(check.next.is_some()), slowest);
             }
             self.checked_lead = check.lead_of(self.estimate.date.origin, own);
             self.is_steady = self.estimate.date.origin == own && (self.is_steady || self.estimate.slack <= MAX_JITTER);
@@ -486,8 +499,10 @@ impl Clock {
             if is_over {
                 self.silent = check.unanswered().cloned().collect();
             }
-            (self.checked_at, self.check, self.is_asking_again) = (check.began, None, false);
-            self.is_starting = false;
+            (self.checked_at, self.is_asking_again, self.is_starting) = (check.began, false, false);
+            let next = self.check.take().and_then(|it| it.next);
+            self.check = next.filter(|_| self.standing() == Standing::Confirmed).map(|it| *it);
+            self.conclude(members, env);
         } else if self.estimate.standing == Standing::Unknown {
             // Entries wait neither for the nodes that the last check waited for in vain, nor after a power cut for one that keeps time.
             let is_down =
@@ -515,7 +530,13 @@ impl Clock {
         match (self.standing(), &self.check) {
             (Standing::Confirmed, _) if self.confirmed >= number => true,
             (Standing::Unconfirmed | Standing::SteppedForward | Standing::SteppedBack, _) => true,
-            (_, Some(check)) => 1 + check.answers.len() >= quorum(env) && env.is_due(check.began + self.patience()),
+            (_, Some(check)) => {
+                if let Some(due) = self.next_beginning().filter(|_| self.checks < number) {
+                    self.wants_next = true;
+                    env.wake_by(env.now.max(due));
+                }
+                1 + check.answers.len() >= quorum(env) && env.is_due(check.began + self.patience())
+            }
             (_, None) => {
                 self.interval = self.interval.min(xp::micros(xp::S::a).unwrap_or(MIN_INTERVAL));
                 env.wake_by(env.now.max(self.checked_at + self.interval));

@@ -94,7 +94,7 @@ pub fn keep_warm() {
                         purge();
                     }
                 } else if !IS_OVERLOADED.load(Ordering::Relaxed) {
-                    tend((resident / 4).min(MAX_RESERVE_BYTES), round == 0 && !LOGS_FAST.load(Ordering::Relaxed));
+                    tend((resident / 4).min(MAX_RESERVE_BYTES), round == 0 && !LOGS_FAST.load(Ordering::Relaxed) && !xp::on(xp::S::g));
                     let _ = disable_transparent_huge_pages(true);
                 }
                 thread::sleep(INTERVAL);
@@ -132,7 +132,9 @@ fn tend(reserve_bytes: usize, purges: bool) {
 /// Gives what is free back to the system.
 fn purge() {
     // SAFETY: any thread may ask for this at any time.
+    let (began, before) = (std::time::Instant::now(), resident_bytes());
     unsafe { mi_collect(true) };
+    xp::mark(44, began.elapsed().as_micros() as u64, before.saturating_sub(resident_bytes()) as u64, 0);
 }
 
 fn resident_bytes() -> usize {
