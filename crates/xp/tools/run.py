@@ -40,7 +40,7 @@ allc=sorted(os.sched_getaffinity(0));cc=range(int(a.cc.split('-')[0]),int(a.cc.s
 def sample():
     r={}
     for pid,tid,n in threads():
-        try:r[tid]=[n]+[int(x) for x in open(f'/proc/{pid}/task/{tid}/schedstat').read().split()]
+        try:r[tid]=[n]+[int(x) for x in open(f'/proc/{pid}/task/{tid}/schedstat').read().split()]+[int(open(f'/proc/{pid}/task/{tid}/io').read().split()[11]) if n.split(':')[1][:3] in('log','sna','arc') else 0]
         except OSError:pass
     st=[[int(x) for x in l.split()[1:]] for l in open('/proc/stat') if l[3]!=' ' and l.startswith('cpu')]
     disk=[sum(x) for x in zip(*[[int(x) for x in l.split()[3:]] for l in open('/proc/diskstats') if re.fullmatch(r'vd.|sd.|nvme.n.',l.split()[2])])]

@@ -57,14 +57,15 @@ print('moving',f(moving),'seal',f(seal),'seal less gap',f(seal&~nearseal),'gap',
 print('handoffs',*[f"{h['Begun']/1e6-T0:.0f}+{(h['Sealed']-h['Begun'])/1e6:.1f}:{(h['Activate']-h['Sealed'])/1e3:.0f}" for _,_,h in hs if 'Activate' in h and 'Sealed' in h and 'Begun' in h])
 cols=[moving&(kind==0),moving&(kind==1),nearseal]
 for s,ws in sorted(G.items()):
-    x=within(due,ws,1e5)&ended;sp=sum(w['b']['t']-w['a']['t'] for w in ws);c=collections.Counter();q=collections.Counter();k=collections.Counter();each=collections.Counter()
+    x=within(due,ws,1e5)&ended;sp=sum(w['b']['t']-w['a']['t'] for w in ws);c=collections.Counter();q=collections.Counter();k=collections.Counter();each=collections.Counter();io=collections.Counter()
     for w in ws:
         for t,v in w['b']['th'].items():
-            o=w['a']['th'].get(t,[0,0,0,0]);c[v[0]]+=v[1]-o[1];q[v[0]]+=v[2]-o[2];k[v[0]]+=v[3]-o[3]
+            o=w['a']['th'].get(t,[0,0,0,0,0]);io[v[0]]+=v[4]-o[4];c[v[0]]+=v[1]-o[1];q[v[0]]+=v[2]-o[2];k[v[0]]+=v[3]-o[3]
             if v[0]=='node:main':each[t]+=v[1]-o[1]
     cpu=sum(np.array(w['b']['cpu'])-np.array(w['a']['cpu']) for w in ws);dk=sum(np.array(w['b']['disk'])-np.array(w['a']['disk']) for w in ws);sy=K[13][within(K[13][:,0],ws),3]/1e3;late=K[41][within(K[41][:,0],ws),2]/1e3
     y=within(K[5][:,0],ws);se=find(19,K[5][y,2])[:,0];sw=((se-K[5][y,0]+K[5][y,3])/1e3)[se>0]
     print(f'== {s}: all',f(x),'kinds',*[f(x&(kind==kk)) for kk in range(3)],'moving',f(x&moving),f'settle {pc(sw,50):.0f}/{pc(sw,99):.0f}',f"| cores {sum(v for m,v in c.items() if m.startswith('node'))/1e9/sp:.1f} idle {100*(cpu[3]+cpu[4])/cpu[:8].sum():.0f} steal {100*cpu[7]/cpu[:8].sum():.1f}")
+    each_w=[wait[within(due,[w])&ended] for w in ws];print('  median window',*[f'{np.median([pc(y,q) for y in each_w if len(y)]):.1f}' for q in(50,90,99)],'MB/s',*[f'{n[5:]} {v/1e6/sp:.0f}' for n,v in io.most_common(4)],f"mem {ws[-1]['b']['mem']:.0f}")
     if 't' in opt:
         print('  cores,queued,kwakes:',*[f'{n[5:] if n[0]=="n" else n} {v/1e9/sp:.2f},{q[n]/1e9/sp:.2f},{k[n]/sp/1e3:.0f}' for n,v in c.most_common(11)],'| loops',*[f'{v/1e7/sp:.0f}' for v in sorted(each.values())])
         print('  /s entries syncs marks dials',*[f'{within(K[kk][:,0],ws).sum()/sp:.0f}' for kk in(23,13,20,21)],f"checked {100*(S[x&whole&(kind==0),6]>.2).mean():.1f}% sync {pc(sy,50):.2f}/{pc(sy,99):.1f}/{pc(sy,100):.0f} gate late {pc(late,50):.2f}/{pc(late,99):.2f} disk w/s {dk[4]/sp:.0f} MB/s {dk[6]/2e3/sp:.0f} busy {dk[9]/10/sp:.0f}%")

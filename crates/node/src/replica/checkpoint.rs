@@ -70,7 +70,7 @@ impl Checkpoint {
         };
         needed.retain(|id, index| replicas.get(id).is_some_and(|replica| replica.snapshot_index() < *index));
         if let Some(replica) = needed.keys().next().and_then(|id| replicas.get_mut(id)) {
-            if !replica.group.shard.is_lent() {
+            if !replica.group.shard.is_lent() && !xp::on(xp::S::j) {
                 replica.snapshots.save(&mut replica.group, &mut cx.budget.slots(&cx.delay), &mut cx.env);
             }
         } else {

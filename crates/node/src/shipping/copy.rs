@@ -55,7 +55,7 @@ impl BaseCopy {
 
     pub fn advance(&mut self, is_awaited: bool, group: &mut Group, slots: &mut Slots, env: &mut Env) {
         let Walk::Going(copy, job) = &mut self.walk else { return };
-        if self.writing.len() >= WINDOW {
+        if self.writing.len() >= WINDOW || xp::on(xp::S::i) {
             return;
         }
         let Some(records) = slots.next_step(job, Priority::Low, group.inflow(), env) else { return };

@@ -304,7 +304,14 @@ impl WorkerPool {
         let store = self.store.clone();
         self.runtime.spawn(async move {
             let began = Instant::now();
-            let result = store.run(cluster, task).await;
+            let result = match task {
+                ArchiveTask::WriteSegment(id, _) if xp::on(xp::S::h) => ArchiveResult::SegmentWritten(id, true),
+                ArchiveTask::WriteSegment(..) if xp::on(xp::S::k) => {
+                    sleep(Duration::from_millis(rand::random_range(0..xp::get(xp::S::k).max(1)))).await;
+                    store.run(cluster, task).await
+                }
+                task => store.run(cluster, task).await,
+            };
             store.note_log_mark(&result, began.elapsed());
             store.to_loop.post(Message::Event(Event::Archive(result)));
         });
