@@ -85,7 +85,7 @@ while time.time()+a.w<t0+a.dur-1-a.perf and pr.poll() is None:
     s=order.pop()
     if a.factors:s=' '.join(random.choice(['']+f.split('|')) for f in a.factors.split(','))
     if a.perf_at and time.time()>t0+float(a.perf_at.split(',')[0]):
-        at,_,a.perf_at=a.perf_at.partition(',');subprocess.Popen(['perf','record','-q','-e','cpu-clock','-F','997','-k','monotonic','-a','-o',f'{D}/perf.{at}','--','sleep',str(a.perf_for)])
+        at,_,a.perf_at=a.perf_at.partition(',');subprocess.Popen(['perf','record','-q','-e','cpu-clock','-F','997',*['-g']*(a.perf_for<10),'-k','monotonic','-a','-o',f'{D}/perf.{at}','--','sleep',str(a.perf_for)])
     tb=time.time();switch(s);outside(s);time.sleep(max(0,tb+a.w-time.time()));y=sample();W.append(dict(s=s,a=x,b=y));x=y
 0 and sum(int(open(f'/proc/{p}/statm').read().split()[1]) for p,k in P.items() if k=='node')/256 if pr.poll() is None else 0
 if a.perf:

@@ -105,6 +105,8 @@ for o in ([o for o in opt if '-' in o] or ['10-45','50-100'])*bool(J['args']['fa
         out.append(100*(np.exp(b)-1));errs.append(200*sg/np.sqrt(max(1,len(y))))
     print('% p50 p99 mov50 mov99 settle95 cpu; err',*[f'{e:.0f}' for e in errs])
     for i,f in enumerate(fs):print(f,*[f'{o[i]:+.0f}' for o in out])
+if 'z' in opt:
+    B=[bands(x) for x in cols];print(*[f'{n} '+' '.join(f'{B[j][0][i]:.1f}/{B[j][1][i]:.1f}' for j in(0,len(B)-1))+';' for i,n in enumerate(names)],f'holds {S[moving&(kind==1)&whole,6].mean():.1f}')
 if 'e' in opt:
     lo,hi=map(float,[o for o in opt if '-' in o][0].split('-'));x=(due/1e6-T0>=lo)&(due/1e6-T0<hi)&(kind==0)&ended;cut=pc(wait[x],98.5);slow=x&(wait>cut);b=((due/1e6-T0)*20).astype(int)
     n=np.bincount(b[slow]);top=np.argsort(-n);print(f'over {cut:.1f}: share in the worst 5,20,50,100 of',int((hi-lo)*20),'bins',*[f'{n[top[:k]].sum()/n.sum():.2f}' for k in(5,20,50,100)])

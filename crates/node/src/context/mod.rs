@@ -70,6 +70,7 @@ pub(crate) struct Context {
     pub waits: Waits,
     /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `audit::auditor`.
     pub cut: u64,
+    pub commands: crate::flow::log_pace::LogPace,
     /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.
     pub returned: Vec<PendingRequest>,
     pub seen_payees: SeenPayees,

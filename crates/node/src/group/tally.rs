@@ -10,6 +10,7 @@ const EMPTY_PARCEL_BYTES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Tally {
+    commands: usize,
     transfers: usize,
     steps: usize,
     imports: usize,
@@ -19,6 +20,7 @@ pub(crate) struct Tally {
 
 impl Tally {
     pub(super) fn count(&mut self, batch: &Batch) {
+        self.commands += batch.commands.len();
         for command in &batch.commands {
             self.transfers += usize::from(command.transfer().is_some());
             if let Command::Handoff(step) = command {
@@ -41,6 +43,7 @@ impl Tally {
     }
 
     pub fn report(mut self, cx: &mut Context) {
+        cx.commands.count(self.commands * 71, cx.env.now);
         cx.load.record_applied(self.transfers);
         (0..self.imports).for_each(|_| cx.budget.imported(cx.env.now));
         cx.seen_payees.paid.append(&mut self.payees);
