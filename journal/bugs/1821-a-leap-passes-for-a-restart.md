@@ -31,3 +31,4 @@ A first version read it at every start. That one more event dealt runs without a
 
 **Tests.** `a_hold_is_whole_though_every_clock_leaps_while_only_one_node_watches`, among 3, 5 and 12 nodes. It fails with its planted bug.
 So does `so_is_it_if_that_node_is_down_when_the_others_return`. `a_node_leaves_word_at_the_fence_*` checks the note on real processes.
+`known_bug_1821_*` shows the watcher that dies too soon. The fix caused [bug 2320](2320-a-note-from-tomorrow-makes-holds-late.md).

@@ -2426,8 +2426,13 @@ That of `known_bug_1821_*` is one for each watcher among 3 and 12 nodes.
 | The hooks of Schemathesis | They can read the payer `cashier:CODE`. No rule is added. | They [crashed on it](../bugs/2300-the-description-allows-an-empty-account.md). |
 | `known_bug_2173_*` | It is an ordinary test, and gives its first payment 60 s. | That key now waits for the lease. |
 
-Nobody else has read these.
-
 ## With the quicker checks for holds
 
-`a_leader_asks_six_nodes_for_each_batch_of_holds_*` allows 334 checks in a second of steady holds, and allowed 100. It is no fault test: it counts packets, and [those are the change's price](../decisions/busy-loops.md#holds-set-the-p99).
+`a_leader_asks_six_nodes_for_each_batch_of_holds_*` is **weaker**: it allows 334 checks in a second of steady holds, and allowed 100. It is no fault test: it counts packets, and [those are the change's price](../decisions/busy-loops.md#holds-set-the-p99).
+
+A second reader has since compared this, the section before it, and the changes for bugs 43, 47, 1821, 1850 and 2263. The tests of 43 and 47 are slightly weaker, since a fix no longer announces itself. All others are as strict or stricter. It found these unlisted:
+
+- 2173's test is now a long one. Those of 2171 and 2242 have become ordinary tests.
+- The helper `command` of `lost_requests.rs` bears a missing column.
+- The histories of `holds/measure/tests.rs` never have a note of a leap.
+- Format 7's samples were written again.
