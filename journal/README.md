@@ -146,7 +146,7 @@ Older entries also use these words:
 - [planted-bugs.md](decisions/planted-bugs.md): one build for all the planted bugs.
 - [rotating-credentials.md](decisions/rotating-credentials.md): changing the authority and the nodes' secret with no outage.
 - [long-beats.md](decisions/long-beats.md): a node that is short of CPU proposes half as often.
-- [busy-loops.md](decisions/busy-loops.md): why taking work off the loops gained nothing, and how holds and seals set the p99.
+- [busy-loops.md](decisions/busy-loops.md): why taking work off the loops gained nothing, and what holds, seals and full cores add to the p99.
 - [where-the-time-goes.md](measurements/where-the-time-goes.md): the rush by stage and by thread, and at twice its rate.
 - [moving-payers.md](decisions/moving-payers.md): what a payment waits for during a split, at full size, and what each change gains.
 - [cpu-of-a-call.md](decisions/cpu-of-a-call.md): where an event loop spends its time among twelve nodes, code in huge pages, the allocator, and builds that follow a profile.

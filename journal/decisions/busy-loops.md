@@ -1,4 +1,4 @@
-# Taking work off the loops, and what sets the p99
+# Taking work off the loops, and what is in the tail
 
 **The problem.** A moving payer's p99 in `production-rush` was 25 to 33 ms, for a target of 15. [The last study](moving-payers.md) blamed the six visits of a commit to loops that are busy for two thirds of the time.
 **The target is still missed.** Taking work off the loops gained nothing. [The tables](../measurements/where-the-time-goes.md) have where the time goes, and the final runs.
@@ -30,10 +30,10 @@ Changes are in percent, one figure for each run. Those of the release build are 
 
 Shorter and longer rests, shorter beats, no lingering, a thread for the edge at all times, and the relay's gathering again gained nothing.
 
-## Holds set the p99
+## Holds in the tail
 
 Earlier studies timed only plain payments. But one payment in 50 opens a hold, and that waits for a check of the clocks which begins after it came. Checks were 10 ms apart, and one takes about 5, since the slowest of six nodes must answer.
-So a hold's median was 21 or 22 ms, and half of all holds were the slowest 1%.
+So a hold's median was 21 or 22 ms. We first took holds for the whole of the slowest 1%. They are in a calm second, but over a run, leaving them out takes only 5 to 8% off the moving p99.
 
 Checks now begin a beat apart. With 2 or 3 ms, a hold waited about 7 ms for its check, where a noisier run with 10 had 12. **It costs packets:** 11,000 a second in the climb, for 7,000, and up to 21,000 at the peak, for 12,000.
 A leader with steady holds sends 2,000 questions a second at most, and sent 600.
@@ -60,7 +60,7 @@ Pinning helps only nodes that share a machine and agree on its cores. It would t
 
 ## The stalls of the disk
 
-We suspected the shipped log. **It is not the cause.** With shipping off for whole runs, one still had syncs of 80 to 125 ms on all nodes together, another of 34 and a third of 19. With it on, the two baseline runs on the steadier host had none over 16.
+We suspected the shipped log. **The stalls come without it too.** With shipping off for whole runs, one still had syncs of 80 to 125 ms on all nodes together, another of 34 and a third of 19. With it on, the two baseline runs on the steadier host had none over 16.
 The stalls come mostly while splits or merges write 230 to 300 MB a second to the one device that 12 nodes share. The logs have about 150 of that, snapshots 45 to 80, and the archive 27 to 50. They come in some runs and not in others, so the host has a part, which we cannot see.
 
 Leaving out the shipped log's writes took 1 to 6% off the p99. Leaving out checkpoints, or the copies for the shipped log, took nothing off. So background writes can still delay a sync, since they share its device, and nothing here changed that.
@@ -76,6 +76,6 @@ Never purging saved no CPU, though it ended the loops' 1,000 page faults a secon
 
 - **Two small classes use up the slowest 1%.** Holds are 2% of payments, and have a median of 20 ms. Payments at a seal are 1.3% of its window, with a median of 21 to 24. For a p99 of 15, both would have to become nearly as quick as the rest.
   A hold would need its check to overlap its commit. A seal would need the [waiting payments proposed behind the closing parcel](moving-payers.md#not-built). Both change what safety rests on, and neither was built.
-- **The rest have a p99 of 25 ms or more by themselves,** in moments when the cores are full. Early in the climb, with the same code, it is 12 to 17. Most moving payments belong to the last nine splits, at 60 to 100% of the peak.
-- **The loops' profile is flat.** At the peak, applying is 27%, sending and receiving in the kernel 16, and nothing else has 4. Its cost follows passes, entries and packets, and not calls: at twice the rate the loops take no more.
+- **The rest have a p99 of 25 ms or more by themselves,** in moments when the cores are full. Early in the climb, with the same code, it is 12 to 17. About half of the moving payments belong to the last nine splits, at 55 to 100% of the peak.
+- **The loops' profile is flat.** At the peak, applying is 27%, sending and receiving in the kernel 16, and no other function has 4 by itself. Its cost follows passes, entries and packets, and not calls: at twice the rate the loops take no more.
 - **A loop's cost still does not follow its load.** Ending all payee checks would save only 3%, so we did not gather them.

@@ -89,7 +89,7 @@ Every rate was doubled, to 313,000 transfers a second, with 100,000 reads. Each 
 | the same kind | passed | 47, 437 | 223 | 1,828 | 61 | 34 | 17,129 |
 | an older EPYC, whose host took 2 to 19% of its time | **failed**: 202,637 writes waited over 2 s | 19,235, 48,693 | 46,793 | 83,859 | 63 | 26 | 15,181 |
 
-Every answer was right in both. **Handshakes give way first**, in seconds 20 to 40: callers that wait open more connections, and those took 2 to 3 cores. Then the nodes' cores are 85% busy, and loops and edges wait for one for a third to a half of the time that they run.
+Every answer was right in both. **Handshakes give way first**, in seconds 20 to 40: callers that wait open more connections, and those took about 2 cores. Then the nodes' cores are 85% busy, and loops and edges wait for one for a third to two thirds of the time that they run.
 From second 60 the drill's own callers run 135 to 315 ms late at the p99, which is most of the tail there. On the older machine they fell 50 s behind, which is [bug 2321](../bugs/2321-twice-the-rush-falls-behind.md).
 
 The loops took 7 cores at this rate, as they do at the rush's own, and as they did at night with 34 shards.

@@ -2428,7 +2428,7 @@ That of `known_bug_1821_*` is one for each watcher among 3 and 12 nodes.
 
 ## With the quicker checks for holds
 
-`a_leader_asks_six_nodes_for_each_batch_of_holds_*` is **weaker**: it allows 334 checks in a second of steady holds, and allowed 100. It is no fault test: it counts packets, and [those are the change's price](../decisions/busy-loops.md#holds-set-the-p99).
+`a_leader_asks_six_nodes_for_each_batch_of_holds_*` is **weaker**: it allows 334 checks in a second of steady holds, and allowed 100. It is no fault test: it counts packets, and [those are the change's price](../decisions/busy-loops.md#holds-in-the-tail).
 
 A second reader has since compared this, the section before it, and the changes for bugs 43, 47, 1821, 1850 and 2263. The tests of 43 and 47 are slightly weaker, since a fix no longer announces itself. All others are as strict or stricter. It found these unlisted:
 

@@ -35,7 +35,7 @@ pub(super) const MAX_ROUND_TRIP: Duration = MAX_GAP.saturating_sub(MAX_JITTER);
 pub(super) const PATIENT_ROUND_TRIPS: u32 = 4;
 pub(super) const MIN_PATIENCE: Duration = Duration::from_millis(5);
 /// The least time between two checks that requests ask for, so that their number does not grow with the load. It is a busy node's
-/// beat. Every new hold waits for a check, and a rush has enough holds to set its p99. See journal/decisions/busy-loops.md.
+/// beat. Every new hold waits for a check, and a rush has enough holds to raise its p99. See journal/decisions/busy-loops.md.
 pub(super) const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(3);
 /// The same for looks at the fence.
 pub(crate) const MIN_LOOK_INTERVAL: Duration = Duration::from_millis(10);
