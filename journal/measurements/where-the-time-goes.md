@@ -96,4 +96,4 @@ The loops took 7 cores at this rate, as they do at the rush's own, and as they d
 
 ## Before and after
 
-BEFORE_AFTER
+These runs have not ended yet.
