@@ -96,4 +96,17 @@ The loops took 7 cores at this rate, as they do at the rush's own, and as they d
 
 ## Before and after
 
-These runs have not ended yet.
+These checked runs took turns on one machine, with `cargo build --release`. **Its host starved all six**, so they show neither a gain nor a loss in any wait. A quiet host keeps the cores waiting for under 20 s.
+
+| version | host's wait, s | verdict | moving p99 | commit p50, p99 | settle p99 | longest wait | nodes' CPU, s | peak MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `0765af22` | 872 | failed | 396 | 16, 190 | 280 | 2,414 | 1,793 | 13,524 |
+| `83da7200` | 175 | passed | 30 | 13, 51 | 105 | 565 | 1,775 | 12,831 |
+| `0765af22` | 652 | passed | 141 | 29, 103 | 159 | 560 | 1,737 | 13,691 |
+| `83da7200` | 674 | passed | 519 | 23, 454 | 778 | 2,176 | 1,761 | 13,032 |
+| `0765af22` | 902 | passed | 196 | 43, 186 | 292 | 635 | 1,707 | 13,730 |
+| `83da7200` | 1,289 | failed | 1,696 | 148, 1,404 | 1,647 | 14,928 | 1,668 | 12,970 |
+
+Both failed runs had waits of over 2 s. Their lists of promises were not kept. The new build's worst runs are worse than the old one's, and these runs cannot rule out that it bears a starved host less well.
+
+The peak of memory is 5% lower in each pair. It now comes in the merges, when two shards hold the same accounts. While shards split it was 11,800 to 12,200 MiB, and had been 12,400 to 13,500.
