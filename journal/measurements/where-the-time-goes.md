@@ -110,3 +110,18 @@ These checked runs took turns on one machine, with `cargo build --release`. **It
 Both failed runs had waits of over 2 s. Their lists of promises were not kept. The new build's worst runs are worse than the old one's, and these runs cannot rule out that it bears a starved host less well.
 
 The peak of memory is 5% lower in each pair. It now comes in the merges, when two shards hold the same accounts. While shards split it was 11,800 to 12,200 MiB, and had been 12,400 to 13,500.
+
+### Again, on a quieter host
+
+The same code then took turns once more, from release builds that were made beforehand. All six passed.
+
+| version | host's wait, s | moving p99 | commit p50, p99 | settle p99 | longest wait | nodes' CPU, s | peak MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `0765af22` | 25 | 38.6 | 13.6, 29.9 | 52 | 265 | 1,861 | 13,391 |
+| `18d95d7e` | 6 | 39.3 | 13.7, 34.5 | 69 | 315 | 1,846 | 12,696 |
+| `0765af22` | 2 | 40.2 | 12.6, 25.2 | 44 | 526 | 1,749 | 13,768 |
+| `18d95d7e` | 2 | 26.7 | 12.7, 21.6 | 43 | 470 | 1,789 | 13,013 |
+| `0765af22` | 5 | 32.2 | 13.1, 24.9 | 45 | 282 | 1,800 | 13,832 |
+| `18d95d7e` | 114 | 30.0 | 15.7, 45.4 | 83 | 334 | 1,848 | 13,203 |
+
+The moving p99's median is 30, against 39. But the ranges overlap, and the old build [has had 25 to 33](../decisions/busy-loops.md) on another day, so **no gain is proven**. The commit and settle p99s are worse in two pairs, of which only the last had a busier host. The CPU is the same, and memory is 5% lower again.
