@@ -67,6 +67,8 @@ tests:
       - { series: 'pennyrail_shards_awaiting_archive{instance="n1"}', values: 1x10 }
       - { series: 'pennyrail_out_of_memory{instance="n1"}', values: 1x10 }
       - { series: 'pennyrail_unreached_shards{instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_paused_shards{instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_held_back_shards{instance="n1"}', values: 1x10 }
       - { series: 'up{job="pennyrail", instance="n1"}', values: 1x10 }
       - { series: 'up{job="pennyrail", instance="n2"}', values: 1 1 0x8 }
       - { series: 'pennyrail_replicas{instance="n2"}', values: 1 1 stale }
@@ -93,6 +95,18 @@ tests:
           - { labels: '{alertname="ShardsAwaitArchive"}', value: 1 }
           - { labels: '{alertname="OutOfMemory"}', value: 1 }
           - { labels: '{alertname="ShardsUnreached"}', value: 1 }
+          - { labels: '{alertname="PaymentsPaused"}', value: 1 }
+          - { labels: '{alertname="KeysHeldBack"}', value: 1 }
+
+  - name: one caller is refused for a quarter of an hour, and another for ten minutes
+    interval: 1m
+    input_series:
+      - { series: 'pennyrail_refusals_total{instance="n1", reason="no_owner"}', values: 0+60x20 }
+      - { series: 'pennyrail_refusals_total{instance="n2", reason="no_owner"}', values: 0x10 60+60x9 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="RefusalsPersist", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{instance="n1"}', value: 1 }]
 
   - name: with one sample in a minute, lasting refusals fire and a burst does not
     interval: 61s

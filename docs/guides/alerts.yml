@@ -16,11 +16,34 @@ groups:
         # The last two then count, for as long as the node is still scraped.
         expr: >
           sum by (reason) (rate(pennyrail_refusals_total[1m]) or irate(pennyrail_refusals_total[5m]) and pennyrail_refusals_total) > 10
-          and on (reason) pennyrail_refusals_total{reason=~"overloaded|too_few_nodes|unreachable|future_id|archive_behind|archive_unreadable|crowded|searches_full|out_of_memory|outdated"}
+          and on (reason) pennyrail_refusals_total{reason!~"no_owner|not_credited|searching|too_fast"}
         for: 2m
         labels: { severity: page }
         annotations:
           summary: Clients are told to try again ({{ $labels.reason }}) {{ $value | humanize }} times a second.
+
+      - alert: RefusalsPersist
+        # A few callers are refused for as long as they retry, which no rate would show. A healthy cluster says the two that
+        # are left out all the time: the one follows a commit, and ArchiveDown fires if the other lasts.
+        expr: sum by (instance, reason) (rate(pennyrail_refusals_total{reason!~"not_credited|searching"}[3m])) > 0.1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has told clients to try again ({{ $labels.reason }}) for a quarter of an hour."
+
+      - alert: PaymentsPaused
+        expr: sum(pennyrail_paused_shards) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} shards have paused accounts, which pay nothing until `pennyrail resume`."
+
+      - alert: KeysHeldBack
+        expr: sum(pennyrail_held_back_shards) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Keys that a restore may have lost get no outcome until `pennyrail resume`.
 
       - alert: PaymentsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(pennyrail_transfer_wait_seconds_bucket[3m]))) > 0.1

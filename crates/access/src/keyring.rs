@@ -32,6 +32,11 @@ pub struct Keyring {
     nodes: Option<[Fingerprint; 2]>,
     unlimited: Arc<TokenState>,
     states: RwLock<HashMap<Fingerprint, Arc<TokenState>>>,
+    /// The fingerprints of the [pass](Membership::pass) and of its token.
+    pass: Option<[Fingerprint; 2]>,
+    has_pass_ended: AtomicBool,
+    /// Whether the node takes callers both with TLS and without.
+    pub is_tls_optional: bool,
     is_current: AtomicBool,
     time: Arc<ClusterTime>,
 }
@@ -63,6 +68,13 @@ impl Keyring {
             nodes: membership.secrets().map(|secrets| secrets.map(fingerprint)),
             unlimited: TokenState::new(TokenId::NONE, Grant::unlimited("nodes"), &time),
             states: RwLock::default(),
+            pass: membership
+                .pass
+                .as_ref()
+                .zip(membership.first_token.as_ref())
+                .map(|(pass, token)| [fingerprint(pass), token.fingerprint]),
+            has_pass_ended: AtomicBool::new(false),
+            is_tls_optional: membership.servers.is_some() && !membership.demands_tls(),
             is_current: AtomicBool::new(false),
             time,
         }
@@ -107,10 +119,17 @@ impl Keyring {
         self.nodes.is_none_or(|nodes| nodes.contains(&fingerprint(secret)))
     }
 
+    /// Call it before the HTTP port is given up.
+    pub fn end_pass(&self) {
+        self.has_pass_ended.store(true, SeqCst);
+    }
+
     /// Lets one connection in. The node has room for `free_connections` besides this one.
     pub fn admit(&self, secret: &Secret, free_connections: usize) -> Result<ConnectionPermit, Refusal> {
         let states = self.states.read().expect("a thread panicked while it held this lock");
-        let state = match states.get(&fingerprint(secret)) {
+        let shown = fingerprint(secret);
+        let pass = self.pass.filter(|[pass, _]| *pass == shown && !self.has_pass_ended.load(SeqCst));
+        let state = match states.get(&pass.map_or(shown, |[_, token]| token)) {
             Some(state) => state,
             None if self.is_nodes_secret(secret) => &self.unlimited,
             None if secret.reveal().is_empty() => return Err(Refusal::Denied(Denial::NoToken)),

@@ -32,6 +32,9 @@ pub struct Membership {
     pub other_secret: Option<Secret>,
     /// The token that the cluster was made with.
     pub first_token: Option<Token>,
+    /// It stands for that token, at this process alone, and only while that has its HTTP port. So a browser may send it there in the
+    /// clear: whoever takes the port later learns nothing of use.
+    pub pass: Option<Secret>,
     pub servers: Option<ServerConfigs>,
     /// For links to other nodes. It shows this node's certificate.
     pub links: Option<Arc<ClientConfig>>,
@@ -57,7 +60,7 @@ impl Membership {
         let fingerprint = FromHex::from_hex(read_text(&dir.join(ADMIN_FINGERPRINT))?.trim()).map(Fingerprint);
         let fingerprint = fingerprint.with_context(|| format!("{ADMIN_FINGERPRINT} is damaged"))?;
         let first_token = Some(Token { fingerprint, grant: Grant::unlimited("first"), revoked: false });
-        let plain = Membership { credentials, other_secret, first_token, servers: None, links: None };
+        let plain = Membership { credentials, other_secret, first_token, pass: None, servers: None, links: None };
         let is_certified = [CA, CERTIFICATE, KEY].iter().any(|file| dir.join(file).exists());
         match Authority::of_links(dir).node() {
             _ if is_certified => plain.certified(dir, false),

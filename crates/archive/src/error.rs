@@ -200,6 +200,8 @@ impl From<object_store::Error> for Error {
         let text = without_body(&error.to_string());
         match error {
             PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied(text),
+            // S3 answers a deletion with 200, and an error for each key. The library's type for that is private.
+            _ if text.ends_with("(code: AccessDenied)") => Error::Denied(text),
             _ => Error::Unreachable(text),
         }
     }

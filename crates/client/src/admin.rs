@@ -34,6 +34,11 @@ impl Client {
         ask!(self, Ask::Scribing(node), Reply::Scribing)
     }
 
+    /// What waits at a node's leaders, beyond what its status shows. The cluster must be in format 7.
+    pub async fn backlogs(&self, node: Addr) -> Result<wire::Backlogs, Error> {
+        ask!(self, Ask::Backlogs(node), Reply::Backlogs)
+    }
+
     /// The hints of one node, or of any.
     pub async fn routes(&self, node: Option<Addr>) -> Result<Vec<Arc<Route>>, Error> {
         ask!(self, Ask::Routes(node), Reply::Routes)

@@ -286,7 +286,7 @@ impl Client {
     /// One that also reaches the archive comes before all that do not, since a backup's node writes its manifest.
     pub(crate) async fn connected_node(&self, preferred: Option<&NodeStatus>) -> Option<Addr> {
         let leads = |replica: &&ReplicaStatus| replica.role == Role::Leader;
-        let lacks_archive = |node: &&NodeStatus| node.archive_trouble.is_some();
+        let lacks_archive = |node: &&NodeStatus| !node.archive.works();
         if let Some(node) = preferred.filter(|node| !lacks_archive(node) && node.replicas.iter().any(|it| leads(&it))) {
             return Some(node.addr.clone());
         }

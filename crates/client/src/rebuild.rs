@@ -90,13 +90,17 @@ impl Rebuilt {
     pub fn is_done(&self) -> bool {
         matches!(self.answers.last(), Some((_, Ok(RebuildProgress::Done | RebuildProgress::Gone))))
     }
+}
 
-    /// Whether it is only a replica that has missed its group's merge: the group went on without it, and its keys have a later owner.
-    fn has_merged_away(&self, mut markers: impl Iterator<Item = Marker>) -> bool {
-        let Wreck { group, prefix, epoch, .. } = self.wreck;
-        let is_later = |it: Marker| it.group != group && epoch.is_some_and(|own| it.epoch > own);
-        matches!(self.answers.last(), Some((_, Ok(RebuildProgress::Refused(Incomplete::Late | Incomplete::Out)))))
-            && markers.any(|it| it.prefix.contains(prefix.first()) && is_later(it))
+impl Wreck {
+    /// Whether its keys do without it. Its group has merged away if another has them in a later epoch. A split's new group is not
+    /// needed if its giver still has them, which only a leader can show.
+    fn is_needless(&self, marker: Marker, is_leaders: bool) -> bool {
+        marker.group != self.group
+            && match self.epoch {
+                Some(own) => marker.epoch > own && marker.prefix.contains(self.prefix.first()),
+                None => is_leaders && marker.prefix.covers(self.prefix),
+            }
     }
 }
 
@@ -106,10 +110,8 @@ impl Client {
     ///
     /// It needs the nodes' secret, and waits for as long as the copies go on. A rebuild that is left waiting for a place goes on in its node.
     pub async fn rebuild(&self, prefix: Prefix, from: &[String]) -> Result<Vec<Rebuilt>, Error> {
-        let asks = Vec::from_iter(self.addresses_for_trust().await?.into_iter().map(|node| Ask::Status(Some(node))));
-        let quick = self.with_timeout(Duration::from_secs(1));
-        let statuses = ask_all!(quick, asks, Reply::Status).flatten().map(|status| (status.addr.clone(), *status));
-        let running = Vec::from_iter(BTreeMap::from_iter(statuses).into_values());
+        let nodes = self.addresses_for_trust().await?;
+        let running = self.running(&nodes).await;
         let is_called = |given: &str, name: &str, addr: &Addr| given == name || given == addr.as_str();
         if let Some(unknown) = from.iter().find(|given| !running.iter().any(|it| is_called(given, &it.name, &it.addr)))
         {
@@ -125,10 +127,24 @@ impl Client {
             rebuilds.spawn(async move { Rebuilt { answers: client.try_survivors(named).await, wreck } });
         }
         let mut rebuilt = rebuilds.join_all().await;
-        let markers = running.iter().flat_map(|node| &node.replicas).filter_map(|it| it.marker);
-        rebuilt.retain(|it| !it.has_merged_away(markers.clone()));
+        if !rebuilt.iter().all(Rebuilt::is_done) {
+            // The shards that have been rebuilt may only now show that another is not needed.
+            let running = self.running(&nodes).await;
+            let replicas = running.iter().flat_map(|node| node.replicas.iter().map(move |it| (node, it)));
+            let owners = Vec::from_iter(replicas.filter_map(|(node, it)| Some((it.marker?, node.commits(it)))));
+            rebuilt.retain(|it| {
+                it.is_done() || !owners.iter().any(|&(marker, leads)| it.wreck.is_needless(marker, leads))
+            });
+        }
         rebuilt.sort_by_key(|it| it.wreck.prefix.first());
         Ok(rebuilt)
+    }
+
+    async fn running(&self, nodes: &[Addr]) -> Vec<NodeStatus> {
+        let (quick, asks) =
+            (self.with_timeout(Duration::from_secs(1)), nodes.iter().map(|it| Ask::Status(Some(it.clone()))));
+        let statuses = ask_all!(quick, asks, Reply::Status).flatten().map(|status| (status.addr.clone(), *status));
+        BTreeMap::from_iter(statuses).into_values().collect()
     }
 
     /// Goes on to the next only if the refusal is of that replica, and not of its shard.
@@ -164,21 +180,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_replica_that_was_late_or_out_and_whose_keys_have_a_later_owner_is_left_out() {
+    fn only_a_group_whose_keys_have_another_owner_is_left_out() {
         let [lower, upper] = Prefix::ROOT.halves().unwrap();
-        let is_left_out = |refusal, prefix, epoch, group| {
-            let survivor = Survivor { name: "n2".into(), addr: "n2:1".into(), replica: ReplicaId(1) };
-            let wreck = Wreck { group: GroupId(1), prefix: upper, epoch: Some(Epoch(5)), survivors: Vec::new() };
-            let rebuilt = Rebuilt { wreck, answers: vec![(survivor, Ok(RebuildProgress::Refused(refusal)))] };
-            rebuilt.has_merged_away([Marker { prefix, epoch: Epoch(epoch), group: GroupId(group) }].into_iter())
+        let is_left_out = |own: Option<u64>, prefix, epoch, group, is_leaders| {
+            let wreck = Wreck { group: GroupId(1), prefix: upper, epoch: own.map(Epoch), survivors: Vec::new() };
+            wreck.is_needless(Marker { prefix, epoch: Epoch(epoch), group: GroupId(group) }, is_leaders)
         };
-        assert!(is_left_out(Incomplete::Late, Prefix::ROOT, 6, 2), "merged");
-        assert!(is_left_out(Incomplete::Out, Prefix::ROOT, 6, 2), "merged by a crew");
-        assert!(!is_left_out(Incomplete::Out, upper, 5, 1), "out of a group that is still needed");
-        assert!(is_left_out(Incomplete::Late, upper, 7, 3), "merged and split off again");
-        assert!(!is_left_out(Incomplete::Late, Prefix::ROOT, 4, 2), "an earlier owner");
-        assert!(!is_left_out(Incomplete::Late, lower, 6, 2), "other keys");
-        assert!(!is_left_out(Incomplete::Late, upper, 6, 1), "the same group");
-        assert!(!is_left_out(Incomplete::BrokenLog, Prefix::ROOT, 6, 2), "the group may still be needed");
+        assert!(is_left_out(Some(5), Prefix::ROOT, 6, 2, false), "merged");
+        assert!(!is_left_out(Some(5), upper, 5, 1, true), "out of a group that is still needed");
+        assert!(is_left_out(Some(5), upper, 7, 3, false), "merged and split off again");
+        assert!(!is_left_out(Some(5), Prefix::ROOT, 4, 2, true), "an earlier owner");
+        assert!(!is_left_out(Some(5), lower, 6, 2, true), "other keys");
+        assert!(!is_left_out(Some(5), upper, 6, 1, true), "the same group");
+        assert!(is_left_out(None, Prefix::ROOT, 4, 2, true), "a split that is not sealed");
+        assert!(!is_left_out(None, Prefix::ROOT, 4, 2, false), "a follower that may have missed the seal");
+        assert!(!is_left_out(None, lower, 5, 2, true), "a split that is sealed");
     }
 }

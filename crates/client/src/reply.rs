@@ -59,6 +59,8 @@ pub enum Reply {
     Shipped(Result<wire::Shipped, Error>),
     /// For [`Ask::Scribing`](crate::Ask::Scribing).
     Scribing(Result<wire::Scribing, Error>),
+    /// For [`Ask::Backlogs`](crate::Ask::Backlogs).
+    Backlogs(Result<wire::Backlogs, Error>),
     /// A change with no result has been made.
     Done(Result<(), Error>),
     /// How many replicas may now vote.
@@ -410,6 +412,7 @@ pub(crate) enum Kind {
     Policy,
     Shipped,
     Scribing,
+    Backlogs,
     Done,
     Trusted,
     Audited,
@@ -494,6 +497,7 @@ impl Kind {
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
             (Kind::Rebuild, Answer::Rebuild(progress)) => Reply::Rebuild(Ok(progress)),
             (Kind::Shipped, Answer::Shipped(shipped)) => Reply::Shipped(Ok(*shipped)),
+            (Kind::Backlogs, Answer::Backlogs(backlogs)) => Reply::Backlogs(Ok(*backlogs)),
             (Kind::Scribing, Answer::Scribing(scribing)) => Reply::Scribing(Ok(*scribing)),
             (Kind::Backup, Answer::Backup(progress)) => Reply::Backup(Ok(progress)),
             (Kind::Salvage, Answer::Salvage(answer)) => Reply::Salvage(Ok(answer)),
@@ -534,6 +538,7 @@ impl Kind {
             Kind::Audited => Reply::Audited(Err(error)),
             Kind::Rebuild => Reply::Rebuild(Err(error)),
             Kind::Shipped => Reply::Shipped(Err(error)),
+            Kind::Backlogs => Reply::Backlogs(Err(error)),
             Kind::Scribing => Reply::Scribing(Err(error)),
             Kind::Backup => Reply::Backup(Err(error)),
             Kind::Salvage => Reply::Salvage(Err(error)),

@@ -148,6 +148,8 @@ pub enum Ask {
     Shipped(Addr),
     /// Ends in [`Reply::Scribing`]. Since format 6.
     Scribing(Addr),
+    /// Ends in [`Reply::Backlogs`]. Since format 7.
+    Backlogs(Addr),
     /// Ends in [`Reply::Salvage`], from that node, or from any.
     Salvage(Option<Addr>, Box<wire::SalvageStep>),
     /// Ends in [`Reply::Tokens`]: a page of them, from any node.
@@ -212,6 +214,7 @@ impl Ask {
             Ask::Status(_) | Ask::StatusThrough(..) => Kind::Status,
             Ask::Census(_) => Kind::Whole,
             Ask::Shipped(_) => Kind::Shipped,
+            Ask::Backlogs(_) => Kind::Backlogs,
             Ask::Scribing(_) => Kind::Scribing,
             Ask::Policy => Kind::Policy,
             Ask::PolicyVersion | Ask::NodeVersion(_) | Ask::ClearCap(_) => Kind::Done,
@@ -295,6 +298,7 @@ impl Ask {
             Ask::Resume(key) => (Op::Admin(AdminOp::Resume(key)), None),
             Ask::Admit(ref line) => (Op::Admin(AdminOp::Admit(line.clone())), None),
             Ask::Shipped(node) => (Op::Admin(AdminOp::Shipped), Some(node)),
+            Ask::Backlogs(node) => (Op::Admin(AdminOp::Backlogs), Some(node)),
             Ask::Scribing(node) => (Op::Admin(AdminOp::Scribing), Some(node)),
             Ask::Paused(node) => (Op::Admin(AdminOp::Paused), Some(node)),
             Ask::Salvage(node, step) => (Op::Admin(AdminOp::Salvage(step)), node),

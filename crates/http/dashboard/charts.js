@@ -4,9 +4,17 @@ import { card, h } from "./dom.js";
 import { ceiling, compact, time, whole, words } from "./format.js";
 
 const MIN_SPAN_S = 30;
+/** A point is the mean since the one before. Over so many of the usual intervals, that could hide an outage. */
+const MAX_INTERVALS = 6;
 
-export function charts({ trend: points, handoffs, receipts }) {
-  const trend = points.map((point) => ({ ...point, refused: sum(Object.values(point.refusals)) }));
+/** `end` names the time of the last point. */
+export function charts({ trend: points, handoffs, receipts, fresh_for_ms }, end) {
+  const endsGap = ({ at_s }, place) => 1000 * (at_s - points[place - 1]?.at_s) > MAX_INTERVALS * fresh_for_ms;
+  const trend = points.map((point, place) =>
+    endsGap(point, place)
+      ? { at_s: point.at_s, refusals: {} }
+      : { ...point, refused: sum(Object.values(point.refusals)) },
+  );
   const last = trend.at(-1);
   const span = Math.max(MIN_SPAN_S, last ? last.at_s - trend[0].at_s : 0);
   const x = (secondsAgo) => (100 * (1 - secondsAgo / span)).toFixed(2);
@@ -40,18 +48,18 @@ export function charts({ trend: points, handoffs, receipts }) {
       "div.ages",
       h("span", `${time(span * 1000)} ago`),
       name === "rate" && marks.length > 0 && h("span.key", "a handoff began"),
-      h("span", "now"),
+      h("span", end),
     );
     return card(`chart.${name}`, title, h("div.aside", now), h("div.plot", scale, plot, ages));
   }
 
   const waits = [h("span", "p50 ", h("b.second", time(last?.p50_ms))), h("span", "p99 ", h("b", time(last?.p99_ms)))];
-  const latest = (field) => h("b", last ? compact(last[field]) : "–");
+  const latest = (field, show = compact) => h("b", last?.[field] == null ? "–" : show(last[field]));
   const reason = commonestRefusal(trend);
   const refusals = [reason && h("span", `mostly ${words(reason)}`), latest("refused")];
   return h(
     "div.charts",
-    chart("rate", "Transfers a second", h("b", last ? whole(last.rate) : "–"), ["rate"], 10, compact),
+    chart("rate", "Transfers a second", latest("rate", whole), ["rate"], 10, compact),
     chart("wait", "Wait at the leader", waits, ["p99_ms", "p50_ms"], 2, time),
     chart("receipts", "Receipts in flight", h("b", whole(receipts)), ["receipts"], 10, compact),
     chart("rejections", "Rejections a second", latest("rejections"), ["rejections"], 2, compact),

@@ -18,21 +18,22 @@ export const FIELDS = [
 export function lookUp({ found }) {
   const input = ([name, label]) =>
     h("input", { name, placeholder: label, "aria-label": label, autocomplete: "off", spellcheck: "false" });
+  const asOf = found?.wanted?.at || found?.at?.toLocaleTimeString();
   return card(
     "lookup",
     "Look up",
-    h("div.aside", found?.at ? `As of ${found.at.toLocaleTimeString()}` : "Fill in what you know, or nothing to list accounts"),
+    h("div.aside", asOf ? `As of ${asOf}` : "Fill in what you know, or nothing to list accounts"),
     h("form", { name: "lookup" }, FIELDS.map(input), h("button", "Look up")),
     found && h("div.found", { "aria-live": "polite" }, result(found)),
   );
 }
 
 function result(found) {
-  const { problem, wanted, account, transfer, payer, matches, accounts, balances, next } = found;
+  const { problem, wanted, account, transfer, matches, accounts, balances, next } = found;
   const more = next && h("p", link("More accounts", { ...wanted, cursor: next }));
   if (problem) return h("p.trouble", problem);
-  if (transfer) return transferFacts(transfer, payer?.currency);
-  if (matches) return transfers(matches, wanted, payer?.currency);
+  if (transfer) return transferFacts(transfer);
+  if (matches) return transfers(matches, wanted);
   if (accounts ?? balances) return [accountList(accounts ?? balances, next), more];
   return account ? accountPage(found) : h("p.quiet", "Looking…");
 }
@@ -47,7 +48,7 @@ function accountPage({ account, statement, holds, labels, declines }) {
     accountFacts(account, labels.labels),
     entries(account, statement),
     part("Open holds", holds, ({ holds }) => openHolds(holds, currency)),
-    part("Declines", declines, (page) => transfers(page, { account: id, declines: true }, currency)),
+    part("Declines", declines, (page) => transfers(page, { account: id, declines: true })),
   ].flat(2);
 }
 
@@ -75,16 +76,18 @@ function openHolds(holds, currency) {
   return holds.length > 0 ? table(["Key", ">Amount", "Expires", "Reference"], holds.map(row)) : h("p.quiet", "It has none.");
 }
 
-/** A rejection names no currency, so unless its payer's is known its amount is in the smallest units. */
-function transfers({ transfers, next, unsearched }, wanted, payersCurrency) {
-  const row = ({ id, time, status, code, from, to, amount, currency, reference }) =>
+const outcome = (status, hasEnded) => (hasEnded ? "hold ended" : status);
+
+/** An amount whose currency is not known is in the smallest units. */
+function transfers({ transfers, next, unsearched }, wanted) {
+  const row = ({ id, time, status, hasEnded, code, from, to, amount, currency, reference }) =>
     h(
       "tr",
       h("td", moment(time)),
-      h("td", h(code ? "span.state.warning" : "span.state.ok", code ? words(code) : status)),
-      h("td.number", money(amount, currency ?? payersCurrency), ` ${currency ?? payersCurrency ?? "units"}`),
+      h("td", h(code ? "span.state.warning" : "span.state.ok", code ? words(code) : outcome(status, hasEnded))),
+      h("td.number", money(amount, currency), ` ${currency ?? "units"}`),
       h("td", accountLink(from)),
-      h("td", accountLink(to)),
+      h("td", status === "held" ? "–" : accountLink(to)),
       h("td", link(id, { account: from, key: id })),
       h("td.why", reference),
     );
@@ -137,14 +140,14 @@ function entries({ id, currency }, { entries, next }) {
   ];
 }
 
-function transferFacts({ id, status, code, from, to, amount, balance, time, ...terms }, currency) {
+function transferFacts({ id, status, hasEnded, code, from, to, amount, currency, balance, time, ...terms }) {
   const { fees = [], reference, refund_of, hold, expires_in_s, asked, cap, if_sequence, refundable, closes } = terms;
   const { caps = cap ? [cap] : [], drawn = {}, excess = {}, credited = {}, owed, still_held, replaces, token } = terms;
   const shares = (words, parts) => Object.entries(parts).map(([name, part]) => fact(`${words} ${name}`, money(part, currency)));
   return h(
     "dl",
     fact("Key", h("code", id)),
-    fact("Outcome", h(code ? "span.state.warning" : "span.state.ok", status, code && `: ${words(code)}`)),
+    fact("Outcome", h(code ? "span.state.warning" : "span.state.ok", outcome(status, hasEnded), code && `: ${words(code)}`)),
     fact("Amount", h("b", money(amount, currency))),
     fact("From", accountLink(from)),
     expires_in_s ? fact("A hold for", `${whole(expires_in_s)} s`) : fact("To", accountLink(to)),

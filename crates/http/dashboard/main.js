@@ -12,12 +12,25 @@ const REQUEST_TIMEOUT_MS = 20_000;
 const NOTICE_MS = 6000;
 /** An audit costs every shard a few entries, and is not shared among viewers as a status is. */
 const POLLS_AN_AUDIT = 15;
+/** A survey takes about this much longer while some other node is dead. After that, the status on show is called old. */
+const PATIENCE_MS = 2500;
+
+/** Whoever takes a stopped node's port reads what is sent there in the clear. So where TLS can be had, only a link's pass is. */
+const takesOnlyPasses = location.protocol === "http:" && "offersTls" in document.documentElement.dataset;
+const KEPT_AS = takesOnlyPasses ? "pass" : "token";
 
 const state = {
-  token: sessionStorage.getItem("token"),
-  asksForToken: false,
-  isAdmin: false,
+  takesOnlyPasses,
+  token: sessionStorage.getItem(KEPT_AS),
+  /** Why the token is of no use. Nothing is asked until there is another. */
+  refusal: null,
+  /** Whether the token may read only some accounts, and so no status. */
+  isNarrow: false,
+  /** Null until the cluster has said. */
+  isAdmin: null,
   status: null,
+  /** When that came, or else when it was first asked for. */
+  heardAt: Date.now(),
   audit: null,
   /** Why the status is stale. */
   trouble: null,
@@ -58,30 +71,45 @@ async function call(method, path, { body, reviver } = {}) {
 const isRefusal = (error) => error.status === 401 || error.status === 403;
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
+const interval = () => Math.max(POLL_MS, state.status?.fresh_for_ms ?? 0);
+const isWatching = () => !document.hidden && state.refusal == null && !state.isNarrow;
+
 async function watch() {
   for (let polls = 0; ;) {
-    const began = performance.now();
-    if (!document.hidden && !state.asksForToken) {
-      try {
-        const status = await call("GET", "v1/status");
-        if (!state.status) [state.isAdmin, polls] = [await isAdmin(), 0];
-        update({ status, trouble: null });
-        if (polls++ % POLLS_AN_AUDIT === 0) audit();
-      } catch (error) {
-        const trouble = error.status === 503 ? error.message : "This node does not answer";
-        update(isRefusal(error) ? { asksForToken: true, trouble: null } : { trouble });
-      }
+    const [began, token] = [performance.now(), state.token];
+    if (isWatching()) {
+      const news = await call("GET", "v1/status").then((status) => ({ status, trouble: null }), explain);
+      if (token !== state.token) continue;
+      if (!state.status) polls = 0;
+      update(news.status ? { ...news, heardAt: Date.now() } : news);
+      if (news.status && state.isAdmin == null) findOutIfAdmin(token);
+      if (news.status && polls++ % POLLS_AN_AUDIT === 0) audit();
     }
-    await pause(Math.max(POLL_MS, state.status?.fresh_for_ms ?? 0) - (performance.now() - began));
+    await pause(interval() - (performance.now() - began));
   }
 }
 
+/** What a failed call for the status changes. */
+async function explain(error) {
+  const readsAccounts = () => call("GET", "v1/accounts?limit=1").then(() => true, (error) => !isRefusal(error));
+  if (error.status === 403 && (await readsAccounts())) return { isNarrow: true, trouble: null };
+  if (isRefusal(error)) return { refusal: error.message, trouble: null };
+  return { trouble: error.status ? error.message : "This node does not answer" };
+}
+
+/** A node that is stopped fails no call. It only leaves one open. */
+function doubtOldStatus() {
+  const isOld = Date.now() - state.heardAt > interval() + PATIENCE_MS;
+  if (isOld && isWatching() && !state.trouble) update({ trouble: "This node does not answer, or is slow" });
+}
+
 /** Only an admin may list the tokens. This decides which buttons are shown, and the cluster what they may do. */
-function isAdmin() {
-  return call("GET", "v1/tokens").then(
+async function findOutIfAdmin(token) {
+  const isAdmin = await call("GET", "v1/tokens").then(
     () => true,
-    (error) => !isRefusal(error),
+    (error) => (isRefusal(error) ? false : null),
   );
+  if (token === state.token) update({ isAdmin });
 }
 
 async function audit() {
@@ -120,15 +148,25 @@ async function act(success, answer) {
   if (state.notice === notice) update({ notice: null });
 }
 
+/** The shard is let go at once, so that a second click can give no second order, to it or to its half. */
+function reshard(kind, prefix) {
+  update({ chosen: null });
+  act(`The ${kind} of ${star(prefix)} has begun`, call("POST", `v1/shards/${kind}`, { body: { prefix } }));
+}
+
 function useToken(token) {
-  if (token == null) sessionStorage.removeItem("token");
-  else sessionStorage.setItem("token", token);
-  update({ token, asksForToken: false, status: null, audit: null, found: null });
+  // No browser can send such a one.
+  const refusal = /[^!-~]/.test(token ?? "") ? "it has a space, a curly quote or an invisible character" : null;
+  if (token == null || refusal) sessionStorage.removeItem(KEPT_AS);
+  else sessionStorage.setItem(KEPT_AS, token);
+  const unknown = { isNarrow: false, isAdmin: null, status: null, trouble: null, audit: null, found: null };
+  update({ token, refusal, heardAt: Date.now(), ...unknown });
 }
 
 /** A browser never sends a link's fragment to a server. It is then taken out of the address bar and the history. */
 function takeTokenFromLink() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  const link = new URLSearchParams(location.hash.slice(1));
+  const token = link.get("pass") ?? link.get(KEPT_AS);
   history.replaceState(null, "", location.pathname);
   if (token) useToken(token);
 }
@@ -139,8 +177,8 @@ const actions = {
   pin: (pinned) => update({ pinned }),
   lookUp: (wanted) => lookUp(JSON.parse(wanted)),
   forget: () => useToken(null),
-  split: (prefix) => act(`The split of ${star(prefix)} has begun`, call("POST", "v1/shards/split", { body: { prefix } })),
-  merge: (prefix) => act(`The merge of ${star(prefix)} has begun`, call("POST", "v1/shards/merge", { body: { prefix } })),
+  split: (prefix) => reshard("split", prefix),
+  merge: (prefix) => reshard("merge", prefix),
   drain: (name) => confirm(`Move every replica off ${name}?`) && act(`${name} is draining`, setDrain("POST", name)),
   undrain: (name) => act(`${name} may take replicas again`, setDrain("DELETE", name)),
 };
@@ -151,7 +189,9 @@ addEventListener("click", (event) => {
 });
 addEventListener("submit", (event) => {
   event.preventDefault();
-  const typed = (name) => event.target.elements[name].value.trim();
+  const { elements } = event.target;
+  // A reference's outer spaces are a part of it.
+  const typed = (name) => (name === "reference" ? elements[name].value : elements[name].value.trim());
   if (event.target.name === "signIn") useToken(typed("token"));
   else lookUp(Object.fromEntries(FIELDS.map(([name]) => [name, typed(name)])));
 });
@@ -161,6 +201,10 @@ addEventListener("change", ({ target }) => {
   update({});
 });
 addEventListener("hashchange", takeTokenFromLink);
+addEventListener("visibilitychange", doubtOldStatus);
+// An earlier version kept a token there, which the next owner of the port could read.
+if (takesOnlyPasses) sessionStorage.removeItem("token");
 takeTokenFromLink();
 update({});
 watch();
+setInterval(doubtOldStatus, POLL_MS / 4);

@@ -14,25 +14,28 @@ function verdict({ health, findings }) {
 }
 
 export function page(state) {
-  const { status, asksForToken, trouble, notice } = state;
+  const { status, refusal, token, isNarrow, trouble, notice } = state;
+  // With no majority, only the nodes' secret gets a status.
+  const needsToken = refusal != null || (!status && trouble && token != null);
+  const main = (...parts) => h(trouble ? "main.stale" : "main", { "data-key": "cluster" }, ...parts);
+  const narrow = h("p.quiet", "This token reads only some accounts, so it is not shown the cluster.");
   return h(
     "body",
     masthead(state),
-    asksForToken
-      ? signIn(state)
-      : status && h(trouble ? "main.stale" : "main", { "data-key": "cluster" }, cluster(state)),
+    needsToken ? signIn(state) : isNarrow ? main(narrow, lookUp(state)) : status && main(cluster(state)),
     h("output", { "data-key": "notice" }, notice),
   );
 }
 
-function masthead({ status, asksForToken, token, trouble }) {
+function masthead({ status, refusal, token, trouble, heardAt }) {
   const figure = (value, name) => h("span", h("b", value), ` ${name}`);
   const count = (things, name) => figure(whole(things.length), things.length === 1 ? name : `${name}s`);
-  const isLive = status && !asksForToken;
+  const isLive = status && refusal == null;
+  const age = status && `. The figures are from ${new Date(heardAt).toLocaleTimeString()}`;
   return h(
     "header.masthead",
     h("h1", h("img", { src: "dashboard/penny.svg", alt: "" }), "Pennyrail"),
-    trouble ? h("span.health.critical", trouble) : isLive && h(`span.health.${status.health}`, verdict(status)),
+    trouble ? h("span.health.critical", trouble, age) : isLive && h(`span.health.${status.health}`, verdict(status)),
     h(
       "div.figures",
       isLive && [
@@ -40,7 +43,7 @@ function masthead({ status, asksForToken, token, trouble }) {
         count(status.shards, "shard"),
         count(status.nodes, "node"),
       ],
-      isLive && token != null && h("button.plain", { "data-do": "forget" }, "Sign out"),
+      refusal == null && token != null && h("button.plain", { "data-do": "forget" }, "Sign out"),
     ),
   );
 }
@@ -57,13 +60,27 @@ function cluster(state) {
   return [
     h("ul.findings", state.status.findings.map(finding)),
     keySpace(state),
-    charts(state.status),
+    charts(state.status, state.trouble ? "then" : "now"),
     lookUp(state),
     h("div.columns", handoffs(state), h("div.stack", zones(state), nodes(state), audit(state))),
   ];
 }
 
-function signIn({ token }) {
+function signIn({ token, refusal, takesOnlyPasses }) {
+  const why = token != null && refusal != null && h("p.trouble", `The cluster does not let that token read: ${refusal}.`);
+  if (takesOnlyPasses) {
+    return h(
+      "form.card",
+      h("h2", "A link, please"),
+      h("p.quiet", "Open the one that ", h("code", "pennyrail up"), " has printed. It works until its node stops."),
+      h(
+        "p.quiet",
+        "A token is taken only ",
+        h("a", { href: `https://${location.host}/` }, "over TLS"),
+        ". First have your browser trust the file that it named as PENNYRAIL_CA.",
+      ),
+    );
+  }
   return h(
     "form.card",
     { name: "signIn" },
@@ -84,6 +101,6 @@ function signIn({ token }) {
       }),
       h("button", "Open"),
     ),
-    token != null && h("p.trouble", "The cluster does not let that token read."),
+    why,
   );
 }

@@ -112,11 +112,11 @@ export function audit({ audit }) {
     h(
       "tr",
       h("td", h("b", code)),
+      h("td", h(balanced ? "span.state.serving" : "span.state.dead", balanced ? "adds up" : "does not add up")),
       h("td", decimalsChooser(code)),
       [customers, balances, in_flight, supply].map((amount) => h("td.number", amount == null ? "–" : money(amount, code))),
-      h("td.number", h(balanced ? "span.state.serving" : "span.state.dead", balanced ? "adds up" : "does not add up")),
     );
-  const headings = ["Currency", "Decimals", ">Customers hold", ">In accounts", ">In flight", ">Supply", ""];
+  const headings = ["Currency", "", "Decimals", ">Customers hold", ">In accounts", ">In flight", ">Supply"];
   return card(
     "audit",
     "Audit",

@@ -1,12 +1,15 @@
 //! The dashboard's files, from inside the binary. They hold no data: the page asks the API, with its viewer's token.
 
+use std::sync::{Arc, LazyLock};
+
 use axum::{
+    Extension,
     extract::Path,
     http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS},
     response::{IntoResponse, Response},
 };
 
-use crate::{Problem, Segment};
+use crate::{ConnectionAuth, Problem, Segment};
 
 /// The page may hold an admin's token. So it loads nothing from elsewhere, sends nothing there, and cannot be framed.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -31,8 +34,10 @@ const FILES: &[(&str, &str)] = files![
     "tables.js"
 ];
 
-pub async fn page() -> Response {
-    serve("text/html; charset=utf-8", PAGE)
+/// Where TLS can be had, the page sends no token without it.
+pub async fn page(connection: Extension<Arc<ConnectionAuth>>) -> Response {
+    static WITH_TLS: LazyLock<String> = LazyLock::new(|| PAGE.replacen("<html", "<html data-offers-tls", 1));
+    serve("text/html; charset=utf-8", if connection.is_tls_optional() { &WITH_TLS } else { PAGE })
 }
 
 pub async fn file(wanted: Segment) -> Result<Response, Problem> {

@@ -300,6 +300,10 @@ impl ConnectionAuth {
         self.is_revoking_itself.store(true, SeqCst);
     }
 
+    pub(crate) fn is_tls_optional(&self) -> bool {
+        self.keyring.is_tls_optional
+    }
+
     /// Whether the node knows which tokens are valid.
     pub(crate) fn takes_tokens(&self) -> bool {
         self.keyring.is_current()

@@ -157,5 +157,7 @@ pub async fn metrics(
         Some(itself) => Some(own.shipped(itself.clone()).await?),
         None => None,
     };
-    Ok(([(CONTENT_TYPE, METRICS_MEDIA_TYPE)], monitor::metrics(node, nodes, shipped, feed.refusals())).into_response())
+    let waiting = monitor::Waiting::at(&node, own.seeds()[0].clone(), &own).await?;
+    let page = monitor::metrics(node, waiting, nodes, shipped, feed.refusals());
+    Ok(([(CONTENT_TYPE, METRICS_MEDIA_TYPE)], page).into_response())
 }

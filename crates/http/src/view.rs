@@ -522,7 +522,7 @@ pub struct ArchiveHealth {
 impl From<&wire::NodeStatus> for Health {
     fn from(node: &wire::NodeStatus) -> Health {
         let backlog = node.replicas.iter().map(|replica| replica.unarchived).max().unwrap_or(0);
-        let archive = ArchiveHealth { trouble: node.archive_trouble.clone(), backlog, budget: node.archive_budget };
+        let archive = ArchiveHealth { trouble: node.archive.clone().into(), backlog, budget: node.archive_budget };
         Health { status: "ok", node: node.name.to_string(), archive }
     }
 }

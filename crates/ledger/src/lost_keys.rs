@@ -24,6 +24,11 @@ impl Shard {
         last_date(self.cursors.get(HELD_BACK, self.loading()?.plan.marker.prefix.first()))
     }
 
+    /// Whether it holds back the keys of any payer that it serves.
+    pub fn holds_keys_back(&self) -> bool {
+        self.served().is_some_and(|served| self.cursors.under(HELD_BACK, served).any(|it| last_date(it).is_some()))
+    }
+
     /// Whether this transfer must wait if it is new. Loads and refills go by the balances that they find, so theirs need not.
     #[inline]
     pub fn holds_back(&self, transfer: Transfer) -> bool {

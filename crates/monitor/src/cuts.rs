@@ -16,21 +16,23 @@ use client::{Client, Error, Unknown};
 use types::Prefix;
 use wire::{Addr, Role, Unavailable};
 
-use crate::{Survey, shards, survey::ask_each};
+use crate::{Shard, Survey, links, shards, survey::ask_each};
 
 /// A node gives another a second to answer, and needs some time to say that it has not.
-const REACH_TIMEOUT: Duration = Duration::from_millis(1_500);
+pub(crate) const REACH_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The nodes that a spare calls before it is taken to be cut off. One or two of them may have failed since the survey.
 const NODES_CALLED: usize = 3;
 /// The most pairs that each step of an ordinary survey tries, unless the ring alone is longer. That is every pair of up to 16
 /// delegates. Each pair may cost its nodes a new peer.
 const MAX_PAIRS: usize = 128;
+/// Within shards, each node makes one call for so many of those pairs. That is every link in a cluster of about 32 nodes.
+const PAIRS_A_CALL: usize = 8;
 
 /// The nodes of a working shard that its leader hears. Many shards may have the same.
 type Set = Vec<Addr>;
 
 impl Survey {
-    /// Fills in `cut_off`, `parted` and `untried_links`.
+    /// Fills in `cut_off`, `parted`, `cut_links` and `untried_links`.
     pub async fn probe_links(self, client: &Client) -> Survey {
         self.probe_links_up_to(MAX_PAIRS, client).await
     }
@@ -41,10 +43,13 @@ impl Survey {
     }
 
     async fn probe_links_up_to(self, max_pairs: usize, client: &Client) -> Survey {
-        let sets = self.working_sets();
-        let (cut_off, (parted, untried_links)) =
-            tokio::join!(self.probe_spares(client, &sets), self.probe_sets(client, &sets, max_pairs));
-        Survey { cut_off, parted, untried_links, ..self }
+        let (sets, shards) = (self.working_sets(), shards::shards(&self));
+        let (cut_off, (parted, untried_between), (cut_links, untried_within)) = tokio::join!(
+            self.probe_spares(client, &sets, &shards),
+            self.probe_sets(client, &sets, max_pairs),
+            links::probe(&self, &shards, client, max_pairs / PAIRS_A_CALL),
+        );
+        Survey { cut_off, parted, cut_links, untried_links: untried_between + untried_within, ..self }
     }
 
     /// The parted pairs, and the number of links about which nothing was learned. One call between two delegates shows that all
@@ -104,12 +109,16 @@ impl Survey {
         pairs
     }
 
-    async fn probe_spares(&self, client: &Client, sets: &BTreeMap<Set, Vec<Prefix>>) -> BTreeSet<Addr> {
+    async fn probe_spares(
+        &self,
+        client: &Client,
+        sets: &BTreeMap<Set, Vec<Prefix>>,
+        shards: &[Shard],
+    ) -> BTreeSet<Addr> {
         let serving = Vec::from_iter(BTreeSet::from_iter(sets.keys().flatten()));
         if serving.is_empty() {
             return BTreeSet::new();
         }
-        let shards = shards::shards(self);
         let voters = BTreeSet::from_iter(shards.iter().flat_map(|shard| &shard.addresses));
         let joined = self.up().filter(|node| node.cluster_config.is_some());
         let spares = joined.map(|node| &node.addr).chain(&self.withheld).filter(|addr| !voters.contains(addr));
@@ -167,16 +176,22 @@ fn failures<T>(outcomes: Vec<(T, Option<bool>)>, untried: &mut usize) -> Vec<T> 
     outcomes.into_iter().filter(|(_, outcome)| *outcome == Some(false)).map(|(tried, _)| tried).collect()
 }
 
-/// Whether any of the nodes gets an answer from any of the others. None if that rests on a node that does not say. One that has no
-/// record of the other says to try again.
+/// None if the calling node does not say. One that has no record of the other says to try again.
+pub(crate) fn is_reached(answer: &Result<bool, Error>) -> Option<bool> {
+    match answer {
+        Ok(is_reached) => Some(*is_reached),
+        Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))) => Some(false),
+        Err(_) => None,
+    }
+}
+
+/// Whether any of the nodes gets an answer from any of the others. None if that rests on a node that does not say.
 async fn get_through(client: Client, nodes: Set, others: Set) -> Option<bool> {
     let call_all = |client: Client, node| {
         let others = others.clone();
         async move { client.with_timeout(REACH_TIMEOUT).reach(&node, &others).await }
     };
     let answers = Vec::from_iter(ask_each(&client, nodes, call_all).await.into_iter().flat_map(|(_, answers)| answers));
-    let has_failed = |answer: &Result<bool, Error>| {
-        matches!(answer, Ok(false) | Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))))
-    };
+    let has_failed = |answer| is_reached(answer) == Some(false);
     if answers.contains(&Ok(true)) { Some(true) } else { answers.iter().all(has_failed).then_some(false) }
 }

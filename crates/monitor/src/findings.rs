@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use wire::{Addr, Intent, LeaseStatus, Member, NodeStatus, Spread, Stage};
 
 use crate::{
-    Node, NodeState, Shard, ShardState, Status, Survey, refusals,
+    Node, NodeState, Shard, ShardState, Status, Survey, links, refusals, waiting,
     wording::{finding, list, nodes, shards},
     zones,
 };
@@ -74,9 +74,9 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         lease(survey),
         unwritable_fence(survey),
         tied_clocks(survey),
-        paused(survey),
+        waiting::paused(survey),
         awaits_archive(status),
-        leaderless(status),
+        leaderless(status, survey),
         other_versions(status, survey),
         left_behind(status),
         zones::out(status),
@@ -85,6 +85,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         withheld(status),
         cut_off(status, survey),
         parted(status, survey),
+        links::cut(status, survey),
         short(status, survey, spread).or_else(|| short_receivers(survey)),
         shared_machines(status, survey),
         zones::crowded(status, survey),
@@ -94,12 +95,14 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         lost_files(survey),
         backup_overdue(survey).filter(|_| could_back_up),
         crate::shipped::overdue(survey.shipped).filter(|_| could_back_up),
+        waiting::held_back(survey),
         receipts(status),
         clocks(status),
         slow(status),
         out_of_memory(status),
         disks_filling(survey),
         http_saturated(status),
+        waiting::overdue_holds(survey),
         untried(survey),
         zones::too_few(status),
         upgrading(status),
@@ -330,8 +333,15 @@ fn awaits_archive(status: &Status) -> Option<Finding> {
     finding(Severity::Critical, "awaits_archive", summary, advice)
 }
 
-fn leaderless(status: &Status) -> Option<Finding> {
-    let leaderless = shards(status, |shard| shard.state == ShardState::Leaderless)?;
+fn leaderless(status: &Status, survey: &Survey) -> Option<Finding> {
+    let is_leaderless = |shard: &Shard| shard.state == ShardState::Leaderless;
+    if let Some(stuck) = shards(status, |shard| is_leaderless(shard) && survey.long_unled.contains(&shard.group)) {
+        let summary = format!("No leader for over a second, and so no payments, for {stuck}.");
+        let advice =
+            "Check that its nodes reach each other and have CPU to spare, and bring back any that does not answer.";
+        return finding(Severity::Critical, "no_leader", summary, advice);
+    }
+    let leaderless = shards(status, is_leaderless)?;
     let advice = "An election takes under a second. If this lasts, check that the nodes can reach each other.";
     finding(Severity::Warning, "no_leader", format!("No leader just now for {leaderless}."), advice)
 }
@@ -434,8 +444,9 @@ fn parted(status: &Status, survey: &Survey) -> Option<Finding> {
 
 fn untried(survey: &Survey) -> Option<Finding> {
     let links = Some(survey.untried_links).filter(|&links| links > 0)?;
-    let summary =
-        format!("Of the links between shards, {links} went untried. A cut there shows once a payment meets it.");
+    let summary = format!(
+        "Of the links between shards and within them, {links} went untried. A cut there shows once a payment meets it."
+    );
     finding(
         Severity::Ok,
         "links_untried",
@@ -604,14 +615,6 @@ fn disks_filling(survey: &Survey) -> Option<Finding> {
     let summary = format!("The disk is nearly full on {}.", list(low.collect())?);
     let advice = "Free some space there, or enlarge the disk, or drain the node. A node stops when a write fails.";
     finding(Severity::Warning, "disk_nearly_full", summary, advice)
-}
-
-fn paused(survey: &Survey) -> Option<Finding> {
-    let shards = list(survey.paused.iter().map(|prefix| format!("{prefix}*")).collect())?;
-    let summary = format!("A salvage or an operator has paused accounts in {shards}, so they pay nothing new.");
-    let advice = "Send the requests that it may have lost again, and then run `pennyrail resume`. A backup from before that \
-                  restores as paused.";
-    finding(Severity::Critical, "paused", summary, advice)
 }
 
 fn tied_clocks(survey: &Survey) -> Option<Finding> {

@@ -7,6 +7,7 @@ mod cuts;
 mod findings;
 mod fleet;
 mod handoffs;
+mod links;
 mod log_marks;
 mod metrics;
 mod nodes;
@@ -18,6 +19,7 @@ mod shipped;
 mod status;
 mod survey;
 mod trend;
+mod waiting;
 mod wording;
 mod zones;
 
@@ -34,6 +36,7 @@ pub use shared::Monitor;
 pub use status::{Backup, Status};
 pub use survey::Survey;
 pub use trend::Point;
+pub use waiting::Waiting;
 pub use zones::Zone;
 
 fn millis(time: std::time::Duration) -> f64 {

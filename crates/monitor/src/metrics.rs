@@ -13,7 +13,10 @@ use prometheus_client::{
 use strum::VariantArray;
 use wire::{Condition, Histogram, HttpStatus, Intent, NodeRecord, NodeStatus, ReplicaStatus, Role, Stage, Unavailable};
 
-use crate::log_marks::{LogMarkOutcome, LogMarks, log_marks};
+use crate::{
+    Waiting,
+    log_marks::{LogMarkOutcome, LogMarks, log_marks},
+};
 
 pub const METRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -23,7 +26,13 @@ pub fn lists_nodes(node: &NodeStatus) -> bool {
 }
 
 /// `nodes` and `shipped` must be empty unless it [`lists_nodes`].
-pub fn metrics(node: NodeStatus, nodes: Vec<NodeRecord>, shipped: Option<wire::Shipped>, feed_refusals: u64) -> String {
+pub fn metrics(
+    node: NodeStatus,
+    waiting: Waiting,
+    nodes: Vec<NodeRecord>,
+    shipped: Option<wire::Shipped>,
+    feed_refusals: u64,
+) -> String {
     let (mut registry, mut page) = (Registry::with_prefix("pennyrail"), String::new());
     let help = "Requests for the change feed that were beyond their token's share of the node";
     registry.register("feed_refusals", help, ConstCounter::new(feed_refusals));
@@ -31,13 +40,13 @@ pub fn metrics(node: NodeStatus, nodes: Vec<NodeRecord>, shipped: Option<wire::S
         let help = "Since the shipped log's newest whole cut, or since this node began to expect one";
         registry.register("cut_age_seconds", help, ConstGauge::new(shipped.exposure().as_secs_f64()));
     }
-    registry.register_collector(Box::new(Metrics(node, nodes)));
+    registry.register_collector(Box::new(Metrics(node, nodes, waiting)));
     text::encode(&mut page, &registry).expect("metrics could not be encoded");
     page
 }
 
 #[derive(Debug)]
-struct Metrics(NodeStatus, Vec<NodeRecord>);
+struct Metrics(NodeStatus, Vec<NodeRecord>, Waiting);
 
 impl Collector for Metrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
@@ -84,8 +93,8 @@ impl Metrics {
     }
 
     fn node(&self, page: &mut Page) -> fmt::Result {
-        let node = &self.0;
-        let is_full = node.condition == Condition::OutOfMemory;
+        let (node, backlogs) = (&self.0, &self.2.backlogs);
+        let is_full = node.condition == Condition::OutOfMemory || backlogs.unfit.is_out_of_memory;
         let (lease, space) = (node.facts.lease.clone().unwrap_or_default(), node.facts.disk_space);
         let count = |is_such: fn(&&ReplicaStatus) -> bool| node.replicas.iter().filter(is_such).count() as f64;
         let served = self.led().filter(|leader| self.serves(leader)).filter_map(|leader| leader.marker);
@@ -107,7 +116,18 @@ impl Metrics {
                 "Shards that it leads, and that serve nothing until the archive answers.",
                 self.led().filter(|leader| !leader.vouched && !leader.outdated).count() as f64,
             ),
-            ("archive_up", "1 unless it fails to use the archive.", u8::from(node.archive_trouble.is_none()).into()),
+            (
+                "archive_up",
+                "1 if it has used the archive, and has not failed since.",
+                u8::from(node.archive.works()).into(),
+            ),
+            ("paused_shards", "Shards that it leads, and that have paused accounts.", self.2.paused.len() as f64),
+            (
+                "held_back_shards",
+                "Shards that it leads, and that hold back a restore's lost keys.",
+                backlogs.held_back.len() as f64,
+            ),
+            ("overdue_holds", "Holds on its shards that are overdue by over 5 seconds.", backlogs.overdue_holds as f64),
             ("out_of_memory", "1 if it has no memory for more accounts.", u8::from(is_full).into()),
             ("unreached_shards", "Shards to which its calls have lately timed out.", node.facts.unreached.len() as f64),
             ("lease_left_seconds", "Until it stops serving, unless it renews its lease.", lease.left.as_secs_f64()),
@@ -171,9 +191,7 @@ impl Metrics {
     }
 
     fn serves(&self, leader: &ReplicaStatus) -> bool {
-        let is_formed = self.0.is_formed(&leader.roster);
-        let is_stopped = self.0.facts.lacks_lease() || self.0.facts.are_clocks_tied;
-        is_formed && !is_stopped && leader.vouched && !leader.outdated && !is_sealed_whole(leader)
+        self.0.serves(leader) && !self.0.facts.are_clocks_tied && !is_sealed_whole(leader)
     }
 }
 

@@ -65,7 +65,11 @@ pub(crate) fn nodes(survey: &Survey, shards: &[Shard]) -> Vec<Node> {
     let are_all_placed = shards.iter().all(|shard| shard.is_placed);
     let node = |node_record: &NodeRecord| {
         let votes = *votes.get(&node_record.addr).unwrap_or(&0);
-        let node = Node::new(node_record, survey.statuses.get(&node_record.addr), votes, are_all_placed);
+        let mut node = Node::new(node_record, survey.statuses.get(&node_record.addr), votes, are_all_placed);
+        if let Some(unfit) = survey.waiting.get(&node_record.addr).map(|it| it.backlogs.unfit) {
+            node.slow |= unfit.is_slow;
+            node.out_of_memory |= unfit.is_out_of_memory;
+        }
         let is_scribe = survey.scribing.get(&node_record.addr).is_some_and(|it| !it.posts.is_empty());
         match node.state {
             _ if survey.withheld.contains(&node_record.addr) => Node { state: NodeState::Withheld, ..node },
@@ -105,7 +109,9 @@ impl Node {
             leads: held.iter().filter(|replica| replica.role == Role::Leader).count(),
             clock_error_ms: status.map_or(0, |status| status.clock_error_ms),
             newest_format: status.map_or(node_record.formats, |status| status.formats).newest.0,
-            archive_trouble: status.and_then(|status| status.archive_trouble.clone()),
+            archive_trouble: status
+                .filter(|it| it.cluster_config.is_some() || it.archive.fails())
+                .and_then(|it| it.archive.clone().into()),
         }
     }
 

@@ -14,7 +14,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until},
 };
-use wire::{Addr, Condition, Denial, NodeStatus, Role};
+use wire::{Addr, Condition, Denial, NodeStatus};
 
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that takes longer to give its status is passed over.
@@ -41,8 +41,8 @@ pub enum NotReady {
     )]
     OtherCredentials,
     #[error(
-        "some shard is not known to have all its copies on machines that stay and reach the archive, so stop no other \
-         machine yet; see `pennyrail status`, and point load balancers at /servez"
+        "some shard is not known to have all its copies on machines that stay, and reach each other and the archive, so \
+         stop no other machine yet; see `pennyrail status`, and point load balancers at /servez"
     )]
     NotWhole,
 }
@@ -161,12 +161,6 @@ async fn find_working_leader(client: &Client, nodes: impl IntoIterator<Item = Ad
     None
 }
 
-/// Whether the node has its lease, and a replica there leads a shard, has all its voters appointed, and hears a quorum of them.
 fn has_working_leader(node: &NodeStatus) -> bool {
-    !node.facts.lacks_lease()
-        && node.replicas.iter().any(|it| {
-            let is_formed = node.is_formed(&it.roster);
-            let has_quorum = it.roster.is_quorum(|voter| !it.missing.contains(&voter));
-            it.role == Role::Leader && it.marker.is_some() && is_formed && has_quorum && it.vouched && !it.outdated
-        })
+    node.replicas.iter().any(|it| node.commits(it))
 }

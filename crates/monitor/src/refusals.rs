@@ -17,8 +17,7 @@ pub fn cure_for(reason: Unavailable) -> Option<&'static str> {
         // A shard that stays without an owner has a finding of its own, and a token's rate is the operator's choice.
         NoOwner | NotCredited | Searching | TooFast => return None,
         Overloaded | Crowded | SearchesFull => "If this lasts, spread callers over more nodes, or add machines.",
-        // It is counted as `Crowded`.
-        Paused => return None,
+        Paused => "Send the lost requests again, and run `pennyrail resume`.",
         TooFewNodes | OutOfMemory => "Add machines.",
         Unreachable => "Check the nodes of the payees' shards, and the network to them.",
         FutureId => "Check the callers' clocks, and the nodes'.",

@@ -3,6 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use client::Routes;
+use placement::survival::Standing;
 use serde::Serialize;
 use types::{GroupId, Prefix};
 use utoipa::ToSchema;
@@ -23,9 +24,14 @@ pub struct Shard {
     /// Their addresses, since two nodes can have one name.
     #[serde(skip)]
     pub addresses: Vec<Addr>,
-    /// The same without a voter that is being replaced, each with whether it counts towards a majority just now.
+    /// The same without a voter that is being replaced.
     #[serde(skip)]
-    pub staying: Vec<(Addr, bool)>,
+    pub staying: Vec<Addr>,
+    #[serde(skip)]
+    pub group: GroupId,
+    /// What it has been shown to have.
+    #[serde(skip)]
+    pub standing: Standing,
     /// Those of them that are dead, have lost their disk, or do not keep up with the leader.
     pub missing: Vec<String>,
     /// Those of the missing that answer, but from another data folder than the one that held the replica.
@@ -119,10 +125,13 @@ pub(crate) fn shards(survey: &Survey) -> Vec<Shard> {
         let scribes = latest.and_then(|it| scribes.get(&it)).map_or(&[][..], |it| it);
         let name_of = |it: &Scribe| names.get(&it.addr).map_or_else(|| it.addr.to_string(), |name| name.to_string());
         let is_missing = |it: &&Scribe| survey.scribing.get(&it.addr).is_none_or(|own| own.page(it.post).is_none());
+        let mut shard = Shard::new(prefix, route, replicas, wanted, survey, &name);
+        let working = scribes.iter().filter(|it| !is_missing(it)).map(|it| it.addr.clone());
+        shard.standing.scribes = (!scribes.is_empty()).then(|| working.collect());
         Shard {
             scribes: scribes.iter().map(name_of).collect(),
             missing_scribes: scribes.iter().filter(is_missing).map(name_of).collect(),
-            ..Shard::new(prefix, route, replicas, wanted, survey, &name)
+            ..shard
         }
     };
     let (mut shards, mut left) = (Vec::new(), vec![Prefix::ROOT]);
@@ -246,7 +255,18 @@ impl Shard {
             leader: leader.and_then(|leader| leader.roster.member(leader.replica)).map(name),
             replicas: voters.iter().map(name).collect(),
             addresses: voters.iter().map(|voter| voter.addr.clone()).collect(),
-            staying: staying.map(|voter| (voter.addr.clone(), !is_missing(&voter))).collect(),
+            staying: staying.clone().map(|voter| voter.addr.clone()).collect(),
+            group: route.marker.group,
+            standing: Standing {
+                voters: staying.clone().count(),
+                sound: staying
+                    .filter(|it| !is_missing(it))
+                    .filter_map(|it| survey.statuses.get(&it.addr))
+                    .map(Into::into)
+                    .collect(),
+                leader: leader.and_then(|leader| leader.roster.member(leader.replica)).map(|it| it.addr.clone()),
+                scribes: None,
+            },
             missing,
             wiped: wiped.map(name).collect(),
             broken_logs: voters.iter().filter(has_broken_log).map(name).collect(),

@@ -3,12 +3,13 @@
 //! **Invariant:** however many viewers it has, and however large the cluster, a monitor asks about
 //! [`NODES_A_SECOND`] nodes a second at most. With no viewer it asks nobody.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use client::{Client, Error};
 use tokio::{sync::Mutex, time::Instant};
+use types::GroupId;
 
-use crate::{Status, Survey, refusals::Refusals, trend::Trend};
+use crate::{Status, Survey, refusals::Refusals, survey::unled, trend::Trend};
 
 const NODES_A_SECOND: u32 = 100;
 /// A little under a second, so that a viewer who asks each second is never given the same survey twice.
@@ -26,6 +27,7 @@ struct Latest {
     trend: Trend,
     trend_began: Instant,
     refusals: Refusals,
+    unled: BTreeSet<GroupId>,
 }
 
 impl Monitor {
@@ -45,9 +47,13 @@ async fn refresh(latest: &mut Option<Latest>, client: &Client) -> Result<Arc<Sta
     let survey = Survey::take(client).await?.probe_links(client).await;
     // A viewer who keeps looking need not wait for a second reading.
     let survey = match latest.as_ref().filter(|last| began < last.stale_at + 2 * SHORTEST_REST) {
-        Some(last) => Survey { refusal_rates: survey.refusals.rates_since(&last.refusals), ..survey },
-        None => survey.measure_refusals(client).await,
+        Some(last) => {
+            let long_unled = &last.unled & &unled(survey.up());
+            Survey { refusal_rates: survey.refusals.rates_since(&last.refusals), long_unled, ..survey }
+        }
+        None => survey.look_again(client).await,
     };
+    let unled = unled(survey.up());
     let recent = latest.take().filter(|latest| began < latest.stale_at + ABSENCE);
     let (mut trend, trend_began) = recent.map_or((Trend::default(), began), |last| (last.trend, last.trend_began));
 
@@ -55,7 +61,7 @@ async fn refresh(latest: &mut Option<Latest>, client: &Client) -> Result<Arc<Sta
     trend.add(&survey, status.receipts, began - trend_began);
     status.trend = trend.points.iter().cloned().collect();
     let (status, stale_at) = (Arc::new(status), began + rest(survey.asked()));
-    *latest = Some(Latest { status: status.clone(), stale_at, trend, trend_began, refusals: survey.refusals });
+    *latest = Some(Latest { status: status.clone(), stale_at, trend, trend_began, refusals: survey.refusals, unled });
     Ok(status)
 }
 

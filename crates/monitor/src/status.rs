@@ -69,7 +69,7 @@ impl Status {
                 Origin::Empty | Origin::Replacement(_) => None,
             }),
             format: survey.up().filter(|node| node.cluster_config.is_some()).map(|node| node.format.0).max(),
-            zones: zones::zones(&nodes, &shards),
+            zones: zones::zones(&nodes, &shards, survey),
             nodes,
             fleet: Fleet::of(survey),
             shards,

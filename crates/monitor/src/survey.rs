@@ -13,11 +13,11 @@ use tokio::{
 };
 use types::{GroupId, Handoff, Marker};
 use wire::{
-    Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Route,
-    Stage, Unavailable,
+    Addr, ArchiveState, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role,
+    Roster, Route, Stage, Unavailable,
 };
 
-use crate::refusals::Refusals;
+use crate::{Waiting, refusals::Refusals};
 
 /// A node that takes longer than this to speak of itself is asked through others, and is taken to be dead if they get no answer either.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -50,26 +50,34 @@ pub struct Survey {
     pub parted: Vec<[Vec<Addr>; 2]>,
     /// The links between working shards that it has not tried, or of which it was told nothing.
     pub untried_links: usize,
-    /// The shards that have paused accounts.
-    pub paused: BTreeSet<types::Prefix>,
+    /// The pairs of one shard's nodes, each in order, between which it has found no call to get through.
+    pub cut_links: BTreeSet<[Addr; 2]>,
+    pub waiting: BTreeMap<Addr, Waiting>,
     /// None before format 6, or if the node that was asked gave no answer.
     pub shipped: Option<wire::Shipped>,
     /// What the nodes that may have scribes, or be one, have said of that.
     pub scribing: BTreeMap<Addr, wire::Scribing>,
     pub(crate) refusals: Refusals,
-    /// Refusals a second. It takes two readings, as [`Survey::measure_refusals`] makes.
+    /// Refusals a second. It takes two readings, as [`Survey::look_again`] makes.
     pub(crate) refusal_rates: BTreeMap<Unavailable, f64>,
+    /// The groups that had no leader at either of those readings.
+    pub(crate) long_unled: BTreeSet<GroupId>,
 }
 
-/// Only a restore brings a pause.
-async fn find_paused(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>) -> BTreeSet<types::Prefix> {
-    let may_have_any = |node: &&NodeStatus| {
-        node.cluster_config.is_some_and(|it| it.origin != wire::Origin::Empty)
-            && node.replicas.iter().any(|it| it.role == Role::Leader)
+async fn find_waiting(client: &Client, statuses: &BTreeMap<Addr, NodeStatus>) -> BTreeMap<Addr, Waiting> {
+    let ask = |client: Client, addr: Addr| {
+        let node = statuses[&addr].clone();
+        async move { Waiting::at(&node, addr, &client).await }
     };
-    let nodes = statuses.values().filter(may_have_any).map(|node| node.addr.clone()).collect();
-    let answers = ask_each(client, nodes, |client, node| async move { client.paused_shards(node).await }).await;
-    answers.into_iter().flat_map(|(_, shards)| shards.unwrap_or_default()).collect()
+    let answers = ask_each(client, statuses.keys().cloned().collect(), ask).await;
+    answers.into_iter().filter_map(|(node, waiting)| Some((node, waiting.ok()?))).collect()
+}
+
+/// The groups of which these nodes have replicas, and no leader.
+pub(crate) fn unled<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> BTreeSet<GroupId> {
+    let (leaders, others): (Vec<_>, Vec<_>) = nodes.flat_map(|it| &it.replicas).partition(|it| it.role == Role::Leader);
+    let groups = |replicas: Vec<&ReplicaStatus>| BTreeSet::from_iter(replicas.into_iter().map(|it| it.group));
+    &groups(others) - &groups(leaders)
 }
 
 /// A group with scribes has six nodes.
@@ -108,13 +116,15 @@ impl Survey {
             ask_each(client, silent.iter().take(AT_ONCE).cloned().collect(), contact),
         );
         let (out_of_reach, contacts) = (relayed.keys().cloned().collect(), contacts.into_iter().collect());
-        let scribing = find_scribes(client, &statuses).await;
+        let (scribing, waiting) = tokio::join!(find_scribes(client, &statuses), find_waiting(client, &statuses));
         statuses.extend(relayed);
         let (forgotten, receivers, cut_off, parted, untried_links) = Default::default();
         let survey = Survey {
             refusals: Refusals::of(statuses.values(), asked_at),
             refusal_rates: BTreeMap::new(),
-            paused: find_paused(client, &statuses).await,
+            long_unled: BTreeSet::new(),
+            cut_links: BTreeSet::new(),
+            waiting,
             shipped: crate::shipped::find(client, &statuses, STATUS_TIMEOUT).await,
             scribing,
             node_records,
@@ -134,17 +144,28 @@ impl Survey {
         Ok(Survey { forgotten: survey.find_forgotten(client).await, ..survey })
     }
 
-    /// Reads the counters again, a second after the survey, on the nodes that have ever refused a call.
-    pub async fn measure_refusals(self, client: &Client) -> Survey {
-        let nodes = self.refusals.nodes();
+    /// Tells what lasts from what passes. A second after the survey it asks again those nodes that have ever refused a call, have a
+    /// group with no leader, or have yet to try the archive.
+    pub async fn look_again(mut self, client: &Client) -> Survey {
+        let was_unled = unled(self.up());
+        let is_unsettled = |node: &&NodeStatus| {
+            node.archive == ArchiveState::Untried || node.replicas.iter().any(|it| was_unled.contains(&it.group))
+        };
+        let unsettled = self.up().filter(is_unsettled).map(|node| node.addr.clone());
+        let nodes = Vec::from_iter(BTreeSet::from_iter(unsettled.chain(self.refusals.nodes())));
         if nodes.is_empty() {
             return self;
         }
         sleep_until(self.refusals.at + Refusals::INTERVAL).await;
         let at = Instant::now();
         let answers = ask_each(client, nodes, |client, node| async move { client.status(Some(node)).await }).await;
-        let later = Refusals::of(answers.iter().flat_map(|(_, status)| status), at);
-        Survey { refusal_rates: later.rates_since(&self.refusals), ..self }
+        let later = answers.iter().flat_map(|(_, status)| status);
+        for node in later.clone() {
+            let untried = self.statuses.get_mut(&node.addr).filter(|it| it.archive == ArchiveState::Untried);
+            untried.into_iter().for_each(|it| it.archive = node.archive.clone());
+        }
+        let refusal_rates = Refusals::of(later.clone(), at).rates_since(&self.refusals);
+        Survey { refusal_rates, long_unled: &was_unled & &unled(later), ..self }
     }
 
     /// A replica that such a group has replaced stays until the split has ended. So those that answer may all be former members,

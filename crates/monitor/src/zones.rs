@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{FailureDomain, SCRIBES, Spread, Zones};
+use wire::{Addr, FailureDomain, Spread, Zones};
 
 use crate::{
     Finding, Node, NodeState, Severity, Shard, Status, Survey,
@@ -46,7 +46,7 @@ impl Zone {
 }
 
 /// By name. There are none unless some node names one.
-pub(crate) fn zones(nodes: &[Node], shards: &[Shard]) -> Vec<Zone> {
+pub(crate) fn zones(nodes: &[Node], shards: &[Shard], survey: &Survey) -> Vec<Zone> {
     let mut zones = BTreeMap::<&str, Zone>::new();
     for (name, node) in nodes.iter().filter_map(|node| Some((node.zone.as_deref()?, node))) {
         let zone = zones.entry(name).or_insert_with(|| Zone { name: name.into(), ..Zone::default() });
@@ -56,27 +56,20 @@ pub(crate) fn zones(nodes: &[Node], shards: &[Shard]) -> Vec<Zone> {
         zone.leads += node.leads;
     }
     let node_at = HashMap::<_, _>::from_iter(nodes.iter().map(|node| (node.address.as_str(), node)));
-    let zone_of = HashMap::<_, _>::from_iter(nodes.iter().map(|node| (&node.name, node.zone.as_deref())));
+    let zone_of = |node: &Addr| node_at.get(node.as_str())?.zone.as_deref();
     for shard in shards {
-        let working = shard.scribes.iter().filter(|name| !shard.missing_scribes.contains(name));
-        let scribes = Vec::from_iter(working.filter_map(|name| zone_of.get(name)));
-        let can_commit = |voters: &[&Node], scribes: usize| {
-            let has_archive = voters.iter().any(|node| node.archive_trouble.is_none());
-            let has_stand_in = scribes == SCRIBES || has_archive && (shard.scribes.is_empty() || scribes > 1);
-            2 * voters.len() > shard.staying.len() && (voters.len() == shard.staying.len() || has_stand_in)
+        let survives = |is_lost: &dyn Fn(&Addr) -> bool| {
+            shard.standing.survives_loss_of(is_lost, |one, other| survey.is_cut(one, other))
         };
-        let present = shard.staying.iter().filter(|(_, is_present)| *is_present);
-        let present = Vec::from_iter(present.filter_map(|(voter, _)| node_at.get(voter.as_str()).copied()));
+        let can_commit = survives(&|_| false);
         // A replica of a shard with no leader keeps up with nobody, and is a copy all the same.
-        let answering = shard.staying.iter().filter_map(|(voter, _)| node_at.get(voter.as_str()));
+        let answering = shard.staying.iter().filter_map(|voter| node_at.get(voter.as_str()));
         let copies = Vec::from_iter(answering.filter(|node| node.is_up() && !shard.wiped.contains(&node.name)));
         for (&name, zone) in &mut zones {
             let here = copies.iter().filter(|node| node.zone.as_deref() == Some(name)).count();
-            zone.stopped_shards += usize::from(here > 0 && !can_commit(&present, scribes.len()));
+            zone.stopped_shards += usize::from(here > 0 && !can_commit);
             zone.last_copies += usize::from(here > 0 && here == copies.len());
-            let elsewhere = Vec::from_iter(present.iter().copied().filter(|node| node.zone.as_deref() != Some(name)));
-            let scribes_elsewhere = scribes.iter().filter(|zone| ***zone != Some(name)).count();
-            if can_commit(&present, scribes.len()) && !can_commit(&elsewhere, scribes_elsewhere) {
+            if can_commit && !survives(&|node| zone_of(node) == Some(name)) {
                 zone.loss_stops_shards += 1;
                 zone.loss_stops_keys += 0.5f64.powi(shard.prefix.len() as i32);
             }
@@ -101,7 +94,7 @@ pub(crate) fn crowded(status: &Status, survey: &Survey) -> Option<Finding> {
     let spread = spread(survey)?;
     let domains = HashMap::<_, _>::from_iter(survey.node_records.iter().map(|record| (&record.addr, &record.domain)));
     let is_crowded = |shard: &Shard| {
-        let voters: Vec<&FailureDomain> = shard.staying.iter().filter_map(|it| domains.get(&it.0).copied()).collect();
+        let voters: Vec<&FailureDomain> = shard.staying.iter().filter_map(|it| domains.get(it).copied()).collect();
         (0..voters.len()).any(|at| !spread.has_room(voters[at], voters[..at].iter().copied()))
     };
     let summary = format!("One zone has too many of the copies of {}.", shards(status, is_crowded)?);

@@ -114,7 +114,7 @@ fn status(node_record: &NodeRecord) -> NodeStatus {
         http: Default::default(),
         pressure: 0.0,
         clock_error_ms: 0,
-        archive_trouble: None,
+        archive: wire::ArchiveState::Works,
         archive_budget: 1,
         lost_files: Vec::new(),
         backups: Default::default(),

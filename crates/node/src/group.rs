@@ -6,7 +6,7 @@ use ledger::{Command, GroupId, Key, Shard, Timestamp};
 use placement::Peers;
 use routing::Target;
 use serde::{Deserialize, Serialize};
-use wire::{Condition, Member, Note, PeerOp, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd};
+use wire::{Member, Note, PeerOp, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd};
 
 use crate::{
     Effect, Office,
@@ -147,8 +147,7 @@ impl Group {
     }
 
     pub fn has_voter_short_of_disk(&self, peers: &impl Peers, env: &Env) -> bool {
-        let is_short =
-            |voter: &Member| peers.report(&voter.addr).is_some_and(|it| it.condition == Condition::ShortOfDisk);
+        let is_short = |voter: &Member| peers.report(&voter.addr).is_some_and(|it| it.unfit.is_short_of_disk);
         env.is_short_of_disk || self.consensus.roster().voters.iter().any(is_short)
     }
 

@@ -194,6 +194,9 @@ impl Args {
         config.limits.capacity = self.capacity;
         config.limits.retry_window = self.retry_window.unwrap_or(config.limits.retry_window);
         config.limits.unarchived_records = self.archive_budget.unwrap_or(config.limits.unarchived_records);
+        let membership = self.credentials.as_deref().map(Membership::read).transpose()?.unwrap_or_default();
+        // It is no flag, since anybody on the machine can read those.
+        let pass = std::env::var(server::local::PASS_VARIABLE).ok().filter(|_| self.stop_with_stdin);
         let options = Options {
             listen: self.node.listen.to_string(),
             http: self.http.to_string(),
@@ -201,7 +204,7 @@ impl Args {
             cluster: self.cluster,
             archive: self.node.archive(),
             fence: self.node.fence.clone(),
-            membership: self.credentials.as_deref().map(Membership::read).transpose()?.unwrap_or_default(),
+            membership: Membership { pass: pass.as_deref().map(Into::into), ..membership },
             insecure: self.insecure,
             drill: self.drill,
             is_overloaded: &crate::heap::IS_OVERLOADED,

@@ -90,8 +90,11 @@ impl Args {
             let (ca, token) = (cluster.authority.callers_ca(), cluster.authority.admin_token());
             println!("To use it: export PENNYRAIL_CA={} PENNYRAIL_TOKEN=$(cat {})", ca.display(), token.display());
             // Anything but a terminal may be a log.
-            let token = stdout().is_terminal().then(|| format!("#token={}", cluster.admin.secret().reveal()));
-            println!("To watch it: {}/{}", cluster.nodes[0].http, token.unwrap_or_default());
+            let first = &cluster.nodes[0];
+            println!(
+                "To watch it: {}",
+                if stdout().is_terminal() { first.dashboard_link() } else { format!("{}/", first.http) }
+            );
         }
         while !stop.load(Ordering::Relaxed) {
             cluster.nodes.iter_mut().filter_map(|node| node.died()).for_each(|death| tracing::warn!("{death}"));

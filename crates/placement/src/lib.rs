@@ -17,6 +17,7 @@
 //! | [`targets`], with `copysets` | Which nodes should hold new replicas? | [`wire::NodeCapacity`] |
 //! | [`scribes`] | Which nodes should be the shard's scribes? | [`wire::Addr`] |
 //! | [`zones`] | Should a replica wait for its own node, in a zone that returns? | [`ZoneReturn`] |
+//! | [`survival`] | Would the shard still commit without these nodes? | `bool` |
 //! | [`fleet`] | How many machines should be switched on, and which? | [`fleet::FleetPlan`] |
 //!
 //! Every threshold is in [`params`]. `docs/internals/placement.md` describes the whole.
@@ -36,6 +37,7 @@ pub mod scaler;
 pub mod scribes;
 pub mod shard_load;
 mod split;
+pub mod survival;
 pub mod targets;
 #[cfg(test)]
 mod testing;

@@ -213,12 +213,24 @@ impl NodeLoad {
         (reports >= MIN_STEADY_REPORTS).then(|| self.undisturbed_heat.iter().sum::<f32>() / reports as f32)
     }
 
+    pub fn unfit(&self, max_accounts: u64) -> wire::Unfit {
+        wire::Unfit {
+            is_short_of_disk: self.is_short_of_disk,
+            is_out_of_memory: self.is_out_of_memory(max_accounts),
+            is_slow: self.health.condition().is_some(),
+        }
+    }
+
+    /// Whether a handoff that it is taking would fill its disk.
+    pub fn is_being_filled(&self) -> bool {
+        self.is_short_of_disk && self.is_taking
+    }
+
     /// What the node tells others of itself. `intent` is the operator's for this node.
     pub fn condition(&self, intent: Intent, limits: &Limits) -> Condition {
         if self.stopping.is_some() || matches!(intent, Intent::Drain | Intent::Released) {
             Condition::Leaving
-        } else if self.is_short_of_disk && self.is_taking {
-            // A packet has room for one condition, and only this one ends the handoff before it fills the disk.
+        } else if self.is_being_filled() {
             Condition::ShortOfDisk
         } else if self.is_out_of_memory(limits.max_accounts) {
             Condition::OutOfMemory
@@ -304,14 +316,6 @@ mod tests {
         assert_eq!(condition(&load), Condition::OutOfMemory);
         load.recount([ReplicaLoad { is_taking: true, ..ReplicaLoad::default() }].into_iter());
         assert_eq!(condition(&load), Condition::ShortOfDisk);
-    }
-
-    #[test]
-    #[should_panic(expected = "its leader goes on")]
-    fn known_bug_2035_so_does_one_that_is_drained() {
-        let mut load = NodeLoad { is_short_of_disk: true, ..NodeLoad::default() };
-        load.recount([ReplicaLoad { is_taking: true, ..ReplicaLoad::default() }].into_iter());
-        assert_eq!(load.condition(Intent::Drain, &LIMITS), Condition::ShortOfDisk, "its leader goes on with the merge");
     }
 
     #[test]

@@ -195,6 +195,7 @@ impl Fixture {
             health: Default::default(),
             leader_load: 0,
             condition: Condition::Fit,
+            unfit: Default::default(),
             reaches_archive: true,
         };
         let mut world = World {

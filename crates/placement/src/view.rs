@@ -57,6 +57,7 @@ pub struct PeerReport {
     pub heard: Duration,
     pub leader_load: u32,
     pub condition: Condition,
+    pub unfit: wire::Unfit,
     pub health: Health,
     pub reaches_archive: bool,
 }

@@ -176,6 +176,8 @@ pub enum Answer {
     WithTokens(Box<(crate::RecordsAnswer, Vec<crate::TokenId>)>),
     /// Since format 6.
     Scribing(Box<crate::Scribing>),
+    /// Since format 7.
+    Backlogs(Box<crate::Backlogs>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -106,6 +106,7 @@ table! {
         65 AuditInFull in AdminOp,
         66 Shipped in AdminOp,
         67 Scribing in AdminOp,
+        68 Backlogs in AdminOp,
     }
     write {
         Op::Admin(AdminOp::Admit(line)) if line.2 == Told::default() && line.3 == types::ToldEffects::NONE => Flat::Admit(&(line.0, line.1).into()),
@@ -161,6 +162,7 @@ table! {
         18 ConfirmRevocation(token: Arc<Token>) in PeerOp,
         19 Poll(poll: Arc<crate::Poll>) in PeerOp,
         20 IsUnsealed { key: Key, handoff: Box<Handoff> } in PeerOp,
+        21 GroupStatus(group: types::GroupId) in PeerOp,
     }
     write {}
     read {}

@@ -30,7 +30,7 @@ pub use admin::op::AdminOp;
 pub use admin::rebuild::{Incomplete, RebuildProgress};
 pub use admin::salvage::{LogEnd, SalvageAnswer, SalvageStep, Survivor};
 pub use admin::scribing::Scribing;
-pub use admin::status::{DiskSpace, Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
+pub use admin::status::{ArchiveState, Backlogs, DiskSpace, Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use admin::trust::{DiskFate, Trust};
 pub use answer::{Answer, FullCut, Unavailable};
 #[doc(hidden)]
@@ -58,7 +58,7 @@ pub use stored::failure_domain::{FailureDomain, Spread, Zones};
 pub use stored::format::{Format, Formats, Unsupported};
 pub use stored::log_mark::{Crew, LogMark, Rebuilt, Tip};
 pub use stored::member::{Addr, Boot, ClusterId, DiskId, Joint, Member, ReplicaId, Roster, Route, RouteVersion};
-pub use stored::node_record::{Condition, Intent, NodeRecord};
+pub use stored::node_record::{Condition, Intent, NodeRecord, Unfit};
 pub use stored::scribe::{Page, Post, PostId, SCRIBES, Scribe};
 pub use stored::settings::{
     Basis, Choices, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyDigest, PolicyEdit, Settings,

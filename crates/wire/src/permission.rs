@@ -118,7 +118,7 @@ impl AdminOp {
         use AdminOp::*;
         match self {
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit
-            | AuditInFull | Paused | Shipped | Scribing | Policy => Scope::Read,
+            | AuditInFull | Paused | Shipped | Scribing | Backlogs | Policy => Scope::Read,
             Backup(_) | Split(_) | Merge(_) | AssignIf(..) | EditPolicyIf(..) | Upgrade(_) => Scope::Admin,
             ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) | SetReplicasIf(..) | Salvage(_) | Resume(_)
             | Pause(_) | Admit(_) => Scope::Admin,
@@ -200,6 +200,7 @@ impl Op {
                 Op::HEAVY
             }
             Op::Admin(NodeRecords | Status | StatusAndFacts | StatusOf(_) | Census | Audit | AuditInFull) => Op::HEAVY,
+            Op::Admin(Backlogs) => Op::HEAVY,
             _ => 1,
         }
     }

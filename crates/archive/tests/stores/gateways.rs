@@ -100,6 +100,24 @@ async fn a_write_is_not_stored_by_a_redirect_or_a_page() {
     }
 }
 
+/// Bug 2061.
+#[tokio::test]
+async fn a_deletion_that_is_denied_within_a_200_is_no_outage() {
+    let delete = async |result| {
+        let archive = after_the_check("ETag: \"1\"", move |line| match line.contains("?delete") {
+            true => (200, result),
+            false => (200, "<ListBucketResult></ListBucketResult>"),
+        });
+        archive.delete_backup("20270101T000000Z".parse().unwrap()).await
+    };
+    let denied =
+        "<DeleteResult><Error><Key>k</Key><Code>AccessDenied</Code><Message>No</Message></Error></DeleteResult>";
+    let failed =
+        "<DeleteResult><Error><Key>k</Key><Code>InternalError</Code><Message>No</Message></Error></DeleteResult>";
+    let results = (delete(denied).await, delete(failed).await);
+    assert!(matches!(results, (Err(Error::Denied(_)), Err(Error::Unreachable(_)))), "{results:?}");
+}
+
 #[tokio::test]
 async fn a_page_is_not_an_empty_list_of_marks() {
     let empty = "<ListBucketResult></ListBucketResult>";

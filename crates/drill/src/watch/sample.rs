@@ -44,7 +44,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         http: Default::default(),
         pressure: 0.0,
         clock_error_ms: 0,
-        archive_trouble: None,
+        archive: wire::ArchiveState::Works,
         archive_budget: 0,
         lost_files: Vec::new(),
         backups: Default::default(),

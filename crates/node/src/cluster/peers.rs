@@ -23,7 +23,7 @@ struct Peer {
 impl Peers {
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
         let &Packet { leader_load, condition, health, queueing_ms, reaches_archive, .. } = packet;
-        let report = PeerReport { heard: now, leader_load, condition, health, reaches_archive };
+        let report = PeerReport { heard: now, leader_load, condition, unfit: packet.unfit(), health, reaches_archive };
         self.nodes.insert(from.clone(), Peer { report, queueing_ms });
     }
 

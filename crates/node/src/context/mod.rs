@@ -26,7 +26,7 @@ use wire::{Addr, Condition, TokenId};
 use self::archive::Archive;
 pub(crate) use self::{
     network::{Network, NetworkMut, network},
-    pending::{CensusRpc, Check, LeaderRpc, LongRead, PendingRequest, RpcTag, Ticket, TokenPut, View},
+    pending::{Check, LeaderRpc, LongRead, PendingRequest, RpcTag, Ticket, TokenPut, View},
     placing::Placing,
     timeouts::{PENDING_TIMEOUT, RESULT_TTL, RPC_TIMEOUT},
 };
@@ -100,12 +100,26 @@ impl Context {
         placing::condition(&self.load, &self.hints, &self.archive, &self.env.config)
     }
 
+    pub fn unfit(&self) -> wire::Unfit {
+        self.load.unfit(self.env.config.limits.max_accounts)
+    }
+
+    /// The condition for this node's packets, and what must go with it to say all that ails the node.
+    pub fn packets_condition(&self) -> (Condition, Option<wire::Unfit>) {
+        let (condition, unfit) = (self.condition(), self.unfit());
+        match self.env.format >= wire::Format::V7 {
+            true => (condition, (unfit != condition.into()).then_some(unfit)),
+            // Only this condition ends a handoff before it fills the disk.
+            false => (if self.load.is_being_filled() { Condition::ShortOfDisk } else { condition }, None),
+        }
+    }
+
     /// Whether this node, or another that it has heard from lately, can hold no more accounts.
     pub fn is_out_of_memory(&self, node: &Addr) -> bool {
         if *node == self.env.config.addr {
             self.load.is_out_of_memory(self.env.config.limits.max_accounts)
         } else {
-            self.peers.report(node).is_some_and(|report| report.condition == Condition::OutOfMemory)
+            self.peers.report(node).is_some_and(|report| report.unfit.is_out_of_memory)
         }
     }
 

@@ -171,8 +171,8 @@ pub(crate) enum RpcTag {
         caller: Caller,
         _claim: Option<Claim>,
     },
-    /// A question of the round of a census that has this number.
-    Census(u64, CensusRpc),
+    /// The question of a census that has this number.
+    Census(u64),
     /// Which of the running audits asks.
     Audit(usize),
     Backup,
@@ -218,18 +218,6 @@ pub(crate) enum RpcTag {
         term: u64,
         rpc: LeaderRpc,
     },
-}
-
-/// Says what a census has asked.
-pub(crate) enum CensusRpc {
-    /// A voter's node, about itself.
-    Status,
-    /// A leader's node or a scribe's, by its place among those that have been asked about scribes.
-    Scribing(usize),
-    /// The giver of the split that makes this group, about its members.
-    Receiver(GroupId),
-    /// The taker of another prefix's census.
-    Part,
 }
 
 /// Says which part of a leader made a call.

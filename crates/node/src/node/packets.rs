@@ -63,6 +63,8 @@ impl Node {
             | PeerMessage::CreateSized(..)
             | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)), .. })
                 if cx.env.disk_stall.must_go_silent() => {}
+            // It was heard with the packet's condition.
+            PeerMessage::Unfit(_) => {}
             PeerMessage::Raft(message) => self.receive_raft(from, message, &[]),
             PeerMessage::RaftWithBoots(message, boots) => self.receive_raft(from, message, &boots),
             PeerMessage::Unvouched { from, to } if from == to => {
@@ -96,7 +98,7 @@ impl Node {
                 self.replicas.get_mut(&to).into_iter().for_each(|it| it.stand_in.hear_of_stop(from, &cx.env))
             }
             PeerMessage::ToScribe(message) => {
-                let is_fit = cx.condition() != Condition::Leaving && !cx.condition().is_slow();
+                let is_fit = cx.condition() != Condition::Leaving && !cx.unfit().is_slow;
                 self.replicas.posts.receive(from, *message, is_fit, &cx.hints, &mut cx.env)
             }
             PeerMessage::FromScribe(to, message) => {

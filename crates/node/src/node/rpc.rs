@@ -55,7 +55,7 @@ impl Node {
                 let Some(Replica { erasure, group, .. }) = self.replicas.get_mut(&replica) else { return };
                 self.cx.hints.owners_changed |= erasure.answered(answer, group, network!(self.cx));
             }
-            RpcTag::Census(round, rpc) => self.census.answered(round, rpc, answer, network!(self.cx)),
+            RpcTag::Census(call) => self.census.answered(call, answer, network!(self.cx)),
             RpcTag::Audit(slot) => self.auditor.answered(slot, answer, &mut self.cx.cut, network!(self.cx)),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx.cut, network!(self.cx)),
             RpcTag::Poll(poll, node) => {

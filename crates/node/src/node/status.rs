@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use ledger::{GroupId, Handoff, Shard};
+use ledger::{GroupId, Handoff, Millis, Moment, Shard};
 use placement::node_load::accounts_that_fit;
 use wire::{
-    Answer, ClusterId, Condition, Facts, NodeCapacity, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Scribing,
-    Stage,
+    Answer, Backlogs, ClusterId, Condition, Facts, NodeCapacity, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster,
+    Scribing, Stage,
 };
 
 use super::gate::State;
@@ -19,6 +19,9 @@ use crate::{
     leader::Leader,
     replica::Replica,
 };
+
+/// A hold that is overdue for less than this is not shown as a backlog.
+const USUAL_EXPIRY_DELAY: Duration = Duration::from_secs(5);
 
 impl Node {
     /// A lease is judged by the clocks of the latest turn.
@@ -93,6 +96,20 @@ impl Node {
     }
 
     pub fn status(&self) -> NodeStatus {
+        let (archive_budget, counters) = (self.archive_budget(), self.cx.env.metrics.counters(self.cx.env.now));
+        let known_nodes = self.cx.hints.current_node_records().count() as u32;
+        NodeStatus { archive_budget, counters, known_nodes, ..self.status_of(self.replicas.values()) }
+    }
+
+    /// Its cost does not grow with the node's other replicas.
+    pub(crate) fn group_status(&self, group: GroupId) -> Answer {
+        let mut status = self.status_of(self.replicas.all_of(group));
+        let facts = std::mem::take(&mut status.facts);
+        Answer::StatusAndFacts(status.into(), facts.into())
+    }
+
+    /// It leaves the counts at zero.
+    fn status_of<'a>(&self, replicas: impl Iterator<Item = &'a Replica>) -> NodeStatus {
         let cx = &self.cx;
         NodeStatus {
             name: cx.env.config.name.clone(),
@@ -108,17 +125,15 @@ impl Node {
             http: self.http.clone(),
             pressure: cx.load.pressure(&cx.hints.policy()),
             clock_error_ms: cx.clock.error_ms(),
-            archive_trouble: cx.archive.trouble(),
-            archive_budget: self.archive_budget(),
+            archive: cx.archive.state().clone(),
+            archive_budget: 0,
             lost_files: cx.archive.lost_files.clone(),
             backups: self.backups.status(cx.clock.time(cx.env.now)),
-            known_nodes: cx.hints.current_node_records().count() as u32,
-            replicas: self
-                .replicas
-                .values()
+            known_nodes: 0,
+            replicas: replicas
                 .map(|replica| replica.status(self.replicas.is_demoted(replica), cx.archive.is_failing(), &cx.env))
                 .collect(),
-            counters: cx.env.metrics.counters(cx.env.now),
+            counters: Default::default(),
             facts: Facts {
                 lease: self.cluster().map(|_| self.cx.lease.status()),
                 unreached: self.unreached.shards(cx.env.now),
@@ -135,6 +150,23 @@ impl Node {
             posts: self.replicas.posts.all().collect(),
             scribes: scribes.filter(|(_, scribes)| !scribes.is_empty()).collect(),
             is_leaving: self.cx.condition() == Condition::Leaving || self.cx.env.disk_stall.must_go_silent(),
+        }
+    }
+
+    pub fn backlogs(&self) -> Backlogs {
+        let led = self.replicas.values().map(|replica| &replica.group).filter(|group| group.consensus.leads());
+        let shards = led.filter_map(|group| Some((&group.shard, group.shard.served()?)));
+        let now = self.cx.clock.time(self.cx.env.now);
+        let overdue = shards.clone().flat_map(|(shard, served)| {
+            shard.timelines().under(served).flat_map(move |(keys, timeline)| {
+                let by_end = shard.ended_holds(keys, Moment { timeline: timeline.id, count: Millis::MAX });
+                by_end.take_while(move |(_, hold)| hold.expires.plus(USUAL_EXPIRY_DELAY) < now)
+            })
+        });
+        Backlogs {
+            overdue_holds: overdue.take(Backlogs::MAX_OVERDUE).count() as u64,
+            held_back: shards.filter(|(shard, _)| shard.holds_keys_back()).map(|(_, served)| served).collect(),
+            unfit: self.cx.unfit(),
         }
     }
 

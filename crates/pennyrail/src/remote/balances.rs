@@ -1,14 +1,18 @@
-//! `pennyrail balances`: every balance at a past time, as CSV.
+//! `pennyrail balances`: every balance at a past time, as CSV or JSON.
 //!
 //! Each currency's rows add up to its supply. The last one is what no account had at that time: money that was on its way between
 //! two shards. It is written only once every account has been, so a file that lacks it was cut short.
 
-use std::{collections::BTreeMap, io::stdout};
+use std::{
+    collections::BTreeMap,
+    io::{self, BufWriter, Stdout, Write, stdout},
+};
 
 use clap::Args;
 use client::{AccountList, BalancePage, Client, Error, PastBalance, Unavailable, Unknown};
-use http::{Problem, parse};
+use http::{Problem, finding::view, parse};
 use ledger::{AccountId, AccountScan, Currency, Prefix, Timestamp};
+use serde_json::json;
 
 use super::{Action, Report, finding::Selection};
 
@@ -25,22 +29,29 @@ pub struct Balances {
     at: String,
     #[command(flatten)]
     selection: Selection,
+    #[arg(skip)]
+    is_json: bool,
 }
 
 impl Action for Balances {
     const PRINTS_AS_IT_GOES: bool = true;
 
+    fn print_json(&mut self) {
+        self.is_json = true;
+    }
+
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let (at, mut list) = (parse::time("at", &self.at)?, self.selection.list(AccountScan::MAX_LIMIT));
+        let at = parse::time("at", &self.at)?;
+        self.selection.check_currency(client).await?;
+        let (mut list, mut sums) = (self.selection.list(AccountScan::MAX_LIMIT), BTreeMap::<Currency, i128>::new());
         let has_all = list.prefix == Prefix::ROOT && list.filter.label.is_none() && list.among.is_none();
-        let (mut out, mut sums) = (csv::Writer::from_writer(stdout()), BTreeMap::<Currency, i128>::new());
-        let unwritten = |error: csv::Error| Problem::unavailable(format!("the balances could not be written: {error}"));
+        let unwritten = |error: io::Error| Problem::unavailable(format!("the balances could not be written: {error}"));
         let mut page = page_of(client, at, &list).await?;
-        out.write_record(HEADER).map_err(unwritten)?;
+        let mut export = Export::begin(self.is_json).map_err(unwritten)?;
         loop {
-            for balance in &page.balances {
+            for balance in page.balances {
                 *sums.entry(balance.currency).or_default() += i128::from(balance.balance);
-                out.write_record(row(balance)).map_err(unwritten)?;
+                export.add(balance).map_err(unwritten)?;
             }
             list.cursor = page.next;
             if list.cursor.is_none() {
@@ -48,13 +59,54 @@ impl Action for Balances {
             }
             page = page_of(client, at, &list).await?;
         }
-        for total in if has_all { client.audit().await? } else { Vec::new() } {
-            let Some(sum) = sums.get(&total.currency) else { continue };
-            let (currency, rest) = (total.currency.to_string(), (i128::from(total.supply) - sum).to_string());
-            out.write_record(["in_flight", "", &currency, &rest, "", ""]).map_err(unwritten)?;
-        }
-        out.flush().map_err(|error| unwritten(error.into()))?;
+        let totals = if has_all { client.audit().await? } else { Vec::new() };
+        let in_flight =
+            totals.iter().filter_map(|it| Some((it.currency, i128::from(it.supply) - sums.get(&it.currency)?)));
+        export.end(in_flight).map_err(unwritten)?;
         Ok(Report::new(String::new(), ()))
+    }
+}
+
+enum Export {
+    Csv(Box<csv::Writer<Stdout>>),
+    /// One page of `GET /v1/balances` that has them all, and `in_flight` after them. With what goes before the next balance.
+    Json(BufWriter<Stdout>, &'static str),
+}
+
+impl Export {
+    fn begin(is_json: bool) -> io::Result<Export> {
+        if is_json {
+            let mut out = BufWriter::new(stdout());
+            return write!(out, r#"{{"balances":["#).map(|()| Export::Json(out, ""));
+        }
+        let mut out = csv::Writer::from_writer(stdout());
+        out.write_record(HEADER)?;
+        Ok(Export::Csv(out.into()))
+    }
+
+    fn add(&mut self, balance: PastBalance) -> io::Result<()> {
+        match self {
+            Export::Csv(out) => Ok(out.write_record(row(&balance))?),
+            Export::Json(out, comma) => {
+                write!(out, "{}{}", std::mem::replace(comma, ","), json!(view::PastBalance::from(balance)))
+            }
+        }
+    }
+
+    fn end(self, in_flight: impl Iterator<Item = (Currency, i128)>) -> io::Result<()> {
+        let in_flight = in_flight.map(|(currency, rest)| (currency.to_string(), rest));
+        match self {
+            Export::Csv(mut out) => {
+                for (currency, rest) in in_flight {
+                    out.write_record(["in_flight", "", &currency, &rest.to_string(), "", ""])?;
+                }
+                out.flush()
+            }
+            Export::Json(mut out, _) => {
+                writeln!(out, r#"],"next":null,"in_flight":{}}}"#, json!(BTreeMap::from_iter(in_flight)))?;
+                out.flush()
+            }
+        }
     }
 }
 
@@ -71,7 +123,7 @@ async fn page_of(client: &Client, at: Timestamp, list: &AccountList) -> Result<B
 /// Labels are one JSON object, so no cell begins with a user's text, and no spreadsheet takes one for a formula or a number.
 fn row(PastBalance { account, currency, balance, sequence, labels }: &PastBalance) -> [String; 6] {
     let kind = if account.serves_reserve() { "reserve" } else { "customer" };
-    let labels = labels.iter().next().map_or(String::new(), |_| serde_json::json!(labels).to_string());
+    let labels = labels.iter().next().map_or(String::new(), |_| json!(labels).to_string());
     [kind.into(), exact(*account), currency.to_string(), balance.to_string(), sequence.to_string(), labels]
 }
 

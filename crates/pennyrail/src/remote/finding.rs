@@ -28,6 +28,16 @@ pub struct Selection {
 }
 
 impl Selection {
+    /// A mistyped currency must not pass for one that has no accounts. A token that may not read its reserve cannot tell.
+    pub async fn check_currency(&self, client: &Client) -> Result<(), Problem> {
+        let Some(currency) = self.currency else { return Ok(()) };
+        match client.account(AccountId::reserve(currency)).await {
+            Ok(None) => Err(client::Error::UnknownCurrency.into()),
+            // The list may need only shards that are up.
+            Ok(Some(_)) | Err(_) => Ok(()),
+        }
+    }
+
     pub fn list(self, limit: u16) -> AccountList {
         let (filter, prefix) = (AccountFilter { currency: self.currency, label: self.label }, self.prefix);
         AccountList { prefix: prefix.unwrap_or(Prefix::ROOT), filter, among: self.among, cursor: None, limit }
@@ -48,6 +58,7 @@ pub struct Accounts {
 
 impl Action for Accounts {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
+        self.selection.check_currency(client).await?;
         let mut list = AccountList { cursor: self.cursor, ..self.selection.list(self.limit) };
         let mut page = client.accounts(&list).await?;
         while page.accounts.is_empty() && page.next.is_some() {

@@ -80,7 +80,7 @@ pub enum Command {
     Holds(Remote<finding::Holds>),
     /// Show or replace an account's labels
     Label(Remote<finding::SetLabels>),
-    /// Print every balance at a past time, as CSV
+    /// Print every balance at a past time, as CSV unless --json is given
     Balances(Remote<balances::Balances>),
     /// Print the change feed, one event a line, as JSON
     Changes(Remote<changes::Changes>),
@@ -196,6 +196,9 @@ pub trait Action: Args {
     /// If so, its report is not printed.
     const PRINTS_AS_IT_GOES: bool = false;
 
+    /// Tells one that prints as it goes that `--json` was given.
+    fn print_json(&mut self) {}
+
     async fn act(self, client: &Client) -> Result<Report, Problem>;
 }
 
@@ -246,7 +249,10 @@ pub struct Remote<A: Action> {
 
 impl<A: Action> Remote<A> {
     fn run(self) -> anyhow::Result<()> {
-        let Remote { action, seeds, timeout, json } = self;
+        let Remote { mut action, seeds, timeout, json } = self;
+        if json {
+            action.print_json();
+        }
         let credentials = Credentials::from_env()?;
         let result = tokio::runtime::Runtime::new()?.block_on(async {
             let began = Instant::now();

@@ -22,7 +22,7 @@ impl Action for Diagnose {
         let survey = Survey::take(client).await?;
         let survey =
             if self.all_links { survey.probe_all_links(client).await } else { survey.probe_links(client).await };
-        let survey = survey.measure_refusals(client).await;
+        let survey = survey.look_again(client).await;
         let status = Status::of(&survey);
         let mut paragraphs = vec![overview(&status)];
         paragraphs.extend(status.findings.iter().map(advice));

@@ -283,6 +283,15 @@ fn past_balances_are_the_same_from_memory_and_from_the_archive_and_the_export_ad
     assert_eq!(rows.iter().map(|row| row[3].parse::<i64>().unwrap()).sum::<i64>(), 1_000_000);
     assert!(first.ends_with("in_flight,,PNY,0,,\n") && first.contains(r#","{""note"":""=1+1""}""#), "{first}");
 
+    // Bug 2062.
+    let as_json: Value = serde_json::from_str(&up.says(&format!("balances --at {midnight} --json"))).unwrap();
+    assert_eq!(as_json["balances"], json!(all(&up, &format!("/v1/balances?at={midnight}"), "balances")));
+    assert_eq!(as_json["in_flight"], json!({"PNY": 0}));
+    for command in ["accounts".into(), format!("balances --at {midnight}")] {
+        let mistyped = up.run(&format!("{command} --currency PYN"));
+        assert!(!mistyped.status.success() && mistyped.stdout.is_empty(), "{mistyped:?}");
+    }
+
     wait_until_forgotten(&up);
     assert_eq!(export(), first);
     assert_eq!(all(&up, &format!("/v1/balances?at={midnight}&limit=2"), "balances").len(), rows.len() - 1);

@@ -72,9 +72,42 @@ fn each_alert_fires_on_its_condition() {
 
 #[test]
 fn the_alert_and_status_go_by_the_same_reasons() {
-    let reasons = Unavailable::VARIANTS.iter().filter(|reason| monitor::cure_for(**reason).is_some());
+    let reasons = Unavailable::VARIANTS.iter().filter(|reason| monitor::cure_for(**reason).is_none());
     let reasons = Vec::<&str>::from_iter(reasons.map(Into::into)).join("|");
-    assert!(ALERTS.contains(&format!("reason=~\"{reasons}\"")), "{reasons}");
+    assert!(ALERTS.contains(&format!("pennyrail_refusals_total{{reason!~\"{reasons}\"}}")), "{reasons}");
+}
+
+/// Bug 2056. One caller is refused once a second.
+#[test]
+#[ignore = "needs Prometheus"]
+fn every_reason_for_which_a_payment_can_be_refused_for_long_fires_an_alert() {
+    // The one follows a commit. The other ends when the archive answers, or else that counts as down.
+    let refuses = |reason: &&Unavailable| !matches!(reason, Unavailable::NotCredited | Unavailable::Searching);
+    let case = |reason: &Unavailable| {
+        let reason = <&str>::from(reason);
+        let refusals = format!("pennyrail_refusals_total{{instance=\"n1\", reason=\"{reason}\"}}");
+        let firing = format!("count(ALERTS{{alertstate=\"firing\", reason=\"{reason}\"}})");
+        json!({
+            "interval": "1m",
+            "input_series": [{ "series": refusals, "values": "0+60x20" }],
+            "promql_expr_test": [{ "expr": firing, "eval_time": "20m", "exp_samples": [{ "labels": "{}", "value": 1 }] }]
+        })
+    };
+    let tests = Vec::from_iter(Unavailable::VARIANTS.iter().filter(refuses).map(case));
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("alerts.yml"), ALERTS).unwrap();
+    fs::write(dir.path().join("test.yml"), json!({ "rule_files": ["alerts.yml"], "tests": tests }).to_string())
+        .unwrap();
+    assert!(Command::new("promtool").args(["test", "rules", "test.yml"]).current_dir(&dir).status().unwrap().success());
+}
+
+/// Bugs 2056 and 2410. Nobody is paying, and the cluster has never been restored.
+#[test]
+fn a_pause_shows_in_status_and_in_the_metrics() {
+    let bench = Bench::start(1);
+    assert!(bench.run(["pause"]).status.success());
+    assert_eq!(expect(&bench, &["paused"])["health"], "critical");
+    assert_eq!(total(&bench, "paused_shards"), 1.0);
 }
 
 #[test]

@@ -58,7 +58,16 @@ fn a_member_that_is_given_another_clusters_archive_takes_no_replica() {
         bench.cluster.nodes[2].start().unwrap();
     };
     restart(&mut bench, &archive(&other));
-    eventually(|| bench.cluster.nodes[2].remote().status().ok()?.archive_trouble);
+    eventually(|| {
+        bench.cluster.nodes[2]
+            .remote()
+            .status()
+            .ok()
+            .filter(|it| it.archive.fails())?
+            .archive
+            .trouble()
+            .map(String::from)
+    });
     bench.pay(1);
     let split = bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(3)).split(Prefix::ROOT));
     assert!(bench.cluster.nodes.iter().all(|node| node.remote().status().unwrap().replicas.len() == 1), "{split:?}");
@@ -77,7 +86,16 @@ fn members_that_start_while_no_archive_answers_take_replicas_only_once_they_have
     fs::rename(&own, bench.dir.path().join("away")).unwrap();
     set_folder(&mut bench.cluster.nodes[2], "--archive", &other);
     bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
-    eventually(|| bench.cluster.nodes[2].remote().status().ok()?.archive_trouble);
+    eventually(|| {
+        bench.cluster.nodes[2]
+            .remote()
+            .status()
+            .ok()
+            .filter(|it| it.archive.fails())?
+            .archive
+            .trouble()
+            .map(String::from)
+    });
     bench.pay(1);
     let split = bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(2)).split(Prefix::ROOT));
     assert_eq!(bench.cluster.nodes[2].remote().status().unwrap().replicas.len(), 1, "{split:?}");
@@ -114,7 +132,7 @@ fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
     bench.pay(10);
     thread::sleep(Duration::from_millis(500));
     let founder = &bench.cluster.statuses()[0];
-    assert_eq!((&founder.archive_trouble, founder.replicas[0].role), (&None, Role::Leader));
+    assert_eq!((founder.archive.fails(), founder.replicas[0].role), (false, Role::Leader));
     assert!(founder.replicas[0].unarchived >= 40);
 
     // Given the founder's folder, they archive all that they have kept, and any of them can read it.
@@ -141,7 +159,7 @@ fn a_backup_is_taken_by_another_node_if_the_one_that_is_asked_cannot_reach_the_a
     node.kill();
     set_folder(node, "--archive", &unmounted);
     node.start().unwrap();
-    eventually(|| node.remote().status().ok()?.archive_trouble);
+    eventually(|| node.remote().status().ok().filter(|it| it.archive.fails())?.archive.trouble().map(String::from));
     // A node that its leader does not hear would be passed over anyway.
     let is_heard =
         |status: &NodeStatus| status.replicas.iter().any(|it| it.role == Role::Leader && it.missing.is_empty());

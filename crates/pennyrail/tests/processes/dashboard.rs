@@ -1,16 +1,21 @@
 //! The dashboard, in a real browser, on a real cluster under load. Screenshots are left in `target/tmp`.
 
-use std::time::Duration;
+use std::{
+    io::{BufRead, BufReader},
+    net::TcpListener,
+    time::Duration,
+};
 
 use client::{Instruction, Wait, new_transfer_id};
 use ledger::{AccountId, Transfer, TransferId};
 use rand::random_range;
 use serde_json::Value;
+use server::local::Plan;
 use wire::{Failpoint, Policy, Stage};
 
 use crate::{
     browser::Browser,
-    harness::{Bench, TEST_TIMEOUT, currency, eventually, wallet},
+    harness::{Bench, PROGRAM, TEST_TIMEOUT, currency, eventually, wallet},
 };
 
 const ACCOUNTS: u128 = 20_000;
@@ -40,7 +45,25 @@ fn start_paying(bench: &mut Bench) {
 
 /// By the link that `up` prints.
 fn open(bench: &Bench) -> Browser {
-    Browser::open(&format!("{}/#token={}", bench.cluster.nodes[0].http, bench.cluster.admin.secret().reveal()))
+    Browser::open(&bench.cluster.nodes[0].dashboard_link())
+}
+
+fn open_with(bench: &Bench, token: &str) -> Browser {
+    Browser::open(&format!("{}/#token={token}", bench.cluster.nodes[0].http))
+}
+
+/// Has the page see every status as this function of it. The page reloads nothing, so it lasts.
+fn edit_statuses(browser: &Browser, edit: &str) {
+    let fetch = "async (path, options) => { const answer = await real(path, options); \
+                 return path == 'v1/status' && answer.ok ? Response.json(edit(await answer.json())) : answer }";
+    browser.each("body", &format!("(window.fetch = ((real, edit) => {fetch})(fetch, {edit}), 0)"));
+}
+
+fn look_up(browser: &Browser, fields: &[(&str, &str)], shown: &[&str]) -> String {
+    browser.each(".lookup input", "it.value = ''");
+    fields.iter().for_each(|(name, text)| browser.type_into(&format!("[name={name}]"), text));
+    browser.click(".lookup form button");
+    browser.wait_for(".lookup", shown)
 }
 
 #[track_caller]
@@ -119,19 +142,26 @@ fn an_admin_splits_merges_and_drains_under_load_and_sees_a_node_die() {
 #[test]
 #[ignore = "needs Chromium and ChromeDriver"]
 fn each_of_a_thousand_shards_is_large_enough_to_click() {
-    let mut bench = Bench::start(1);
-    start_paying(&mut bench);
-    bench.cluster.split_to(1_000, TEST_TIMEOUT).unwrap();
+    let bench = Bench::start(1);
     let browser = open(&bench);
+    browser.wait_for(".figures", &["1 shard"]);
+    // As splitting the widest first leaves them: 24 of nine bits, and the rest of ten.
+    let prefixes = (0..976).map(|it| format!("{it:010b}")).chain((488..512).map(|it| format!("{it:09b}")));
+    let shard = "(prefix, place) => ({ ...status.shards[0], prefix, ops: 1000 - Math.abs(place - 500) })";
+    edit_statuses(
+        &browser,
+        &format!("(status) => ({{ ...status, shards: {:?}.map({shard}) }})", Vec::from_iter(prefixes)),
+    );
     browser.wait_for(".figures", &["1,000 shards"]);
+    browser.screenshot("thousand");
     let sides = browser.each(".shard", "Math.min(it.offsetWidth, it.offsetHeight)");
     assert!(sides.len() == 1_000 && sides.iter().all(|side| side.as_u64() >= Some(16)), "{sides:?}");
 
+    // The real cluster has no such shard, and names the one that it was asked to split.
     ask(&browser, "split", "0111111111");
-    browser.wait_for(".figures", &["1,001 shards"]);
-    browser.screenshot("thousand");
+    browser.wait_for("output", &["Not done", "0111111111"]);
     browser.click(".axis [data-on='0111']");
-    eventually(|| (browser.each(".shard", "0").len() == 65).then_some(()));
+    eventually(|| (browser.each(".shard", "0").len() == 64).then_some(()));
     browser.screenshot("zoomed");
     assert!(browser.errors().is_empty());
 }
@@ -253,11 +283,7 @@ fn support_finds_a_payment_and_sees_holds_declines_labels_and_cents() {
     assert!(!bench.run("pay 7 reserve:EUR 200000".split(' ')).status.success());
     let browser = open(&bench);
     browser.wait_for(".audit", &["1,234.05", "9,000.00"]);
-    let look_up = |field: &str, text: &str, shown: &[&str]| {
-        browser.each(".lookup input", "it.value = ''");
-        browser.type_into(&format!("[name={field}]"), &format!("{text}\n"));
-        browser.wait_for(".found", shown);
-    };
+    let look_up = |field: &str, text: &str, shown: &[&str]| look_up(&browser, &[(field, text)], shown);
     look_up("account", "7", &["1,234.05 EUR", "<b>Ann", "2.50", "insufficient funds", "2,000.00 EUR"]);
     look_up("key", &key.to_string(), &["committed", "<i>top-up"]);
     look_up("label", "name=<b>Ann", &["name=<b>Ann", "1,234.05 EUR"]);
@@ -283,4 +309,135 @@ fn an_order_that_gets_no_answer_is_not_said_to_have_failed() {
     ask(&browser, "split", "");
     browser.wait_for("output", &["It may yet be done: lost"]);
     wait_for_bar(&browser, &["0", "1"]);
+}
+
+/// Bug 2220. The page stays open while another user of the machine takes its node's port.
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn under_up_it_tells_the_next_owner_of_its_port_nothing_that_works() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut bench = Bench::start_as(&Plan { tls_among_nodes: true, ..Plan::new(PROGRAM, dir.path().into(), 3) }, dir);
+    let (port, token) = (bench.cluster.nodes[0].http.replace("http://", ""), bench.cluster.admin.secret().clone());
+    let browser = open(&bench);
+    browser.wait_for("[data-do=drain]", &["Drain"]);
+
+    bench.cluster.nodes[0].kill();
+    let squatter = eventually(|| TcpListener::bind(&port).ok());
+    let lines = squatter.incoming().flat_map(|caller| {
+        let caller = caller.unwrap();
+        caller.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        BufReader::new(caller).lines().map_while(Result::ok)
+    });
+    let heard = lines.filter_map(|line| Some(line.split_once("Bearer ")?.1.to_owned())).next().unwrap();
+    drop(squatter);
+    bench.cluster.nodes[0].start().unwrap();
+    bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+    for node in 0..3 {
+        let answer = || bench.http(node, &bench.cluster.admin.with_token(&heard), "GET /v1/tokens", "").0;
+        assert_eq!(eventually(|| Some(answer()).filter(|status| *status != 503)), 401, "the squatter has got in");
+    }
+
+    // Nor does it ask for a token, or take one from an old link.
+    browser.wait_for("form", &["A link, please"]);
+    browser.each("body", &format!("location.hash = 'token={}'", token.reveal()));
+    eventually(|| (browser.each("body", "location.hash") == [""]).then_some(()));
+    assert!(browser.each("input, main", "0").is_empty());
+    assert_eq!(browser.each("body", &format!("Object.values(sessionStorage).includes('{}')", token.reveal())), [false]);
+}
+
+/// The rest are bug 2063.
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn it_never_shows_old_figures_as_current() {
+    let mut bench = Bench::start(1);
+    start_paying(&mut bench);
+    let browser = open(&bench);
+    browser.wait_for(".health.ok", &[]);
+    let runs = || browser.each(".rate .line", "it.getAttribute('d').split('M').length - 1")[0].as_u64().unwrap();
+    let before = eventually(|| Some(runs()).filter(|runs| *runs > 0));
+
+    bench.cluster.nodes[0].pause().unwrap();
+    // No call has failed yet, which would leave out the doubt.
+    browser.wait_for(".health.critical", &["does not answer, or is slow", "The figures are from"]);
+    assert!(!browser.wait_for("main.stale .rate", &["then"]).contains("now"));
+    std::thread::sleep(Duration::from_secs(4));
+    bench.cluster.nodes[0].resume().unwrap();
+    browser.wait_for("main:not(.stale) .rate", &["now"]);
+    eventually(|| (runs() > before).then_some(()));
+    assert!(browser.errors().is_empty());
+}
+
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn it_says_why_a_token_shows_nothing_and_takes_another() {
+    let mut bench = Bench::start(3);
+    let token = |flags: &str| {
+        let made = bench.run(format!("token create viewer --json --scopes {flags}").split(' '));
+        serde_json::from_slice::<Value>(&made.stdout).unwrap()["token"].as_str().unwrap().to_owned()
+    };
+    let [payer, narrow, slow] = ["pay", "read --payers 1001", "read --rate 5"].map(token);
+    let browser = open_with(&bench, &format!("“{payer}”"));
+    let sign_in = |token: &str| {
+        browser.each("[name=token]", "it.value = ''");
+        browser.type_into("[name=token]", &format!("{token}\n"));
+    };
+    browser.wait_for("form", &["curly quote"]);
+    sign_in("guess");
+    browser.wait_for("form", &["not one of this cluster's"]);
+    sign_in(&payer);
+    browser.wait_for("form", &["scopes"]);
+
+    sign_in(&narrow);
+    look_up(&browser, &[("account", "1001")], &["0 PNY", "active"]);
+    browser.click("[data-do=forget]");
+    sign_in(&slow);
+    browser.wait_for(".health", &["as many requests"]);
+    assert!(browser.each("[data-do=drain]", "0").is_empty());
+
+    // A node that restarts with no majority can check no token.
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes[0].start().unwrap();
+    eventually(|| bench.cluster.nodes[0].remote().status().ok());
+    browser.each("body", &format!("location.hash = 'token={}'", bench.cluster.admin.secret().reveal()));
+    sign_in(bench.nodes_secret().secret().reveal());
+    browser.wait_for(".findings", &["No majority"]);
+    assert!(browser.errors().is_empty());
+}
+
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn a_second_click_gives_no_second_order() {
+    let bench = Bench::start(1);
+    let browser = open(&bench);
+    browser.click(".shard");
+    browser.wait_for("[data-do=split]", &["Split"]);
+    browser.each("body", "[1, 2].forEach(() => document.querySelector('[data-do=split]')?.click())");
+    wait_for_bar(&browser, &["0", "1"]);
+    let orders = "performance.getEntriesByType('resource').filter(it => it.name.endsWith('/split')).length";
+    assert!(browser.each("body", orders) == [1] && browser.each("[data-do=split]", "0").is_empty());
+}
+
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn a_look_up_shows_what_the_command_line_would() {
+    let (bench, [paid, held]) = (Bench::start(1), [new_transfer_id(), new_transfer_id()]);
+    let run = |words: &str| bench.run(words.split(' ').map(|word| word.replace('_', " "))).status.success();
+    let pay = format!("pay reserve:USD 7 2500 --reference _x_ --key {paid}");
+    let (hold, release) = (format!("hold 7 100 --expires-in 1h --key {held}"), format!("release-hold 7 {held}"));
+    for words in ["currency USD 9007199254740991", "open 7 USD", "label 7 tier=gold", &pay, &hold, &release] {
+        assert!(run(words), "{words}");
+    }
+    assert!(!run("pay 7 reserve:USD 250000 --reference _x_"));
+    let browser = open(&bench);
+    look_up(&browser, &[("reference", " x ")], &["25.00 USD", "2,500.00 USD"]);
+    look_up(&browser, &[("key", &held.to_string())], &["hold ended"]);
+    look_up(&browser, &[("account", "7"), ("key", &held.to_string())], &["Outcome\nhold ended"]);
+    look_up(&browser, &[("account", "7"), ("key", &paid.to_string())], &["If it is the payee"]);
+    look_up(&browser, &[("account", "7"), ("label", "tier=tin")], &["There is none."]);
+    look_up(&browser, &[("account", "7"), ("label", "tier=gold")], &["25.00 USD", "active"]);
+    look_up(&browser, &[("account", "7"), ("at", "2001-01-01T00:00:00Z")], &["As of 2001-01-01T00:00:00Z"]);
+
+    browser.wait_for(".audit", &["90,071,992,547,409.91"]);
+    let is_in_view = "it.getBoundingClientRect().right <= it.closest('.scroll').getBoundingClientRect().right";
+    assert!(browser.each(".audit .state", is_in_view) == [true, true] && browser.errors().is_empty());
 }

@@ -55,6 +55,7 @@ pub fn schema() -> BTreeSet<String> {
     trace_fields!(wire::Rebuilt, wire::ScoutsReport);
     trace_fields!(wire::LogMark, wire::Crew);
     trace_fields!(wire::Scribe, wire::Post, wire::Page, wire::Scribing);
+    trace_fields!(wire::Backlogs, wire::Unfit);
     trace_fields!(
         wire::Leg,
         wire::Trail,

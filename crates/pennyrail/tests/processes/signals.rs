@@ -62,7 +62,16 @@ fn an_object_stores_error_body_is_repeated_nowhere_and_its_url_only_in_the_log()
     node.command[flag + 1] = url;
     node.command.splice(..0, ["env", "AWS_ACCESS_KEY_ID=id", "AWS_SECRET_ACCESS_KEY=key"].map(String::from));
     node.start().unwrap();
-    eventually(|| bench.cluster.nodes[0].remote().status().ok()?.archive_trouble);
+    eventually(|| {
+        bench.cluster.nodes[0]
+            .remote()
+            .status()
+            .ok()
+            .filter(|it| it.archive.fails())?
+            .archive
+            .trouble()
+            .map(String::from)
+    });
 
     let health = eventually(|| Some(probe(&bench, 0, "/healthz")).filter(|(status, _)| *status == 200)).1;
     let status = bench.http(0, &bench.cluster.admin, "GET /v1/status", "").1;
@@ -232,7 +241,7 @@ fn an_archive_that_can_be_read_but_not_written_is_down_until_it_can() {
     fs::rename(&history, &away).and_then(|()| fs::write(&history, "a file in the folder's place")).unwrap();
     bench.pay(1);
 
-    let is_down = || bench.cluster.statuses()[0].archive_trouble.is_some();
+    let is_down = || bench.cluster.statuses()[0].archive.fails();
     eventually(|| is_down().then_some(()));
     let since = Instant::now();
     while since.elapsed() < Duration::from_secs(4) {

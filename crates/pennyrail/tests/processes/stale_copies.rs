@@ -510,7 +510,7 @@ fn a_copy_that_was_made_under_an_earlier_version_takes_no_history() {
             bench.cluster.nodes[0].start().unwrap();
         }
         bench.pay(1);
-        eventually(|| bench.cluster.statuses()[0].archive_trouble.clone());
+        eventually(|| bench.cluster.statuses()[0].archive.fails().then_some(()));
         let has_rows = |(_, bytes): &(_, Vec<u8>)| !bytes.is_empty();
         assert_eq!(contents(&share.join("history")).into_iter().filter(has_rows).count(), files);
     }

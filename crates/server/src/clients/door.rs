@@ -116,6 +116,7 @@ impl Door {
             // To their callers, the connections in the kernel's backlog are open already.
             self.knock();
             self.accept_at(true, MAX_LAST_ACCEPTS, edge, now, &mut arrivals);
+            edge.auth.keyring.end_pass();
             let [_, http] = &mut self.ports;
             (http.listener, http.is_knocked_at, self.listening) = (None, false, None);
         }

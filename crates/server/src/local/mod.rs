@@ -18,7 +18,7 @@ use access::{Authority, Credentials, Membership};
 use anyhow::{Result, bail, ensure};
 use layout::Layout;
 pub use ports::{Reservation, reserve_any};
-pub use process::Process;
+pub use process::{PASS_VARIABLE, Process};
 use serde_json::json;
 pub use survey::{Shard, ask};
 use wire::{AdminOp, Answer, BackupName, NodeStatus, Op, PolicyEdit};

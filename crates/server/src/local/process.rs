@@ -11,7 +11,7 @@ use std::{
 use access::Credentials;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
-use wire::Addr;
+use wire::{Addr, Secret};
 
 use crate::{
     DataFolder, WITNESS_DIR,
@@ -22,6 +22,9 @@ use crate::{
 /// A child shares this process's open files until it runs its program, and with them their locks. So none is started while
 /// this process holds a node's folder, or that node could find it in use.
 static FOLDERS: RwLock<()> = RwLock::new(());
+
+/// How a node is given its [pass](access::Membership::pass).
+pub const PASS_VARIABLE: &str = "PENNYRAIL_PASS";
 
 pub struct Process {
     pub name: String,
@@ -38,6 +41,8 @@ pub struct Process {
     pub variables: Vec<(String, String)>,
     /// The node's own, which nobody can revoke.
     credentials: Credentials,
+    /// Each start has a new one.
+    pass: Secret,
     child: Option<Child>,
 }
 
@@ -52,7 +57,19 @@ impl Process {
         credentials: Credentials,
     ) -> Process {
         let (log, variables) = (data.with_extension("log"), Vec::new());
-        Process { name, zone, addr, http, log, data, command, variables, credentials, child: None }
+        Process {
+            name,
+            zone,
+            addr,
+            http,
+            log,
+            data,
+            command,
+            variables,
+            credentials,
+            pass: Secret::default(),
+            child: None,
+        }
     }
 
     /// An empty node like this one and in its zone, which listens on `port` and the next, and has not been started.
@@ -88,6 +105,11 @@ impl Process {
         self.child.as_ref().map(Child::id)
     }
 
+    /// It signs in with the first token's rights, until this run of the node ends.
+    pub fn dashboard_link(&self) -> String {
+        format!("{}/#pass={}", self.http, self.pass.reveal())
+    }
+
     pub fn remote(&self) -> Remote {
         Remote::new(&self.http, self.credentials.clone())
     }
@@ -101,7 +123,8 @@ impl Process {
             // The pipe closes when this process ends, and the node then stops. In a process group of its own, a node
             // that is paused at that moment gets SIGHUP instead.
             command.args(&self.command[1..]).arg("--stop-with-stdin").stdin(Stdio::piped()).process_group(0);
-            command.envs(self.variables.iter().cloned());
+            self.pass = access::new_secret();
+            command.envs(self.variables.iter().cloned()).env(PASS_VARIABLE, self.pass.reveal());
             let child = command.stdout(log.try_clone()?).stderr(log).spawn();
             self.child = Some(child.with_context(|| format!("cannot start {}", self.command[0]))?);
         }

@@ -10,7 +10,9 @@ const FIRST_NEW_COMMAND: u32 = 40;
 
 /// The oldest format in service that has a message, and all that it carries.
 fn since(message: &PeerMessage) -> Format {
-    if let PeerMessage::Request(Request { op: Op::Peer(PeerOp::IsUnsealed { .. }), .. }) = message {
+    if let PeerMessage::Request(Request { op: Op::Peer(PeerOp::IsUnsealed { .. } | PeerOp::GroupStatus(_)), .. })
+    | PeerMessage::Unfit(_) = message
+    {
         return Format::V7;
     }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);

@@ -7,6 +7,8 @@ use ledger::{AccountId, Key, Prefix};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use sim::{Damage, Fault, Party, Shape, World};
 
+use crate::fixtures::both_formats;
+
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -31,7 +33,14 @@ fn cluster(nodes: usize, depth: u8, seed: u64) -> World {
 }
 
 fn cluster_of(shape: Shape, depth: u8, seed: u64) -> World {
-    let mut world = World::new(Shape { max_depth: depth + 1, ..shape }, seed, 0).unwrap();
+    split(World::new(with_room_for(depth, shape), seed, 0).unwrap(), depth)
+}
+
+fn with_room_for(depth: u8, shape: Shape) -> Shape {
+    Shape { max_depth: depth + 1, ..shape }
+}
+
+fn split(mut world: World, depth: u8) -> World {
     world.run_for(4 * SECOND).unwrap();
     for depth in 0..depth {
         for shard in 0..1u64 << depth {
@@ -99,12 +108,31 @@ fn nodes_that_all_ask_for_a_census_at_once_share_its_calls() {
     let (calls, began) = (Vec::from_iter((0..nodes).map(|node| ask_for_census(&mut world, node))), world.now());
     assert!(calls.into_iter().all(|call| matches!(reply_to(&mut world, call), Some(Reply::Whole(Ok(true))))));
 
-    let asked = |node| world.traffic(node).unwrap().get("request.status_and_facts").map_or(0, |sent| sent.messages);
+    let asked = |node| world.traffic(node).unwrap().get("request.group_status").map_or(0, |sent| sent.messages);
     let leads = |node| world.replicas(node).iter().filter(|it| it.role == wire::Role::Leader).count() as u64;
     let [statuses, shards] = [&asked as &dyn Fn(usize) -> u64, &leads].map(|count| (0..nodes).map(count).sum::<u64>());
     println!("{nodes} nodes, {shards} shards: {statuses} statuses, in {:?}", world.now() - began);
     // The first caller has a round of its own, and each round asks a shard's two followers.
     assert!(statuses >= 2 * shards && (0..nodes).all(|node| asked(node) <= 4 * leads(node)));
+}
+
+/// Bug 2042. Each shard's census asked for the status of all replicas on each of its nodes.
+#[test]
+fn the_bytes_of_a_census_grow_no_faster_than_the_shards_of_each_node() {
+    for formats in both_formats() {
+        let bytes = |depth| {
+            let mut world =
+                split(World::of_build(formats, with_room_for(depth, Shape::plain(3)), 0, 0).unwrap(), depth);
+            while !is_whole(&mut world, 0) {}
+            world.run_for(SECOND).unwrap();
+            world.count_traffic();
+            assert!(is_whole(&mut world, 0));
+            let sent = world.nodes().flat_map(|node| world.traffic(node).unwrap().clone());
+            sent.filter(|(kind, _)| kind.contains("status")).map(|(_, sent)| sent.bytes).sum::<u64>()
+        };
+        let (few, many) = (bytes(3), bytes(6));
+        assert!(many < 8 * 3 * few, "8 shards take {few} bytes, and 64 take {many}");
+    }
 }
 
 /// A sync takes 10 ms, and a split or a merge begins every 20 ms, so there is hardly a moment without one.

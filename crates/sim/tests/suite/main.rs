@@ -68,6 +68,7 @@ mod sleepers;
 mod slow_disks;
 mod small_disks;
 mod succession;
+mod survival;
 mod tokens;
 mod upkeep;
 mod waiting_keys;

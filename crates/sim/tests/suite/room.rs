@@ -8,9 +8,10 @@ use ledger::{
 };
 use node::Limits;
 use sim::{Capacity, Fault, Parties, Shape, World};
-use wire::{Condition, Note};
+use wire::{Condition, Formats, Note};
 
 use crate::{
+    fixtures::both_formats,
     heavy_handoffs::run,
     memory::{cluster, eight_shards_of, held, open_accounts, transfer},
 };
@@ -147,10 +148,20 @@ fn the_log_is_kept_short_enough_for_a_start_to_read_it_into_memory() {
 /// The giver has about 600 kB of labels, on as many accounts as would take 12 kB without.
 #[test]
 fn a_merge_of_labelled_accounts_is_aborted_before_it_fills_a_disk() {
+    merge_onto_a_small_disk(Formats::OF_THIS_BUILD, false);
+}
+
+/// Bug 2035. So are all nodes that could take its replica, which therefore stays.
+#[test]
+fn so_is_one_onto_a_node_that_is_leaving() {
+    both_formats().into_iter().for_each(|it| merge_onto_a_small_disk(it, true));
+}
+
+fn merge_onto_a_small_disk(formats: Formats, is_leaving: bool) {
     const DISK: u64 = 400_000;
     let limits = Limits { slice_records: 64, log_bytes: 100_000, retry_window: 1000 * MS, ..Limits::default() };
     let sizes = disk::Sizes { first_segment_bytes: 8192, largest_segment_bytes: 8192 };
-    let mut world = World::new(Shape { limits, sizes, ..Shape::plain(6) }, 0, 0).unwrap();
+    let mut world = World::of_build(formats, Shape { limits, sizes, ..Shape::plain(6) }, 0, 0).unwrap();
     run(&mut world, Ask::Issue("PNY".parse().unwrap(), 1.try_into().unwrap()));
     run(&mut world, Ask::Split(Prefix::ROOT));
     open_accounts(&mut world, 0..1000);
@@ -160,6 +171,11 @@ fn a_merge_of_labelled_accounts_is_aborted_before_it_fills_a_disk() {
 
     let only_receives = |&node: &usize| world.replicas(node).iter().map(|it| it.anchor.0).eq([0]);
     let (node, before) = (world.nodes().find(only_receives).unwrap(), world.handoffs().len());
+    if is_leaving {
+        let others = Vec::from_iter(world.nodes().filter(|it| *it == node || !only_receives(it)));
+        others.into_iter().for_each(|it| world.set_notice(it, true));
+        world.run_for(500 * MS).unwrap();
+    }
     world.ask(0, Ask::Merge("1".parse().unwrap())).unwrap();
     let used =
         (0..4000).map(|_| world.run_for(2 * MS).map(|()| world.measure_disk(node, DISK)).unwrap()).max().unwrap();

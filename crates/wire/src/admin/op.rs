@@ -45,6 +45,8 @@ pub enum AdminOp {
     Shipped,
     /// `Scribing`, from the node that is asked. Since [`Format::V6`].
     Scribing,
+    /// `Backlogs`, from the node that is asked. Since [`Format::V7`].
+    Backlogs,
 
     /// `Begun` or `Conflict`. The prefix must be exactly a shard's.
     Split(Prefix),
@@ -110,7 +112,7 @@ impl AdminOp {
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Paused => {
                 None
             }
-            Audit | AuditInFull | Backup(_) | Shipped | Scribing | Salvage(_) | ProbeAssign(..) => None,
+            Audit | AuditInFull | Backup(_) | Shipped | Scribing | Backlogs | Salvage(_) | ProbeAssign(..) => None,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,
             TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Rebuild(_) | Retired => None,
         }

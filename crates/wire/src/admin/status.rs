@@ -31,8 +31,8 @@ pub struct NodeStatus {
     pub pressure: f32,
     /// How far its wall clock is ahead of the time that the cluster has been keeping. Negative if it is behind.
     pub clock_error_ms: i64,
-    /// Why it cannot use the archive, if it cannot.
-    pub archive_trouble: Option<String>,
+    #[serde(rename = "archive_trouble")]
+    pub archive: ArchiveState,
     /// The unarchived records at which a shard that it leads refuses new transfers. If some voter's memory will stop one
     /// sooner, this is what the fullest will hold by then.
     pub archive_budget: u64,
@@ -54,10 +54,87 @@ impl NodeStatus {
         Some(self.facts.min_voters.unwrap_or(self.cluster_config?.replicas).into())
     }
 
+    /// Whether this replica of the node leads a shard that takes payments, as long as it has a quorum.
+    pub fn serves(&self, replica: &ReplicaStatus) -> bool {
+        let is_sound = replica.vouched && !replica.outdated && self.is_formed(&replica.roster);
+        replica.role == Role::Leader && replica.marker.is_some() && is_sound && !self.facts.lacks_lease()
+    }
+
+    /// Whether it serves, and hears a quorum of its voters.
+    pub fn commits(&self, replica: &ReplicaStatus) -> bool {
+        self.serves(replica) && replica.roster.is_quorum(|voter| !replica.missing.contains(&voter))
+    }
+
     /// Whether a shard with this roster has grown far enough from its founder to serve.
     pub fn is_formed(&self, roster: &Roster) -> bool {
         self.min_voters().is_some_and(|least| roster.voters.len() >= least)
     }
+}
+
+/// What a node's present run has found of the archive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Option<String>", into = "Option<String>")]
+pub enum ArchiveState {
+    /// Its first check has not ended, which takes seconds at a store that is silent.
+    #[default]
+    Untried,
+    Works,
+    Fails(String),
+}
+
+impl ArchiveState {
+    /// `Untried` travels as this trouble, so that no version takes it for health.
+    const UNTRIED: &str = "it has not answered since the node started";
+
+    /// Why the node is not known to be able to use the archive.
+    pub fn trouble(&self) -> Option<&str> {
+        match self {
+            ArchiveState::Untried => Some(ArchiveState::UNTRIED),
+            ArchiveState::Works => None,
+            ArchiveState::Fails(why) => Some(why),
+        }
+    }
+
+    pub fn works(&self) -> bool {
+        *self == ArchiveState::Works
+    }
+
+    pub fn fails(&self) -> bool {
+        matches!(self, ArchiveState::Fails(_))
+    }
+}
+
+impl From<Option<String>> for ArchiveState {
+    fn from(trouble: Option<String>) -> ArchiveState {
+        match trouble {
+            None => ArchiveState::Works,
+            Some(why) if why == ArchiveState::UNTRIED => ArchiveState::Untried,
+            Some(why) => ArchiveState::Fails(why),
+        }
+    }
+}
+
+impl From<ArchiveState> for Option<String> {
+    fn from(state: ArchiveState) -> Option<String> {
+        state.trouble().map(String::from)
+    }
+}
+
+types::extensible! {
+    /// What waits at a node's leaders, or ails the node, and has no field in its [`NodeStatus`]. Since [`Format::V7`].
+    #[derive(Clone, Debug, Default, PartialEq)]
+    pub struct Backlogs {
+        /// The shards that hold back the keys which a restore may have lost.
+        pub held_back: Vec<Prefix>,
+        /// The holds that have been overdue for some seconds. The count stops at [`Backlogs::MAX_OVERDUE`].
+        pub overdue_holds: u64,
+        pub unfit: crate::Unfit,
+    }
+}
+
+impl Backlogs {
+    /// Counting so many takes about a millisecond.
+    pub const MAX_OVERDUE: usize = 10_000;
 }
 
 /// What [`Format::V4`] adds to a node's status. A plain status has the default, so no field's default may cause a finding.

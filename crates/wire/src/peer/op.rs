@@ -59,6 +59,8 @@ pub enum PeerOp {
     /// `Done` if the shard that owns this key is giving this handoff and has not sealed it, as of a new entry. Otherwise `Conflict`.
     /// Since format 7.
     IsUnsealed { key: Key, handoff: Box<Handoff> },
+    /// `StatusAndFacts`, with no counters, and only the replicas of this group. Since format 7.
+    GroupStatus(types::GroupId),
 }
 
 impl PeerOp {
@@ -73,7 +75,7 @@ impl PeerOp {
             Copy { key, .. } | EndCopy { key, .. } | LogToken { key, .. } | IsUnsealed { key, .. } => Some(*key),
             Release { .. } | ConfirmRevocation(_) => Some(Key(0)),
             Expect(_) | Import { .. } | CheckedImport { .. } => None,
-            Capacity | Keep(_) | Census(_) | Poll(_) => None,
+            Capacity | Keep(_) | Census(_) | Poll(_) | GroupStatus(_) => None,
         }
     }
 

@@ -37,6 +37,16 @@ pub struct Packet {
     pub messages: Vec<PeerMessage>,
 }
 
+impl Packet {
+    /// Each way in which the sender is unfit.
+    pub fn unfit(&self) -> crate::Unfit {
+        match self.messages.last() {
+            Some(PeerMessage::Unfit(unfit)) => *unfit,
+            _ => self.condition.into(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum PeerMessage {
@@ -157,6 +167,8 @@ pub enum PeerMessage {
     LookForMe(u64),
     /// Since [`Format::V6`].
     Looked(Box<ScoutsReport>),
+    /// It comes last in its packet, if the packet's `condition` does not say as much. Since [`Format::V7`].
+    Unfit(crate::Unfit),
 }
 
 types::extensible! {

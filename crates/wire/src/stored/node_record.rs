@@ -82,7 +82,7 @@ impl Intent {
     }
 }
 
-/// What a node says of itself, in every packet.
+/// What a node says of itself, in every packet. It is only the gravest of the ways in which it is [`Unfit`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     #[default]
@@ -108,5 +108,25 @@ impl Condition {
 
     pub fn is_strained(self) -> bool {
         matches!(self, Condition::Strained | Condition::OutOfMemory)
+    }
+}
+
+types::extensible! {
+    /// Each way in which a node is unfit for more work. A [`Condition`] names one at most, and none if the node is leaving.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Unfit {
+        pub is_short_of_disk: bool,
+        pub is_out_of_memory: bool,
+        pub is_slow: bool,
+    }
+}
+
+impl From<Condition> for Unfit {
+    fn from(condition: Condition) -> Unfit {
+        Unfit {
+            is_short_of_disk: condition == Condition::ShortOfDisk,
+            is_out_of_memory: condition == Condition::OutOfMemory,
+            is_slow: condition.is_slow(),
+        }
     }
 }

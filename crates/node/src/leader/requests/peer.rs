@@ -83,6 +83,7 @@ impl Leader {
             PeerOp::InFlight { .. } => return self.backlog_sums.push(request),
             PeerOp::CheckedImport { .. }
             | PeerOp::Census(_)
+            | PeerOp::GroupStatus(_)
             | PeerOp::Capacity
             | PeerOp::Poll(_)
             | PeerOp::Keep(_)

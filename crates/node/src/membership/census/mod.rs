@@ -3,7 +3,7 @@
 //! **Invariant:** a caller is told yes only if every voter and scribe of every group has spoken since that caller asked. Anything else,
 //! silence included, is a no. Routes say only whom to ask.
 //!
-//! The census of a prefix first judges the shard of its lowest key, by the [`evidence`] of that shard's voters. The rest of the
+//! The census of a prefix judges the shard of its lowest key, by the [`evidence`] of that shard's voters. The rest of the
 //! prefix is tiled by the siblings of that shard and of its ancestors, and each of those is left to its own first leader. So the
 //! calls form a binomial tree, and a node makes no more for a shard than that shard's prefix has bits. Callers who ask during
 //! one round share the next.
@@ -12,17 +12,21 @@
 //! afresh for a while, and the others are not asked again.
 
 mod evidence;
+mod questions;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use ledger::{Handoff, Prefix};
+use ledger::Prefix;
 use routing::Target;
-use wire::{Addr, AdminOp, Answer, Claim, NodeStatus, Op, PeerOp, Unavailable};
+use wire::{Addr, Answer, Claim, Format, Op, PeerOp, Unavailable};
 
-use self::evidence::{Evidence, Verdict};
-use super::timeouts::{CENSUS_TIMEOUT, MIN_CENSUS_INTERVAL, VOTER_TIMEOUT};
+use self::{
+    evidence::{Evidence, Hearing, Verdict},
+    questions::{Question, Questions},
+};
+use super::timeouts::{CENSUS_TIMEOUT, MIN_CENSUS_INTERVAL};
 use crate::{
-    context::{CensusRpc, Network, RpcTag},
+    context::{Network, RpcTag},
     env::output::Caller,
 };
 
@@ -37,7 +41,8 @@ type Waiter = (Caller, Option<Claim>);
 #[derive(Default)]
 pub(crate) struct Census {
     prefixes: BTreeMap<Prefix, Rounds>,
-    last_round: u64,
+    questions: Questions,
+    last_attempt: u64,
 }
 
 #[derive(Default)]
@@ -48,21 +53,14 @@ struct Rounds {
 }
 
 struct Round {
-    /// Each attempt at the first shard has its own, so that the answers to an earlier one are dropped.
-    id: u64,
     began: Duration,
-    prefix: Prefix,
     callers: Vec<Waiter>,
-    step: Step,
-}
-
-enum Step {
-    /// The first shard is to be judged at this time.
-    Due(Duration),
-    /// The first shard is being judged, and so many calls about it are open.
-    FirstShard { evidence: Evidence, calls: usize },
-    /// That shard is whole, and so many other parts of the prefix have yet to be found whole.
-    Rest { parts: usize },
+    /// An answer about the first shard counts only for the attempt that has asked, and one about another part for the whole round.
+    first_attempt: u64,
+    attempt: u64,
+    /// When the next attempt begins, if the last has fallen short.
+    retry: Option<Duration>,
+    evidence: Evidence,
 }
 
 impl Census {
@@ -77,110 +75,78 @@ impl Census {
             return net.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
         }
         rounds.waiting.push((caller, claim));
-        self.tick(net);
+        self.start_what_is_due(prefix, net);
     }
 
-    /// Starts the rounds and the attempts that are due.
     pub fn tick(&mut self, net: &mut Network) {
-        let now = net.env.now;
-        self.prefixes.retain(|&prefix, rounds| {
-            if rounds.current.is_none() && now >= rounds.next_start {
-                if rounds.waiting.is_empty() {
-                    return false;
-                }
+        Vec::from_iter(self.prefixes.keys().copied()).into_iter().for_each(|it| self.start_what_is_due(it, net));
+    }
+
+    pub fn answered(&mut self, call: u64, answer: Answer, net: &mut Network) {
+        let Some((question, askers)) = self.questions.close(call, net) else { return };
+        let answer = Arc::new(evidence::with_facts_inside(answer));
+        for (prefix, attempt) in askers {
+            let Some(round) = self.prefixes.get_mut(&prefix).and_then(|it| it.current.as_mut()) else { continue };
+            let is_current = match question {
+                Question::Part(_) => attempt >= round.first_attempt,
+                _ => attempt == round.attempt && round.retry.is_none(),
+            };
+            if is_current {
+                round.evidence.hear(question.clone(), answer.clone());
+                self.advance(prefix, net);
+                self.start_what_is_due(prefix, net);
+            }
+        }
+    }
+
+    /// Starts the prefix's next round, or its round's next attempt.
+    fn start_what_is_due(&mut self, prefix: Prefix, net: &mut Network) {
+        let (Some(rounds), now) = (self.prefixes.get_mut(&prefix), net.env.now) else { return };
+        let attempt = self.last_attempt + 1;
+        match &mut rounds.current {
+            Some(round) if round.retry.is_some_and(|time| time <= now) => {
+                (round.attempt, round.retry) = (attempt, None);
+                round.evidence.forget_first_shard();
+            }
+            Some(_) => return,
+            None if now < rounds.next_start => return,
+            None if rounds.waiting.is_empty() => return drop(self.prefixes.remove(&prefix)),
+            None => {
                 // The rounds of any other prefix are paced by those that ask for them.
                 if prefix == Prefix::ROOT {
                     rounds.next_start = now + MIN_CENSUS_INTERVAL;
                 }
-                let callers = std::mem::take(&mut rounds.waiting);
-                rounds.current = Some(Round { id: 0, began: now, prefix, callers, step: Step::Due(now) });
-            }
-            if let Some(round) = rounds.current.take_if(|round| matches!(round.step, Step::Due(time) if time <= now)) {
-                self.last_round += 1;
-                let step = Step::FirstShard { evidence: Evidence::default(), calls: 0 };
-                rounds.current = Round { id: self.last_round, step, ..round }.advance(net);
-            }
-            true
-        });
-    }
-
-    pub fn answered(&mut self, id: u64, rpc: CensusRpc, answer: Answer, net: &mut Network) {
-        let is_asker = |rounds: &&mut Rounds| rounds.current.as_ref().is_some_and(|round| round.id == id);
-        if let Some(rounds) = self.prefixes.values_mut().find(is_asker) {
-            rounds.current = rounds.current.take().and_then(|round| round.answered(rpc, answer, net));
-            self.tick(net);
-        }
-    }
-}
-
-/// Each method returns the round, unless it has ended.
-impl Round {
-    fn answered(mut self, rpc: CensusRpc, answer: Answer, net: &mut Network) -> Option<Round> {
-        match (&mut self.step, rpc) {
-            (Step::Rest { parts }, CensusRpc::Part) if answer == Answer::Whole(true) => *parts -= 1,
-            (_, CensusRpc::Part) => return self.end(false, net),
-            (Step::Due(_) | Step::Rest { .. }, _) => {}
-            (Step::FirstShard { evidence, calls }, rpc) => {
-                *calls -= 1;
-                match (rpc, answer) {
-                    (CensusRpc::Status, Answer::Status(status)) => evidence.add_status(*status),
-                    (CensusRpc::Status, Answer::StatusAndFacts(status, facts)) => {
-                        evidence.add_status(NodeStatus { facts: *facts, ..*status })
-                    }
-                    (CensusRpc::Scribing(place), Answer::Scribing(scribing)) => evidence.add_scribing(place, *scribing),
-                    (CensusRpc::Receiver(group), Answer::ReceiverRoster(Some(roster))) => {
-                        evidence.add_receiver(group, *roster)
-                    }
-                    _ => {}
-                }
+                let (callers, evidence) = (std::mem::take(&mut rounds.waiting), Evidence::default());
+                rounds.current =
+                    Some(Round { began: now, callers, first_attempt: attempt, attempt, retry: None, evidence });
             }
         }
-        self.advance(net)
+        self.last_attempt = attempt;
+        self.advance(prefix, net);
     }
 
-    fn advance(mut self, net: &mut Network) -> Option<Round> {
-        if let Step::FirstShard { evidence, calls } = &mut self.step {
-            match evidence.judge(self.prefix, net.hints.routes(), net.env.replicas().into()) {
-                Verdict::Short => return self.fall_short(net),
-                Verdict::Open { nodes, giver } => {
-                    *calls += nodes.len() + usize::from(giver.is_some());
-                    nodes.into_iter().for_each(|node| {
-                        call(self.id, node, Op::Admin(AdminOp::StatusAndFacts), CensusRpc::Status, net)
-                    });
-                    giver.into_iter().for_each(|(node, split)| ask_for_receiver(self.id, node, split, net));
-                }
-                Verdict::OpenOnScribes(nodes) => {
-                    *calls += nodes.len();
-                    for node in nodes {
-                        let rpc = CensusRpc::Scribing(evidence.ask_about_scribes(node.clone()));
-                        call(self.id, node, Op::Admin(AdminOp::Scribing), rpc, net)
-                    }
-                }
-                Verdict::Whole { rest } => {
-                    self.step = Step::Rest { parts: rest.len() };
-                    rest.into_iter().for_each(|part| ask(part, RpcTag::Census(self.id, CensusRpc::Part), net));
-                }
-            }
-        }
-        match self.step {
-            Step::FirstShard { calls: 0, .. } => self.fall_short(net),
-            Step::Rest { parts: 0 } => self.end(true, net),
-            _ => Some(self),
-        }
-    }
-
-    fn fall_short(self, net: &mut Network) -> Option<Round> {
+    /// Judges the prefix by what has been heard, and asks for more or ends its round.
+    fn advance(&mut self, prefix: Prefix, net: &mut Network) {
+        let Some(Rounds { current, .. }) = self.prefixes.get_mut(&prefix) else { return };
+        let Some(round) = current.as_mut().filter(|round| round.retry.is_none()) else { return };
+        let hearing = Hearing {
+            taker: &net.env.config.addr,
+            routes: net.hints.routes(),
+            replicas: net.env.replicas().into(),
+            asks_by_group: net.env.format >= Format::V7,
+        };
+        let (verdict, questions) = round.evidence.judge(prefix, hearing);
+        questions.into_iter().for_each(|question| self.questions.ask(question, (prefix, round.attempt), net));
         let retry = net.env.now + RETRY_INTERVAL;
-        if retry > self.began + SETTLE_TIMEOUT {
-            self.end(false, net)
-        } else {
-            Some(Round { step: Step::Due(retry), ..self })
+        match verdict {
+            Verdict::Open => {}
+            Verdict::Short if retry <= round.began + SETTLE_TIMEOUT => round.retry = Some(retry),
+            Verdict::Whole | Verdict::Short | Verdict::PartIsShort => {
+                for (caller, _claim) in current.take().into_iter().flat_map(|round| round.callers) {
+                    net.env.output.answer(caller, Answer::Whole(verdict == Verdict::Whole));
+                }
+            }
         }
-    }
-
-    fn end(self, is_whole: bool, net: &mut Network) -> Option<Round> {
-        self.callers.into_iter().for_each(|(caller, _claim)| net.env.output.answer(caller, Answer::Whole(is_whole)));
-        None
     }
 }
 
@@ -196,20 +162,4 @@ fn taker(prefix: Prefix, net: &Network) -> Addr {
     let leader = net.hints.routes().get(prefix.first()).and_then(|route| route.leader());
     let record = leader.and_then(|leader| net.hints.node_records().get(&leader.addr));
     record.map_or(&net.env.config.addr, |it| &it.addr).clone()
-}
-
-fn ask_for_receiver(round: u64, giver: Addr, split: Handoff, net: &mut Network) {
-    call(
-        round,
-        giver,
-        Op::Admin(AdminOp::ReceiverRoster(Box::new(split))),
-        CensusRpc::Receiver(split.receiving_group()),
-        net,
-    );
-}
-
-fn call(round: u64, node: Addr, op: Op, rpc: CensusRpc, net: &mut Network) {
-    let deadline = net.env.now + VOTER_TIMEOUT;
-    let (target, tag) = (Target::Node(node), RpcTag::Census(round, rpc));
-    net.calls.start_direct(net.env.now, net.hints.routes(), op, target, deadline, tag);
 }

@@ -67,7 +67,7 @@ fn need_of_admin(op: &AdminOp) -> Need {
     use AdminOp::*;
     match op {
         Status | StatusAndFacts | NodeRecords | ReceiverRoster(_) | Salvage(_) | Paused | Shipped => Need::Nothing,
-        Scribing => Need::Nothing,
+        Scribing | Backlogs => Need::Nothing,
         Rebuild(_) => Need::Membership,
         TrustWithout(_) | TrustWithoutArchive(_) | MayTrust | Retired => Need::Nothing,
         StatusOf(_) | Reach(_) | Census | Backup(_) | TokensAfter(_) | TokenAt(..) | Policy => Need::Membership,
@@ -82,7 +82,7 @@ fn need_of_admin(op: &AdminOp) -> Need {
 fn need_of_peer(op: &PeerOp) -> Need {
     use PeerOp::*;
     match op {
-        Capacity => Need::Nothing,
+        Capacity | GroupStatus(_) => Need::Nothing,
         CurrencyOf(_) | CurrenciesOf(_) | Deliver(_) | Load(_) | Census(_) | Lull(_) => Need::Membership,
         Expect(_) | Import { .. } | CheckedImport { .. } | IsUnsealed { .. } => Need::Membership,
         Cut { .. } | Cursors { .. } | InFlight { .. } | Copy { .. } | EndCopy { .. } | Poll(_) => Need::Membership,
@@ -102,6 +102,7 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
         Redirect(_) | Retry(_) | Invalid(_) | Denied(_) | Unaudited(_) => false,
         Routes(_) | Cluster(_) | StillLeads { .. } | NodeRecords(_) | Tokens(_) => false,
         Status(_) | StatusAndFacts(..) | ReceiverRoster(_) | Reached(_) | Whole(_) | Capacity(_) => false,
+        Backlogs(_) => false,
         Trusted(_) | Rebuild(_) | Backup(_) | Shipped(_) | Scribing(_) | Salvage(_) | Policy(..) => false,
         // Only nodes get these, and what they conclude passes their own gates.
         Holds(_) | Currencies { .. } | Delivered(_) | Load { .. } | Logged(_) => false,

@@ -35,6 +35,7 @@ impl Node {
             AdminOp::Paused => self.paused_shards(),
             AdminOp::Shipped => Answer::Shipped(self.shipped().into()),
             AdminOp::Scribing => Answer::Scribing(self.scribing().into()),
+            AdminOp::Backlogs => Answer::Backlogs(self.backlogs().into()),
             AdminOp::NodeRecords => return self.show_in_turn(sender, View::NodeRecords),
             AdminOp::ReceiverRoster(split) => Answer::ReceiverRoster(self.receiver_roster(*split).map(Box::new)),
             // Trust is given when the folders may be old, and may then lack any revocation.

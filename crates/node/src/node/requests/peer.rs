@@ -26,6 +26,7 @@ impl Node {
             _ if matches!(sender.caller, Caller::Client(..)) => Answer::Invalid("only a node may ask that".into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
             PeerOp::Capacity => return self.answer_survey(sender.caller, self.cx.env.now + HOME_TIMEOUT),
+            PeerOp::GroupStatus(group) => self.group_status(group),
             PeerOp::Poll(poll) => return self.take_poll(sender.caller, poll),
             PeerOp::Keep(order) => return self.enrollers.keep(sender.caller, *order, network!(mut self.cx)),
             PeerOp::CurrencyOf(account) if let Some(currency) = currencies_held_here(&[account], &self.replicas)[0] => {
