@@ -1,6 +1,7 @@
-"""Runs the chart's pods as plain processes, and replaces each in turn while payments go on. No Kubernetes takes part.
+"""Runs the chart's pods as plain processes, and has `restart-pods` replace them while payments go on. No Kubernetes takes part:
+`Controller` plays the documented rules of a StatefulSet and of its disruption budget, behind a stand-in for `kubectl`.
 
-It needs `pennyrail` and `helm` on the path, and namespaces of its own: unshare -rmn python3 deploy/rehearse.py [--set ...]
+It needs `pennyrail`, `helm` and `jq` on the path, and namespaces of its own: unshare -rmn python3 deploy/rehearse.py [--set ...]
 """
 
 import json
@@ -11,14 +12,22 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import Any
 
 import yaml
 
 DOMAIN = "ledger.default.svc"
+HERE = Path(__file__).parent
+KUBECTL = """#!/bin/sh
+answer=$(jq -n '$ARGS.positional' --args -- "$@" | curl -s --noproxy '*' -d @- http://127.0.0.1:6443/)
+[ "$answer" != refused ] && printf '%s\\n' "$answer"
+"""
 
 
 def run(*command: str | Path) -> str:
@@ -33,19 +42,20 @@ class Pod:
         assert sorted(self.mounts) == sorted(mount["mountPath"] for mount in self.container["volumeMounts"])
         fields = {
             "metadata.name": self.name,
-            "status.podIP": self.address,
             "spec.nodeName": f"machine-{number}",
             "metadata.labels['topology.kubernetes.io/zone']": f"zone-{number % 3}",
         }
         self.env = {it["name"]: fields[it["valueFrom"]["fieldRef"]["fieldPath"]] for it in self.container["env"]}
+        # The pods share one network, so each has only its own address, unless it runs alone.
+        self.everywhere = self.address
 
-    def launch(self, container: dict[str, Any]) -> subprocess.Popen[bytes]:
+    def launch(self, container: dict[str, Any], **options: Any) -> subprocess.Popen[bytes]:
         def expand(word: str) -> str:
-            word = re.sub(r"\$\((\w+)\)", lambda name: self.env[name[1]], word)
+            word = re.sub(r"\$\((\w+)\)", lambda name: self.env[name[1]], word).replace("[::]", self.everywhere)
             return re.sub(r"(?<=[= ])/(data|witness|credentials)\b", lambda path: str(self.mounts[path[0]]), word)
 
         words = container["command"] + container.get("args", [])
-        return subprocess.Popen([expand(word) for word in words], env=os.environ | self.env)
+        return subprocess.Popen([expand(word) for word in words], env=os.environ | self.env, **options)
 
     def start(self) -> None:
         for folder in self.mounts.values():
@@ -62,28 +72,110 @@ class Pod:
         if any("emptyDir" in volume for volume in self.spec["volumes"]):
             shutil.rmtree(self.mounts["/data"])
 
+    def passes(self, get: dict[str, Any], host: str = "") -> bool:
+        url = f"{get['scheme'].lower()}://{host or f'{self.name}.{DOMAIN}'}:{get['port']}{get['path']}"
+        try:
+            urllib.request.urlopen(url, timeout=5, context=ssl.create_default_context(cafile=os.environ["PENNYRAIL_CA"])).close()
+            return True
+        except OSError:
+            return False
+
+    def is_ready(self) -> bool:
+        return self.passes(self.container["readinessProbe"]["httpGet"])
+
     def await_probes(self) -> None:
-        trust, deadline = ssl.create_default_context(cafile=os.environ["PENNYRAIL_CA"]), time.monotonic() + 120
-        for probe in (it["httpGet"] for name, it in self.container.items() if name.endswith("Probe")):
-            url = f"{probe['scheme'].lower()}://{self.name}.{DOMAIN}:{probe['port']}{probe['path']}"
-            while True:
-                try:
-                    urllib.request.urlopen(url, timeout=5, context=trust).close()
-                    break
-                except OSError:
-                    assert self.process.poll() is None and time.monotonic() < deadline, url
-                    time.sleep(0.2)
+        for get in (it["httpGet"] for name, it in self.container.items() if name.endswith("Probe")):
+            until(f"{self.name} passes {get['path']}", lambda: self.passes(get))
 
 
-def render(root: Path, found: bool) -> list[Pod]:
-    values = f"image=pennyrail,archive={root}/archive,found={json.dumps(found)}"
-    chart = Path(__file__).parent / "chart"
-    manifests = run("helm", "template", "ledger", chart, "--kube-version=1.35.0", "--set", values, *sys.argv[1:])
-    [nodes] = [it["spec"] for it in yaml.safe_load_all(manifests) if it["kind"] == "StatefulSet"]
-    return [Pod(nodes["template"]["spec"], number, root) for number in range(nodes["replicas"])]
+def until(what: str, is_so: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 120
+    while not is_so():
+        assert time.monotonic() < deadline, f"never: {what}"
+        time.sleep(0.2)
 
 
-def rehearse(root: Path, pods: list[Pod]) -> None:
+def render(root: Path, values: str) -> dict[str, Any]:
+    """Each manifest's spec, by its kind."""
+    values = f"image=pennyrail,archive={root}/archive,{values}"
+    manifests = run("helm", "template", "ledger", HERE / "chart", "--kube-version=1.35.0", "--set", values, *sys.argv[1:])
+    return {it["kind"]: it["spec"] for it in yaml.safe_load_all(manifests) if it}
+
+
+class Controller:
+    def __init__(self, root: Path) -> None:
+        self.root, self.restarts, self.refusals, self.has_failed = root, 0, 0, False
+        self.upgrade("found=true")
+        self.pods = [Pod(self.spec, number, root) for number in range(self.manifests["StatefulSet"]["replicas"])]
+
+    def upgrade(self, values: str) -> None:
+        self.manifests = render(self.root, values)
+        # Any other strategy deletes the highest outdated pod of a parallel set at once, whatever the budget says.
+        assert self.manifests["StatefulSet"].get("updateStrategy") == {"type": "OnDelete"}, "an upgrade would restart a pod"
+        self.spec = self.manifests["StatefulSet"]["template"]["spec"]
+
+    def replace(self, number: int) -> None:
+        self.pods[number].stop()
+        run("pennyrail", "pay", "reserve:PNY", "1", "1")
+        self.pods[number] = Pod(self.spec, number, self.root)
+        self.pods[number].start()
+        self.restarts += 1
+
+    def describe(self, pod: Pod) -> dict[str, Any]:
+        # A pod on a machine that is down shows as running.
+        ready = {"type": "Ready", "status": str(pod.is_ready())}
+        status = {"containerStatuses": [{"state": {"running": {}}}], "conditions": [ready]}
+        return {"metadata": {"name": pod.name, "labels": {"controller-revision-hash": str(pod.spec)}}, "status": status}
+
+    def kubectl(self, words: list[str]) -> str:
+        match words[2:]:
+            case ["get", "statefulset", *_]:
+                status = {"observedGeneration": 1, "updateRevision": str(self.spec)}
+                return json.dumps({"metadata": {"generation": 1}, "spec": {"replicas": len(self.pods)}, "status": status})
+            case ["get", "pods", *_]:
+                return json.dumps({"items": [self.describe(pod) for pod in self.pods]})
+            case ["create", "--raw", path, *_]:
+                number = int(path.split("/")[-2].removeprefix("ledger-"))
+                away = sum(pod is self.pods[number] or not pod.is_ready() for pod in self.pods)
+                if away > self.manifests["PodDisruptionBudget"]["maxUnavailable"]:
+                    self.refusals += 1
+                    return "refused"
+                self.replace(number)
+            case ["delete", "pod", name, *_]:
+                self.replace(int(name.removeprefix("ledger-")))
+            case ["exec", name, "-c", "pennyrail", "--", *command]:
+                pod = self.pods[int(name.removeprefix("ledger-"))]
+                return pod.launch({"command": command}, stdout=subprocess.PIPE).communicate()[0].decode()
+            case _:
+                raise ValueError(words)
+        return ""
+
+    def serve(self) -> None:
+        controller = self
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                answer = controller.kubectl(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+                self.send_response_only(200)
+                self.end_headers()
+                self.wfile.write(answer.encode())
+
+        class Server(HTTPServer):
+            def handle_error(self, request: Any, client_address: Any) -> None:
+                controller.has_failed |= not isinstance(sys.exc_info()[1], ConnectionError)
+                super().handle_error(request, client_address)
+
+        threading.Thread(target=Server(("127.0.0.1", 6443), Handler).serve_forever, daemon=True).start()
+        (self.root / "kubectl").write_text(KUBECTL)
+        (self.root / "kubectl").chmod(0o755)
+        os.environ["PATH"] = f"{self.root}:{os.environ['PATH']}"
+
+    def restart_pods(self, *flags: str) -> subprocess.Popen[bytes]:
+        return subprocess.Popen([HERE / "restart-pods", "ledger", "default", *flags])
+
+
+def install(controller: Controller) -> None:
+    root, pods = controller.root, controller.pods
     (root / "hosts").write_text("".join(f"{pod.address} {pod.name}.{DOMAIN}\n" for pod in pods))
     run("mount", "--bind", root / "hosts", "/etc/hosts")
     run("ip", "link", "set", "lo", "up")
@@ -91,6 +183,16 @@ def rehearse(root: Path, pods: list[Pod]) -> None:
     os.environ["PENNYRAIL_CA"] = str(root / "keys/ca.pem")
     os.environ["PENNYRAIL_TOKEN"] = (root / "keys/admin.token").read_text()
     os.environ["PENNYRAIL_NODE"] = ",".join(f"{pod.name}.{DOMAIN}:7100" for pod in pods)
+    controller.serve()
+
+    # Alone, the first pod listens as the chart says. This is what `kubectl port-forward` dials.
+    pods[0].everywhere = "[::]"
+    pods[0].start()
+    until("it answers on loopback", lambda: pods[0].passes({"scheme": "https", "port": 7101, "path": "/"}, "127.0.0.1"))
+    pods[0].process.kill()
+    pods[0].process.wait()
+    pods[0].everywhere = pods[0].address
+
     for pod in pods:
         pod.start()
     for pod in pods:
@@ -98,21 +200,36 @@ def rehearse(root: Path, pods: list[Pod]) -> None:
     run("pennyrail", "currency", "PNY", "1000")
     run("pennyrail", "open", "1", "PNY")
 
-    for number, successor in reversed(list(enumerate(render(root, found=False)))):
-        pods[number].stop()
-        run("pennyrail", "pay", "reserve:PNY", "1", "1")
-        pods[number] = successor
-        successor.start()
-        successor.await_probes()
-    assert json.loads(run("pennyrail", "balance", "1", "--json"))["balance"] == len(pods)
+
+def rehearse(controller: Controller) -> None:
+    pods, is_persistent = controller.pods, "lifecycle" not in controller.pods[0].container
+    for pod in pods[::3]:
+        pod.process.kill()
+        pod.process.wait()
+    controller.upgrade("found=false")
+    restarting = controller.restart_pods(*["--without-archive"] * is_persistent)
+    until("it has asked twice", lambda: controller.refusals >= 2)
+    assert controller.restarts == 0, "a pod was restarted while a zone was down"
+    for pod in pods[::3]:
+        pod.start()
+    assert restarting.wait(300) == 0 and controller.restarts == len(pods)
+
+    if is_persistent:
+        (controller.root / "archive").rename(controller.root / "away")
+        until("no pod is ready", lambda: not any(pod.is_ready() for pod in pods))
+        controller.upgrade("found=false,nodeFlags={--log-level=info}")
+        assert controller.restart_pods("--without-archive").wait(300) == 0 and controller.restarts == 2 * len(pods)
+    assert not controller.has_failed
+    assert json.loads(run("pennyrail", "balance", "1", "--json"))["balance"] == controller.restarts
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder:
-        all_pods = render(Path(folder), found=True)
+        cluster = Controller(Path(folder))
         try:
-            rehearse(Path(folder), all_pods)
+            install(cluster)
+            rehearse(cluster)
         finally:
-            for process in (pod.process for pod in all_pods if hasattr(pod, "process")):
+            for process in (pod.process for pod in cluster.pods if hasattr(pod, "process")):
                 process.kill()
                 process.wait()

@@ -10,13 +10,18 @@ credentials: pennyrail-credentials
 environment: pennyrail-environment
 
 # Give true at the first install, and false once the cluster serves. The first pod then founds the cluster on its empty volume.
-found: false
-# Further flags for that `pennyrail init`, and for each `pennyrail node`.
+# It has no default.
+found: null
+# Further flags for that `pennyrail init`, and for each `pennyrail node`. Put numbers in quotes.
 initFlags: []
 nodeFlags: []
 
-# Two in each of three zones are the least that repair themselves. Drain a node before you lower this.
+# Two in each of three zones are the least that repair themselves. To lower this, first run `pennyrail drain` on the last pods,
+# and afterwards `pennyrail remove`. Otherwise they come back drained, and are never ready.
 nodes: 6
+
+# It takes both IPv4 and IPv6, and includes the loopback that `kubectl port-forward` dials. Give 0.0.0.0 if the kernel has no IPv6.
+listen: "[::]"
 
 # A node that hits a quota of CPU stalls, so it has no limit on that.
 cpu: 4

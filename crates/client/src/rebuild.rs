@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -140,7 +140,7 @@ impl Client {
         Ok(rebuilt)
     }
 
-    async fn running(&self, nodes: &[Addr]) -> Vec<NodeStatus> {
+    async fn running(&self, nodes: &BTreeSet<Addr>) -> Vec<NodeStatus> {
         let (quick, asks) =
             (self.with_timeout(Duration::from_secs(1)), nodes.iter().map(|it| Ask::Status(Some(it.clone()))));
         let statuses = ask_all!(quick, asks, Reply::Status).flatten().map(|status| (status.addr.clone(), *status));

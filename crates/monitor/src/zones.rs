@@ -19,7 +19,7 @@ pub struct Zone {
     pub up: usize,
     pub replicas: usize,
     pub leads: usize,
-    /// The shards that can commit, and without this zone would lack a majority, two of their scribes, or a voter that reaches the archive.
+    /// The shards that can commit, and without this zone would lack a majority, or a stand-in for the voters that are lost.
     pub loss_stops_shards: usize,
     /// Their share of all keys, from 0 to 1.
     pub loss_stops_keys: f64,

@@ -40,12 +40,11 @@ impl Standing {
         let could_lead = |voter: &Voter| {
             let fellows = fellows(voter);
             let scribes = self.scribes.as_ref().map(|all| all.iter().filter(|it| reaches(voter, it)).count());
-            // A leader that lacks the archive or a lease hands over to a fellow that has it.
-            let has_archive = fellows.iter().any(|it| it.reaches_archive);
-            let has_stand_in = scribes == Some(SCRIBES) || has_archive && scribes.is_none_or(|it| 2 * it > SCRIBES);
+            // A fellow's archive is no help. A leader hands over only once its own has failed, and a silent store is slow to fail.
+            let has_stand_in = scribes == Some(SCRIBES) || voter.reaches_archive && scribes.is_none_or(|it| 2 * it > SCRIBES);
             2 * fellows.len() > self.voters
                 && (fellows.len() == self.voters || has_stand_in)
-                && fellows.iter().any(|it| it.has_lease)
+                && voter.has_lease
         };
         // Any fellow may have the longest log, and the others cannot be elected without its vote.
         let could_elect = |voter: &Voter| fellows(voter).into_iter().all(could_lead);
@@ -85,7 +84,8 @@ mod tests {
     #[test]
     fn a_majority_needs_a_stand_in() {
         assert!(survives(&shard("abc", "", None), "", &[]) && !survives(&shard("abc", "", None), "c", &[]));
-        assert!(survives(&shard("abc", "b", None), "a", &[]) && !survives(&shard("abc", "a", None), "a", &[]));
+        assert!(survives(&shard("abc", "bc", None), "a", &[]) && !survives(&shard("abc", "ab", None), "a", &[]));
+        assert!(survives(&shard("abc", "a", None), "b", &[]));
         assert!(survives(&shard("abc", "", Some("xyz")), "a", &[]));
         assert!(!survives(&shard("abc", "", Some("xyz")), "ax", &[]));
         assert!(survives(&shard("abc", "abc", Some("xyz")), "ax", &[]));

@@ -8,13 +8,18 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{ .Release.Name }}.{{ .Release.Namespace }}.svc
 {{- end }}
 
+{{- /* `helm upgrade --reuse-values` gives no default to a value that the last chart lacked. */}}
+{{- define "pennyrail.listen" -}}
+{{ .Values.listen | default "[::]" }}
+{{- end }}
+
 {{- /* The flags that `init` and `node` share. */}}
 {{- define "pennyrail.identity" -}}
 - --data=/data/node
 - --name=$(POD)
 - --machine=$(MACHINE)
 - --zone=$(ZONE)
-- --listen=$(POD_IP):7100
+- {{ printf "--listen=%s:7100" (include "pennyrail.listen" .) | quote }}
 - --advertise=$(POD).{{ include "pennyrail.domain" . }}:7100
 - {{ printf "--archive=%s" (required "set `archive`, such as s3://my-bucket/ledger" .Values.archive) | quote }}
 - --witness-dir=/witness
@@ -25,7 +30,6 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 image: {{ required "set `image` to one that you have built from deploy/Containerfile" .Values.image | quote }}
 env:
   - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
-  - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
   - { name: MACHINE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
   - { name: ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
 envFrom:

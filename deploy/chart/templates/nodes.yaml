@@ -1,4 +1,7 @@
-{{- if lt (int .Values.nodes) 3 }}{{ fail "a cluster needs three `nodes` or more" }}{{ end }}
+{{- if not (kindIs "bool" .Values.found) }}{{ fail "set `found` to true for a new cluster, or to false for one that exists" }}{{ end }}
+{{- if and (lt (int .Values.nodes) 6) (not .Values.volume.persistent) }}
+{{- fail "without persistent volumes a cluster needs six `nodes` or more, since a replica can move only within its zone" }}
+{{- end }}
 # One set for all zones. A set for each would restart a pod in every zone at once.
 apiVersion: apps/v1
 kind: StatefulSet
@@ -9,6 +12,8 @@ spec:
   serviceName: {{ .Release.Name }}
   replicas: {{ .Values.nodes }}
   podManagementPolicy: Parallel
+  # A rolling update would delete a pod while a zone is down, and no disruption budget applies to it. See deploy/restart-pods.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: {{- include "pennyrail.labels" . | nindent 6 }}
   template:
@@ -50,7 +55,7 @@ spec:
           command: [pennyrail, node]
           args:
             {{- include "pennyrail.identity" . | nindent 12 }}
-            - --http=$(POD_IP):7101
+            - {{ printf "--http=%s:7101" (include "pennyrail.listen" .) | quote }}
             - --credentials=/credentials
             {{- range until 3 }}
             - --join={{ $.Release.Name }}-{{ . }}.{{ include "pennyrail.domain" $ }}:7100

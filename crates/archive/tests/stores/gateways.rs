@@ -103,12 +103,14 @@ async fn a_write_is_not_stored_by_a_redirect_or_a_page() {
 /// Bug 2061.
 #[tokio::test]
 async fn a_deletion_that_is_denied_within_a_200_is_no_outage() {
+    let listed = "<ListBucketResult><Contents><Key>backups/20270105-061800-123/part</Key><Size>1</Size>\
+                  <LastModified>2027-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>";
     let delete = async |result| {
         let archive = after_the_check("ETag: \"1\"", move |line| match line.contains("?delete") {
             true => (200, result),
-            false => (200, "<ListBucketResult></ListBucketResult>"),
+            false => (200, listed),
         });
-        archive.delete_backup("20270101T000000Z".parse().unwrap()).await
+        archive.delete_backup("20270105-061800-123".parse().unwrap()).await
     };
     let denied =
         "<DeleteResult><Error><Key>k</Key><Code>AccessDenied</Code><Message>No</Message></Error></DeleteResult>";

@@ -7,12 +7,52 @@ use crate::{python::python_with, up::PROGRAM};
 fn rehearse(values: &str) {
     let python = python_with("pyyaml", "6.0.2");
     let mut command = Command::new("unshare");
-    command.args(["-rmn", "python3", "-B", concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/rehearse.py")]);
+    command.args([
+        "-rmnpf",
+        "--kill-child",
+        "--mount-proc",
+        "python3",
+        "-B",
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/rehearse.py"),
+    ]);
     command.envs(python.get_envs().filter_map(|(name, value)| Some((name, value?))));
     command.env("PATH", format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), env::var("PATH").unwrap()));
     assert!(command.args(["--set", values]).status().unwrap().success());
 }
 
+/// Bug 2059.
+#[test]
+#[ignore = "needs Helm"]
+fn values_that_would_be_misread_or_lose_a_disk_are_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let render = |values: &str| {
+        let (file, chart) =
+            (dir.path().join("values.yaml"), concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/chart"));
+        std::fs::write(&file, format!("{{image: pennyrail, archive: 's3://b/l', {values}}}")).unwrap();
+        Command::new("helm")
+            .args(["template", "ledger", chart, "--kube-version=1.35.0", "-f"])
+            .arg(file)
+            .output()
+            .unwrap()
+    };
+    assert!(render("found: false, nodes: 3, nodeFlags: [--archive-budget, '9000000']").status.success());
+    for (values, named) in [
+        ("", "found"),
+        ("found: 'false'", "found"),
+        ("found: false, nodeFlags: [--archive-budget, 9000000]", "nodeFlags"),
+        ("found: false, volume: {sise: 77Gi}", "sise"),
+        ("found: false, nodes: 2", "nodes"),
+        ("found: false, nodes: 3, volume: {persistent: false}", "six `nodes`"),
+    ] {
+        let output = render(values);
+        assert!(
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(named),
+            "{values}: {output:?}"
+        );
+    }
+}
+
+/// Bugs 2057 and 2058 too.
 #[test]
 #[ignore = "needs Helm, Python and pip, and the right to make namespaces"]
 fn pods_found_a_cluster_and_are_replaced_in_turn() {

@@ -85,9 +85,18 @@ impl Ailing {
     }
 
     fn pays_without(&mut self, nodes: &[usize]) -> bool {
+        let before = self.standing();
         nodes.iter().for_each(|&node| self.stop(node));
         self.world.run_for(3 * SECOND).unwrap();
-        pays_within(2 * SECOND, &mut self.world)
+        let pays = pays_within(2 * SECOND, &mut self.world);
+        if !pays {
+            println!(
+                "without {nodes:?}, and with the cuts {:?}:\n  {before:?} became\n  {:?}",
+                self.cuts,
+                self.standing()
+            );
+        }
+        pays
     }
 }
 
