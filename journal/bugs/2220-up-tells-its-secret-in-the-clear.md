@@ -18,7 +18,17 @@ The first form, in `dd9b181a`, used the usual files and a marker. Independent te
 
 **Callers.** `up` now prints `PENNYRAIL_CA` beside the token, and the README, the tutorial and the examples use it and `https`. `the_readmes_commands_tell_the_squatter_no_token` runs the README's commands at such a port.
 
-**Open.** A caller that is given only its token still sends it in the clear, which `known_bug_2220_*` shows. So does the dashboard's link, and `cluster.json` has `http` addresses. `demo`, and a drill without `--tls`, send their throwaway secrets so. These cures were weighed, and not built:
+**The dashboard.** An open page sent its token to the port's next owner each second, and that owner's own page could read the link. The link now has a *pass*, which `up` gives to one run of one node. It stands for the first token there, and ends before that run closes its HTTP port. Without TLS, the page of such a node neither asks for a token nor takes one.
+
+| option | verdict |
+| --- | --- |
+| A link with `https` | Browsers warn of the authority. Whoever has learned to click through that also clicks through the squatter's certificate. |
+| The page exchanges a typed token for a pass | A squatter answers 401, and the page asks for the token again. |
+| `up` serves the page itself | It needs a proxy and another port, and the pass all the same. |
+
+The cost is that the link ends with its node. `under_up_it_tells_the_next_owner_of_its_port_nothing_that_works` tries what a squatter hears. Nothing can stop a squatter's own page from asking for the token, or reading a link of 0.3.0.
+
+**Open.** A caller that is given only its token still sends it in the clear, which `known_bug_2220_*` shows. `cluster.json` has `http` addresses. `demo`, and a drill without `--tls`, send their throwaway secrets so. These cures were weighed, and not built:
 
 | option | what stands in its way |
 | --- | --- |

@@ -36,3 +36,17 @@ These are the shares of censuses that passed in the simulator, with syncs of 10 
 | 128 | 200 | 30% | 100% |
 
 **Not measured.** Clusters of over 128 nodes, and the CPU that constant probing takes on small machines.
+
+## One rule for survival
+
+Whether a shard could commit was guessed in three places, each from the lack of recorded trouble ([bugs 2054 and 2055](../bugs/2054-health-was-the-lack-of-trouble.md)). `crates/placement/src/survival.rs` now says it for the census and for each zone in status.
+
+| question | options | why |
+| --- | --- | --- |
+| How does an untried archive travel? | A new field, or **as a trouble with a fixed text** | A status cannot gain a field, and this way a node of 0.3.0 that takes the census gets it right too. |
+| Who tries a follower's links? | Each voter before it answers, or **the taker, by `Reach`** | It works before the upgrade, and all shards with that link share the call. |
+| May a link's result be reused? | For a second, or **only by those who had asked before it was sent** | Otherwise a cut passes for that second. |
+| Does a harmless cut fail `/readyz`? | No, by the rule, or **yes** | A cut shows only as a timeout, so a pass would take a second and could miss the probe's own limit. |
+| Do drains and `leave` ask the rule? | Yes, or **no** | They ask more: that no shard counts on the node at all. The rule would let a voter's disk go. The seeds demand a payment after each `leave`, beside the same faults, and 1,500 found no stop. |
+
+**A wrong guess.** The first rule let any survivor's archive count, as status had, since a leader without one hands over. But it does so only once its own has failed, and a silent store takes seconds to fail. The seeds stopped payments in 17 runs of 1,500.

@@ -2436,3 +2436,16 @@ A second reader has since compared this, the section before it, and the changes 
 - The helper `command` of `lost_requests.rs` bears a missing column.
 - The histories of `holds/measure/tests.rs` never have a note of a leap.
 - Format 7's samples were written again.
+
+## With the fixes of bugs 2035, 2042 and 2054 to 2063
+
+Nobody else has read these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| `each_of_a_thousand_shards_is_large_enough_to_click` | The page is given a status with 1,000 shards, and no real split is made. It checks that the click names the right shard. | It judged 999 splits by a timeout, which is not its subject. Another test splits by a click. |
+| `only_a_replica_that_was_late_or_out_*` | It is `only_a_group_whose_keys_have_another_owner_is_left_out`, and no longer asks that a merged group with a broken log count. | That was bug 2062. |
+| `known_bug_2035_*` | A run in the simulator replaces it. | It named one cure. |
+| `nodes_that_all_ask_for_a_census_at_once_*` | It counts the new question, with the same bounds. | |
+| Waits for trouble with the archive | They wait for `Fails`. | `Untried` would end them too soon. |
+| `deploy/rehearse.py` | `restart-pods` replaces the pods, at first with a zone down. | Stricter. |

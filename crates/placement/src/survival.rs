@@ -41,10 +41,9 @@ impl Standing {
             let fellows = fellows(voter);
             let scribes = self.scribes.as_ref().map(|all| all.iter().filter(|it| reaches(voter, it)).count());
             // A fellow's archive is no help. A leader hands over only once its own has failed, and a silent store is slow to fail.
-            let has_stand_in = scribes == Some(SCRIBES) || voter.reaches_archive && scribes.is_none_or(|it| 2 * it > SCRIBES);
-            2 * fellows.len() > self.voters
-                && (fellows.len() == self.voters || has_stand_in)
-                && voter.has_lease
+            let has_stand_in =
+                scribes == Some(SCRIBES) || voter.reaches_archive && scribes.is_none_or(|it| 2 * it > SCRIBES);
+            2 * fellows.len() > self.voters && (fellows.len() == self.voters || has_stand_in) && voter.has_lease
         };
         // Any fellow may have the longest log, and the others cannot be elected without its vote.
         let could_elect = |voter: &Voter| fellows(voter).into_iter().all(could_lead);

@@ -12,7 +12,10 @@ use std::{
 use client::{Wait, new_transfer_id};
 use ledger::{AccountId, Prefix, Transfer};
 use serde_json::{Value, json};
-use server::drill::{Faults, Nodes};
+use server::{
+    drill::{Faults, Nodes},
+    local::Plan,
+};
 use wire::{Failpoint, Stage};
 
 use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, currency, eventually, run, top_up};
@@ -640,4 +643,33 @@ fn the_stores_clock_keeps_a_step_of_every_nodes_from_becoming_the_time() {
     // With no witness, the nodes would follow this step after ten seconds.
     std::thread::sleep(Duration::from_secs(18));
     expect(&bench, &["clock_wrong"]);
+}
+
+/// Bug 2055.
+#[test]
+#[ignore = "long"]
+fn status_and_readyz_see_a_cut_between_followers() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut bench = Bench::start_as(&Plan { zones: 3, drill: true, ..Plan::new(PROGRAM, dir.path().into(), 3) }, dir);
+    let is_ready = |node| bench.http(node, &bench.cluster.admin, "GET /readyz", "").0 == 200;
+    // A starved leader may be replaced by one of the two, which then misses the other.
+    let (leader, status) = eventually(|| {
+        bench.cluster.nodes.iter().for_each(|node| node.remote().set_faults(&Faults::default()).unwrap());
+        eventually(|| is_ready(0).then_some(()));
+        let leader = bench.leader();
+        let [one, other] = [1, 2].map(|step| &bench.cluster.nodes[(leader + step) % 3]);
+        one.remote()
+            .set_faults(&Faults { mute_to: Nodes::These([other.addr.clone()].into()), ..Faults::default() })
+            .unwrap();
+        assert!(!(0..3).any(is_ready));
+        let status: Value = serde_json::from_str(&status(&bench, &["--json"]).1).unwrap();
+        let is_same = status["shards"][0]["leader"] == bench.cluster.nodes[leader].name;
+        (is_same && status["shards"][0]["state"] == "serving").then_some((leader, status))
+    });
+    assert_eq!(status["findings"][0]["code"], "replicas_parted", "{status}");
+    let stopped = [0, 1, 2].map(|zone| status["zones"][zone]["loss_stops_shards"] == 1);
+    assert_eq!(stopped, [0, 1, 2].map(|zone| zone == leader));
+
+    bench.cluster.nodes[leader].kill();
+    assert_eq!(expect(&bench, &["no_leader", "zone_out", "node_dead", "replicas_parted"])["health"], "critical");
 }

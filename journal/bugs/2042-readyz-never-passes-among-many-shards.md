@@ -1,0 +1,11 @@
+# 2042. `/readyz` never passed with 512 shards on three nodes
+
+**Found by** independent testing at the limits, on `0765af22`. **Fixed.**
+
+**Cause.** For each shard, the census asked each voter for the status of all its replicas. That is quadratic, and ran into its timeouts.
+
+**Fix.** From format 7 on it asks about one group. In any format, one call with a given question is open at a time, and the shards that ask meanwhile share the next. A round also asks for the rest of its prefix as soon as it knows the first shard, and not after that has been judged.
+
+**Test.** `the_bytes_of_a_census_grow_no_faster_than_the_shards_of_each_node`, in both formats.
+
+**Cost.** A census that fails now visits every shard, where it used to stop at the first that fell short.

@@ -1,0 +1,11 @@
+# 2056 and 2410. No alert fired in a pause, and status did not show every pause
+
+**Found by** independent testing of the operator's tools, on `0765af22`, and 2410 by reading. **Fixed.**
+
+**Cause.** The rule listed the reasons that page, and `paused` was split from one of them without being added. Status asked for pauses only in a restored cluster, though `pennyrail pause` works in any. Nothing showed that a restored cluster holds lost keys back.
+
+**Fix.** The rule lists the reasons that do not page, so a new one pages. `RefusalsPersist` fires for a refusal that lasts 15 minutes at any rate over one in 10 s. Pauses and held keys have gauges, alerts and findings, and overdue holds have a gauge and a note.
+
+**Tests.** `every_reason_for_which_a_payment_can_be_refused_for_long_fires_an_alert` runs `promtool` over each reason that the program has. `a_pause_shows_in_status_and_in_the_metrics` needs no payer.
+
+**Cost.** A scrape and a survey make two more calls to each node that leads. Status exits with 1 from a restore until `pennyrail resume`.
