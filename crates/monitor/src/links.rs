@@ -35,6 +35,8 @@ pub(crate) async fn probe(
         let burden = |node: &Addr| (survey.out_of_reach.contains(node), calls.get(node).map_or(0, Vec::len));
         let [caller, called] = if burden(one) <= burden(other) { [one, other] } else { [other, one] };
         match calls.entry(caller.clone()).or_default() {
+            // Neither can be asked from here, which is a finding of its own.
+            _ if survey.out_of_reach.contains(caller) => {}
             own if own.len() < max_calls => own.push(called.clone()),
             _ => untried += 1,
         }

@@ -651,17 +651,17 @@ fn the_stores_clock_keeps_a_step_of_every_nodes_from_becoming_the_time() {
 fn status_and_readyz_see_a_cut_between_followers() {
     let dir = tempfile::tempdir().unwrap();
     let mut bench = Bench::start_as(&Plan { zones: 3, drill: true, ..Plan::new(PROGRAM, dir.path().into(), 3) }, dir);
-    let is_ready = |node| bench.http(node, &bench.cluster.admin, "GET /readyz", "").0 == 200;
+    let is_ready = |bench: &Bench, node| bench.http(node, &bench.cluster.admin, "GET /readyz", "").0 == 200;
     // A starved leader may be replaced by one of the two, which then misses the other.
     let (leader, status) = eventually(|| {
         bench.cluster.nodes.iter().for_each(|node| node.remote().set_faults(&Faults::default()).unwrap());
-        eventually(|| is_ready(0).then_some(()));
+        eventually(|| is_ready(&bench, 0).then_some(()));
         let leader = bench.leader();
         let [one, other] = [1, 2].map(|step| &bench.cluster.nodes[(leader + step) % 3]);
         one.remote()
             .set_faults(&Faults { mute_to: Nodes::These([other.addr.clone()].into()), ..Faults::default() })
             .unwrap();
-        assert!(!(0..3).any(is_ready));
+        assert!(!(0..3).any(|node| is_ready(&bench, node)));
         let status: Value = serde_json::from_str(&status(&bench, &["--json"]).1).unwrap();
         let is_same = status["shards"][0]["leader"] == bench.cluster.nodes[leader].name;
         (is_same && status["shards"][0]["state"] == "serving").then_some((leader, status))
