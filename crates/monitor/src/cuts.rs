@@ -7,19 +7,19 @@
 //!
 //! **Invariant:** unless a survey finds a cut or counts an untried link, every two working shards have been shown to be joined.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::Client;
+use types::Prefix;
+use wire::{Addr, Role};
+
+use crate::{
+    Shard, Survey,
+    links::{self, REACH_TIMEOUT, is_reached},
+    shards,
+    survey::ask_each,
 };
 
-use client::{Client, Error, Unknown};
-use types::Prefix;
-use wire::{Addr, Role, Unavailable};
-
-use crate::{Shard, Survey, links, shards, survey::ask_each};
-
-/// A node gives another a second to answer, and needs some time to say that it has not.
-pub(crate) const REACH_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The nodes that a spare calls before it is taken to be cut off. One or two of them may have failed since the survey.
 const NODES_CALLED: usize = 3;
 /// The most pairs that each step of an ordinary survey tries, unless the ring alone is longer. That is every pair of up to 16
@@ -174,15 +174,6 @@ fn sample(pairs: Vec<[Set; 2]>, max: usize, untried: &mut usize) -> Vec<[Set; 2]
 fn failures<T>(outcomes: Vec<(T, Option<bool>)>, untried: &mut usize) -> Vec<T> {
     *untried += outcomes.iter().filter(|(_, outcome)| outcome.is_none()).count();
     outcomes.into_iter().filter(|(_, outcome)| *outcome == Some(false)).map(|(tried, _)| tried).collect()
-}
-
-/// None if the calling node does not say. One that has no record of the other says to try again.
-pub(crate) fn is_reached(answer: &Result<bool, Error>) -> Option<bool> {
-    match answer {
-        Ok(is_reached) => Some(*is_reached),
-        Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))) => Some(false),
-        Err(_) => None,
-    }
 }
 
 /// Whether any of the nodes gets an answer from any of the others. None if that rests on a node that does not say.

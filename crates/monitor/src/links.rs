@@ -1,17 +1,22 @@
 //! Looks for cuts between the nodes of one shard. A leader misses a voter that it does not reach, but nobody misses the link between two
 //! followers, or from a follower to a scribe, until the leader has gone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use client::Client;
-use wire::Addr;
+use client::{Client, Error, Unknown};
+use wire::{Addr, Unavailable};
 
 use crate::{
     Finding, Severity, Shard, Status, Survey,
-    cuts::{REACH_TIMEOUT, is_reached},
     survey::ask_each,
     wording::{finding, list, nodes, shards},
 };
+
+/// A node gives another a second to answer, and needs some time to say that it has not.
+pub(crate) const REACH_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 type Link = [Addr; 2];
 
@@ -64,6 +69,15 @@ async fn failures(client: &Client, calls: BTreeMap<Addr, Vec<Addr>>, untried: &m
         }
     }
     failed
+}
+
+/// None if the calling node does not say. One that has no record of the other says to try again.
+pub(crate) fn is_reached(answer: &Result<bool, Error>) -> Option<bool> {
+    match answer {
+        Ok(is_reached) => Some(*is_reached),
+        Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))) => Some(false),
+        Err(_) => None,
+    }
 }
 
 impl Survey {

@@ -105,18 +105,13 @@ async fn a_write_is_not_stored_by_a_redirect_or_a_page() {
 async fn a_deletion_that_is_denied_within_a_200_is_no_outage() {
     let listed = "<ListBucketResult><Contents><Key>backups/20270105-061800-123/part</Key><Size>1</Size>\
                   <LastModified>2027-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>";
-    let delete = async |result| {
-        let archive = after_the_check("ETag: \"1\"", move |line| match line.contains("?delete") {
-            true => (200, result),
-            false => (200, listed),
-        });
-        archive.delete_backup("20270105-061800-123".parse().unwrap()).await
+    let delete = async |code| {
+        let error = format!("<Key>backups/20270105-061800-123/part</Key><Code>{code}</Code><Message>No</Message>");
+        let result = &*format!("<DeleteResult><Error>{error}</Error></DeleteResult>").leak();
+        let choose = move |line: &str| (200, if line.contains("?delete") { result } else { listed });
+        after_the_check("ETag: \"1\"", choose).delete_backup("20270105-061800-123".parse().unwrap()).await
     };
-    let denied =
-        "<DeleteResult><Error><Key>k</Key><Code>AccessDenied</Code><Message>No</Message></Error></DeleteResult>";
-    let failed =
-        "<DeleteResult><Error><Key>k</Key><Code>InternalError</Code><Message>No</Message></Error></DeleteResult>";
-    let results = (delete(denied).await, delete(failed).await);
+    let results = (delete("AccessDenied").await, delete("InternalError").await);
     assert!(matches!(results, (Err(Error::Denied(_)), Err(Error::Unreachable(_)))), "{results:?}");
 }
 

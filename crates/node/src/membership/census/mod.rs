@@ -17,18 +17,15 @@ mod questions;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledger::Prefix;
-use routing::Target;
-use wire::{Addr, Answer, Claim, Format, Op, PeerOp, Unavailable};
+use wire::{Answer, Claim, Format, Unavailable};
 
+pub(crate) use self::questions::ask;
 use self::{
     evidence::{Evidence, Hearing, Verdict},
     questions::{Question, Questions},
 };
-use super::timeouts::{CENSUS_TIMEOUT, MIN_CENSUS_INTERVAL};
-use crate::{
-    context::{Network, RpcTag},
-    env::output::Caller,
-};
+use super::timeouts::MIN_CENSUS_INTERVAL;
+use crate::{context::Network, env::output::Caller};
 
 /// A round judges its first shard again until it is this old. A seal, or a transfer of the lead, takes a few commits.
 const SETTLE_TIMEOUT: Duration = Duration::from_millis(400);
@@ -148,18 +145,4 @@ impl Census {
             }
         }
     }
-}
-
-/// Asks for the census of a prefix. The overlay keeps its taker from gaining every other node as a peer.
-pub(crate) fn ask(prefix: Prefix, tag: RpcTag, net: &mut Network) {
-    let (op, target) = (Op::Peer(PeerOp::Census(prefix)), Target::Node(taker(prefix, net)));
-    let call = net.calls.start_direct(net.env.now, net.hints.routes(), op, target, net.env.now + CENSUS_TIMEOUT, tag);
-    net.overlay.carry(call);
-}
-
-/// The node that takes the census of a prefix: the leader of its lowest key, or else this one. Any node would find the same.
-fn taker(prefix: Prefix, net: &Network) -> Addr {
-    let leader = net.hints.routes().get(prefix.first()).and_then(|route| route.leader());
-    let record = leader.and_then(|leader| net.hints.node_records().get(&leader.addr));
-    record.map_or(&net.env.config.addr, |it| &it.addr).clone()
 }

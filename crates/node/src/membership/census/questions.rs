@@ -11,7 +11,7 @@ use wire::{Addr, AdminOp, Op, PeerOp};
 
 use crate::{
     context::{Network, RpcTag},
-    membership::timeouts::VOTER_TIMEOUT,
+    membership::timeouts::{CENSUS_TIMEOUT, VOTER_TIMEOUT},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +66,7 @@ impl Questions {
         self.open.insert(self.last_call, (question.clone(), askers));
         let tag = RpcTag::Census(self.last_call);
         let (node, op, round_trips) = match question {
-            Question::Part(prefix) => return super::ask(prefix, tag, net),
+            Question::Part(prefix) => return ask(prefix, tag, net),
             Question::Status(node, Some(group)) => (node, Op::Peer(PeerOp::GroupStatus(group)), 1),
             Question::Status(node, None) => (node, Op::Admin(AdminOp::StatusAndFacts), 1),
             Question::Scribing(node) => (node, Op::Admin(AdminOp::Scribing), 1),
@@ -76,4 +76,18 @@ impl Questions {
         let deadline = net.env.now + round_trips * VOTER_TIMEOUT;
         net.calls.start_direct(net.env.now, net.hints.routes(), op, Target::Node(node), deadline, tag);
     }
+}
+
+/// Asks for the census of a prefix. The overlay keeps its taker from gaining every other node as a peer.
+pub(crate) fn ask(prefix: Prefix, tag: RpcTag, net: &mut Network) {
+    let (op, target) = (Op::Peer(PeerOp::Census(prefix)), Target::Node(taker(prefix, net)));
+    let call = net.calls.start_direct(net.env.now, net.hints.routes(), op, target, net.env.now + CENSUS_TIMEOUT, tag);
+    net.overlay.carry(call);
+}
+
+/// The node that takes the census of a prefix: the leader of its lowest key, or else this one. Any node would find the same.
+fn taker(prefix: Prefix, net: &Network) -> Addr {
+    let leader = net.hints.routes().get(prefix.first()).and_then(|route| route.leader());
+    let record = leader.and_then(|leader| net.hints.node_records().get(&leader.addr));
+    record.map_or(&net.env.config.addr, |it| &it.addr).clone()
 }
