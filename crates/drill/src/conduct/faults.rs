@@ -99,8 +99,9 @@ impl Conductor<'_> {
             self.watch.tell(node, Fact::Ails(ailment.clone()));
         }
         match blow.fault {
+            // A machine that loses power closes no socket. So its process is only stopped, and dies when the machine returns.
+            Fault::Kill(Comeback::Rebooted) | Fault::Pause | Fault::Stutter { .. } => self.attempt(self.pause(&blow)),
             Fault::Kill(_) => self.attempt(blow.nodes().try_for_each(|node| self.site()?.strike(node))),
-            Fault::Pause | Fault::Stutter { .. } => self.attempt(self.pause(&blow)),
             _ => self.watch.sync(),
         }
         let (landed, end) = (self.watch.clock.elapsed(), self.scenario.end());
@@ -129,9 +130,13 @@ impl Conductor<'_> {
         for (node, ailment) in blow.ailments {
             let copies = copies.clone();
             scope.spawn(move || {
+                let until = blow.lasts.map_or(end, |lasts| end.min(landed + lasts));
+                if matches!(comeback, Comeback::Rebooted) {
+                    thread::sleep(self.watch.clock.until(until));
+                }
                 self.attempt(self.damage(&node, comeback, copies, landed, number));
                 if let Some(lasts) = blow.lasts {
-                    thread::sleep(self.watch.clock.until(end.min(landed + lasts)));
+                    thread::sleep(self.watch.clock.until(until));
                     self.attempt(self.heal(&node, &ailment));
                     if landed + lasts + RETURN_WITHIN < end && self.watch.clock.elapsed() >= end {
                         self.record(number, None, format!("{node} came back only after the load"));
@@ -161,9 +166,10 @@ impl Conductor<'_> {
         }
     }
 
-    /// A `pause` that is still in force outlasts any other fault on the same node.
+    /// A `pause` or a `reboot` that is still in force outlasts any other fault on the same node.
     fn resume_unless_paused(&self, node: &Addr, process: &Process) -> Result<()> {
-        let is_paused = self.watch.state().picture.nodes[node].ailments.contains(&Ailment::Paused);
+        let stops = |ailment: &Ailment| matches!(ailment, Ailment::Paused | Ailment::Down(_));
+        let is_paused = self.watch.state().picture.nodes[node].ailments.iter().any(stops);
         if is_paused { process.pause() } else { process.resume() }
     }
 
