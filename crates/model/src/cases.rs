@@ -3,7 +3,8 @@
 use rayon::prelude::*;
 
 use crate::{
-    search::{every_state, walks},
+    protocol::{Kind, Step},
+    search::{every_state, story, walks},
     world::{Flaw, Flaw::*, Set, World},
 };
 
@@ -51,6 +52,14 @@ fn worlds() -> Vec<(&'static str, World)> {
         ),
         ("a follower with scribes is rebuilt from", rebuilt(REPLACING, 0b001, 1).with_scribes(SCRIBES, true, 0b1)),
         ("a leader with scribes is rebuilt from", rebuilt(REPLACING, 0b010, 0).with_scribes(SCRIBES, true, 0b1)),
+        ("three are overruled, and one comes back old", World::of(THREE, 0b010).overruled()),
+        ("five are overruled, and two come back old", World::of(FIVE, 0b00110).overruled()),
+        ("voters are overruled and replaced", anyone_at_risk(REPLACING).overruled()),
+        ("voters with scribes are overruled", World::of(THREE, 0b010).with_scribes(SCRIBES, true, 0b1).overruled()),
+        (
+            "voters are overruled and replaced, and so are scribes",
+            anyone_at_risk(REPLACING).with_scribes(CHANGING_SCRIBES, true, 0b1).overruled(),
+        ),
     ]
 }
 
@@ -154,6 +163,46 @@ fn each_rule_is_needed() {
 #[ignore = "long"]
 fn each_rule_of_scribes_is_needed() {
     assert_each_fails(FLAWS_OF_SCRIBES);
+}
+
+/// Bugs 1010 and 1330. Each of these rules would end a wait for an operator.
+#[test]
+#[ignore = "long"]
+fn no_more_waits_can_be_ended() {
+    let with_scribes = || World::of(THREE, 0b010).with_scribes(SCRIBES, true, 0b1);
+    let rules = [
+        (AnyRebootedMajorityElects, World::of(THREE, 0b010).overruled()),
+        (AnyRebootedMajorityElects, with_scribes().overruled()),
+        (OverrulingIgnoresScribes, with_scribes().overruled()),
+        // Two scribes and a mark would endorse a winner that lacks its crew.
+        (ElectionIgnoresCrews, with_scribes()),
+    ];
+    for (flaw, world) in rules {
+        assert!(walks(&World { flaw: Some(flaw), ..world }, 300_000).is_some(), "no history fails with {flaw:?}");
+    }
+}
+
+/// Bug 1733. The history is too long for a walk. Voter 2 sleeps while a crew replaces it. A later term then closes the crew with no
+/// mark, and replaces voter 1, which therefore shows no replica when voter 2 wakes beside an old copy of voter 0.
+#[test]
+fn a_member_that_has_vanished_does_not_meet_its_crew() {
+    let confirms_rivals = |flaw| {
+        let world = World { flaw, ..World::of(REPLACING, 0b001) };
+        let goes_on = |step: &Step| match *step {
+            Step::Append { by, .. } | Step::LearnCommit { by, .. } | Step::Vote { by, .. } => by != 2,
+            Step::Endorse { by, .. } => by != 2,
+            _ => matches!(step, Step::Commit { .. } | Step::Propose { kind: Kind::Roster, .. }),
+        };
+        let turns: [fn(&Step) -> bool; 5] = [
+            |step| matches!(step, Step::Mark { crew: 0b011, hears: true, .. }),
+            |step| matches!(step, Step::Campaign { by: 3, term: 2, .. }),
+            |step| matches!(step, Step::WinUnopposed { .. }),
+            |step| matches!(step, Step::Campaign { by: 2, term: 3, .. }),
+            |step| matches!(step, Step::WinWithMark { campaign: 1, crew: 0, hears: true }),
+        ];
+        story(&world, &turns, goes_on).is_some()
+    };
+    assert!(confirms_rivals(Some(VanishedMemberMeetsCrew)) && !confirms_rivals(None));
 }
 
 fn assert_each_fails(flaws: &[Flaw]) {

@@ -1,4 +1,4 @@
-//! A search of every state, and random walks.
+//! A search of every state, random walks, and single stories.
 
 #![expect(clippy::disallowed_types, reason = "no caller chooses what is hashed")]
 
@@ -45,6 +45,23 @@ pub fn every_state(w: &World) -> Result<usize, Breach> {
 /// The breach of the first seed that has one.
 pub fn walks(w: &World, seeds: u64) -> Option<Breach> {
     (0..seeds).into_par_iter().find_map_first(|seed| walk(w, seed))
+}
+
+/// Takes a step that fits each of the `turns`, and after each every step that `goes_on` admits. It ends early at a
+/// turn that the rules forbid.
+pub fn story(w: &World, turns: &[fn(&Step) -> bool], goes_on: impl Fn(&Step) -> bool) -> Option<&'static str> {
+    let (mut state, mut steps, mut taken) = (State::start(w), Vec::new(), Vec::new());
+    for turn in turns {
+        state.steps(w, &mut steps);
+        let mut next = Some(*steps.iter().rfind(|step| turn(step))?);
+        while let Some(step) = next {
+            state.apply(w, step);
+            taken.push(step);
+            state.steps(w, &mut steps);
+            next = steps.iter().copied().rfind(|step| goes_on(step) && !taken.contains(step));
+        }
+    }
+    state.breach(w)
 }
 
 /// A step's kind, how likely that usually is, and who takes it, if that is no leader. The scribes come after five voters.

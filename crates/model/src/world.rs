@@ -73,6 +73,9 @@ pub enum Flaw {
     ScribesChangeUnsettled,
     RenouncingDropsDismissal,
     AnyVoterDisownsItsLog,
+    AnyRebootedMajorityElects,
+    OverrulingIgnoresScribes,
+    VanishedMemberMeetsCrew,
 }
 
 #[derive(Clone)]
@@ -92,6 +95,9 @@ pub struct World {
     pub has_enlisted: bool,
     /// One of each set at most. It need not be in a harmed voter's zone.
     pub harmed_scribes: Set,
+    /// Whether an operator may overrule any sound leader. No machine is then restored with its memory, and so every election is held
+    /// by the rules for voters that have rebooted.
+    pub may_overrule: bool,
     pub flaw: Option<Flaw>,
     pub campaigns: usize,
     pub entries: usize,
@@ -112,6 +118,7 @@ impl World {
             scribes: Vec::new(),
             has_enlisted: false,
             harmed_scribes: 0,
+            may_overrule: false,
             flaw: None,
             campaigns: 4,
             entries: 14,
@@ -125,6 +132,10 @@ impl World {
 
     pub fn with_scribes(self, scribes: &[Set], has_enlisted: bool, harmed_scribes: Set) -> World {
         World { scribes: scribes.into(), has_enlisted, harmed_scribes, ..self }
+    }
+
+    pub fn overruled(self) -> World {
+        World { may_overrule: true, ..self }
     }
 
     pub fn has(&self, flaw: Flaw) -> bool {

@@ -1,5 +1,6 @@
 //! The states of one group, and the steps between them.
 
+mod reboots;
 mod scribes;
 
 use self::scribes::Scribe;
@@ -367,8 +368,10 @@ impl State {
         if !self.meets_scribes(w, c.log, c.commit, c.scribes, c.is_alone) && !w.has(ElectionIgnoresScribes) {
             return;
         }
-        let are_met = self.open_crews(c.log).all(|crew| Self::meets(w, crew, c.endorsers, c.is_alone));
-        if self.may_succeed_mark(w, c.by, c.term, c.log) && (are_met || w.has(ElectionIgnoresCrews)) {
+        let meeting = c.endorsers | if w.has(VanishedMemberMeetsCrew) { self.vanished(w) } else { 0 };
+        let are_met = self.open_crews(c.log).all(|crew| Self::meets(w, crew, meeting, c.is_alone));
+        let may_mark = self.may_succeed_mark(w, c.by, c.term, c.log) && self.may_win_with_mark(w, c);
+        if may_mark && (are_met || w.has(ElectionIgnoresCrews)) {
             let may_record = !c.is_alone && self.mark.crews.iter().all(|crew| crew.term != c.term);
             for crew in self.recordable(w, c.log, c.commit) {
                 if crew == 0 || may_record && crew & bit(c.by) != 0 && contains(c.endorsers, crew) {
@@ -411,7 +414,9 @@ impl State {
                 || contains(holders, roster.voters());
             let has_crew = (meets_scribes || w.has(CrewIgnoresScribes))
                 && matches!(o.duty, Duty::Crew(it) if Self::fits(w, &it, roster) && contains(holders, it.members));
-            let has_stand_in = has_crew || !o.is_alone && self.do_scribes_stand_in(w, o.log, o.commit, noted);
+            let has_stand_in = has_crew
+                || !o.is_alone && self.do_scribes_stand_in(w, o.log, o.commit, noted)
+                || self.may_be_overruled(w, o, e) && (meets_scribes || w.has(OverrulingIgnoresScribes));
             if e != o.commit && (contains(holders, roster.voters()) || has_stand_in || w.has(CrewCommitsUnrecorded)) {
                 out.push(Step::Commit { office, entry: e });
             }

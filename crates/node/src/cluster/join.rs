@@ -156,6 +156,7 @@ mod tests {
         let (foreign, down) = (|| ArchiveResult::Foreign(String::new()), ArchiveResult::Checked(Err(String::new())));
         assert!(!takes_a_replica([]) && !takes_a_replica([foreign()]) && !takes_a_replica([foreign(), down]));
         assert!(takes_a_replica([ArchiveResult::Checked(Ok(()))]));
+        assert!(takes_a_replica([ArchiveResult::Checked(Ok(())), ArchiveResult::Owner(None)]), "bug 2045");
     }
 
     /// What a member that has just started tells a survey after this result of its check, and this much time.

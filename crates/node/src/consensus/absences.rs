@@ -11,7 +11,7 @@ use wire::{Addr, PeerMessage, ReplicaId};
 use super::{
     Consensus,
     state::Absence,
-    timeouts::{MIN_ABSENCE, REPORT_INTERVAL},
+    timeouts::{MIN_ABSENCE, MIN_SILENCE_TICKS, REPORT_INTERVAL},
 };
 use crate::env::Env;
 
@@ -27,6 +27,12 @@ impl Consensus {
     /// Whether the connection to a member has broken, and it has not spoken since.
     pub fn is_cut_off(&self, member: ReplicaId) -> bool {
         self.absences.cut_off.contains(&member)
+    }
+
+    /// Whether a member has been silent for as long as a leader may be. A winner goes by what it heard as a follower too.
+    pub fn has_fallen_silent(&self, member: ReplicaId, env: &Env) -> bool {
+        let heard = self.heard.get(&member).map_or(self.since, |heard| heard.at);
+        env.now - heard >= env.config.limits.tick * MIN_SILENCE_TICKS as u32
     }
 
     /// Whether a member has voted for this winner, or has spoken to it since.

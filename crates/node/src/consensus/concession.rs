@@ -16,7 +16,11 @@ impl Consensus {
         let is_outvoted = self.roster.is_quorum(|it| self.backing.rivals.contains_key(&it));
         if is_outvoted && self.is_victory_withheld() && !self.is_overruled() {
             let (mut rivals, is_in_doubt) = (self.backing.rivals.clone(), self.is_in_doubt());
-            rivals.retain(|id, _| !is_in_doubt || self.vouching.plain_voters(&self.raw.raft).any(|it| it == id.0));
+            rivals.retain(|id, theirs| {
+                !is_in_doubt
+                    || theirs.term == self.log_end().term
+                    || self.vouching.plain_voters(&self.raw.raft).any(|it| it == id.0)
+            });
             self.holdout.outvoted = Some(Outvoted { own: self.tip_at(self.last_index()), rivals, is_in_doubt });
         }
     }
@@ -27,7 +31,8 @@ impl Consensus {
     }
 
     /// Has Raft take such a candidate's log for as long as this one. Old copies that have run on their own may outnumber the latest
-    /// folder. So a winner in doubt concedes only to a voter that is vouched for outright, and whose commits include and agree with its own.
+    /// folder. But they have terms of their own. So a winner in doubt concedes only to a voter that is vouched for outright, or whose log
+    /// ends in the same term as its own. That one's commits must include its own, and agree with them unless they are of that term.
     pub(super) fn concede_to(&self, ballot: &mut Message) {
         let is_ballot = matches!(ballot.msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote);
         let Some(outvoted) = self.outvoted().filter(|_| is_ballot) else { return };
@@ -36,7 +41,10 @@ impl Consensus {
         let shares_commits = ballot.commit_term > 0
             && ballot.commit >= log.committed
             && log.match_term(ballot.commit, ballot.commit_term);
-        if outvoted.rivals.get(&ReplicaId(ballot.from)) == Some(&end) && (shares_commits || !outvoted.is_in_doubt) {
+        let has_committed_rival =
+            ballot.commit > log.committed && end.term == log.last_term() && log.match_term(ballot.commit, end.term);
+        let may_concede = shares_commits || has_committed_rival || !outvoted.is_in_doubt;
+        if outvoted.rivals.get(&ReplicaId(ballot.from)) == Some(&end) && may_concede {
             Position { index: ballot.index, term: ballot.log_term } = self.log_end();
         }
     }

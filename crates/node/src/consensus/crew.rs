@@ -84,7 +84,7 @@ impl Consensus {
             _ if self.is_overruled() && !self.is_in_doubt() => crew.members.iter().any(|&member| self.endorses(member)),
             _ => crew.is_met_by(|voter| self.endorses(voter) || self.is_written_off(voter)),
         };
-        self.backing.is_unopposed || self.open_among(crews).all(is_met)
+        self.backing.is_unopposed || self.do_scribes_meet_crews() || self.open_among(crews).all(is_met)
     }
 
     /// The last entry that the archive may acknowledge, given the crews on its record. It is 0 if there is none of this term.

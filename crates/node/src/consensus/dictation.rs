@@ -83,7 +83,7 @@ impl Consensus {
     }
 
     /// Asks the scribes for what this leader needs of them. One that may be an old copy must give them no tip, or it would shut out
-    /// the latest folders. The exception is one whose first entry would commit a change of scribes.
+    /// the latest folders. The exceptions are one that is overruled, and one whose first entry would commit a change of scribes.
     pub fn dictate(&mut self, may_give_tips: bool, env: &mut Env) {
         self.keep_contacts(env);
         if self.backing.contacts.is_empty() {
@@ -92,7 +92,7 @@ impl Consensus {
         let log = &self.raw.raft.raft_log;
         let (is_withheld, index) = (self.is_victory_withheld(), self.last_on_quorum().min(log.persisted));
         let is_wanted = match is_withheld {
-            true => !self.backing.is_unopposed,
+            true => !self.backing.is_unopposed || self.backing.awaits_check && self.may_use_scribes(),
             false => {
                 (may_give_tips || !self.are_scribes_settled())
                     && self.of_own_term(index) > self.last_shared()
@@ -161,6 +161,7 @@ impl Consensus {
     }
 
     pub fn hear_page(&mut self, post: PostId, page: Option<Page>, env: &mut Env) {
+        self.note_page(post, page, env);
         let Some(place) = self.backing().and_then(|it| it.contacts.iter().position(|it| it.scribe.post == post)) else {
             return;
         };

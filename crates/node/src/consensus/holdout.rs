@@ -1,6 +1,8 @@
 //! A rebooted voter follows only the winner of a unanimous election. Any other leader needs the archive to stand in for it, even to
 //! replace it. So while the archive is away, such a leader steps down, and candidates *hold out* for every vote.
-//! So do two with rival logs, which only the third voter's endorsement can decide between, and two that lack a member of a crew.
+//! A leader whose scribes stand in does that too if it finds no place for a replacement, since no node that has started in the outage takes
+//! one. Its shard would otherwise stop at the next reboot.
+//! Two with rival logs hold out as well, since only the third voter's endorsement can decide between them, and so do two that lack a member of a crew.
 //!
 //! **Invariant:** this only ends a lead and passes over votes, as a network may. `vouching` alone says what an election proves.
 
@@ -9,7 +11,7 @@ use wire::{Member, RaftMessage, ReplicaId};
 
 use super::{
     Consensus,
-    timeouts::{CHECK_QUORUM_TICKS, HOLDOUT_PAUSE_TICKS, HOLDOUT_TICKS, UNVOUCHED_SILENCE_TICKS},
+    timeouts::{CHECK_QUORUM_TICKS, HOLDOUT_PAUSE_TICKS, HOLDOUT_TICKS, PLACING_TIMEOUT, UNVOUCHED_SILENCE_TICKS},
 };
 use crate::env::Env;
 
@@ -38,8 +40,9 @@ impl Consensus {
         self.holdout.crew_lacked_at = Some(self.hard_state().commit);
     }
 
-    /// Call it before each tick. `is_blocked` says that this replica leads, and can commit nothing.
-    pub fn review_holdout(&mut self, is_archive_failing: bool, is_blocked: bool, env: &Env) {
+    /// Call it before each tick. `is_blocked` says that this replica leads, and can commit nothing. `is_refused` says that a voter hears
+    /// it, and will not follow.
+    pub fn review_holdout(&mut self, is_archive_failing: bool, is_blocked: bool, is_refused: bool, env: &Env) {
         let tick = env.config.limits.tick;
         self.holdout.unvouched.retain(|&(_, heard)| env.now < heard + tick * UNVOUCHED_SILENCE_TICKS);
         let is_unvouched = |voter: &Member| self.holdout.unvouched.iter().any(|it| it.0 == voter.replica);
@@ -51,8 +54,11 @@ impl Consensus {
             && self.vouching.has_full_roster(&self.raw.raft);
         let is_silent = |voter: &&Member| self.silence(voter.replica, env) >= tick * CHECK_QUORUM_TICKS;
         let mut missed = self.roster.voters.iter().filter(is_silent).peekable();
-        let may_be_unanimous = is_wanted && is_blocked && missed.peek().is_some() && missed.all(is_unvouched);
-        if may_be_unanimous && env.now >= self.holdout.next {
+        let may_be_unanimous = is_wanted && missed.peek().is_some() && missed.all(is_unvouched);
+        let is_unplaced = may_be_unanimous && is_refused && self.has_scribes() && !self.roster.is_changing();
+        self.holdout.unplaced_since = is_unplaced.then(|| self.holdout.unplaced_since.unwrap_or(env.now));
+        let has_no_place = self.holdout.unplaced_since.is_some_and(|since| env.now >= since + PLACING_TIMEOUT);
+        if may_be_unanimous && (is_blocked || has_no_place) && env.now >= self.holdout.next {
             self.step_down_to(self.term());
         }
         self.holdout.since = (is_wanted && self.leader().is_none()).then(|| self.holdout.since.unwrap_or(env.now));

@@ -2,7 +2,7 @@
 //! and each keeps only a page. This file has the rules by which they count, and `dictation` talks to them.
 //!
 //! **Invariant:** while scribes *bind* a log, a commit or an election that lacks a voter has all three of them, or else two of them and
-//! the archive or a crew. So it shares two with any that has all three, and at most one of those has forgotten anything.
+//! the archive, a crew or an overruling. So it shares two with any that has all three, and at most one of those has forgotten anything.
 //!
 //! An entry enlists them, and another dismisses them. They bind from the moment that a log has the first, until the second is known to
 //! be committed. They stand in only while the first is known to be committed, and the log lacks the second. So whoever has used them
@@ -95,7 +95,7 @@ impl Consensus {
         match () {
             _ if self.backing.has_met_scribes => MEETING,
             _ if self.leads_alone() => 1,
-            _ if self.is_overruled() && !self.is_in_doubt() || has_lost_voter() => 0,
+            _ if has_lost_voter() => 0,
             _ => MEETING,
         }
     }
@@ -141,9 +141,19 @@ impl Consensus {
         let (endorsing, dissenting) = self.count_scribes();
         let is_excused = || {
             let has_waited = self.leads_alone() || self.backing.has_waited_for_scribes;
-            has_waited && dissenting == 0 && endorsing >= self.scribes_needed()
+            has_waited && dissenting == 0 && self.scribes_needed() < MEETING && endorsing >= self.scribes_needed()
         };
-        self.scribes().is_empty() || endorsing >= MEETING || is_excused()
+        let needed = if self.needs_every_scribe() { SCRIBES } else { MEETING };
+        self.scribes().is_empty() || endorsing >= needed || is_excused()
+    }
+
+    /// Whether all three endorse a winner that has exempted a voter. They then answer for any crew.
+    pub(super) fn do_scribes_meet_crews(&self) -> bool {
+        self.needs_every_scribe() && self.count_scribes().0 == SCRIBES
+    }
+
+    pub fn has_scribes_vote(&self) -> bool {
+        self.backing().is_some_and(|it| it.has_scribes_vote)
     }
 
     /// Whether this leader can go no further until more of its scribes agree, or every voter does.

@@ -58,6 +58,8 @@ pub(super) struct Holdout {
     pub unvouched: Vec<(ReplicaId, Duration)>,
     /// Since when this replica has held out with no leader.
     pub since: Option<Duration>,
+    /// Since when this leader has been refused by an unvouched voter that it is not replacing.
+    pub unplaced_since: Option<Duration>,
     /// Before this time it does not step down for another attempt.
     pub next: Duration,
     /// Its commit index when it last won, and lacked a member of a crew.
@@ -150,6 +152,17 @@ pub(super) enum Bypass {
     Recorded,
 }
 
+/// What a leader that lacks a voter needs beside a majority.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// It follows plain Raft, since its shard stops for good.
+    #[default]
+    Nothing,
+    /// An operator has overruled it. That waives the archive, and not the two scribes that go with a mark.
+    Scribes,
+    Backing,
+}
+
 /// Whether a winner may write.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Tenure {
@@ -223,8 +236,7 @@ pub(super) struct Backing {
     /// The members of any crew of this term that may be on the archive's record.
     pub recorded: Vec<ReplicaId>,
     pub tenure: Tenure,
-    /// It is false for a leader that follows plain Raft.
-    pub is_required: bool,
+    pub need: Need,
     /// Where its log ended when it won.
     pub won_with: Position,
     /// Whether each voter that has said where its own log ends endorses that.

@@ -25,6 +25,9 @@ pub(super) const HOLDOUT_TICKS: u32 = 3 * MAX_ELECTION_TICKS as u32;
 /// How long a winner stays after that has failed. Only a leader can show the wait in its status, and be overruled.
 pub(super) const HOLDOUT_PAUSE_TICKS: u32 = 4 * HOLDOUT_TICKS;
 
+/// A repair that has found no place in this time is not waited for. That is several surveys.
+pub(super) const PLACING_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// The least silence that counts as a failure. Sound virtual machines often stall for up to 100 ms, and the first tick
 /// may fall just after a message.
 pub(super) const MIN_SILENCE_TICKS: usize = 12;
@@ -44,6 +47,8 @@ pub(super) const DICTATION_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) const SCRIBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a winner that has an operator's word still waits for its scribes. It is the longest round trip, and a sync.
 pub(super) const PROMISE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a candidate goes by what a node has shown it. It asks again with each campaign, and this bears the loss of one.
+pub(super) const EVIDENCE_TTL: Duration = Duration::from_secs(4);
 /// A whole group reads its scribes' pages so many times in `Limits::replace_after`.
 pub(super) const SCRIBE_CHECKS_PER_REPLACEMENT: u32 = 3;
 

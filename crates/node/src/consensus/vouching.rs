@@ -7,6 +7,7 @@
 //! a vote (the candidate's own included) must be **unanimous**. Every committed entry is on a majority of disks, so
 //! on at least one that has forgotten nothing, and that voter refuses a candidate who lacks it: the winner has
 //! everything. Its voters follow it, and each is vouched for again once it holds the winner's first entry.
+//! A voter that stays away may be [exempted](super::exemption).
 //!
 //! That argument needs a full roster. The first group grows from one voter, and an old copy of a short roster may
 //! hold nobody who remembers what a longer one committed. So a short roster is never unanimous: after a power cut
@@ -43,7 +44,7 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 use rand::Rng;
-use wire::RaftMessage;
+use wire::{RaftMessage, ReplicaId};
 
 use super::{assurance::Assurance, tail::Raft};
 use crate::env::{Env, wal::Caveat};
@@ -78,9 +79,16 @@ pub(super) struct Vouching {
     pub full_size: usize,
     /// Whether it takes only a unanimous election, though it may be vouched for. `holdout` says when.
     pub holds_out: bool,
+    pub exempt: Option<Exempt>,
     /// The last request for a vote that Raft was given.
     last_request: Option<VoteRequest>,
     poll: Poll,
+}
+
+/// The voters without which an election still counts as unanimous.
+pub(super) struct Exempt {
+    pub voters: Vec<ReplicaId>,
+    pub needs_every_scribe: bool,
 }
 
 struct OutrightVote {
@@ -101,6 +109,8 @@ struct Poll {
     round: Option<(u64, MessageType)>,
     grants: Vec<(Message, Option<u64>)>,
     unanimous: bool,
+    /// Whether it is so only if every scribe endorses the winner.
+    rests_on_scribes: bool,
 }
 
 impl Poll {
@@ -127,6 +137,7 @@ impl Vouching {
             run,
             full_size,
             holds_out: false,
+            exempt: None,
             last_request: None,
             poll: Poll::default(),
         }
@@ -213,6 +224,10 @@ impl Vouching {
         self.poll.unanimous && self.poll.round == Some((term, MessageType::MsgRequestVoteResponse))
     }
 
+    pub fn has_won_on_scribes(&self, term: u64) -> bool {
+        self.won_unanimously(term) && self.poll.rests_on_scribes
+    }
+
     /// Decides what Raft may see of a message.
     pub fn admit(&mut self, raft: &Raft, envelope: &RaftMessage, message: Message, assurance: Assurance) -> Verdict {
         use MessageType::*;
@@ -265,7 +280,10 @@ impl Vouching {
         grants.push((grant.clone(), envelope.run));
 
         let agrees = |voter| voter == raft.id || grants.iter().any(|(grant, _)| grant.from == voter);
-        self.poll.unanimous = raft.prs().conf().voters().ids().iter().all(agrees) && self.has_full_roster(raft);
+        let lacked = Vec::from_iter(raft.prs().conf().voters().ids().iter().filter(|&voter| !agrees(voter)));
+        let is_exempt = |&voter: &u64| self.exempt.as_ref().is_some_and(|it| it.voters.contains(&ReplicaId(voter)));
+        self.poll.unanimous = lacked.iter().all(is_exempt) && self.has_full_roster(raft);
+        self.poll.rests_on_scribes = !lacked.is_empty() && self.exempt.as_ref().is_some_and(|it| it.needs_every_scribe);
         if self.poll.unanimous {
             Verdict::StepAll(self.poll.grants.iter().map(|(grant, _)| grant.clone()).collect())
         } else if self.is_vouched() && envelope.vouched && !self.holds_out {

@@ -45,6 +45,7 @@ mod openings;
 mod orders;
 mod past_balances;
 mod placement;
+mod power_cuts;
 mod quiet_nodes;
 mod readers;
 mod reboot;

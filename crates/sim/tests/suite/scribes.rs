@@ -14,6 +14,7 @@ use crate::{
     archive_access::{cut, leader, open_account, pay},
     crews::{is_ready, pay_for, records},
     forks::{isolate, pays_within},
+    placement::{Cluster, shape},
     reverted_machines::{assert_spends_once, crash, has_spent_twice, pays},
 };
 
@@ -43,11 +44,11 @@ fn cluster_of(shape: Shape, seed: u64) -> Result<(World, [usize; 3], [usize; 3])
     Ok((world, voters, scribes))
 }
 
-fn cluster(seed: u64) -> Result<(World, [usize; 3], [usize; 3]), Failure> {
+pub fn cluster(seed: u64) -> Result<(World, [usize; 3], [usize; 3]), Failure> {
     cluster_of(Shape::plain(6), seed)
 }
 
-fn heal(world: &mut World, faults: impl IntoIterator<Item = FaultId>) -> Result<(), Failure> {
+pub fn heal(world: &mut World, faults: impl IntoIterator<Item = FaultId>) -> Result<(), Failure> {
     faults.into_iter().try_for_each(|fault| world.heal(fault))
 }
 
@@ -93,6 +94,53 @@ fn it_does_beside_an_archive_that_hangs_if_that_node_reboots_or_returns_empty() 
         world.run_for(SECOND).and_then(|()| world.heal(absence))?;
         assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard waits");
         assert_pays_fast(&mut world, seed).map(|()| world)
+    });
+}
+
+/// Bug 2045. The fence is in the archive, which refuses, or fails only after a long time.
+fn lose_both_stores(world: &mut World, seed: u64) -> Result<(), Failure> {
+    world.keep_fence_in_the_archive();
+    let delay = [MS, 3 * SECOND][seed as usize / 10];
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay, failing: 1.0 })?;
+    (0..world.nodes().count()).try_for_each(|node| world.supervise(node))?;
+    world.run_for(5 * SECOND)
+}
+
+/// The machine is back before, during or after the failover. In the end no machine of its zone is left to take a replacement.
+#[test]
+#[ignore = "long"]
+fn so_it_does_through_one_reboot_of_its_leader_after_another() {
+    assert_spends_once(|seed| {
+        let (mut world, ..) = cluster_of(Shape::plain(6 + seed as usize % 2 * 3), seed)?;
+        lose_both_stores(&mut world, seed)?;
+        for away in [0, 2000, 100, 200, 500, 150] {
+            let absence = world.inject(Fault::Crash { node: leader(&world), loses_power: true, damage: None })?;
+            pay(&mut world);
+            world.run_for(away * MS).and_then(|()| world.heal(absence))?;
+            assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard waits after {away} ms");
+            for _ in 0..50 {
+                assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard waits for its repair");
+                world.run_for(100 * MS)?;
+            }
+        }
+        Ok(world)
+    });
+}
+
+#[test]
+#[ignore = "long"]
+fn every_shard_serves_once_a_zone_is_back_from_a_reboot_though_both_stores_are_away() {
+    (0..20).into_par_iter().for_each(|seed| {
+        let mut cluster = Cluster::of(Shape { zones: 3, ..shape(6 + seed as usize % 2 * 3) }, 4, seed).with_accounts();
+        lose_both_stores(&mut cluster.world, seed).unwrap();
+        for (zone, away) in [(0, 4), (1, 12), (2, 0)] {
+            let outage = cluster.strike_zone(zone, |node| Fault::Crash { node, loses_power: true, damage: None });
+            cluster.flood_until(20, away * SECOND, |_| false);
+            cluster.heal(&outage);
+            cluster.run(SECOND);
+            assert!(cluster.p99(SECOND / 4) < SECOND / 4, "with seed {seed} a shard waits after zone {zone}'s reboot");
+            cluster.run(2 * SECOND);
+        }
     });
 }
 
@@ -156,6 +204,28 @@ fn a_shard_without_a_zone_dismisses_its_scribes_and_enlists_them_again_on_its_re
         assert!(pays(&mut world)? && pays_within(5 * MS, &mut world), "with seed {seed} a payment waits");
         heal(&mut world, [outage, more].concat()).and_then(|()| world.run_for(5 * SECOND))?;
         assert_eq!(scribes_at(&world, voters[2]).len(), 3, "with seed {seed}");
+        Ok(world)
+    });
+}
+
+/// Bug 2037. Each mark takes up to 50 ms. A leader's silence is first judged by its followers, which takes up to a quarter of a second.
+#[test]
+fn a_zone_that_falls_silent_is_recorded_as_out_with_one_of_the_first_marks() {
+    assert_spends_once(|seed| {
+        let (mut world, voters, scribes) = cluster(seed)?;
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 50 * MS, failing: 0.0 })?;
+        pay_for(SECOND, &mut world)?;
+        let (zone, marks) = (seed as usize % 2, world.log_marks_written());
+        for node in [voters[zone], scribes[zone]] {
+            world.inject(Fault::Crash { node, loses_power: true, damage: None })?;
+        }
+        pay_for([400, 250][zone] * MS, &mut world)?;
+        assert_eq!(records(&mut world), [1], "with seed {seed}");
+        assert_pays_fast(&mut world, seed)?;
+        assert!(
+            zone > 0 || world.log_marks_written() - marks == 1,
+            "with seed {seed} the winner has stored more marks"
+        );
         Ok(world)
     });
 }

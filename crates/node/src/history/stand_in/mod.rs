@@ -13,7 +13,7 @@
 //!
 //! A rebuild changes the roster on the survivor's disk alone, so one old copy can make the old roster unanimous. A winner with a vote
 //! that may be such a copy's therefore *checks* the newest mark before it takes office. It does without only if the archive fails,
-//! since a shard must outlast a reboot then. `context::rebuilds` does not rest on this one reading.
+//! since a shard must outlast a reboot then, or if all its scribes endorse it, of whom a rebuild has told one. `context::rebuilds` does not rest on this one reading.
 //! A winner whose node is denied a lease always checks, and never does without. It could serve nobody, and its first entry would fork the log.
 
 mod crews;
@@ -30,7 +30,7 @@ use super::{
     rollback::Comparison,
     timeouts::{CREW_PAUSES, SCRIBES_TURN, STALL_TIMEOUT, STAND_IN_PAUSES, VOTER_TIMEOUT},
 };
-use crate::{ArchiveTask, Office, cluster::peers::Peers, env::Env, group::Group};
+use crate::{ArchiveTask, Office, cluster::peers::Peers, consensus::Need, env::Env, group::Group};
 
 /// All but `latest`, `is_unleased` and `keeps_lead_until` begins afresh with each term in which its replica is a candidate.
 #[derive(Default)]
@@ -127,16 +127,20 @@ impl StandIn {
         let is_condemned = consensus.has_forked()
             || group.shard.is_outdated()
             || comparison == Comparison::Behind && !may_store && consensus.has_archives_vote();
-        let needs_backing = !is_condemned && !is_waived;
+        let need = match () {
+            _ if is_condemned => Need::Nothing,
+            _ if is_waived => Need::Scribes,
+            _ => Need::Backing,
+        };
         if !std::mem::replace(&mut self.has_won, true) {
             (self.won_at, self.failing_since) = (env.now, None);
-            if needs_backing {
+            if !consensus.is_let_off(need) {
                 consensus.withhold_victory();
             }
         }
-        consensus.require_backing(needs_backing);
+        consensus.require_backing(need);
         if !is_condemned {
-            consensus.dictate(may_store, env);
+            consensus.dictate(may_store || consensus.is_overruled() && !consensus.is_in_doubt(), env);
         }
         if let Some(Ruined { number, roll_call: roll_call @ None }) = &mut self.ruined
             && consensus.can_propose()
@@ -191,7 +195,7 @@ impl StandIn {
         let consensus = &group.consensus;
         let is_yet_to_take_office = !self.has_won || consensus.is_victory_withheld();
         is_yet_to_take_office
-            && (consensus.has_unsure_vote() && !self.is_away || self.is_unleased)
+            && (consensus.has_unsure_vote() && !self.is_away && !consensus.has_scribes_vote() || self.is_unleased)
             && !consensus.is_in_doubt()
             && !self.has_checked
     }

@@ -4,6 +4,9 @@
 //! a voter is out only if it is gone or about to go, and is taken back as soon as it has caught up.
 //!
 //! A voter that still answers does not become out, however late it is. The archive stands in for that one, commit by commit.
+//!
+//! Beside scribes a crew costs next to nothing, since an election by all three ignores it. So a short silence is enough there, and
+//! a zone that falls silent is recorded about as soon as one whose connections break.
 
 use std::time::Duration;
 
@@ -117,6 +120,7 @@ fn is_away(member: &Member, recorded: &[Crew], group: &Group, env: &Env) -> bool
     let was_out = || member.is_placeholder_in(group.id) || consensus.open_among(recorded).any(|crew| !crew.has(voter));
     consensus.is_cut_off(voter)
         || consensus.absence(voter, env) >= OUT_TIMEOUT
+        || consensus.has_scribes() && consensus.has_fallen_silent(voter, env)
         || !consensus.has_answered(voter) && was_out()
 }
 

@@ -52,7 +52,7 @@ impl Overrulings {
         for Replica { group, stand_in, .. } in replicas.values_mut().filter(|it| is_meant(&it.group)) {
             let (is_blocked, consensus) =
                 (stand_in.is_blocked(group, cx.archive.is_failing(), env), &mut group.consensus);
-            if consensus.is_in_doubt() || is_blocked {
+            if (consensus.is_in_doubt() || is_blocked) && !consensus.lacks_scribes() {
                 stand_in.hear_that_archive_is_away();
                 consensus.settle_doubt(Caveat::Overruled, env);
                 let overruling = Overruling { term: consensus.term(), after: consensus.last_index() };

@@ -1,0 +1,181 @@
+//! After a power cut one voter stays away, and the others need no operator if they can show that nothing is lost.
+
+use std::time::Duration;
+
+use client::Ask;
+use ledger::Prefix;
+use sim::{Damage, Failure, Fault, FaultId, Parties, Shape, World};
+use wire::{Formats, Role};
+
+use crate::{
+    archive_access::{cut, leader, open_account},
+    crews::{is_ready, pay_for, records},
+    forks::{isolate, pays_within},
+    reverted_machines::{self, assert_spends_once, crash, pays, waive},
+    scribes::{cluster, heal},
+};
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+/// The 10 s after which a silent replica is replaced, and an election.
+const REPAIR_TIME: Duration = Duration::from_secs(13);
+
+/// Every node loses power at once, and this one's disk is damaged. Gives each node's fault.
+fn unplug_all(world: &mut World, harmed: usize, damage: Option<Damage>) -> Result<Vec<FaultId>, Failure> {
+    let unplug = |node| Fault::Crash { node, loses_power: true, damage: damage.filter(|_| node == harmed) };
+    Vec::from_iter(world.nodes()).into_iter().map(|node| world.inject(unplug(node))).collect()
+}
+
+/// Bug 1010. The disk is empty or damaged, or its machine never returns. It has led or followed.
+#[test]
+fn a_shard_with_scribes_serves_and_is_repaired_after_a_power_cut_that_takes_one_disk() {
+    assert_spends_once(|seed| {
+        let (mut world, voters, _) = cluster(seed)?;
+        pay_for(SECOND, &mut world)?;
+        let (lost, damage) = (voters[seed as usize % 2], [Damage::Wipe, Damage::Destroy][seed as usize / 10]);
+        unplug_all(&mut world, lost, Some(damage)).and_then(|cuts| heal(&mut world, cuts))?;
+        assert!(pays_within(REPAIR_TIME, &mut world), "with seed {seed} the shard waits for an operator");
+        world.run_for(15 * SECOND)?;
+        assert!(damage == Damage::Destroy || is_ready(&mut world)?, "with seed {seed} the shard is not repaired");
+        let first = leader(&world);
+        crash(&mut world, first)?;
+        assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard is short of a replica");
+        Ok(world)
+    });
+}
+
+/// One zone loses power a moment before the others, so the disk that is lost belongs to a crew.
+#[test]
+fn so_it_does_if_that_disk_was_in_a_crew() {
+    assert_spends_once(|seed| {
+        let (mut world, voters, scribes) = cluster(seed)?;
+        let first = [voters[2], scribes[2]].map(|node| crash(&mut world, node).unwrap());
+        pay_for(300 * MS, &mut world)?;
+        assert_eq!(records(&mut world), [1], "with seed {seed}");
+        let cuts = unplug_all(&mut world, voters[seed as usize % 2], Some(Damage::Wipe))?;
+        heal(&mut world, [first.into(), cuts].concat())?;
+        assert!(pays_within(REPAIR_TIME, &mut world), "with seed {seed} the shard waits for an operator");
+        Ok(world)
+    });
+}
+
+/// The others go on without it, and it is back at any moment of that.
+#[test]
+fn a_machine_that_boots_late_delays_nobody_further() {
+    assert_spends_once(|seed| {
+        let (mut world, voters, scribes) = cluster(seed)?;
+        let (mut cuts, late) = (unplug_all(&mut world, 0, None)?, voters[seed as usize % 2]);
+        let mut delay = vec![cuts[late]];
+        delay.extend((seed % 4 == 3).then_some(cuts[scribes[0]]));
+        cuts.retain(|it| !delay.contains(it));
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing: 0.0 })?;
+        heal(&mut world, cuts).and_then(|()| world.run_for(10 * SECOND + seed as u32 * 40 * MS))?;
+        heal(&mut world, delay)?;
+        assert!(pays(&mut world)?, "with seed {seed} the shard waits");
+        Ok(world)
+    });
+}
+
+/// Two replicas and two scribes pay on an operator's word, which leaves no mark. One replica is then put back, and the other's volume
+/// is mounted late. Under some seeds one of those scribes is put back too, or the other is away.
+#[test]
+fn an_old_copy_and_a_laggard_undo_no_payment_of_an_overruled_leader() {
+    assert_spends_once(|seed| {
+        let (mut world, [late, old, laggard], [forgetful, sound, absent]) = cluster(seed)?;
+        [old, forgetful].into_iter().for_each(|node| world.back_up(node));
+        world.may_failed_marks_land = false;
+        let outage = [world.inject(cut(Parties::NODES))?, isolate(&mut world, laggard), isolate(&mut world, absent)];
+        world.run_for(3 * SECOND).and_then(|()| waive(&mut world))?;
+        assert!(pays(&mut world)?, "with seed {seed} the overruled shard does not serve");
+        let is_put_back = |node| node == old || node == forgetful && seed % 2 == 1;
+        let unplug =
+            |node| Fault::Crash { node, loses_power: true, damage: is_put_back(node).then_some(Damage::Rollback) };
+        let cuts = Vec::from_iter((0..6).map(|node| world.inject(unplug(node)).unwrap()));
+        let mut hidden = vec![world.inject(Fault::Unmounted(late))?];
+        hidden.extend((seed >= 10).then(|| isolate(&mut world, sound)));
+        heal(&mut world, [cuts, outage.into()].concat())?;
+        assert!(!pays_within(30 * SECOND, &mut world), "with seed {seed} they have confirmed a payment");
+        assert!([old, laggard].iter().all(|&node| world.replicas(node)[0].role != Role::AwaitsCrew));
+        heal(&mut world, hidden)?;
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve again");
+        Ok(world)
+    });
+}
+
+/// `trust --lost` is the way out, as it is beside the archive.
+#[test]
+fn an_overruled_leader_needs_two_scribes_or_the_word_that_a_disk_is_lost() {
+    assert_spends_once(|seed| {
+        let (mut world, voters, scribes) = cluster(seed)?;
+        world.inject(cut(Parties::NODES))?;
+        [voters[2], scribes[2]].into_iter().try_for_each(|node| crash(&mut world, node).map(drop))?;
+        assert!(!pays(&mut world)?, "a bare majority has confirmed a payment");
+        waive(&mut world)?;
+        assert!(pays(&mut world)?, "with seed {seed} the overruled shard does not serve");
+        crash(&mut world, scribes[seed as usize % 2])?;
+        assert!(!pays(&mut world)?, "with seed {seed} one scribe has been enough");
+        for node in [voters[0], voters[1]] {
+            world.ask(0, world.trust(node, Prefix::ROOT, false))?;
+        }
+        assert!(pays(&mut world)?, "with seed {seed} the operator has no way out");
+        Ok(world)
+    });
+}
+
+/// Bug 834. No node is left for scribes, and the copy is from before the split that made the payer's shard.
+fn serves_beside_a_copy_from_before_its_replica(formats: Formats, replicas: u8, seed: u64) -> Result<bool, Failure> {
+    let shape = Shape { replicas, ..Shape::plain(replicas.into()) };
+    let mut world = open_account(World::of_build(formats, shape, seed, crate::fixtures::trace_level())?);
+    let stale = (leader(&world) + seed as usize) % usize::from(replicas);
+    world.back_up(stale);
+    world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle())?;
+    assert!(pays(&mut world)?);
+    unplug_all(&mut world, stale, Some(Damage::Rollback)).and_then(|cuts| heal(&mut world, cuts))?;
+    let serves = pays_within(REPAIR_TIME, &mut world);
+    world.run_for(15 * SECOND)?;
+    Ok(serves && is_ready(&mut world)? && !reverted_machines::has_spent_twice(&world))
+}
+
+#[test]
+fn any_shard_serves_and_is_repaired_beside_a_copy_from_before_its_replica() {
+    for seed in 0..10 {
+        let serves = serves_beside_a_copy_from_before_its_replica(Formats::OF_THIS_BUILD, 3 + seed as u8 % 2 * 2, seed);
+        assert!(serves.unwrap(), "with seed {seed} the shard waits for an operator");
+    }
+}
+
+/// Bug 615. The leader is restored with its memory, and writes a longer rival of what the others have. Then the power goes.
+#[test]
+fn a_rival_log_gives_way_to_two_that_agree_though_all_three_have_rebooted() {
+    assert_spends_once(|seed| {
+        let (mut world, [leader, ..]) = reverted_machines::cluster(seed);
+        for _ in 0..=seed / 10 {
+            assert!(pays(&mut world)?);
+        }
+        let restore = isolate(&mut world, leader);
+        world.allow_forks();
+        world.revert_machine(leader, reverted_machines::cluster(seed).0)?;
+        for _ in 0..5 {
+            assert!(!pays_within(10 * MS, &mut world));
+        }
+        unplug_all(&mut world, 0, None).and_then(|cuts| heal(&mut world, [cuts, vec![restore]].concat()))?;
+        assert!(pays_within(10 * SECOND, &mut world), "with seed {seed} the shard does not serve again");
+        world.run_for(15 * SECOND)?;
+        assert!(is_ready(&mut world)?, "with seed {seed} the shard is short of a replica");
+        Ok(world)
+    });
+}
+
+/// Bug 2420. Nothing but n1 and n3 knows of the payment. n1 is then restored with its memory, to before the overruling.
+#[test]
+#[should_panic(expected = "a balance was spent twice")]
+fn known_bug_2420_a_restored_machine_undoes_no_payment_of_an_overruled_leader() {
+    let (mut world, [holder, reverted, laggard]) = reverted_machines::cluster(0);
+    world.may_failed_marks_land = false;
+    let outage = [world.inject(cut(Parties::NODES)).unwrap(), isolate(&mut world, laggard)];
+    assert!(!pays(&mut world).unwrap() && waive(&mut world).and_then(|()| pays(&mut world)).unwrap());
+    world.allow_forks();
+    crash(&mut world, holder).and_then(|_| world.revert_machine(reverted, reverted_machines::cluster(0).0)).unwrap();
+    heal(&mut world, outage).and_then(|()| pays(&mut world)).unwrap();
+    assert!(!reverted_machines::has_spent_twice(&world), "a balance was spent twice");
+}
