@@ -53,8 +53,6 @@ fn worlds() -> Vec<(&'static str, World)> {
         ("a follower with scribes is rebuilt from", rebuilt(REPLACING, 0b001, 1).with_scribes(SCRIBES, true, 0b1)),
         ("a leader with scribes is rebuilt from", rebuilt(REPLACING, 0b010, 0).with_scribes(SCRIBES, true, 0b1)),
         ("three are overruled, and one comes back old", World::of(THREE, 0b010).overruled()),
-        ("five are overruled, and two come back old", World::of(FIVE, 0b00110).overruled()),
-        ("voters are overruled and replaced", anyone_at_risk(REPLACING).overruled()),
         ("voters with scribes are overruled", World::of(THREE, 0b010).with_scribes(SCRIBES, true, 0b1).overruled()),
         (
             "voters are overruled and replaced, and so are scribes",

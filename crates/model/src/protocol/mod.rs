@@ -370,7 +370,9 @@ impl State {
         }
         let meeting = c.endorsers | if w.has(VanishedMemberMeetsCrew) { self.vanished(w) } else { 0 };
         let are_met = self.open_crews(c.log).all(|crew| Self::meets(w, crew, meeting, c.is_alone));
-        let may_mark = self.may_succeed_mark(w, c.by, c.term, c.log) && self.may_win_with_mark(w, c);
+        // After a power cut only all three scribes stand in for a voter.
+        let is_barred = w.may_overrule && !w.has(AnyRebootedMajorityElects);
+        let may_mark = self.may_succeed_mark(w, c.by, c.term, c.log) && !is_barred;
         if may_mark && (are_met || w.has(ElectionIgnoresCrews)) {
             let may_record = !c.is_alone && self.mark.crews.iter().all(|crew| crew.term != c.term);
             for crew in self.recordable(w, c.log, c.commit) {

@@ -47,8 +47,8 @@ pub(super) const DICTATION_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) const SCRIBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a winner that has an operator's word still waits for its scribes. It is the longest round trip, and a sync.
 pub(super) const PROMISE_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a candidate goes by what a node has shown it. It asks again with each campaign, and this bears the loss of one.
-pub(super) const EVIDENCE_TTL: Duration = Duration::from_secs(4);
+/// How long a candidate goes by a scribe's page. It bears the longest round trip, and the loss of one.
+pub(super) const PAGE_TTL: Duration = Duration::from_secs(1);
 /// A whole group reads its scribes' pages so many times in `Limits::replace_after`.
 pub(super) const SCRIBE_CHECKS_PER_REPLACEMENT: u32 = 3;
 

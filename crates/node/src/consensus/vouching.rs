@@ -79,16 +79,11 @@ pub(super) struct Vouching {
     pub full_size: usize,
     /// Whether it takes only a unanimous election, though it may be vouched for. `holdout` says when.
     pub holds_out: bool,
-    pub exempt: Option<Exempt>,
+    /// The voter without which an election still counts as unanimous.
+    pub exempt: Option<ReplicaId>,
     /// The last request for a vote that Raft was given.
     last_request: Option<VoteRequest>,
     poll: Poll,
-}
-
-/// The voters without which an election still counts as unanimous.
-pub(super) struct Exempt {
-    pub voters: Vec<ReplicaId>,
-    pub needs_every_scribe: bool,
 }
 
 struct OutrightVote {
@@ -109,8 +104,8 @@ struct Poll {
     round: Option<(u64, MessageType)>,
     grants: Vec<(Message, Option<u64>)>,
     unanimous: bool,
-    /// Whether it is so only if every scribe endorses the winner.
-    rests_on_scribes: bool,
+    /// Whether it lacks a voter, who is exempt if it is unanimous.
+    lacks_voter: bool,
 }
 
 impl Poll {
@@ -224,8 +219,8 @@ impl Vouching {
         self.poll.unanimous && self.poll.round == Some((term, MessageType::MsgRequestVoteResponse))
     }
 
-    pub fn has_won_on_scribes(&self, term: u64) -> bool {
-        self.won_unanimously(term) && self.poll.rests_on_scribes
+    pub fn has_won_by_exemption(&self, term: u64) -> bool {
+        self.won_unanimously(term) && self.poll.lacks_voter
     }
 
     /// Decides what Raft may see of a message.
@@ -280,10 +275,10 @@ impl Vouching {
         grants.push((grant.clone(), envelope.run));
 
         let agrees = |voter| voter == raft.id || grants.iter().any(|(grant, _)| grant.from == voter);
-        let lacked = Vec::from_iter(raft.prs().conf().voters().ids().iter().filter(|&voter| !agrees(voter)));
-        let is_exempt = |&voter: &u64| self.exempt.as_ref().is_some_and(|it| it.voters.contains(&ReplicaId(voter)));
-        self.poll.unanimous = lacked.iter().all(is_exempt) && self.has_full_roster(raft);
-        self.poll.rests_on_scribes = !lacked.is_empty() && self.exempt.as_ref().is_some_and(|it| it.needs_every_scribe);
+        let voters = raft.prs().conf().voters().ids();
+        let is_exempt = |voter| self.exempt == Some(ReplicaId(voter));
+        self.poll.unanimous = voters.iter().all(|it| agrees(it) || is_exempt(it)) && self.has_full_roster(raft);
+        self.poll.lacks_voter = !voters.iter().all(agrees);
         if self.poll.unanimous {
             Verdict::StepAll(self.poll.grants.iter().map(|(grant, _)| grant.clone()).collect())
         } else if self.is_vouched() && envelope.vouched && !self.holds_out {

@@ -75,11 +75,6 @@ impl Node {
                 group.consensus.hear_refusal(from);
                 leader.iter_mut().for_each(|leader| leader.refused_by(from, &cx.env));
             }
-            PeerMessage::Vanished { from, to } => self
-                .replicas
-                .get_mut(&to)
-                .into_iter()
-                .for_each(|it| it.group.consensus.hear_of_vanishing(from, &cx.env)),
             PeerMessage::ReceiverMoved(handoff, roster) => {
                 let givers = self.replicas.values_mut().filter(|replica| replica.group.id == handoff.giver.group);
                 givers.for_each(|giver| giver.receiver_moved(*handoff, &roster, &mut cx.env));

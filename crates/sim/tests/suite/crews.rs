@@ -170,6 +170,16 @@ fn after_two_outages_in_turn_a_shard_waits_for_the_second() {
     });
 }
 
+/// Bug 1330 too. The second comes back empty, and two sound disks are up.
+#[test]
+#[should_panic(expected = "the shard waits for an operator")]
+fn known_bug_1733_or_for_nothing_if_the_second_has_lost_its_replica() {
+    let wipe = |node| Fault::Crash { node, loses_power: true, damage: Some(Damage::Wipe) };
+    let (mut world, failure, _) = fail_in_turn(0, wipe).unwrap();
+    world.heal(failure).unwrap();
+    assert!(pays_within(60 * SECOND, &mut world), "the shard waits for an operator");
+}
+
 #[test]
 fn or_for_a_rebuild_from_the_member_of_the_crew() {
     assert_spends_once(|seed| {

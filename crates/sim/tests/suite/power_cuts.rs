@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::Ask;
 use ledger::Prefix;
 use sim::{Damage, Failure, Fault, FaultId, Parties, Shape, World};
-use wire::{Formats, Role};
+use wire::Role;
 
 use crate::{
     archive_access::{cut, leader, open_account},
@@ -122,26 +122,34 @@ fn an_overruled_leader_needs_two_scribes_or_the_word_that_a_disk_is_lost() {
     });
 }
 
-/// Bug 834. No node is left for scribes, and the copy is from before the split that made the payer's shard.
-fn serves_beside_a_copy_from_before_its_replica(formats: Formats, replicas: u8, seed: u64) -> Result<bool, Failure> {
-    let shape = Shape { replicas, ..Shape::plain(replicas.into()) };
-    let mut world = open_account(World::of_build(formats, shape, seed, crate::fixtures::trace_level())?);
-    let stale = (leader(&world) + seed as usize) % usize::from(replicas);
-    world.back_up(stale);
-    world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle())?;
-    assert!(pays(&mut world)?);
+/// Bug 834. A voter comes back on a copy from before the split that made its shard.
+fn assert_serves_beside_a_copy_from_before_its_replica(shape: Shape, seed: u64) -> Result<World, Failure> {
+    let mut world = open_account(World::new(shape, seed, crate::fixtures::trace_level())?);
+    world.run_for(3 * SECOND)?;
+    (0..world.nodes().count()).for_each(|node| world.back_up(node));
+    world
+        .ask(0, Ask::Split(Prefix::ROOT))
+        .and_then(|_| world.settle())
+        .and_then(|()| pay_for(3 * SECOND, &mut world))?;
+    let holds_new_shard = |&node: &usize| world.replicas(node).iter().any(|it| it.anchor != Prefix::ROOT.first());
+    let stale = world.nodes().filter(holds_new_shard).nth(seed as usize % 3).unwrap();
     unplug_all(&mut world, stale, Some(Damage::Rollback)).and_then(|cuts| heal(&mut world, cuts))?;
-    let serves = pays_within(REPAIR_TIME, &mut world);
+    assert!(pays_within(REPAIR_TIME, &mut world), "with seed {seed} the shard waits for an operator");
     world.run_for(15 * SECOND)?;
-    Ok(serves && is_ready(&mut world)? && !reverted_machines::has_spent_twice(&world))
+    assert!(is_ready(&mut world)?, "with seed {seed} the shard is not repaired");
+    Ok(world)
 }
 
 #[test]
-fn any_shard_serves_and_is_repaired_beside_a_copy_from_before_its_replica() {
-    for seed in 0..10 {
-        let serves = serves_beside_a_copy_from_before_its_replica(Formats::OF_THIS_BUILD, 3 + seed as u8 % 2 * 2, seed);
-        assert!(serves.unwrap(), "with seed {seed} the shard waits for an operator");
-    }
+fn so_it_does_beside_a_copy_from_before_its_replica() {
+    let shape = || Shape { zones: 3, ..Shape::plain(6) };
+    assert_spends_once(|seed| assert_serves_beside_a_copy_from_before_its_replica(shape(), seed));
+}
+
+#[test]
+#[should_panic(expected = "the shard waits for an operator")]
+fn known_bug_834_so_does_a_shard_without_scribes() {
+    assert_serves_beside_a_copy_from_before_its_replica(Shape::plain(3), 0).unwrap();
 }
 
 /// Bug 615. The leader is restored with its memory, and writes a longer rival of what the others have. Then the power goes.

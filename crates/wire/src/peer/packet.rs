@@ -157,11 +157,6 @@ pub enum PeerMessage {
     LookForMe(u64),
     /// Since [`Format::V6`].
     Looked(Box<ScoutsReport>),
-    /// This node has the disk that the voter `from` was made on, as a copy from before that. Since [`Format::V7`].
-    Vanished {
-        from: ReplicaId,
-        to: ReplicaId,
-    },
 }
 
 types::extensible! {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wire::{Addr, Birth, Create, Format, Intent, Note, PeerMessage, ReplicaId, Roster};
+use wire::{Addr, Birth, Create, Intent, Note, PeerMessage, ReplicaId, Roster};
 
 use super::Replicas;
 use crate::{
@@ -77,11 +77,6 @@ impl Replicas {
             && !is_placeholder
             && !self.contains_key(&id);
         let may_have_existed = is_too_late || self.tombstones.contains(&id);
-        // This disk has had that voter, and has neither it nor its tombstone.
-        let has_vanished = is_too_late
-            && create.member.disk == cx.env.identity.disk
-            && create.roster.voters.contains(&create.member)
-            && !self.tombstones.contains(&id);
         // Its leader may have chosen it before the drain.
         let is_drained = (cx.hints.intent(&cx.env.config.addr) == Intent::Drain || cx.hints.notice != Notice::None)
             && !self.contains_key(&id);
@@ -90,9 +85,6 @@ impl Replicas {
         if create.member.disk != cx.env.identity.disk || may_have_existed || is_unwilling {
             for member in create.roster.members().filter(|member| member.addr == *from) {
                 cx.env.output.send(from, PeerMessage::Unvouched { from: id, to: member.replica });
-                if has_vanished && cx.env.format >= Format::V7 {
-                    cx.env.output.send(from, PeerMessage::Vanished { from: id, to: member.replica });
-                }
             }
             if matches!(create.birth, Birth::Split(_)) {
                 cx.env.output.send(from, PeerMessage::Unvouched { from: id, to: id });
