@@ -277,8 +277,8 @@ impl Vouching {
         let agrees = |voter| voter == raft.id || grants.iter().any(|(grant, _)| grant.from == voter);
         let voters = raft.prs().conf().voters().ids();
         let is_exempt = |voter| self.exempt == Some(ReplicaId(voter));
-        self.poll.unanimous = voters.iter().all(|it| agrees(it) || is_exempt(it)) && self.has_full_roster(raft);
         self.poll.lacks_voter = !voters.iter().all(agrees);
+        self.poll.unanimous = voters.iter().all(|it| agrees(it) || is_exempt(it)) && self.has_full_roster(raft);
         if self.poll.unanimous {
             Verdict::StepAll(self.poll.grants.iter().map(|(grant, _)| grant.clone()).collect())
         } else if self.is_vouched() && envelope.vouched && !self.holds_out {
