@@ -165,6 +165,7 @@ Older entries also use these words:
 - [slow-store.md](decisions/slow-store.md): testing beside a store with real delays.
 - [crews.md](decisions/crews.md): how a shard commits without the archive while a replica is out.
 - [scribes.md](decisions/scribes.md): how three other nodes stand in for a replica that is late or away.
+- [sound-majorities.md](decisions/sound-majorities.md): when two sound disks need no operator, and the rules that the model refuted.
 - [evidence.md](decisions/evidence.md): no vote rests on what only a machine's memory holds.
 - [rebuild.md](decisions/rebuild.md): one shard from its survivor, while the others serve.
 - [logged-time.md](decisions/logged-time.md): holds that end by time in the log.

@@ -19,3 +19,5 @@ Marks carry the crew forward, and the roster stays joint, until the fence has th
 
 **A third reading,** by a model that wrote none of it, took the code as it stands with scribes, and found no hole in meeting a crew. `is_given_up` counts no disk once half of the voters are given up, so an operator who names too many frees nobody.
 The command then still says that it has freed the winner, since `awaits_only` does not apply that bound. One given-up disk lets a winner do without silent scribes, which is sound only because scribes serve rosters of three, where that disk is the whole minority. The reader ran nothing.
+
+**The wait itself stays open,** as [bug 1733](1733-a-shard-waits-for-a-crew-that-trust-cannot-name.md) does.

@@ -30,3 +30,5 @@ The operator declares what a plain `trust` always has. Status now says that the 
 If the winner fails between its first entry and the fence's record, its successor does not make that record. The record keeps a member that was only cut off from committing with a reverted survivor, and this member no longer exists.
 
 **Tests.** `lost_members::trust_frees_a_shard_*` failed under 20 seeds of 20. Both seeds are back among the others, but these fixes and that of [bug 1801](1801-a-snapshot-has-no-digest.md) have dealt them afresh, so they show nothing.
+
+**The wait for an operator stays open.** [Two more rules](../decisions/sound-majorities.md#two-outages-in-turn) were modelled, and both confirm rival entries. `known_bug_1733_*` is expected to fail.

@@ -11,3 +11,5 @@ power-cut recovery (promise 10). `c61c1d0` served after a second.
 Status says `awaits_archive`, and an operator who knows that the folders are the latest runs `pennyrail trust --without-archive`.
 
 **Test.** `known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away`, which is expected to fail.
+
+To copy the marks to the fence was [weighed, and not built](../decisions/sound-majorities.md#a-power-cut-without-the-archive).

@@ -12,3 +12,12 @@ one latest folder beside two old copies looks the same to the three of them, so 
 **Test.** `an_old_copy_that_has_led_in_doubt_is_shown_as_outdated_*` and the test of bug 503 failed without it. **The stop is open,** and `known_bug_615_*` shows it.
 
 **Cost.** None.
+
+## A restored leader, and then a power cut
+
+**How it showed.** This part is inside the fault model. A leader is restored with its memory, and writes a longer rival of what both followers have. All three then reboot. It won every election, in doubt, and nobody endorsed it.
+
+**Fixed.** A winner in doubt conceded only to a voter that had not rebooted. It now also concedes to rivals whose logs end in the same term as its own, and whose commits reach at least as far. Old copies that have run on their own have terms of their own.
+It drops nothing for that, and the winner needs the archive. The model has always allowed that election.
+
+**Test.** `power_cuts::a_rival_log_gives_way_*` failed without it. The stop above, which is beyond the fault model, stays: in its test the archive has no mark that could decide.

@@ -15,3 +15,5 @@ Beside an archive that keeps its marks the second payment was refused. As that s
 So a fix would trade a tested defence for one command, after a restore that the guide forbids. Nor would it end the wait if the lost replica is in a crew on record, as it often is after a power cut ([bug 1733](1733-a-shard-waits-for-a-crew-that-trust-cannot-name.md)).
 
 **Test.** The script `disks/power-cut-with-a-copy-older-than-its-replica` has the wait and its end.
+
+**Since then** it is fixed for a shard that has scribes, as [bug 1010](1010-a-power-cut-and-a-lost-disk-need-trust.md#with-scribes) is (`power_cuts::so_it_does_beside_a_copy_*`). For the others the rule above was modelled, built and [taken out](../decisions/sound-majorities.md#after-a-power-cut). `known_bug_834_*` is expected to fail.

@@ -39,10 +39,26 @@ A peer's leap is not used, since one stalled link would make every shard wait. A
 
 ## Case 8 of the fault model
 
-It is still open. With three nodes, the old roster sees the same after a rebuild as after one reboot while the stores are away, so one of the two must wait.
+It is still open, and [no fix keeps promises 16 and 38](#no-wait-falls-only-on-the-rare-path). With three nodes, the old roster sees the same after a rebuild as after one reboot while the stores are away, so one of the two must wait.
 
 | who waits | why not |
 | --- | --- |
 | The rebuild, for 1.1 leases, unless the lost voters have answered | **Built** without that exception as `6c2f625e`, and taken back. The story that forks then pays once, but 26 scripts of rebuilds fail, since no shard serves in time. The exception would not help: a destroyed machine never answers, and an empty node at its address does not show that it is gone. So every true rebuild would take 16 minutes, where promise 38 has 10 seconds. |
 | A roster with a voter that has rebooted or leapt, until a store answers | On paper. Every reboot in an outage stops a shard, against promise 16. |
 | The same, unless most of the cluster's nodes answer, whom a rebuild must tell | On paper. In a cluster of three the old roster is all of them. |
+
+### No wait falls only on the rare path
+
+Take three nodes and a spare, n4, with leases that have just been renewed. At time 0, n2 and n3 lose touch with all else, the stores included.
+
+| history | until second 20 | from then on | what is owed |
+| --- | --- | --- | --- |
+| A | n2 and n3 are destroyed. The shard is rebuilt from n1. | | Promise 38: n1 and n4 confirm a payment of the whole balance by second 20. |
+| B | n2 and n3 run on. n1 is paused. | n1 wakes, and reaches only n2 and n3. | Promise 16: a shard with all its replicas serves, so they confirm a payment of the whole balance. |
+| C | n2 and n3 run on. The shard is rebuilt from n1. | n1 is restored with its memory to time 0, and reaches only n2 and n3. | Promise 6: one of the two payments at most. |
+
+Until second 20, n1, n4, the stores and the operator see the same in C as in A, since a destroyed machine is as silent as one that is cut off. So they confirm the first payment in C.
+From then on n1, n2 and n3 hold and hear the same in C as in B, their clocks included. So they confirm the second. C harms one machine, which the fault model allows. So the three promises exclude each other, for any design.
+
+A wait can depend only on what those who wait can see. One that ends C's first payment therefore falls on A, which is every true rebuild. One that ends its second falls on B, which is any pause or reboot of over 10 s while the stores are away.
+Neither path is C's alone. A shorter lease only moves the limit: it must be under 10 s, and promise 16 then ends after as long. What tells A from C is outside the ledger: that the lost machines are off. So the operator declares it.

@@ -2436,3 +2436,11 @@ A second reader has since compared this, the section before it, and the changes 
 - The helper `command` of `lost_requests.rs` bears a missing column.
 - The histories of `holds/measure/tests.rs` never have a note of a leap.
 - Format 7's samples were written again.
+
+## With the fix of bug 2037
+
+| test | change | why |
+| --- | --- | --- |
+| The drill's `reboot`, and so every scenario and test that has one | It stops the process when the fault lands, and kills it only when the machine returns or the load ends. It used to kill it at once. No limit has changed. | A kill closes the sockets, which tells the other nodes at once. A power cut tells nobody, so this is **stricter.** The kernel still acknowledges packets, so no connection times out meanwhile. |
+
+Figures for a zone's loss of power from before this are those of a kill, and too good: in [zones](../decisions/zones.md), [scribes](../decisions/scribes.md#the-rival-four-of-six) and [faults at full size](../measurements/faults-at-full-size.md). No second reader has checked this change yet.
