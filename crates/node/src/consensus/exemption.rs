@@ -8,8 +8,6 @@
 //!
 //! The timers here decide only when to try. They leave a slow boot or a late mount the time to spare the shard a repair.
 
-use std::time::Duration;
-
 use wire::{Format, Page, PostId, ReplicaId, SCRIBES};
 
 use super::{
@@ -18,16 +16,6 @@ use super::{
     timeouts::{PAGE_TTL, PROMISE_TIMEOUT, SCRIBE_TIMEOUT},
 };
 use crate::env::Env;
-
-#[derive(Default)]
-pub(super) struct Exemption {
-    /// The last tick at which this replica knew a leader.
-    led_at: Duration,
-    /// When it last asked for the pages.
-    read_at: Option<Duration>,
-    /// When each of these scribes last showed a tip that this log covers.
-    covered: Vec<(PostId, Duration)>,
-}
 
 impl Consensus {
     /// Call it before each tick. `may_exempt` is false if its node has heard that the shard has gone on without this roster.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use raft::eraftpb::Message;
-use wire::{Addr, Crew, LatestBoot, PeerMessage, RaftMessage, ReplicaId, Scribe, Tip};
+use wire::{Addr, Crew, LatestBoot, PeerMessage, PostId, RaftMessage, ReplicaId, Scribe, Tip};
 
 use super::tail::Position;
 
@@ -65,6 +65,16 @@ pub(super) struct Holdout {
     /// Its commit index when it last won, and lacked a member of a crew.
     pub crew_lacked_at: Option<u64>,
     pub outvoted: Option<Outvoted>,
+}
+
+#[derive(Default)]
+pub(super) struct Exemption {
+    /// The last tick at which this replica knew a leader.
+    pub led_at: Duration,
+    /// When it last asked for the pages.
+    pub read_at: Option<Duration>,
+    /// When each of these scribes last showed a tip that this log covers.
+    pub covered: Vec<(PostId, Duration)>,
 }
 
 /// A victory against a majority of rival logs.
