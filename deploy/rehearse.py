@@ -111,7 +111,7 @@ class Controller:
     def upgrade(self, values: str) -> None:
         self.manifests = render(self.root, values)
         # Any other strategy deletes the highest outdated pod of a parallel set at once, whatever the budget says.
-        assert self.manifests["StatefulSet"].get("updateStrategy") == {"type": "OnDelete"}, "an upgrade would restart a pod"
+        assert self.manifests["StatefulSet"].get("updateStrategy", {}).get("type") == "OnDelete", "an upgrade would restart a pod"
         self.spec = self.manifests["StatefulSet"]["template"]["spec"]
 
     def replace(self, number: int) -> None:

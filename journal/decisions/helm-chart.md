@@ -12,4 +12,15 @@
 
 `deploy/rehearse.py` renders the chart, and runs six pods' commands, probes and hook as processes, with names and addresses of their own. It passes with both kinds of volume. A stand-in for `kubectl` plays the documented rules of evictions.
 
-**Not run:** the container file, since there was no engine; and everything that Kubernetes itself does, such as validating the manifests, scheduling, the zone's label, and the volumes' owners.
+**Once, by hand,** Helm 4.2 and the script ran against the real API server and controllers of Kubernetes 1.34.3, with the chart's `kubeVersion` taken out. A loop played the kubelets, and no node ran.
+
+| case | pods replaced |
+| --- | --- |
+| the old chart is upgraded while no pod is ready | 1, which is bug 2057 |
+| the new chart and the script, likewise | 0, and all 6 once they were ready, one at a time |
+| an image that does not start, and then the old one again | 1, and the script then replaced that one |
+| `kubectl rollout restart` | 0, and 6 by the script |
+
+That found what the stand-in had not: the server refused to change an existing set to `OnDelete`, since it had given that a default `rollingUpdate`. A null in the chart mends that for a client-side upgrade. A server-side one needs the changelog's `kubectl patch`.
+
+**Not run:** the container file, since there was no engine; Kubernetes 1.35; and all that the scheduler and the kubelet do, such as the zone's label, `port-forward`, `exec` and the volumes' owners.

@@ -47,6 +47,6 @@ Whether a shard could commit was guessed in three places, each from the lack of 
 | Who tries a follower's links? | Each voter before it answers, or **the taker, by `Reach`** | It works before the upgrade, and all shards with that link share the call. |
 | May a link's result be reused? | For a second, or **only by those who had asked before it was sent** | Otherwise a cut passes for that second. |
 | Does a harmless cut fail `/readyz`? | No, by the rule, or **yes** | A cut shows only as a timeout, so a pass would take a second and could miss the probe's own limit. |
-| Do drains and `leave` ask the rule? | Yes, or **no** | They ask more: that no shard counts on the node at all. The rule would let a voter's disk go. The seeds demand a payment after each `leave`, beside the same faults, and 1,500 found no stop. |
+| Do drains and `leave` ask the rule? | Yes, or **no** | They ask more: that no shard counts on the node at all. The rule would let a voter's disk go. The seeds demand a payment after each `leave`, beside the same faults, and found [one stop](../bugs/2412-a-drain-hands-the-lead-away-from-the-archive.md), in the handover. |
 
 **A wrong guess.** The first rule let any survivor's archive count, as status had, since a leader without one hands over. But it does so only once its own has failed, and a silent store takes seconds to fail. The seeds stopped payments in 17 runs of 1,500.

@@ -92,7 +92,9 @@ pub fn evacuate(group: &GroupView, archive: ArchiveView, view: &View) -> Option<
     let (best, _, successor) = group.best_successor(archive, view).filter(|(best, ..)| *best < own)?;
     let at_once = |reason: &str| Handover { to: successor.clone(), reason: reason.into(), next_handover: None };
     if own.is_leaving {
-        Some(at_once("this node is leaving"))
+        // The shard may need the archive under another leader, which may not reach every voter. So a drain waits for its new replica.
+        let would_lose_archive = archive.is_reached && best.lacks_archive && view.load.stopping.is_none();
+        (!would_lose_archive).then(|| at_once("this node is leaving"))
     } else if own.lacks_archive && !best.lacks_archive {
         // The archive may be failing for all nodes in turn.
         let reason = "this node cannot reach the archive";
@@ -134,8 +136,10 @@ pub fn balance(
 
 /// Hands over to the fittest follower, and then the one that is furthest on, for a leader that must go whether or not one is ready.
 pub fn abdicate(reason: &str, group: &GroupView, view: &View) -> Option<Handover> {
-    let unfitness =
-        |voter: &VoterView| Unfitness::new(view.condition_of(&voter.member.addr).unwrap_or_default(), false);
+    let unfitness = |voter: &VoterView| match view.peers.report(&voter.member.addr) {
+        Some(peer) => Unfitness::new(peer.condition, !peer.reaches_archive),
+        None => Unfitness::new(Condition::Fit, false),
+    };
     let successor = group.successors().min_by_key(|voter| (unfitness(voter), voter.entries_behind))?;
     Some(Handover { to: successor.member.clone(), reason: reason.into(), next_handover: None })
 }

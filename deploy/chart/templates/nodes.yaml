@@ -13,7 +13,8 @@ spec:
   replicas: {{ .Values.nodes }}
   podManagementPolicy: Parallel
   # A rolling update would delete a pod while a zone is down, and no disruption budget applies to it. See deploy/restart-pods.
-  updateStrategy: { type: OnDelete }
+  # The null removes the default that a set of the chart before has been given.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   selector:
     matchLabels: {{- include "pennyrail.labels" . | nindent 6 }}
   template:

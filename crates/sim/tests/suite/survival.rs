@@ -6,7 +6,7 @@ use placement::survival::Standing;
 use rand::{
     Rng, SeedableRng,
     rngs::SmallRng,
-    seq::{IndexedRandom, IteratorRandom},
+    seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 use rayon::prelude::*;
 use sim::{Fault, Parties, Party, Shape, World};
@@ -44,20 +44,22 @@ impl Ailing {
     fn harm(&mut self) {
         let (world, rng) = (&mut self.world, &mut self.rng);
         let first = world.nodes().find(|&node| world.replicas(node).iter().any(|it| it.role == Role::Leader));
-        let others = world.nodes().filter(|&node| Some(node) != first).choose_multiple(rng, 2);
-        let [one, other] = [Parties::node(others[0]), Parties::node(others[1])];
-        match rng.random_range(0..4) {
+        let mut others = Vec::from_iter(world.nodes().filter(|&node| Some(node) != first));
+        others.shuffle(rng);
+        match rng.random_range(0..5) {
             0 | 1 => {
                 self.cuts.push([others[0], others[1]]);
-                world.inject(Fault::Cut { from: one, to: other, both_ways: rng.random() }).unwrap();
+                let [from, to] = [others[0], others[1]].map(Parties::node);
+                world.inject(Fault::Cut { from, to, both_ways: rng.random() }).unwrap();
             }
-            kind => {
-                // As in a rolling restart with a wrong setting for the store.
-                let silent = Fault::Archive { nodes: one, delay: 600 * SECOND, failing: 1.0 };
-                world.inject(if kind == 2 { silent } else { cut(one) }).unwrap();
-                let crash = world.inject(Fault::Crash { node: others[0], loses_power: false, damage: None }).unwrap();
-                world.heal(crash).unwrap();
-            }
+            // A rolling restart with a wrong setting for the store, which has reached one node, or all but the leader.
+            kind => others.iter().take(if kind == 2 { usize::MAX } else { 1 }).for_each(|&node| {
+                let nodes = Parties::node(node);
+                let silent = Fault::Archive { nodes, delay: 600 * SECOND, failing: 1.0 };
+                world.inject(if kind == 3 { cut(nodes) } else { silent }).unwrap();
+                let crash = world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
+                world.heal(crash).and_then(|()| world.run_for(500 * MS)).unwrap();
+            }),
         }
         world.run_for(rng.random_range(1_000..3_000) * MS).unwrap();
     }
@@ -90,34 +92,29 @@ impl Ailing {
         self.world.run_for(3 * SECOND).unwrap();
         let pays = pays_within(2 * SECOND, &mut self.world);
         if !pays {
-            println!(
-                "without {nodes:?}, and with the cuts {:?}:\n  {before:?} became\n  {:?}",
-                self.cuts,
-                self.standing()
-            );
+            let (cuts, after) = (&self.cuts, self.standing());
+            println!("without {nodes:?}, and with the cuts {cuts:?}:\n  {before:?} became\n  {after:?}");
         }
         pays
     }
 }
 
 /// `claim` gives None if the ledger says no, and otherwise whether it was right. Both answers must be common.
-fn assert_claims_hold(seeds: u64, claim: impl Fn(&mut Ailing) -> Option<bool> + Sync) {
-    let outcomes: Vec<_> = (0..seeds).into_par_iter().map(|seed| claim(&mut Ailing::new(seed))).collect();
-    let wrong =
-        Vec::from_iter((0..).zip(&outcomes).filter(|(_, it)| **it == Some(false)).map(|(seed, _): (u64, _)| seed));
+/// `SEEDS=0..2000` tries others.
+fn assert_claims_hold(claim: impl Fn(&mut Ailing) -> Option<bool> + Sync) {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..100".into());
+    let [first, end] = <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse::<u64>().unwrap());
+    let outcomes: Vec<_> = (first..end).into_par_iter().map(|seed| claim(&mut Ailing::new(seed))).collect();
+    let wrong = Vec::from_iter((first..).zip(&outcomes).filter(|(_, it)| **it == Some(false)).map(|it| it.0));
     assert!(wrong.is_empty(), "payments stopped with the seeds {wrong:?}");
-    let yeses = outcomes.iter().flatten().count() as u64;
+    let (yeses, seeds) = (outcomes.iter().flatten().count(), outcomes.len());
     assert!(yeses > seeds / 5 && yeses < seeds, "it said yes for {yeses} seeds of {seeds}");
-}
-
-fn seeds() -> u64 {
-    std::env::var("SEEDS").map_or(100, |text| text.parse().unwrap())
 }
 
 /// Bugs 2054 and 2055.
 #[test]
 fn once_a_census_has_passed_any_node_may_stop() {
-    assert_claims_hold(seeds(), |it| {
+    assert_claims_hold(|it| {
         is_ready(&mut it.world).unwrap().then(|| {
             let any = it.world.nodes().choose(&mut it.rng).unwrap();
             let node = if it.rng.random_bool(0.7) { leader(&it.world) } else { any };
@@ -128,7 +125,7 @@ fn once_a_census_has_passed_any_node_may_stop() {
 
 #[test]
 fn a_shard_pays_without_each_node_or_zone_that_it_is_said_to_survive() {
-    assert_claims_hold(seeds(), |it| {
+    assert_claims_hold(|it| {
         let (standing, is_zone) = (it.standing()?, it.rng.random());
         let first = Party::node_at(&standing.sound.choose(&mut it.rng)?.node);
         let lost = Vec::from_iter(it.world.nodes().filter(|&node| node == first || is_zone && node % 3 == first % 3));
@@ -140,16 +137,16 @@ fn a_shard_pays_without_each_node_or_zone_that_it_is_said_to_survive() {
     });
 }
 
-/// A drain ends by the same steps.
+/// Bug 2412. A drain hands over and ends by the same steps.
 #[test]
 fn a_shard_that_paid_before_a_node_had_notice_pays_once_that_has_left() {
-    assert_claims_hold(seeds(), |it| {
+    assert_claims_hold(|it| {
         let node = Party::node_at(&it.standing()?.sound.choose(&mut it.rng)?.node);
         pays_within(SECOND, &mut it.world).then(|| it.world.set_notice(node, true))?;
         it.world.run_for(5 * SECOND).unwrap();
         match it.world.has_left(node).unwrap() {
             true => Some(it.pays_without(&[node])),
-            false => (!pays_within(2 * SECOND, &mut it.world)).then_some(false),
+            false => (!it.pays_without(&[])).then_some(false),
         }
     });
 }
