@@ -142,7 +142,7 @@ impl Archive {
     }
 }
 
-fn if_sound<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+pub(crate) fn if_sound<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
         Err(Error::BadLog(_)) => Ok(None),
         result => result.map(Some),

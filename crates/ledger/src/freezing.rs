@@ -7,6 +7,7 @@ use crate::{
     Amount, Applied, Fact, Refusal, SetFrozen,
     books::Books,
     store::{Found, Restrictions},
+    versions::may_lead_to,
 };
 
 impl Books<'_> {
@@ -15,10 +16,9 @@ impl Books<'_> {
         self.check_owner(id.key())?;
         let Some(account) = self.store.find(id) else { return Ok(Applied::Frozen(None)) };
         let current = self.store.restrictions(&account);
-        let is_retry =
-            (current.version.checked_sub(1), current.frozen, current.nonce) == (Some(version), frozen, nonce);
+        let is_retry = may_lead_to(version, current.version) && (current.frozen, current.nonce) == (frozen, nonce);
         if current.version == version {
-            self.change_version(&account, frozen, version + 1, nonce);
+            self.change_version(&account, frozen, self.version_after(id, version), nonce);
         } else if !is_retry {
             return Err(Refusal::OtherVersion(current.version));
         }

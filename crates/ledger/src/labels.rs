@@ -7,6 +7,7 @@ use crate::{
     Amount, Applied, Fact, Labelling, Labels, Record, Refusal, SetLabels, Terms, Transfer,
     books::Books,
     store::{Found, Guess, StoredLabels, StoredRecord},
+    versions::may_lead_to,
 };
 
 impl Books<'_> {
@@ -16,13 +17,13 @@ impl Books<'_> {
         let Some(found) = self.store.find(account) else { return Ok(Applied::Labelled(None)) };
         let current = self.store.labels(account).cloned().unwrap_or_default();
         let Labelling { labels: has, version: reached } = current.labelling;
-        let is_retry = (reached.checked_sub(1), &has, current.nonce) == (Some(version), &labels, nonce);
-        if reached == version {
-            self.label(&found, labels, version + 1, nonce);
-        } else if !is_retry {
-            return Err(Refusal::OtherVersion(reached));
+        let is_retry = may_lead_to(version, reached) && (&has, current.nonce) == (&labels, nonce);
+        if reached != version {
+            return if is_retry { Ok(Applied::Labelled(Some(reached))) } else { Err(Refusal::OtherVersion(reached)) };
         }
-        Ok(Applied::Labelled(Some(version + 1)))
+        let next = self.version_after(account, version);
+        self.label(&found, labels, next, nonce);
+        Ok(Applied::Labelled(Some(next)))
     }
 
     /// For a salvage. It does nothing if the account has that version already, or a later one.

@@ -41,6 +41,7 @@ mod timeline;
 mod timers;
 mod traces;
 mod undecided;
+mod versions;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};

@@ -76,8 +76,8 @@ impl Shard {
             let slice = joined(std::mem::take(&mut loading.unfinished), end);
             if let Some(ending) = absorb_slice(&mut self.store, &slice, plan.cut).or(Err(Refusal::Impossible))? {
                 // The group may have taken later cuts meanwhile, in which it served nothing.
-                let (taken, is_paused, held_back) =
-                    (self.cuts.number, self.is_to_begin_paused(), self.is_to_hold_back());
+                let (taken, is_paused, held_back, leap) =
+                    (self.cuts.number, self.is_to_begin_paused(), self.is_to_hold_back(), self.planned_leap());
                 self.adopt(ending).or(Err(Refusal::Impossible))?;
                 self.cuts.number = self.cuts.number.max(taken);
                 self.keep_only(plan.marker);
@@ -89,6 +89,9 @@ impl Shard {
                 }
                 if let Some(until) = held_back {
                     self.books(at)?.hold_back(until);
+                }
+                if let Some(leap) = leap {
+                    self.books(at)?.raise_version_floor(leap);
                 }
                 if is_paused {
                     self.books(at)?.pause(at);

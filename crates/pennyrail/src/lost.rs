@@ -3,7 +3,7 @@
 //! **Invariant:** a row that names a command has all that its request had, and each has what its caller was told, so that the list
 //! can be [reinstated](ledger::Told). What is lost is decided by the backup's own state, and by no clock.
 //!
-//! A restored ledger uses versions again, so only the backup's shows that nothing has changed since. Of an account's freezes and thaws
+//! A restored ledger makes no lost version again, and the backup's shows that nothing has changed since. So of an account's freezes and thaws
 //! only the last has a row, which names that version. The same goes for its labels.
 
 use std::{
@@ -26,7 +26,7 @@ use crate::restore;
 
 /// The fields of a [`Row`], which are printed even if there is none.
 const HEADER: &str = "time,key,from,to,amount,fees,currency,sequence,request,reference,fee,refund_of,partial,hold,up_to,cap,\
-                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held,excess,labels,if_version,times";
+                      if_sequence,expires_in,paid,ended,expires_at,caps,draw,into,keep_rest,replaces,drawn,credited,owed,still_held,excess,labels,if_version";
 
 /// One request. Where a column has the name of an option, it has that option's value.
 #[derive(Default, Serialize)]
@@ -74,9 +74,8 @@ struct Row {
     excess: Option<String>,
     /// All that the account was given, as a JSON object.
     labels: Option<String>,
-    /// For a freeze, a thaw or a change of labels: the backup's version, and how many changes were lost after it.
+    /// For a freeze, a thaw or a change of labels: the backup's version.
     if_version: Option<u64>,
-    times: Option<u64>,
 }
 
 pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
@@ -119,7 +118,7 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
             if version > kept && last_versions.get(&counter) == Some(&version) {
                 last_versions.remove(&counter);
                 let row = Row::of(&record, None).expect("a change of a version has no row");
-                out.serialize(Row { if_version: Some(kept), times: Some(version - kept), ..row })?;
+                out.serialize(Row { if_version: Some(kept), ..row })?;
             }
         } else if backup.lacks_request_of(&record).await? {
             let end = ends.get(&(record.transfer.from, record.transfer.id)).copied();

@@ -165,16 +165,25 @@ impl Successor<'_> {
             // An application that reaches a rehearsal by mistake must not be told that it has paid. The nodes let other tokens only read.
             let admins = manifest.tokens.iter().filter(|it| replaces.is_none() && it.grant.has(Scope::Admin));
             revoked.extend(admins.map(|it| it.fingerprint));
+            if replaces.is_none() {
+                revoked.extend(source.live_admins().await?);
+            }
             revoke(&mut manifest.tokens, revoked);
             let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
             let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
             let Successor { config, nodes, opening, .. } = *self;
             let holds_back = opening == Opening::ToNewKeys && config.formats.newest >= Format::V7;
             let until = if holds_back { Some(self.time().await?.plus(wait)) } else { None };
-            let prepare = |shard: &mut Shard| match until {
-                Some(until) => shard.begin_holding_back(until),
-                None if opening == Opening::ToNone => shard.begin_paused(),
-                None => {}
+            let may_lose = replaces.is_some() && drained_link.is_none() && config.formats.newest >= Format::V7;
+            let prepare = |shard: &mut Shard| {
+                match until {
+                    Some(until) => shard.begin_holding_back(until),
+                    None if opening == Opening::ToNone => shard.begin_paused(),
+                    None => {}
+                }
+                if may_lose {
+                    shard.begin_above_lost_versions(cluster.0);
+                }
             };
             let found = || startup::found_restored(disk, config, cluster_config, &manifest, outlines, nodes, prepare);
             self.folder.write_founding(cluster, found)

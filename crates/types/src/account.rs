@@ -262,7 +262,7 @@ pub struct Opener {
 pub struct SetFrozen {
     pub account: AccountId,
     pub frozen: bool,
-    /// The version that the account must have. The change raises it by one, so a delayed duplicate changes nothing.
+    /// The version that the account must have. The change raises it, so a delayed duplicate changes nothing.
     pub version: u64,
     /// Random, and the same in each retry of one call. It tells a retry whose answer was lost from a rival's change.
     pub nonce: u64,

@@ -31,7 +31,7 @@ pub struct Labelling {
 pub struct SetLabels {
     pub account: AccountId,
     pub labels: Labels,
-    /// The version that they must have. The change raises it by one, so a delayed duplicate changes nothing.
+    /// The version that they must have. The change raises it, so a delayed duplicate changes nothing.
     pub version: u64,
     /// Random, and the same in each retry of one call. It tells a retry whose answer was lost from a rival's change.
     pub nonce: u64,

@@ -131,3 +131,40 @@ fn a_cut_of_the_shipped_log_is_counted_only_if_it_may_stand_for_an_audits() {
         assert!(audited.iter().all(|&number| !number.is_multiple_of(CUT_STRIDE) && shard.cut(number).is_some()));
     }
 }
+
+fn replaced(shard: &mut Shard, random: u64) -> Shard {
+    let (mut restored, portions) = unloaded(shard);
+    restored.begin_above_lost_versions(random);
+    portions.into_iter().for_each(|portion| _ = restored.run(portion).unwrap());
+    restored
+}
+
+/// Bug 2242. Two ledgers are restored from backups of the first, and one from the second.
+#[test]
+fn no_restored_ledger_makes_a_version_that_another_has_made() {
+    let card = under("", 0);
+    let first = || funded(&[card]);
+    let mut ledgers = [first(), replaced(&mut first(), 5_000), replaced(&mut first(), 9_000)];
+    let grandchild = replaced(&mut replaced(&mut first(), 5_000), 5_000);
+    let mut made = std::collections::BTreeSet::new();
+    for ledger in ledgers.iter_mut().chain(&mut [grandchild]) {
+        let frozen = ledger.set_frozen(card, true, 0).unwrap();
+        assert_eq!(ledger.set_frozen(card, false, frozen), Ok(frozen + 1));
+        assert!(made.insert(frozen) && made.insert(frozen + 1) && frozen < 1 << 53, "{frozen} among {made:?}");
+    }
+}
+
+#[test]
+fn a_change_whose_version_has_leapt_can_be_repeated() {
+    let card = under("", 0);
+    let mut shard = replaced(&mut funded(&[card]), 0);
+    let label = |nonce| {
+        Command::SetLabels(SetLabels { account: under("", 0), labels: Labels::default(), version: 0, nonce }.into())
+    };
+    let freeze = |nonce| Command::SetFrozen(SetFrozen { account: under("", 0), frozen: true, version: 0, nonce });
+    for change in [label as fn(u64) -> Command, freeze] {
+        let made = shard.run(change(1));
+        assert!(made.is_ok() && made == shard.run(change(1)));
+        assert_eq!(shard.run(change(2)), Err(Refusal::OtherVersion(1 << 32)));
+    }
+}

@@ -114,13 +114,11 @@ pub struct SetLabels {
     /// Only if its labels are at this version [default: the one that a read finds]
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
-    #[command(flatten)]
-    times: super::freezing::Times,
 }
 
 impl Action for SetLabels {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let SetLabels { account, labels, clear, if_version, times } = self;
+        let SetLabels { account, labels, clear, if_version } = self;
         let missing = || Problem::no_such_account(account);
         let labelling = if labels.is_empty() && !clear {
             if if_version.is_some() {
@@ -133,11 +131,10 @@ impl Action for SetLabels {
                 Some(version) => version,
                 None => client.labels_version(account).await?.ok_or_else(missing)?,
             };
-            let (earlier, last) = times.from(version);
-            for version in earlier {
-                client.set_labels(account, labels.clone(), version).await?.ok_or_else(missing)?;
+            Labelling {
+                version: client.set_labels(account, labels.clone(), version).await?.ok_or_else(missing)?,
+                labels,
             }
-            Labelling { version: client.set_labels(account, labels.clone(), last).await?.ok_or_else(missing)?, labels }
         };
         let labels = Some(quoted(&labelling.labels)).filter(|it| !it.is_empty()).unwrap_or("no labels".into());
         let text = format!("account {account} has {labels}, at version {}", labelling.version);

@@ -40,7 +40,7 @@ fn command(row: &Row) -> Vec<String> {
         _ if row["up_to"].is_empty() => words.extend(columns(&["from", "to", "amount"])),
         _ => words.extend(columns(&["from", "to", "up_to"]).into_iter().chain(["--up-to".into()])),
     }
-    for name in ["key", "reference", "refund_of", "hold", "cap", "if_sequence", "if_version", "times"] {
+    for name in ["key", "reference", "refund_of", "hold", "cap", "if_sequence", "if_version"] {
         let Some(value) = row.get(name) else { continue };
         words.extend((!value.is_empty()).then(|| option(name, value.strip_prefix('\'').unwrap_or(value))));
     }
@@ -279,7 +279,7 @@ fn the_list_has_what_was_only_shipped_and_an_old_row_undoes_no_later_change() {
     await_cut(&bench);
     let rows = rows_of(&said(backups(&archive(&bench), &["lost", &name])));
     let listed = Vec::from_iter(rows.iter().map(|row| command(row).join(" ")));
-    assert_eq!(listed, ["freeze 11 --if-version=0 --times=3", "label 11 tier=gold --if-version=0 --times=2"]);
+    assert_eq!(listed, ["freeze 11 --if-version=0", "label 11 tier=gold --if-version=0"]);
     assert!(rows.iter().all(|row| !bench.run(command(row)).status.success()), "an old row has made a change");
 }
 
@@ -304,7 +304,7 @@ fn the_lost_key_of_a_caller_with_a_fast_clock_is_held_back() {
 /// Bug 2242. A program sends every row, and does not stop at the first that is refused. Only account 11 has changed since the restore.
 #[test]
 #[ignore = "long"]
-fn no_row_undoes_a_change_of_the_restored_ledger_and_the_others_end_at_their_lost_versions() {
+fn no_row_undoes_a_change_of_the_restored_ledger_and_the_others_bring_back_what_was_lost() {
     let old = Bench::start(1);
     let run = |bench: &Bench, line: &str| said(bench.run(line.split(' ')));
     ["open 11 PNY", "open 12 PNY", "freeze 12"].iter().for_each(|line| drop(run(&old, line)));
@@ -319,14 +319,20 @@ fn no_row_undoes_a_change_of_the_restored_ledger_and_the_others_end_at_their_los
     let changed = state(&new, 11);
     rows_of(&list).iter().for_each(|row| drop(new.run(command(row))));
     assert_eq!(state(&new, 11), changed, "a lost change has undone a new one");
-    assert_eq!(state(&new, 12), state(&old, 12));
+    let unversioned = |bench| {
+        state(bench, 12).map(|text| {
+            let mut state: Value = text.parse().unwrap();
+            state["version"].take();
+            state
+        })
+    };
+    assert_eq!(unversioned(&new), unversioned(&old));
 }
 
-/// The restored ledger's freeze takes the version that the lost freeze had.
+/// Bug 2242. The restored ledger's freeze follows the same version as the lost freeze did.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "a lost thaw has undone a new freeze")]
-fn known_bug_2242_nor_does_a_callers_duplicate_of_a_lost_thaw() {
+fn nor_does_a_callers_duplicate_of_a_lost_thaw() {
     let (mut bench, key) = (Bench::start_with_a_short_lease(1, false), new_transfer_id());
     let thaw = |bench: &Bench| {
         eventually(|| {
