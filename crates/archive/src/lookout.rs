@@ -16,7 +16,7 @@ use tokio::{
     task::JoinHandle,
     time::{Instant, timeout},
 };
-use wire::Fingerprint;
+use wire::{Fingerprint, Format};
 
 use crate::{
     Archive, Error, Fence, FenceState, Location,
@@ -141,13 +141,13 @@ impl Lookout {
     }
 
     /// Comes after a look that has given a lease. If it fails, the node must not take that lease.
-    pub async fn leave_sign(&mut self, sign: SignOfLife) -> Result<(), Error> {
+    pub async fn leave_sign(&mut self, sign: SignOfLife, format: Format) -> Result<(), Error> {
         let Some(second) = self.last_read().and_then(|link| link.second.clone()) else { return Ok(()) };
         let (answered, other) = match self.second.place() {
             Some(place) => (place, None),
             None => (self.fence.as_ref().expect("a link was read and its fence not kept").place(), Some(&second)),
         };
-        self.signer.sign(answered, other, sign).await
+        self.signer.sign(answered, other, sign, format).await
     }
 
     /// The node must take these in before it uses a lease.

@@ -21,7 +21,7 @@ impl Archive {
         self.store.replace(why, &name.into(), encode_note(note)).await
     }
 
-    fn decode_note<T: DeserializeOwned>(&self, name: &str, bytes: &[u8]) -> Result<T, Error> {
+    pub(crate) fn decode_note<T: DeserializeOwned>(&self, name: &str, bytes: &[u8]) -> Result<T, Error> {
         serde_json::from_slice(bytes).map_err(|_| Error::DamagedNote(self.location.clone(), name.into()))
     }
 }

@@ -18,7 +18,9 @@ use object_store::path::Path;
 use tokio::time::timeout;
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Fence, Location, lineage::Ancestors, listings::await_listing, store::Overwrite::Same};
+use crate::{
+    Archive, Error, Fence, Location, lineage::Ancestors, listings::await_listing, reel::Reel, store::Overwrite::Same,
+};
 
 const FOLDER: &str = "revoked";
 /// At once, for new revocations.
@@ -27,7 +29,7 @@ const MAX_WRITES: usize = 16;
 const MAX_COPIES: usize = 256;
 /// Says that the revocations here include those of every ancestor. It is beside the links, where every node may write.
 const INHERITED: &str = "leases/revocations-inherited";
-const TRIAL: &str = "leases/trial-write";
+const TRIAL: Reel = Reel("leases/trial-write");
 /// An earlier place may be gone for good, and must not use up the time of a node's look at its fence.
 pub(crate) const LINEAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -54,7 +56,7 @@ impl Fence {
 
     /// Fails unless the place takes a write, as a revocation and a restore need, and can store these.
     pub async fn try_writes(&self, unstored: &[Fingerprint]) -> Result<(), Error> {
-        self.place().store.replace(Same, &TRIAL.into(), Bytes::from("\n")).await?;
+        TRIAL.write(self.place(), format!("{:016x}\n", rand::random::<u64>()).into(), true).await?;
         self.place().add_revocations(unstored, MAX_WRITES, |path| self.place().put_revocation(path)).await.map(drop)
     }
 }
@@ -197,13 +199,20 @@ impl Archive {
     /// Adds what has been revoked in every archive to which any path of ancestors and fences leads. If one of them cannot be
     /// read, it fails, after it has read the others. It writes nothing.
     pub async fn gather_revocations(&self, revoked: &mut BTreeSet<Fingerprint>) -> Result<(), Error> {
+        self.gather_lineage(revoked, &mut vec![self.location.clone()]).await
+    }
+
+    /// `locations` begins with this archive's, and gains those of the others.
+    pub(crate) async fn gather_lineage(
+        &self,
+        revoked: &mut BTreeSet<Fingerprint>,
+        locations: &mut Vec<Location>,
+    ) -> Result<(), Error> {
         self.check_owner().await?;
-        let mut locations = vec![self.location.clone()];
-        let (mut result, mut read) = (self.gather_own(revoked, &mut locations).await, 1);
+        let (mut result, mut read) = (self.gather_own(revoked, locations).await, 1);
         while let Some(location) = locations.get(read).cloned() {
-            let gather = async {
-                Archive::open_with(location, &self.variables).await?.gather_own(revoked, &mut locations).await
-            };
+            let gather =
+                async { Archive::open_with(location, &self.variables).await?.gather_own(revoked, locations).await };
             result = result.and(gather.await);
             read += 1;
         }

@@ -5,7 +5,7 @@
 //! | `leases/shipping` | knew that the log had all but the last seconds |
 //! | `leases/serving` | did not |
 //!
-//! Only a fence with a second place gets them, at both. One that is missing or damaged counts as none.
+//! Only a fence with a second place gets them, at both. Each is a [`Reel`]. One that is missing or damaged counts as none.
 //!
 //! **Invariant:** such a fence gives a node a lease only if one place has taken its sign during that look, or within [`VALIDITY`]
 //! before it. So the cluster serves for no longer than that and a lease beyond its last sign.
@@ -19,11 +19,12 @@ use tokio::{
     task::JoinSet,
     time::{Instant, timeout},
 };
+use wire::Format;
 
-use crate::{Archive, Error, Fence, fence::Place, notes::encode_note, store::Overwrite::Dated};
+use crate::{Archive, Error, Fence, fence::Place, notes::encode_note, reel::Reel};
 
-const SHIPPING: &str = "leases/shipping";
-const SERVING: &str = "leases/serving";
+const SHIPPING: Reel = Reel("leases/shipping");
+const SERVING: Reel = Reel("leases/serving");
 /// Between a node's signs. A cut that is older than this is not kept up.
 const INTERVAL: Duration = Duration::from_secs(5);
 /// This leaves the next sign an interval in which no look waits for it.
@@ -58,7 +59,7 @@ impl SignOfLife {
 #[derive(Default)]
 pub(crate) struct Signer {
     /// When the last sign was begun, and its name.
-    last: Option<(Instant, &'static str)>,
+    last: Option<(Instant, Reel)>,
     /// Those of that sign, one for each place.
     writes: JoinSet<Result<(), Error>>,
     /// The end of the validity of the last sign that a place has taken.
@@ -70,7 +71,13 @@ pub(crate) struct Signer {
 impl Signer {
     /// Writes a sign if one is due, at the place that has `answered` the look, and at the `second` if that is another. It waits only if
     /// no earlier sign is valid, and then fails unless a place takes this one.
-    pub async fn sign(&mut self, answered: &Archive, second: Option<&Place>, sign: SignOfLife) -> Result<(), Error> {
+    pub async fn sign(
+        &mut self,
+        answered: &Archive,
+        second: Option<&Place>,
+        sign: SignOfLife,
+        format: Format,
+    ) -> Result<(), Error> {
         while let Some(written) = self.writes.try_join_next() {
             _ = self.note(written.expect("the write of a sign has panicked"));
         }
@@ -81,7 +88,7 @@ impl Signer {
             began.elapsed() >= INTERVAL || (last, name) == (SERVING, SHIPPING) && self.writes.is_empty()
         };
         if !is_valid || self.last.is_none_or(is_due) {
-            self.begin(answered, second, name, SignOfLife { cover, ..sign });
+            self.begin(answered, second, name, SignOfLife { cover, ..sign }, format);
         }
         if is_valid {
             return Ok(());
@@ -90,16 +97,21 @@ impl Signer {
         written.unwrap_or(Err(Error::TimedOut(WRITE_TIMEOUT))).map_err(|why| Error::NoSignOfLife(why.into()))
     }
 
-    fn begin(&mut self, answered: &Archive, second: Option<&Place>, name: &'static str, sign: SignOfLife) {
+    fn begin(&mut self, answered: &Archive, second: Option<&Place>, name: Reel, sign: SignOfLife, format: Format) {
         (self.last, self.writes) = (Some((Instant::now(), name)), JoinSet::new());
         let place = answered.patient();
-        self.writes.spawn(async move { place.write_sign(name, sign).await });
+        self.writes.spawn(async move { place.write_sign(name, sign, format).await });
         if let Some(named) = second {
             self.second.take_if(|(known, _)| known != named);
             let (named, connection) = self.second.get_or_insert_with(|| (named.clone(), Arc::default())).clone();
             let first = answered.patient();
             self.writes.spawn(async move {
-                connection.get_or_try_init(|| first.second_place(&named)).await?.patient().write_sign(name, sign).await
+                connection
+                    .get_or_try_init(|| first.second_place(&named))
+                    .await?
+                    .patient()
+                    .write_sign(name, sign, format)
+                    .await
             });
         }
     }
@@ -130,12 +142,12 @@ impl Fence {
 }
 
 impl Archive {
-    async fn write_sign(&self, name: &str, sign: SignOfLife) -> Result<(), Error> {
-        self.store.replace_insistently(Dated, &name.into(), encode_note(&sign)).await
+    async fn write_sign(&self, name: Reel, sign: SignOfLife, format: Format) -> Result<(), Error> {
+        name.write(self, encode_note(&sign), format >= Format::V7).await
     }
 
     async fn sign_of_life(&self) -> Result<SignOfLife, Error> {
-        let read = async |name| match self.read_note(name).await {
+        let read = async |name: Reel| match name.read(self).await {
             Err(Error::DamagedNote(..)) => Ok(SignOfLife::default()),
             read => read,
         };

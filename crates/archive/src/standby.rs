@@ -2,7 +2,7 @@
 //!
 //! | object | written by | holds |
 //! | --- | --- | --- |
-//! | `standby/status` | the standby, each second | its [report](StandbyReport). It also tells such a copy from an archive |
+//! | `standby/status` | the standby, each second | its [report](StandbyReport), as a [`Reel`]. It also tells such a copy from an archive |
 //! | `standby/order` | an operator's command, each second | what that [asks](StandbyOrder) |
 //! | `standby/progress-versions/N` | the [mirror](crate::mirror) | where it is to go on |
 //! | `standby/checked` | the standby, once | that it has found the copy's history whole |
@@ -14,13 +14,14 @@ use std::time::Duration;
 
 use ledger::Timestamp;
 use serde::{Deserialize, Serialize};
+use wire::Format;
 
 use crate::{
-    Archive, Error, Fence, FencePlan, Location, environment, notes::encode_note, store::Overwrite, vacancy::is_same,
-    variables,
+    Archive, Error, Fence, FencePlan, Location, environment, notes::encode_note, reel::Reel, store::Overwrite,
+    vacancy::is_same, variables,
 };
 
-const REPORT: &str = "standby/status";
+const REPORT: Reel = Reel("standby/status");
 const ORDER: &str = "standby/order";
 const CHECKED: &str = "standby/checked";
 const PROMOTED: &str = "standby/promoted";
@@ -148,7 +149,7 @@ impl Archive {
     }
 
     pub async fn is_standbys(&self) -> Result<bool, Error> {
-        Ok(self.store.size(&REPORT.into()).await?.is_some())
+        Ok(self.store.size(&REPORT.0.into()).await?.is_some())
     }
 
     /// The same, but it takes an empty place for a copy of the archive at `primary`.
@@ -159,7 +160,7 @@ impl Archive {
         }
         let cluster = Archive::open_primary(primary.clone()).await?.cluster;
         let copy = Archive::connect(primary.clone(), cluster, environment())?.claim_copy(&location).await?;
-        copy.store.create(&REPORT.into(), encode_note(&StandbyReport::default())).await.map(|_| copy)
+        copy.store.create(&REPORT.0.into(), encode_note(&StandbyReport::default())).await.map(|_| copy)
     }
 
     async fn claim_copy(&self, location: &Location) -> Result<Archive, Error> {
@@ -196,11 +197,12 @@ impl Archive {
     }
 
     pub async fn report(&self) -> Result<StandbyReport, Error> {
-        self.read_note(REPORT).await
+        REPORT.read(self).await
     }
 
-    pub async fn write_report(&self, report: &StandbyReport) -> Result<(), Error> {
-        self.store.replace_insistently(Overwrite::Dated, &REPORT.into(), encode_note(report)).await
+    /// `format` is the primary's, or none if that is not known.
+    pub async fn write_report(&self, report: &StandbyReport, format: Option<Format>) -> Result<(), Error> {
+        REPORT.write(self, encode_note(report), format >= Some(Format::V7)).await
     }
 
     pub async fn order(&self) -> Result<Option<StandbyOrder>, Error> {

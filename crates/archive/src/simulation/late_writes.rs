@@ -133,7 +133,7 @@ fn an_order_that_arrives_late_does_not_stand() {
             for look in 0.. {
                 if look % 4 == 0 {
                     let report = orders.borrow_mut().stamp(StandbyReport::default());
-                    copy.write_report(&report).await.unwrap();
+                    copy.write_report(&report, Some(wire::Format::V7)).await.unwrap();
                 }
                 let order = copy.order().await.unwrap();
                 orders.borrow_mut().take(order);

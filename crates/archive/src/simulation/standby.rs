@@ -6,7 +6,7 @@
 use wire::{ClusterConfig, Policy, TokenList, Waybill};
 
 use super::*;
-use crate::SecondPlace;
+use crate::{SecondPlace, SignOfLife, StandbyReport};
 
 fn bucket_in(address: &str) -> String {
     address.trim_start_matches("s3://").trim_end_matches('/').into()
@@ -234,21 +234,48 @@ fn a_fence_that_is_given_up_shuts_its_second_place_or_needs_the_word_that_it_is_
     }
 }
 
+/// Bug 2053. Two nodes sign in turn, and one falls silent for most of the time.
 #[test]
-#[should_panic(expected = "versions in three hours")]
-fn known_bug_2053_no_object_at_the_fence_gains_versions_without_end() {
+fn no_object_at_the_fence_gains_versions_without_end_and_the_latest_sign_is_found() {
+    for max_versions in [u64::MAX, 20] {
+        simulate(0, async {
+            let world = World::default();
+            world.found().await;
+            world.set_second(archive_of(FOUNDER), SecondPlace::At(at("second"))).await.unwrap();
+            cloud(|it| it.max_versions = max_versions);
+            let (archive, mut lookouts) = (at(&archive_of(FOUNDER)), [Lookout::default(), Lookout::default()]);
+            let bearings =
+                Bearings { cluster: FOUNDER, archive, hint: None, is_restored: false, may_lack_fence: false };
+            for round in 1..=3 * 720 {
+                let lookout = &mut lookouts[usize::from(round % 1000 == 1)];
+                lookout.look(&bearings).await.unwrap();
+                let sign = SignOfLife { at: Timestamp(round), ..SignOfLife::default() };
+                lookout.leave_sign(sign, Format::V7).await.unwrap();
+                sleep(Duration::from_secs(5)).await;
+                assert_eq!(lookout.fence().unwrap().sign_of_life().await.unwrap().at, sign.at);
+                lookout.fence().unwrap().try_writes(&[]).await.unwrap();
+            }
+            let most = cloud(|it| it.writes.values().copied().max().unwrap());
+            assert!(most < 2_000, "one name has got {most} versions in three hours");
+        });
+    }
+}
+
+#[test]
+fn a_standbys_report_outlasts_a_limit_on_versions_and_keeps_its_name_for_earlier_programs() {
     simulate(0, async {
-        let world = World::default();
-        world.found().await;
-        world.set_second(archive_of(FOUNDER), SecondPlace::At(at("second"))).await.unwrap();
-        let (archive, mut lookout) = (at(&archive_of(FOUNDER)), Lookout::default());
-        let bearings = Bearings { cluster: FOUNDER, archive, hint: None, is_restored: false, may_lack_fence: false };
-        for _ in 0..3 * 720 {
-            lookout.look(&bearings).await.unwrap();
-            lookout.leave_sign(Default::default()).await.unwrap();
-            sleep(Duration::from_secs(5)).await;
+        World::default().found().await;
+        let copy = Archive::open_or_begin_copy(at("copy"), &at(&archive_of(FOUNDER))).await.unwrap();
+        let report = |version| StandbyReport { version, ..StandbyReport::default() };
+        for version in 1..=1000 {
+            copy.write_report(&report(version), Some(Format::V6)).await.unwrap();
         }
-        let most = cloud(|it| it.writes.values().copied().max().unwrap());
-        assert!(most < 2_000, "one name has got {most} versions in three hours");
+        assert_eq!(copy.read_note::<StandbyReport>("standby/status").await.unwrap(), report(1000));
+        cloud(|it| it.max_versions = 10);
+        for version in 1001..2000 {
+            copy.write_report(&report(version), Some(Format::V7)).await.unwrap();
+            assert_eq!(copy.report().await.unwrap(), report(version));
+        }
+        assert!(copy.is_standbys().await.unwrap() && copy.store.objects(&"standby".into()).await.unwrap().len() < 40);
     });
 }

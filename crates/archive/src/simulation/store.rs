@@ -36,8 +36,10 @@ pub struct Cloud {
     /// The buckets that answer nothing to the nodes of a cluster, or with 0, to everybody else.
     pub cut_off: BTreeSet<(u64, String)>,
     pub requests: u64,
-    /// How often each name has been written, in any bucket.
-    pub writes: BTreeMap<Path, u64>,
+    /// How often each name has been written in each bucket.
+    pub writes: BTreeMap<(String, Path), u64>,
+    /// A bucket refuses a name that has been written so often.
+    pub max_versions: u64,
     /// The writes that are still on their way, though their senders have been [killed](killed_at).
     late: Vec<(Contents, Path, PutPayload, PutOptions)>,
 }
@@ -57,7 +59,17 @@ thread_local! {
 pub fn begin(seed: u64) {
     let rng = SmallRng::seed_from_u64(seed);
     let (objects, hung, cut_off, writes, late) = Default::default();
-    CLOUD.set(Some(Cloud { objects, rng, faults: 0.0, hung, cut_off, requests: 0, writes, late }));
+    CLOUD.set(Some(Cloud {
+        objects,
+        rng,
+        faults: 0.0,
+        hung,
+        cut_off,
+        requests: 0,
+        writes,
+        max_versions: u64::MAX,
+        late,
+    }));
 }
 
 /// Kills a command as it sends the write that follows so many others. That one [arrives late](deliver_late_writes). None if it was killed.
@@ -148,7 +160,14 @@ impl fmt::Display for Server {
 impl ObjectStore for Server {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let path = path.clone();
-        cloud(|it| *it.writes.entry(path.clone()).or_default() += 1);
+        let is_full = cloud(|it| {
+            let versions = it.writes.entry((self.0.clone(), path.clone())).or_default();
+            *versions += 1;
+            *versions > it.max_versions
+        });
+        if is_full {
+            return Err(Error::Generic { store: "simulated", source: "the object has too many versions".into() });
+        }
         let is_last = |(left, kill): &(Cell<u64>, Rc<Notify>)| {
             let is_last = left.replace(left.get().saturating_sub(1)) == 0;
             is_last.then(|| kill.notify_one()).is_some()
@@ -195,7 +214,8 @@ impl ObjectStore for Server {
 
 #[async_trait::async_trait]
 impl PaginatedListStore for Server {
-    async fn list_paginated(&self, _: Option<&str>, _: PaginatedListOptions) -> Result<PaginatedListResult> {
-        unreachable!("the fence asked for a short page")
+    async fn list_paginated(&self, prefix: Option<&str>, _: PaginatedListOptions) -> Result<PaginatedListResult> {
+        let result = self.list_with_delimiter(prefix.map(Path::from).as_ref()).await?;
+        Ok(PaginatedListResult { result, page_token: None })
     }
 }

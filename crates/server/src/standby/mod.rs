@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, FenceState, HeldCut, Location, Orders, SignOfLife, StandbyReport};
 use ledger::{FileId, Key, Link, Timestamp};
 use tokio::time::{sleep, timeout};
-use wire::{Addr, ClusterId, Origin, Waybill, WholeCut};
+use wire::{Addr, ClusterId, Format, Origin, Waybill, WholeCut};
 
 use crate::{restore::Successor, roll::Replay};
 
@@ -85,6 +85,8 @@ struct Findings {
     attempts: u64,
     /// How many copies of each shard the primary has.
     replicas: Option<u8>,
+    /// The primary's.
+    format: Option<Format>,
     /// Those of a held cut, until a check of the history takes them.
     links: Option<Vec<(Key, Link)>>,
     wants_links: bool,
@@ -128,13 +130,14 @@ impl<'a> Standby<'a> {
         let copy = Archive::open_or_begin_copy(copy, &primary).await?;
         let newest = copy.newest_waybill().await?.1;
         let log_end = newest.as_ref().map(|it| (it.number, it.time));
+        let format = newest.as_ref().map(|it| it.format);
         let loose_end = match copy.report().await {
             Err(Error::DamagedNote(..)) => Some(Default::default()),
             last => last?.loose_end,
         };
         let (newest_cut, report) =
             (newest.and_then(|it| it.newest_cut), StandbyReport { loose_end, ..Default::default() });
-        let found = Findings { log_end, newest_cut, report, ..Findings::default() }.into();
+        let found = Findings { log_end, newest_cut, report, format, ..Findings::default() }.into();
         let successor = Successor { replaces: Some(ClusterId(copy.cluster())), ..successor };
         let standby = Standby { primary, copy, successor, secrets_tag, seeds, found };
         match soon(standby.check_new_places()).await {
@@ -203,6 +206,7 @@ impl<'a> Standby<'a> {
             let (accounts, shards) = replay.size();
             let shown = HeldCut { waybill: target.number, began: cut.began, ended: target.time, accounts, shards };
             self.found.borrow_mut().replicas = Some(target.cluster_config.replicas);
+            self.found.borrow_mut().format = Some(target.format);
             *held = Held { replay, at: Some(target) };
             Ok::<_, Error>(shown)
         };
@@ -273,6 +277,7 @@ impl<'a> Standby<'a> {
             let (successor, troubles) = (self.successor.cluster.0, troubles.values().flatten().cloned().collect());
             orders.stamp(StandbyReport { written: now(), successor, troubles, obstacles, gap, ..report.clone() })
         };
-        self.copy.write_report(&report).await
+        let format = self.found.borrow().format;
+        self.copy.write_report(&report, format).await
     }
 }

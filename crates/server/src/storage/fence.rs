@@ -20,7 +20,7 @@ use tokio::{
     task::JoinHandle,
     time::{sleep, timeout},
 };
-use wire::{ClusterId, Rebuilt};
+use wire::{ClusterId, Format, Rebuilt};
 
 use super::{revocations::RevocationKeeper, unfenced::Unfenced};
 use crate::{
@@ -40,6 +40,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// See [`node::ArchiveTask::LookAtFence`].
 pub struct Look {
     pub cluster: ClusterId,
+    pub format: Format,
     pub since: Now,
     pub leaps: Option<LeapErrand>,
     /// What the node's clocks are [read](crate::clock::read) with.
@@ -144,7 +145,9 @@ pub fn spawn(
             if has_lease {
                 let cover = cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
                 verdict = runtime
-                    .block_on(watch.lookout.leave_sign(SignOfLife { at, cover, secrets: Some(secrets_tag) }))
+                    .block_on(
+                        watch.lookout.leave_sign(SignOfLife { at, cover, secrets: Some(secrets_tag) }, look.format),
+                    )
                     .and(verdict);
             }
             let revoked = watch.lookout.take_revoked();
