@@ -83,6 +83,11 @@ impl PendingRequest {
         self.deadline - PENDING_TIMEOUT
     }
 
+    /// Whether its token may have been revoked.
+    pub fn needs_token_check(&self, env: &crate::env::Env) -> bool {
+        self.token != TokenId::NONE && env.requires_tokens
+    }
+
     pub fn findings(&self) -> &Findings {
         self.findings.as_deref().unwrap_or(Findings::NONE)
     }

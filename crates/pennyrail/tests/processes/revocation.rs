@@ -381,15 +381,15 @@ fn nor_does_it_tell_of_a_credit_a_missing_account_or_news() {
     assert_eq!(told, [false; 4], "the token may have been revoked");
 }
 
-/// Nothing that the leader sends after the question arrives, so it hears only answers to earlier packets. One must come in
-/// its short wait for news, which a busy machine can prevent, so there are many attempts, and a run in which all miss passes too.
+/// Bug 2101. Nothing that the leader sends after the question arrives, so it hears only answers to earlier packets. One must come in
+/// its short wait for news, which a busy machine can prevent, so there are several attempts.
 #[test]
 #[ignore = "long"]
-fn known_bug_2101_nor_does_it_say_no_news_on_the_word_of_delayed_packets() {
+fn nor_does_it_say_no_news_on_the_word_of_delayed_packets() {
     let mut bench = Bench::start(3);
     let ((stolen, _), question) = (stolen_token(&bench), Op::Data(news_since(&bench, FeedTime(1 << 60))));
     let late = Faults { delay: Duration::from_millis(100), ..Faults::default() };
-    for _ in 0..30 {
+    for _ in 0..5 {
         bench.cluster.nodes.iter().for_each(|node| node.remote().set_faults(&late).unwrap());
         let leader = bench.leader();
         let leader = &bench.cluster.nodes[leader];
@@ -397,12 +397,8 @@ fn known_bug_2101_nor_does_it_say_no_news_on_the_word_of_delayed_packets() {
         bench.pay(1);
         leader.remote().set_faults(&Faults { mute_to: Nodes::All, ..Faults::default() }).unwrap();
         let answer = call(question.clone());
-        let promise = || assert!(!matches!(answer, Some(Answer::Feed(_))), "delayed packets have vouched for a token");
-        if std::panic::catch_unwind(std::panic::AssertUnwindSafe(promise)).is_err() {
-            return;
-        }
+        assert!(!matches!(answer, Some(Answer::Feed(_))), "delayed packets have vouched for a token");
     }
-    eprintln!("bug 2101 has not shown, and may be fixed");
 }
 
 fn news_since(bench: &Bench, since: FeedTime) -> DataOp {

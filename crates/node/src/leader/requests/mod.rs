@@ -15,7 +15,7 @@ mod peer;
 mod room;
 
 use ledger::{AccountId, Command};
-use wire::{Answer, Op, TokenId, Unavailable};
+use wire::{Answer, Op, Unavailable};
 
 use super::Leader;
 use crate::{
@@ -55,7 +55,7 @@ impl Leader {
 
     /// Gives an answer that needs no entry but for the token's sake.
     pub(super) fn tell(&mut self, answer: Answer, request: PendingRequest, env: &mut Env) {
-        if request.token == TokenId::NONE || !env.requires_tokens {
+        if !request.needs_token_check(env) {
             return env.output.answer(request.caller, answer);
         }
         self.proposals.read(None, PendingRequest { unlogged_answer: Some(answer.into()), ..request });
