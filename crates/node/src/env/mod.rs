@@ -124,7 +124,17 @@ impl Env {
     }
 
     /// A group with fewer voters is still growing from its founder. It serves nothing, and is never unanimous.
+    /// A replacement makes do with a majority of its machines, since a disaster may have left no more.
     pub fn min_voters(&self) -> u8 {
+        let founded = self.cluster_config();
+        match founded.origin {
+            wire::Origin::Replacement(_) => self.full_voters().min(founded.replicas / 2 + 1),
+            _ => self.full_voters(),
+        }
+    }
+
+    /// The fewest voters of a group that has ever been whole.
+    pub fn full_voters(&self) -> u8 {
         let founded = self.cluster_config();
         if self.may_have_resized { founded.min_replicas() } else { founded.replicas }
     }

@@ -18,6 +18,7 @@
 //! hold half of any number in between. It keeps no learner for that unless it has places for all. It loses voters only while all that
 //! it is to keep are sound, and have answered since the leader learnt of the policy. A new cluster's first group grows by one at a time.
 //! A restored shard does not, since two voters could not replace either, and a large restore always has some shard at that stage.
+//! If it has long found too few places, it begins with a majority of its voters, and gains the others as their nodes come.
 //!
 //! A learner whose copy has failed, or keeps coming too late for the log, would start from nothing again. So it is given up,
 //! and another node is tried first.
@@ -128,6 +129,8 @@ pub(crate) struct Repair {
     joined: (usize, Duration),
     /// When this leader found that the group has more voters than the policy asks for.
     surplus_since: Option<Duration>,
+    /// Whether a restored shard that finds too few places has waited long enough for more nodes.
+    pub may_form_short: bool,
 }
 
 impl Repair {
@@ -349,7 +352,8 @@ impl Repair {
         let (voters, formed) = (roster.voters.len(), usize::from(env.min_voters()));
         let vacancies = match group.shard.loading() {
             _ if voters >= formed => wanted.saturating_sub(voters).max(1),
-            Some(_) => formed - voters,
+            Some(_) if self.may_form_short && self.failed_surveys > 0 => formed - voters,
+            Some(_) => usize::from(env.full_voters()) - voters,
             None => 1,
         };
         let goal = Goal { spread, kept, is_short, departing: self.departing(group, cx.net.hints, env), vacancies };

@@ -18,7 +18,7 @@ use super::{
     survey::Survey,
     timeouts::{REPAIR_RETRY_INTERVAL, ZONES_JOIN_TIMEOUT},
 };
-use crate::{context::Placing, group::Group};
+use crate::{context::Placing, env::Env, group::Group};
 
 /// A leader begins so many moves towards the shard's home for each voter. A node there may fail every one.
 const MAX_MOVES_PER_VOTER: usize = 2;
@@ -42,13 +42,19 @@ impl Settling {
             self.joined = (nodes, env.now);
         }
         let pause = match (loading.plan.nodes, group.consensus.roster().version == Roster::FIRST_VERSION) {
+            (_, true) if nodes < env.full_voters().into() => patience(env),
             (Some(expected), _) if nodes >= expected as usize => Duration::ZERO,
-            (Some(_), true) => 2 * env.config.limits.replace_after,
+            (Some(_), true) => patience(env),
             (Some(_), false) | (None, true) => ZONES_JOIN_TIMEOUT,
             (None, false) => Duration::ZERO,
         };
         self.has_all_nodes |= nodes >= env.min_voters().into() && env.now >= self.joined.1 + pause;
         self.has_all_nodes || self.may_load(loading)
+    }
+
+    /// Whether no node has joined for so long that the group should do with those that answer.
+    pub fn has_waited(&self, env: &Env) -> bool {
+        env.now >= self.joined.1 + patience(env)
     }
 
     pub fn may_load(&self, loading: &Loading) -> bool {
@@ -94,6 +100,11 @@ impl Settling {
             repair.begin_move(wanted, group, cx);
         }
     }
+}
+
+/// How long a node that is expected is waited for.
+fn patience(env: &Env) -> Duration {
+    2 * env.config.limits.replace_after
 }
 
 fn move_of(voter: &Member, nodes: &[NodeCapacity], group: &Group, cx: &mut Placing) -> Option<Move> {

@@ -221,7 +221,7 @@ impl Answer {
 
 /// As many nodes as a shard needs for a commit. A node never waits for more clocks than that to date an entry.
 pub(super) fn quorum(env: &Env) -> usize {
-    usize::from(env.min_voters()) / 2 + 1
+    usize::from(env.full_voters()) / 2 + 1
 }
 
 /// The nodes of one shard are no majority of so many.

@@ -613,7 +613,7 @@ fn an_old_folder_of_the_standby_joins_the_promoted_cluster_and_founds_nothing() 
     // No switch-over begins that would then wait for a machine.
     region.nodes[2].kill();
     region.await_report(|it| !it.obstacles.is_empty());
-    assert_fails(&region.run(&["switch"]), "would wait for a node at");
+    assert_fails(&region.run(&["switch"]), "would lack the node at");
     region.nodes[2].start().unwrap();
     region.await_all(&bench);
 
@@ -665,8 +665,7 @@ fn a_standby_mends_a_copy_that_lacks_history_and_finishes_a_move_of_the_fence() 
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "two machines of three do not serve")]
-fn known_bug_2050_a_promoted_cluster_serves_with_a_majority_of_its_machines() {
+fn a_promoted_cluster_serves_with_a_majority_of_its_machines() {
     let (mut bench, _) = primary(3);
     let mut region = Region::follow(&bench, &archive(&bench), "b");
     region.await_all(&bench);
@@ -674,7 +673,7 @@ fn known_bug_2050_a_promoted_cluster_serves_with_a_majority_of_its_machines() {
     destroy(&mut bench);
     let _promotion = Running::spawn(&mut region.command(&["promote", "--yes"]));
     region.await_report(|it| it.stage == archive::StandbyStage::Promoted);
-    let new = region.client(&bench).with_timeout(Duration::from_secs(20));
+    let new = region.client(&bench).with_timeout(crate::harness::TEST_TIMEOUT);
     assert!(bench.runtime.block_on(new.account(wallet())).is_ok(), "two machines of three do not serve");
 }
 

@@ -64,7 +64,7 @@ impl Standby<'_> {
         Ok(holes)
     }
 
-    /// A restored shard loads only once it has a machine for each replica.
+    /// A promotion serves with a majority of its machines, but no switch-over should leave a healthy primary for that.
     pub(super) async fn check_machines(&self) -> Infallible {
         loop {
             let is_down = async |seed: &wire::Addr| {
@@ -79,7 +79,7 @@ impl Standby<'_> {
             let (up, down) = (planned - down.len(), down.join(", "));
             let trouble = (up < needed).then(|| match down.is_empty() {
                 true => format!("each shard has {needed} copies, and the standby has machines for {up}; add some, or give --replicas"),
-                false => format!("each shard has {needed} copies, so a promoted cluster would wait for a node at {down}"),
+                false => format!("each shard has {needed} copies, and a promoted cluster would lack the node at {down}"),
             });
             self.note(MACHINES, Vec::from_iter(trouble));
             sleep(MACHINES_INTERVAL).await;

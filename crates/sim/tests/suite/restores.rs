@@ -123,6 +123,37 @@ fn a_restored_shard_never_has_two_voters() {
     assert_loaded(&mut world);
 }
 
+/// Bug 2050. The machines that are down may have joined first.
+#[test]
+fn a_replacement_serves_with_a_majority_of_its_machines_and_gains_the_others_later() {
+    for (replicas, zones, lost_after) in [(3, 0, 0), (3, 3, 0), (3, 3, 100), (5, 0, 0), (5, 3, 100)] {
+        let shape = || Shape { replicas, zones, ..Shape::plain(replicas.into()) };
+        let (mut old, currency) = (World::new(shape(), 1, 0).unwrap(), "PNY".parse().unwrap());
+        old.ask(0, Ask::Issue(currency, 1000.try_into().unwrap())).and_then(|_| old.settle()).unwrap();
+        old.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| old.settle()).unwrap();
+        old.ask(0, Ask::Backup(Party::Node(0).addr(), 1)).and_then(|_| old.run_for(5 * SECOND)).unwrap();
+        let rng = &mut SmallRng::seed_from_u64(0);
+        let mut world = World::restore(&old, old.backups().next().unwrap(), shape(), rng).unwrap();
+        let (majority, all) = (usize::from(replicas / 2 + 1), usize::from(replicas));
+        let voters = |world: &World| {
+            let replicas = (0..all).flat_map(|node| world.replicas(node));
+            Vec::from_iter(
+                replicas.filter(|it| it.role == Role::Leader && it.marker.is_some()).map(|it| it.roster.voters.len()),
+            )
+        };
+        world.run_for(lost_after * MS).unwrap();
+        let stops = Vec::from_iter((majority..all).map(|node| world.inject(Fault::Stop(node)).unwrap()));
+        world.run_for(30 * SECOND).unwrap();
+        assert_eq!(voters(&world), [majority; 2], "{replicas} replicas in {zones} zones");
+        let opening = world.ask(0, Ask::Open(7.into(), currency)).unwrap();
+        world.run_for(2 * SECOND).unwrap();
+        let reply = &world.calls()[opening].reply;
+        assert!(matches!(reply, Some((_, client::Reply::Opened(Ok(_))))), "{reply:?}");
+        stops.into_iter().try_for_each(|stop| world.heal(stop)).and_then(|()| world.run_for(20 * SECOND)).unwrap();
+        assert_eq!(voters(&world), [all; 2]);
+    }
+}
+
 /// A group that has never had all its voters cannot vouch for itself after a power cut, which may also tear its log. No other is helped.
 fn trust_unformed_groups(world: &mut World) {
     for node in 0..NODES {
