@@ -74,19 +74,22 @@ impl Keyring {
     }
 
     /// `is_current`: the node knows that it has missed no revocation, other than those that named it as unconfirmed.
+    /// Tokens that it no longer has are forgotten. Their connections end by their expiry.
     pub fn learn<'a>(&self, tokens: impl Iterator<Item = &'a Token>, is_current: bool) {
         let mut states = self.states.write().expect("a thread panicked while it held this lock");
+        let mut earlier = std::mem::take(&mut *states);
         for token in tokens {
-            if states.get(&token.fingerprint).map(|state| state.is_revoked()) != Some(token.revoked) {
+            let state = earlier.remove(&token.fingerprint);
+            if state.as_ref().map(|state| state.is_revoked()) != Some(token.revoked) {
                 let (id, Grant { name, scopes, .. }) = (format!("{:016x}", token.fingerprint.id()), &token.grant);
                 tracing::info!(id, name, ?scopes, "a token is {}", if token.revoked { "revoked" } else { "valid" });
-                let state = states
-                    .entry(token.fingerprint)
-                    .or_insert_with(|| TokenState::new(token.fingerprint.into(), token.grant.clone(), &self.time));
-                if token.revoked {
-                    state.revoked_at.get_or_init(Instant::now);
-                }
             }
+            let state =
+                state.unwrap_or_else(|| TokenState::new(token.fingerprint.into(), token.grant.clone(), &self.time));
+            if token.revoked {
+                state.revoked_at.get_or_init(Instant::now);
+            }
+            states.insert(token.fingerprint, state);
         }
         self.is_current.store(is_current, SeqCst);
     }

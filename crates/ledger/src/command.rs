@@ -81,6 +81,8 @@ pub enum Command {
     SetLabels(Box<crate::SetLabels>),
     /// Each of these keys' buckets keeps a fingerprint of the ids after this date that it forgets, or of none. Since format 6.
     KeepFingerprints(Vec<(Key, Option<Timestamp>)>),
+    /// `Order`, but the subjects that have no text are withdrawn. Since format 7.
+    Supersede(BTreeMap<Bytes, Option<Bytes>>),
 }
 
 /// What a leader has found out about the time of one hold.

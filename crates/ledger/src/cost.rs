@@ -74,6 +74,7 @@ impl Shard {
             | Command::Pause(_)
             | Command::Resume(_)
             | Command::CompleteRebuilt { .. }
+            | Command::Supersede(_)
             | Command::Order(_) => Cost::NONE,
         }
     }

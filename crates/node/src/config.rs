@@ -43,6 +43,8 @@ pub struct Limits {
     /// of work. Callers who waited longer would resend their requests, and add to the load.
     /// An eighth more is kept for other tokens, when one has taken all of these.
     pub open_requests: usize,
+    /// The most tokens that a cluster keeps. Revoked ones count, since they are remembered for ever. Expired ones make room.
+    pub tokens: usize,
     /// The most commands in one log entry.
     pub batch_commands: usize,
     /// The most receipts in one delivery.
@@ -139,6 +141,7 @@ impl Default for Limits {
         Limits {
             tick: Duration::from_millis(10),
             open_requests: 16_384,
+            tokens: 10_000,
             batch_commands: 4096,
             delivery_receipts: 4096,
             direct_nodes: 12,

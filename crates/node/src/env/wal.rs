@@ -92,6 +92,8 @@ pub(crate) enum Record {
     Post(wire::Post),
     /// Since [`Format::V6`].
     PostDeleted(wire::PostId),
+    /// See [`wire::StandingOrder::Lapsed`]. Since [`Format::V7`].
+    Lapsed(Timestamp),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

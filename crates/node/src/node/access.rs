@@ -4,7 +4,10 @@ use ledger::{Amount, Timestamp};
 use wire::{AdminOp, Answer, DataOp, Denial, Op, Origin, TokenId, Unavailable};
 
 use super::Node;
-use crate::context::{PendingRequest, network};
+use crate::{
+    context::{PendingRequest, network},
+    env::wal::Record,
+};
 
 /// A request that was let in may have been proposed once already, so a revoked token is denied only at its next attempt.
 const AGAIN: Answer = Answer::Retry(Unavailable::Crowded);
@@ -16,12 +19,17 @@ impl Node {
     }
 
     /// The time by which tokens have expired: the date that this node would give an entry, or else the last on which the clocks agreed.
+    /// It is never before the time by which they have lapsed.
     pub fn time_for_tokens(&self) -> Timestamp {
-        self.cx.clock.date(self.cx.env.now).or(self.cx.clock.agreed()).unwrap_or_default()
+        self.cx.clock.date(self.cx.env.now).or(self.cx.clock.agreed()).max(self.tokens.lapsed()).unwrap_or_default()
     }
 
     /// The answer to a token that has expired, or may have. A node's own clock, unchecked, can only make its caller try again.
     pub(super) fn refusal_by_expiry(&self, token: TokenId) -> Option<Answer> {
+        // The node that has let it in may have missed the lapse, and have a slow clock.
+        if self.tokens.may_have_lapsed(token) {
+            return Some(Answer::Retry(Unavailable::NoOwner));
+        }
         let (expiry, clock) = (self.tokens.expiry(token)?, &self.cx.clock);
         if expiry <= self.time_for_tokens() {
             return Some(Answer::Denied(Denial::Expired));
@@ -44,7 +52,7 @@ impl Node {
     pub(super) fn note_inheritance(&mut self) {
         if self.awaits_inheritance() && self.cx.lease.is_held() {
             self.tokens.has_inherited = true;
-            self.tokens.inheritance().iter().for_each(|record| _ = self.cx.env.wal.append(record));
+            self.cx.env.wal.append(&Record::Inherited);
         }
     }
 

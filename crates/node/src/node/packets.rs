@@ -160,6 +160,7 @@ impl Node {
             PeerMessage::MemoryQuota(quota) => cx.quotas.hear(from, quota, &mut cx.env),
             PeerMessage::LinkProbe(counts) => cx.load.health.hear_probe(from, counts, cx.env.now),
             PeerMessage::WhichTokens(theirs) => self.tokens.note_request(from, theirs, &mut cx.hints, &mut cx.env),
+            PeerMessage::Lapsed(until) => self.tokens.learn_lapse(until, &mut cx.env),
             PeerMessage::Tokens { tokens, .. } => tokens.into_iter().for_each(|it| self.tokens.learn(it, &mut cx.env)),
             PeerMessage::Rebuilds(rebuilds) => self.hear_of_rebuilds(rebuilds),
             PeerMessage::DiskFates(fates) => fates.into_iter().for_each(|it| self.lost_disks.learn(it, &mut cx.env)),

@@ -88,7 +88,7 @@ impl Checkpoint {
         let joined = cx.env.cluster_config.map(Record::Joined).into_iter();
         let joined = joined.chain(cx.quotas.restate()).chain(cx.rebuilds.all().map(Record::Rebuilt));
         let joined = joined.chain(replicas.posts.all().map(Record::Post));
-        let tokens = tokens.all().cloned().map(Record::Token).chain(tokens.inheritance());
+        let tokens = tokens.restate();
         let tombstones = replicas.tombstones().map(Record::Dropped).chain(lost_disks.restate());
         let states = replicas.values().flat_map(|replica| replica.restate(cx.env.identity.boot));
         for record in joined.chain(time).chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(states) {

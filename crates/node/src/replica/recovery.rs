@@ -93,6 +93,7 @@ impl Recovery {
                 self.resizing = self.resizing.or(settings.choices.replicas.and(self.settings));
             }
             Record::Token(token) => _ = self.tokens.merge(&token),
+            Record::Lapsed(until) => _ = self.tokens.merge_lapse(until),
             Record::Inherited => self.tokens.has_inherited = true,
             Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Time(time) => self.time = Some(LoggedTime { time, ..LoggedTime::default() }),

@@ -3,6 +3,9 @@
 //! **Invariant:** a token only moves forward, from unknown to valid to revoked. So what two nodes know can be merged
 //! in any order, and neither an old disk nor a late packet can bring a revoked token back.
 //!
+//! To make room, the first shard's leader declares a time by which tokens have *lapsed*. That time only rises, and is merged like a
+//! token. Those that expire by then are forgotten, unless they are revoked, and no node takes one in again, whatever its clock says.
+//!
 //! Every packet carries its sender's version, and a node that hears one that it has never had asks for the sender's
 //! tokens. So a change travels with any traffic at all, and needs no leader and no majority. If the sender has had the
 //! asker's version itself, it sends only the changes since then.
@@ -20,7 +23,7 @@ use std::{
 
 use ledger::{Amount, Timestamp};
 use rand::Rng;
-use wire::{Addr, Answer, Fingerprint, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
+use wire::{Addr, Answer, Fingerprint, Format, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
 
 use crate::{
     ArchiveTask, Effect,
@@ -29,8 +32,10 @@ use crate::{
     env::{Env, wal::Record},
 };
 
-/// The most tokens that a cluster can ever make. Revoked tokens count, since they must be remembered for ever.
+/// The most tokens in one message.
 const MAX_TOKENS: usize = 10_000;
+/// The tokens that lapse together are one in so many of the limit, and the first to expire. So clocks that are all far ahead end few early.
+const LAPSING_SHARE: usize = 10;
 /// The tokens in one page of the list. The largest token takes about 2 KiB.
 const PAGE_TOKENS: usize = 256;
 /// The most payers and payees that the revocations at the head of one packet name. They take about a megabyte.
@@ -60,11 +65,13 @@ pub struct Tokens {
     expiries: BTreeMap<TokenId, Option<Timestamp>>,
     /// The short ids of the tokens that may pay, but are told no balances.
     concealing: BTreeSet<TokenId>,
+    /// The tokens that expire by this time have lapsed. It is zero until any has.
+    lapsed: Timestamp,
     versions: Versions,
     /// The hash that the version's digest is made with. An admin chooses fingerprints, and without a key could give two
     /// nodes different tokens under one version. A node without credentials has no key.
     hash: Option<KeyedHash>,
-    /// Each change in the order that this run learned it, with the version before it.
+    /// Each change in the order that this run learned it, but for lapsed tokens, with the version before it.
     changes: Vec<(Versions, Arc<Token>)>,
     next_request: Duration,
     /// For each peer, the latest of this node's versions that it has shown.
@@ -94,11 +101,45 @@ impl Tokens {
         self.versions[0]
     }
 
-    pub(crate) fn inheritance(&self) -> Option<Record> {
-        self.has_inherited.then_some(Record::Inherited)
+    pub(crate) fn restate(&self) -> impl Iterator<Item = Record> {
+        let marks =
+            self.lapsed().map(Record::Lapsed).into_iter().chain(self.has_inherited.then_some(Record::Inherited));
+        self.all().cloned().map(Record::Token).chain(marks)
     }
 
-    /// Each change, in the order that this run learned it.
+    /// The time by which tokens have lapsed, if any has.
+    pub(crate) fn lapsed(&self) -> Option<Timestamp> {
+        (self.lapsed > Timestamp::default()).then_some(self.lapsed)
+    }
+
+    /// Whether this node does not know the token, and so cannot tell a new one from one that has lapsed.
+    pub(crate) fn may_have_lapsed(&self, id: TokenId) -> bool {
+        self.lapsed().is_some() && id != TokenId::NONE && !self.valid.contains_key(&id)
+    }
+
+    /// The time by which tokens should lapse next, if any has expired by `now`.
+    pub(crate) fn next_lapse(&self, now: Timestamp, env: &Env) -> Option<Timestamp> {
+        let expiries = self.all().filter(|token| token.lapses_by(now)).filter_map(|token| token.grant.expires);
+        BTreeSet::from_iter(expiries).into_iter().take(env.config.limits.tokens.div_ceil(LAPSING_SHARE)).next_back()
+    }
+
+    /// Forgets the tokens that lapse by this time. Returns whether that is news.
+    pub(crate) fn merge_lapse(&mut self, until: Timestamp) -> bool {
+        let is_news = until > self.lapsed;
+        if is_news {
+            self.lapsed = until;
+            self.merge_anew();
+        }
+        is_news
+    }
+
+    pub(crate) fn learn_lapse(&mut self, until: Timestamp, env: &mut Env) {
+        if self.merge_lapse(until) {
+            env.wal.append(&Record::Lapsed(until));
+        }
+    }
+
+    /// Each change, in the order that this run learned it. The list is shorter after a [lapse](Tokens::lapsed).
     pub(crate) fn changes(&self) -> impl ExactSizeIterator<Item = &Arc<Token>> {
         self.changes.iter().map(|(_, token)| token)
     }
@@ -142,7 +183,7 @@ impl Tokens {
     /// Merges one token into the set. Returns whether that changed anything.
     pub(crate) fn merge(&mut self, token: &Arc<Token>) -> bool {
         let old = self.known.get(&token.fingerprint);
-        if old.is_some_and(|old| old.revoked || !token.revoked) {
+        if old.is_some_and(|old| old.revoked || !token.revoked) || self.has_lapsed(token) {
             return false;
         }
         self.changes.push((self.versions, token.clone()));
@@ -165,6 +206,10 @@ impl Tokens {
         true
     }
 
+    fn has_lapsed(&self, token: &Token) -> bool {
+        self.lapsed().is_some_and(|until| token.lapses_by(until))
+    }
+
     /// What a revoked token once allowed does not count, since nodes may differ on that for ever.
     fn digests(&self, Token { fingerprint, grant, revoked }: &Token) -> [u64; 2] {
         let Some(hash) = &self.hash else { return [fingerprint.id().rotate_left(1 + u32::from(*revoked)); 2] };
@@ -173,9 +218,14 @@ impl Tokens {
 
     /// Computes the versions anew with the keyed hash, since the log is read before the credentials are.
     pub(crate) fn use_hash(&mut self, hash: KeyedHash) {
-        (self.hash, self.versions) = (Some(hash), Versions::default());
-        self.known.clear();
-        self.valid.clear();
+        self.hash = Some(hash);
+        self.merge_anew();
+    }
+
+    /// No version from before a lapse is included in one from after it.
+    fn merge_anew(&mut self) {
+        self.versions = [TokensVersion { changes: 0, digest: self.lapsed.0 }; 2];
+        (self.known, self.valid, self.max_amounts, self.expiries, self.concealing) = Default::default();
         std::mem::take(&mut self.changes).iter().for_each(|(_, token)| _ = self.merge(token));
     }
 
@@ -262,16 +312,27 @@ impl Tokens {
                 tokens.rotate_left(first);
                 tokens.truncate(MAX_TOKENS);
             }
+            self.lapsed().into_iter().for_each(|until| env.output.send(&requester, PeerMessage::Lapsed(until)));
             env.output.send(&requester, PeerMessage::Tokens { since, tokens });
         }
     }
 
     /// Why a caller's change of this token cannot be made, if so.
-    pub(crate) fn refusal(&self, token: &Token) -> Option<Answer> {
-        let is_full = self.known.len() >= MAX_TOKENS && !self.known.contains_key(&token.fingerprint);
-        let too_many =
-            || Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"));
-        token.grant.validate().err().map(|problem| Answer::Invalid(problem.into())).or(is_full.then(too_many))
+    pub(crate) fn refusal(&self, token: &Token, env: &Env) -> Option<Answer> {
+        if let Err(problem) = token.grant.validate() {
+            Some(Answer::Invalid(problem.into()))
+        } else if self.has_lapsed(token) {
+            Some(Answer::Invalid(format!("a new token must expire after {} ms since 1970", self.lapsed.0)))
+        } else {
+            let most = env.config.limits.tokens;
+            let kinds = if env.format >= Format::V7 { "valid or revoked" } else { "valid, expired or revoked" };
+            let too_many = || format!("the cluster has {most} tokens that are {kinds}, which is the most");
+            self.lacks_room_for(token, env).then(|| Answer::Conflict(too_many()))
+        }
+    }
+
+    pub(crate) fn lacks_room_for(&self, token: &Token, env: &Env) -> bool {
+        self.known.len() >= env.config.limits.tokens && !self.known.contains_key(&token.fingerprint)
     }
 
     /// Creates or revokes a token, and answers once that is synced. The answer lists the nodes if they may be news.
@@ -330,7 +391,7 @@ impl Tokens {
 
 #[cfg(test)]
 mod tests {
-    use wire::{AdminOp, Format, Grant, NodesDigest, Op, Request};
+    use wire::{AdminOp, Grant, NodesDigest, Op, Request};
 
     use super::*;
     use crate::{ClientId, Config, Event, Limits, LogWrite, Node, Now, Recovery, testing};
@@ -495,6 +556,36 @@ mod tests {
     }
 
     #[test]
+    fn nodes_agree_whether_they_hear_of_a_lapse_before_its_tokens_or_after_them() {
+        let expiring = |byte, revoked| {
+            let grant = Grant { expires: Some(Timestamp(byte as u64)), ..Grant::unlimited("a") };
+            Arc::new(Token { grant, ..token(byte, revoked) })
+        };
+        let changes = [expiring(1, false), expiring(2, false), expiring(2, true), expiring(3, false)];
+        let versions = Vec::from_iter((0..=changes.len()).map(|heard| {
+            let mut tokens = Tokens::default();
+            changes[..heard].iter().for_each(|token| _ = tokens.merge(token));
+            let before = tokens.version();
+            assert!(tokens.merge_lapse(Timestamp(2)) && !tokens.merge_lapse(Timestamp(1)) && !tokens.includes(before));
+            changes.iter().for_each(|token| _ = tokens.merge(token));
+            assert!(tokens.all().eq(&changes[2..]));
+            tokens.version()
+        }));
+        assert_eq!(BTreeSet::from_iter(versions).len(), 1);
+    }
+
+    #[test]
+    fn a_request_that_another_node_let_in_is_not_taken_if_its_token_may_have_lapsed() {
+        let mut node = testing::start(testing::config("n1"), joined()).unwrap();
+        node.tokens.merge_lapse(Timestamp(1));
+        let request = Request::new(1, false, Op::Data(wire::DataOp::Cluster));
+        let request = Request { token: token(1, false).fingerprint.into(), ..request };
+        node.handle(Now::default(), Event::Requests(ClientId(1), vec![request]));
+        let again = Response::new(1, Answer::Retry(wire::Unavailable::NoOwner));
+        assert!(node.turn(Now::default()).any(|it| matches!(it, Effect::Respond(_, it) if it == [again.clone()])));
+    }
+
+    #[test]
     fn a_decoy_with_its_short_id_does_not_keep_an_admins_token_valid() {
         let (mut tokens, mut decoy) = (Tokens::default(), token(1, false));
         decoy.fingerprint.0[0] = 2;
@@ -570,13 +661,14 @@ mod tests {
     }
 
     #[test]
-    fn a_checkpoint_alone_has_every_token_and_revocation() {
+    fn a_checkpoint_alone_has_every_token_and_revocation_and_the_lapse() {
         let limits = Limits { log_bytes: 0, ..Limits::default() };
         let config = Config { seeds: vec!["n2".into()], limits, ..testing::config("n1") };
         let mut node = testing::start(config, Recovery::default()).unwrap();
         [token(1, false), token(2, false), token(1, true)]
             .into_iter()
             .for_each(|token| node.tokens.learn(token.into(), &mut node.cx.env));
+        node.tokens.learn_lapse(Timestamp(5), &mut node.cx.env);
 
         let mut recovery = Recovery::default();
         for effect in [(); 2].iter().flat_map(|()| Vec::from_iter(node.turn(Now::default()))) {
@@ -584,6 +676,6 @@ mod tests {
                 recovery.replay(&bytes).unwrap();
             }
         }
-        assert_eq!(recovery.tokens.version(), version_after(&[(1, true), (2, false)]));
+        assert_eq!((recovery.tokens.version(), recovery.tokens.all().count()), (node.tokens.version(), 2));
     }
 }

@@ -13,6 +13,9 @@ fn since(message: &PeerMessage) -> Format {
     if let PeerMessage::Request(Request { op: Op::Peer(PeerOp::IsUnsealed { .. }), .. }) = message {
         return Format::V7;
     }
+    if let PeerMessage::Lapsed(_) = message {
+        return Format::V7;
+    }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
     let batches = entries.filter(|it| !it.changes_roster && !it.data.is_empty() && !node::is_about_backing(&it.data));
     let commands = batches.flat_map(|entry| {

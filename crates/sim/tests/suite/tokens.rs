@@ -115,3 +115,47 @@ fn a_leader_that_has_just_been_cut_off_gives_no_outcome_from_the_archive() {
     world.inject(Fault::Cut { from: Party::Client(0).into(), to: others, both_ways: true }).unwrap();
     assert!(!is_told(&mut world), "the token may have been revoked");
 }
+
+/// Bug 2430. The cluster has room for four tokens. The last node is cut off while one lapses, with a clock by which it has not expired.
+#[test]
+fn expired_tokens_make_room_and_neither_they_nor_revoked_ones_come_back() {
+    const REVOKED: u8 = 1;
+    let mut shape = Shape::plain(4);
+    (shape.limits.tokens, shape.limits.log_bytes, shape.limits.replace_after) = (4, 4 << 10, 3600 * SECOND);
+    let mut world = World::new(shape, 0, crate::fixtures::trace_level()).unwrap();
+    world.require_tokens();
+    world.run_for(5 * SECOND).unwrap();
+    let idle = (0..4).find(|&node| world.replicas(node).is_empty()).unwrap();
+    let gate = |world: &World, number| {
+        let (scopes, expires) = ([Scope::Read].into(), Some(world.date().plus(LIFETIME)));
+        Token { grant: Grant { scopes, expires, ..Grant::unlimited("gate") }, ..World::token(number, false) }
+    };
+    let busy = (idle + 1) % 4;
+    let puts = |world: &mut World, token: &Token| {
+        matches!(reply(world, ADMIN, World::put_token(busy, token.clone())), Reply::TokenPut(Ok(_)))
+    };
+    let reads = |world: &mut World, number| reply(world, number, Ask::Read(1.into())) == Reply::Read(Ok(None));
+    let first = [REVOKED, 2, GATE, 4].map(|number| gate(&world, number));
+    assert_eq!(first.each_ref().map(|token| puts(&mut world, token)), [true, true, true, false]);
+    assert!(puts(&mut world, &Token { revoked: true, ..first[0].clone() }));
+    world.run_for(SECOND).unwrap();
+    let outage = world.inject(kill(idle)).unwrap();
+    for number in 4..12 {
+        world.run_for(LIFETIME).unwrap();
+        let token = gate(&world, number);
+        assert!(puts(&mut world, &token) && reads(&mut world, number), "token {number} has found no room");
+    }
+    assert!(!puts(&mut world, &first[2]), "a token that had lapsed was made again");
+
+    world.inject(Fault::Clock { node: idle, skew_ms: -HOUR_MS, rate: 100 }).unwrap();
+    world.heal(outage).and_then(|()| world.run_for(5 * SECOND)).unwrap();
+    let outages = Vec::from_iter((0..4).map(|node| world.inject(kill(node)).unwrap()));
+    for outage in outages {
+        world.heal(outage).unwrap();
+    }
+    for node in 0..4 {
+        assert_eq!([REVOKED, GATE, 11].map(|it| world.is_revoked_at(node, it)), [Some(true), None, Some(false)]);
+    }
+    world.run_for(5 * SECOND).unwrap();
+    assert_eq!([REVOKED, GATE, 11].map(|it| reads(&mut world, it)), [false, false, true]);
+}

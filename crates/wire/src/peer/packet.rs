@@ -157,6 +157,8 @@ pub enum PeerMessage {
     LookForMe(u64),
     /// Since [`Format::V6`].
     Looked(Box<ScoutsReport>),
+    /// It comes before `Tokens`: see [`StandingOrder::Lapsed`](crate::StandingOrder::Lapsed). Since [`Format::V7`].
+    Lapsed(Timestamp),
 }
 
 types::extensible! {

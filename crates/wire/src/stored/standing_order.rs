@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use types::Timestamp;
 
 use crate::{Addr, ClusterId, Fingerprint, NodeRecord, Settings, Token};
 
@@ -13,6 +14,8 @@ pub enum StandingOrder {
     Settings(ClusterId, Settings),
     Node(ClusterId, NodeRecord),
     Token(Arc<Token>),
+    /// The tokens that expire by this time, and are not revoked, are forgotten. Since [`Format::V7`](crate::Format::V7).
+    Lapsed(Timestamp),
 }
 
 /// What a standing order is about. It replaces any earlier one with the same subject.
@@ -23,6 +26,7 @@ pub enum Subject {
     Token(Fingerprint),
     /// It is apart from its token, so that nothing replaces it.
     Revocation(Fingerprint),
+    Lapsed,
 }
 
 impl StandingOrder {
@@ -32,6 +36,7 @@ impl StandingOrder {
             StandingOrder::Node(cluster, record) => Subject::Node(*cluster, record.addr.clone()),
             StandingOrder::Token(token) if token.revoked => Subject::Revocation(token.fingerprint),
             StandingOrder::Token(token) => Subject::Token(token.fingerprint),
+            StandingOrder::Lapsed(_) => Subject::Lapsed,
         }
     }
 

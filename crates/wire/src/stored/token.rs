@@ -50,6 +50,11 @@ pub struct Token {
 }
 
 impl Token {
+    /// Whether it may be forgotten once this time has passed. A revocation never is.
+    pub fn lapses_by(&self, time: Timestamp) -> bool {
+        !self.revoked && self.grant.expires.is_some_and(|expiry| expiry <= time)
+    }
+
     /// With only its name and scopes, which is all that matters of a revoked one.
     pub fn bare(&self) -> Token {
         let grant = Grant { scopes: self.grant.scopes.clone(), ..Grant::unlimited(&self.grant.name) };

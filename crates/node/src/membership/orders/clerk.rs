@@ -10,8 +10,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use ledger::{Command, Key, Shard};
-use wire::{Answer, ClusterId, Denial, Intent, Op, PeerOp, StandingOrder, Subject, Token, Unavailable};
+use ledger::{Command, Key, Shard, Timestamp};
+use wire::{Answer, ClusterId, Denial, Format, Intent, Op, PeerOp, StandingOrder, Subject, Token, Unavailable};
 
 use super::{
     Drains,
@@ -24,6 +24,7 @@ use crate::{
     context::{PendingRequest, RPC_TIMEOUT},
     env::Env,
     group::Group,
+    time::Clock,
 };
 
 /// The most tokens that one command takes from the node's own list. The largest takes about 2 KiB.
@@ -41,6 +42,8 @@ pub(crate) struct Clerk {
     revision: u64,
     /// How many of the node's changes of tokens it has looked at.
     token_changes: usize,
+    /// The time by which tokens had lapsed in that list.
+    lapsed: Option<Timestamp>,
 }
 
 impl Clerk {
@@ -93,9 +96,27 @@ impl Clerk {
         }
     }
 
+    /// A command that has expired tokens lapse, if a new one waits and lacks room. It comes before the next ordinary one.
+    pub fn make_room(&mut self, shard: &Shard, tokens: &Tokens, clock: &Clock, env: &Env) -> Option<Command> {
+        let token = new_token(self.unjudged.front()?)?;
+        if self.awaits_command(shard) || env.format < Format::V7 || !tokens.lacks_room_for(token, env) {
+            return None;
+        }
+        let until = tokens.next_lapse(clock.date(env.now)?, env).filter(|_| shard.serves(Key(0)))?;
+        let orders = shard.orders().since(0).flat_map(|text| StandingOrder::from_text(text));
+        let lapsing = orders.filter(|order| matches!(order, StandingOrder::Token(it) if it.lapses_by(until)));
+        let mut texts = BTreeMap::from_iter(lapsing.map(|order| (order.subject().bytes(), None)));
+        texts.insert(Subject::Lapsed.bytes(), Some(StandingOrder::Lapsed(until).text()));
+        self.revision = shard.orders().revision() + 1;
+        Some(Command::Supersede(texts))
+    }
+
     /// The next command, if there is anything to log or to answer.
     pub fn next_command(&mut self, group: &Group, tokens: &Tokens, hints: &Hints, env: &mut Env) -> Option<Command> {
         let shard = &group.shard;
+        if std::mem::replace(&mut self.lapsed, tokens.lapsed()) != tokens.lapsed() {
+            self.token_changes = 0;
+        }
         let is_idle = self.unjudged.is_empty() && self.token_changes == tokens.changes().len();
         if is_idle || shard.served().is_none() || self.awaits_command(shard) {
             return None;
@@ -114,6 +135,11 @@ impl Clerk {
         }
         while let Some(request) = self.unjudged.pop_front() {
             if self.judge_next(request, &mut texts, group, tokens, hints, env) {
+                break;
+            }
+            // Room is made only for the first request of a command.
+            if self.unjudged.front().and_then(new_token).is_some_and(|token| tokens.lacks_room_for(token, env)) {
+                env.wake_by(env.now);
                 break;
             }
         }
@@ -137,7 +163,7 @@ impl Clerk {
         let verdict = match &request.op {
             _ if tokens.is_revoked(request.token) => Verdict::Unchanged(Answer::Denied(Denial::Revoked)),
             Op::Peer(PeerOp::LogToken { token, .. }) => {
-                if let Some(refusal) = tokens.refusal(token) {
+                if let Some(refusal) = tokens.refusal(token, env) {
                     env.output.answer(request.caller, refusal);
                 } else if file_token(texts, token, &group.shard) {
                     self.judged.push((request, None));
@@ -157,6 +183,14 @@ impl Clerk {
         };
         self.judged.push((request, Some(verdict)));
         order.inspect(|order| file(texts, order)).is_some()
+    }
+}
+
+fn new_token(request: &PendingRequest) -> Option<&Token> {
+    if let Op::Peer(PeerOp::LogToken { token, .. }) = &request.op {
+        Some(&**token).filter(|it| !it.revoked)
+    } else {
+        None
     }
 }
 

@@ -45,6 +45,7 @@ pub(crate) fn heed(group: &Group, heeded: &mut u64, tokens: &mut Tokens, hints: 
             Ok(StandingOrder::Node(cluster, record)) if cluster == own => hints.adopt_node_record(record, env),
             Ok(StandingOrder::Settings(..) | StandingOrder::Node(..)) => {}
             Ok(StandingOrder::Token(token)) => tokens.learn(token, env),
+            Ok(StandingOrder::Lapsed(until)) => tokens.learn_lapse(until, env),
             Err(_) => return group.stop("an order is unreadable", env),
         }
     }

@@ -84,7 +84,13 @@ impl Node {
             AdminOp::TokenAt(node, _) | AdminOp::PutTokenAt(node, ..) if node != *own => RETRY,
             AdminOp::TokensAfter(after) => return self.show_in_turn(sender, View::TokensAfter(after)),
             AdminOp::TokenAt(_, id) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
-            AdminOp::PutTokenAt(_, token, _) if let Some(refusal) = self.tokens.refusal(&token) => refusal,
+            // The leader that logs a new token judges it, and may make room.
+            AdminOp::PutTokenAt(_, token, _)
+                if token.revoked
+                    && let Some(refusal) = self.tokens.refusal(&token, &self.cx.env) =>
+            {
+                refusal
+            }
             AdminOp::PutTokenAt(_, token, seen)
                 if let Caller::Client(client, callers_token, request) = sender.caller =>
             {
