@@ -2,10 +2,10 @@
 //!
 //! **Invariant:** "no such object" and an empty object never come from a [gateway] in front of the bucket.
 
-use std::{collections::BTreeSet, future::ready, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{TryStreamExt, stream::BoxStream};
+use futures_util::TryStreamExt;
 use ledger::Timestamp;
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
@@ -67,7 +67,7 @@ impl Bucket {
     }
 
     async fn is_listed_as_empty(&self, path: &Path) -> Result<bool, Error> {
-        let list = async || self.listed_from(path).try_filter(|it| ready(it.location == *path)).try_next().await;
+        let list = async || self.as_listed(path).await;
         Ok(await_listing(list, |listed| matches!(listed, Ok(None))).await?.is_some_and(|it| it.size == 0))
     }
 
@@ -160,15 +160,24 @@ impl Bucket {
         if source.to_string().contains("<Code>NoSuch") {
             return Ok(None);
         }
-        let next = self.listed_from(path).try_filter(|it| ready(it.location >= *path)).try_next().await?;
-        if next.is_some_and(|it| it.location == *path) { Ok(Some(result?)) } else { Ok(None) }
+        if self.as_listed(path).await?.is_some() { Ok(Some(result?)) } else { Ok(None) }
     }
 
-    /// The objects of its folder in order, from just before it on. A day's folder has too many to list them all.
-    fn listed_from(&self, path: &Path) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
-        let mut before = path.to_string();
+    /// A day's folder has too many objects to list them all. Some stores ignore where a listing is to start, so its prefix is the
+    /// whole name too.
+    async fn as_listed(&self, path: &Path) -> Result<Option<ObjectMeta>, Error> {
+        let whole = Path::from_iter(self.root.parts().chain(path.parts()));
+        let mut before = whole.to_string();
         before.pop();
-        self.objects.list_with_offset(path.parent().as_ref(), &before.into())
+        let mut options = PaginatedListOptions { offset: Some(before), ..Default::default() };
+        loop {
+            let page = self.pages.list_paginated(Some(whole.as_ref()), options).await?;
+            let next = page.result.objects.into_iter().find(|object| object.location >= whole);
+            if next.is_some() || page.page_token.is_none() {
+                return Ok(next.filter(|object| object.location == whole));
+            }
+            options = PaginatedListOptions { page_token: page.page_token, ..Default::default() };
+        }
     }
 }
 

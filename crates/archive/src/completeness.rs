@@ -7,7 +7,10 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashSet},
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use futures_util::future::try_join_all;
@@ -26,6 +29,29 @@ enum Scrutiny {
     Index,
     /// Every byte that a search could read.
     Contents,
+}
+
+/// The files that a backup's links lead to.
+#[derive(Default)]
+pub struct KnownFiles {
+    links: HashSet<(Key, u8, FileId)>,
+    files: HashSet<FileId>,
+    /// Whether those links lead to more, by forks that have been remade.
+    hides_any: bool,
+}
+
+impl KnownFiles {
+    pub fn is_of(&self, links: &[(Key, Link)]) -> bool {
+        self.links == links.iter().map(target).collect()
+    }
+
+    pub(crate) fn contains(&self, file: &FileId) -> bool {
+        self.files.contains(file)
+    }
+}
+
+fn target(&(bucket, link): &(Key, Link)) -> (Key, u8, FileId) {
+    (bucket, link.level, link.file)
 }
 
 /// For each level and file, the buckets that link there. The lowest level is taken first, which makes the walk depth-first, so
@@ -82,7 +108,6 @@ impl Archive {
         links: &[(Key, Link)],
         earlier: &[(Key, Link)],
     ) -> Result<(), Error> {
-        let target = |&(bucket, link): &(Key, Link)| (bucket, link.level, link.file);
         let shared: HashSet<_> = earlier.iter().map(target).collect();
         let unshared = |links: &[_]| Vec::from_iter(links.iter().copied().filter(|it| !shared.contains(&target(it))));
         let visit = |file, is_new: bool, buckets| async move {
@@ -105,39 +130,52 @@ impl Archive {
         walk(links, visit, drop).await.map(|_| lock(unreadable).clone())
     }
 
-    /// The files that these links lead to. It reads only forks, and passes over those that are lost.
-    /// It reads those only of the files that it `opens`.
-    pub(crate) async fn files_under(
-        &self,
-        links: impl IntoIterator<Item = (Key, Link)>,
-        opens: impl Fn(FileId) -> bool,
-    ) -> Result<HashSet<FileId>, Error> {
-        let opens = &opens;
+    /// What a backup's links lead to. It reads every fork of this cluster's own, and passes over those that are lost, so its time
+    /// grows with the ledger's age.
+    pub async fn files_of(&self, links: &[(Key, Link)]) -> Result<KnownFiles, Error> {
+        // An ancestor's files lead to none of this cluster's.
+        let (own, hides_any) = (&HashSet::<_>::from_iter(self.own_files().await?), &AtomicBool::new(false));
         let visit = |file, _, buckets: Vec<Key>| async move {
-            if !opens(file) {
-                return Ok(Vec::new());
+            if own.contains(&file)
+                && let Some(links) = self.unless_lost(|| self.visit(file, None, buckets.clone())).await?
+            {
+                return Ok(links);
             }
-            Ok(self.unless_lost(|| self.visit(file, None, buckets.clone())).await?.unwrap_or_default())
+            hides_any.fetch_or(!self.remade_links(file, &buckets).await?.is_empty(), Relaxed);
+            Ok(Vec::new())
         };
-        walk(links, visit, drop).await
+        let files = walk(links.iter().copied(), visit, drop).await?;
+        Ok(KnownFiles { links: links.iter().map(target).collect(), files, hides_any: hides_any.load(Relaxed) })
     }
 
-    /// The same, but it goes on through the forks that have been remade.
+    /// The files that these links lead to, through the forks of those that it `opens`, and through forks that have been remade.
     pub(crate) async fn all_files_under(
         &self,
         links: impl IntoIterator<Item = (Key, Link)>,
         opens: impl Fn(FileId) -> bool,
     ) -> Result<HashSet<FileId>, Error> {
-        let opens = &opens;
+        self.files_under_but(&KnownFiles::default(), Vec::from_iter(links), opens).await
+    }
+
+    /// The same, but it may leave out the `known` files.
+    pub(crate) async fn files_under_but(
+        &self,
+        known: &KnownFiles,
+        links: Vec<(Key, Link)>,
+        opens: impl Fn(FileId) -> bool,
+    ) -> Result<HashSet<FileId>, Error> {
+        let is_new = |link: &_| known.hides_any || !known.links.contains(&target(link));
+        let (opens, is_new) = (&opens, &is_new);
         let visit = |file, _, buckets: Vec<Key>| async move {
-            if opens(file)
-                && let Some(links) = self.unless_lost(|| self.visit(file, None, buckets.clone())).await?
-            {
-                return Ok(links);
-            }
-            self.remade_links(file, &buckets).await
+            let read = || self.visit(file, None, buckets.clone());
+            let mut links = match if opens(file) { self.unless_lost(read).await? } else { None } {
+                Some(links) => links,
+                None => self.remade_links(file, &buckets).await?,
+            };
+            links.retain(is_new);
+            Ok(links)
         };
-        walk(links, visit, drop).await
+        walk(Vec::from_iter(links.into_iter().filter(is_new)), visit, drop).await
     }
 
     /// Like `visit`, but a lost file that has been given up leads on only by its remade forks.

@@ -83,6 +83,7 @@ use crate::{
     reader::Reader,
     store::Store,
 };
+pub use completeness::KnownFiles;
 pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
 pub use listings::LISTING_TIMEOUT;

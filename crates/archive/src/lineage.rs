@@ -139,7 +139,7 @@ impl Archive {
     }
 
     /// The archive of the cluster that has replaced this one's, if any has.
-    pub(crate) async fn successor(&self) -> Result<Option<Archive>, Error> {
+    pub async fn successor(&self) -> Result<Option<Archive>, Error> {
         let fence = read_text(&self.store, FENCE).await;
         if fence.is_err() && self.store.is_folder(&FENCE.into()).await? {
             return Err(Error::FenceIsFolder(self.location.clone()));

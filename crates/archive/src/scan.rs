@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{FileId, Key, Link, Record, WholeFile};
 
 use crate::{
-    Archive, Error,
+    Archive, Error, KnownFiles,
     columns::{self, RowGroup},
     compute, day_named,
     index::{Group, Index},
@@ -21,18 +21,13 @@ const MAX_REQUESTS: usize = 16;
 impl Archive {
     /// The files that this cluster has written and a backup's links do not lead to, whether or not any shard has named them. They have
     /// every archived record from after the backup's cut. The store's dates only order them.
-    pub async fn files_beyond(&self, links: impl IntoIterator<Item = (Key, Link)>) -> Result<Vec<FileId>, Error> {
-        let own = self.own_files().await?;
-        // An ancestor's files lead to none of this cluster's.
-        let listed = HashSet::<_>::from_iter(own.iter().copied());
-        let known = self.files_under(links, |file| listed.contains(&file)).await?;
-        Ok(own.into_iter().filter(|file| !known.contains(file)).collect())
+    pub async fn files_beyond(&self, known: &KnownFiles) -> Result<Vec<FileId>, Error> {
+        Ok(self.own_files().await?.into_iter().filter(|file| !known.contains(file)).collect())
     }
 
     /// The files from beyond a backup's links that the archive lacks, as far as these `later` ones name them, or nodes have missed them.
-    pub async fn gaps_beyond(&self, links: &[(Key, Link)], later: &[WholeFile]) -> Result<Vec<FileId>, Error> {
+    pub async fn gaps_beyond(&self, known: &KnownFiles, later: &[WholeFile]) -> Result<Vec<FileId>, Error> {
         let own = HashSet::<_>::from_iter(self.own_files().await?);
-        let known = self.files_under(links.iter().copied(), |file| own.contains(&file)).await?;
         let named = later.iter().flat_map(|file| &file.rows).filter_map(|row| row.previous);
         let mut gaps = Vec::new();
         for file in BTreeSet::from_iter(named.chain(self.list_missing().await?)) {
@@ -77,11 +72,10 @@ impl Archive {
     }
 
     /// The files that the `linked` links lead to and the `known` ones do not, and that neither this archive nor an ancestor can give.
-    pub async fn files_missing(&self, known: &[(Key, Link)], linked: &[(Key, Link)]) -> Result<Vec<FileId>, Error> {
+    pub async fn files_missing(&self, known: &KnownFiles, linked: &[(Key, Link)]) -> Result<Vec<FileId>, Error> {
         let own = HashSet::<_>::from_iter(self.own_files().await?);
-        let is_own = |file| own.contains(&file);
-        let (known, mut missing) = (self.files_under(known.iter().copied(), is_own).await?, Vec::new());
-        for file in self.all_files_under(linked.iter().copied(), is_own).await? {
+        let mut missing = Vec::new();
+        for file in self.files_under_but(known, linked.to_vec(), |file| own.contains(&file)).await? {
             if !own.contains(&file) && !known.contains(&file) && self.reader.index(file).await.is_err() {
                 missing.push(file);
             }

@@ -1,23 +1,31 @@
 //! The shipped log: `log/waybills/BLOCK/NUMBER`, and `log/segments/BLOCK/NUMBER-NAME`. A *block* has a thousand numbers, so no listing
 //! is long. Each object is [sealed].
 //!
-//! **Invariant:** no object of a cluster's own archive is ever replaced. Trimming deletes only whole blocks, oldest first, and none that a whole cut needs which
+//! **Invariant:** no waybill or segment of a cluster's own archive is ever replaced. Trimming deletes only whole blocks, oldest first, and none that a whole cut needs which
 //! is to be kept.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
+use futures_util::future::join_all;
 use ledger::Timestamp;
 use object_store::path::Path;
-use wire::{Format, Formats, SegmentId, Waybill};
+use wire::{Base, Format, Formats, SegmentId, Waybill};
 
 use crate::{
     Archive, Error, compute,
     folder::Pace,
+    notes::encode_note,
+    reel::Reel,
     sealed::{self, seal},
     store::Overwrite,
 };
 
 const WAYBILLS: &str = "log/waybills";
 const SEGMENTS: &str = "log/segments";
+const IDLE: Reel = Reel("log/idle");
+/// The waybills that a check reads at once, beside a node's other work.
+const MAX_CHECKS: usize = 4;
 /// The waybills in one block.
 pub const LOG_BLOCK: u64 = 1000;
 
@@ -114,6 +122,50 @@ impl Archive {
                 // The log begins afresh after a damaged waybill.
                 (None, Some(earlier)) => until = Timestamp(earlier),
                 (None, None) => break,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Notes that the cut of this waybill has all that was confirmed before `until`.
+    pub async fn note_idle(&self, waybill: u64, until: Timestamp) -> Result<(), Error> {
+        self.verify().await?;
+        IDLE.write(self, encode_note(&(waybill, until)), true).await
+    }
+
+    /// The time of the last such note, if it is of this waybill.
+    pub async fn idle_until(&self, waybill: u64) -> Option<Timestamp> {
+        let (noted, until): (u64, Timestamp) = IDLE.read(self).await.ok()?;
+        (noted == waybill).then_some(until)
+    }
+
+    /// The last waybill that a replay up to this one needs, and that is lost or damaged, or has lost a segment. With what is wrong.
+    pub async fn last_hole_in_log(&self, newest: u64) -> Result<Option<(u64, Error)>, Error> {
+        let target = match self.waybill(newest).await {
+            Err(hole @ Error::BadLog(_)) => return Ok((newest > 0).then_some((newest, hole))),
+            target => target?,
+        };
+        let mut listed = BTreeSet::new();
+        for block in target.first_needed() / LOG_BLOCK..=newest / LOG_BLOCK {
+            listed.extend(self.store.objects(&folder(SEGMENTS, block).into()).await?.into_iter().map(|it| it.path));
+        }
+        let check = async |number| {
+            let waybill = self.waybill(number).await?;
+            let legs = waybill.legs_for(&target).map(|(_, leg)| leg);
+            let segments = legs.flat_map(|leg| leg.base.into_iter().flat_map(Base::segments).chain(leg.segments()));
+            // A listing may lack a new object.
+            for path in Vec::from_iter(segments.map(segment_path).filter(|path| !listed.contains(path))) {
+                self.store.size(&path).await?.ok_or_else(|| missing(&path))?;
+            }
+            Ok(())
+        };
+        let numbers = Vec::from_iter((target.first_needed()..=newest).rev());
+        for numbers in numbers.chunks(MAX_CHECKS) {
+            for (&number, checked) in numbers.iter().zip(join_all(numbers.iter().map(|&it| check(it))).await) {
+                match checked {
+                    Err(hole @ Error::BadLog(_)) => return Ok(Some((number, hole))),
+                    checked => checked?,
+                }
             }
         }
         Ok(None)

@@ -106,6 +106,9 @@ pub struct Promotion {
     pub backup: String,
     /// None if nothing is lost.
     pub lost_from: Option<Timestamp>,
+    /// The time until which a roll of the primary's log gives the same cut. None if an earlier version has promoted.
+    #[serde(default)]
+    pub cut_ended: Option<Timestamp>,
 }
 
 /// It [stands](crate::Orders) only while its command runs, so it is never carried out later.

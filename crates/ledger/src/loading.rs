@@ -78,6 +78,7 @@ impl Shard {
                 // The group may have taken later cuts meanwhile, in which it served nothing.
                 let (taken, is_paused, held_back, leap) =
                     (self.cuts.number, self.is_to_begin_paused(), self.is_to_hold_back(), self.planned_leap());
+                let planned = Vec::from_iter(self.cursors.peaks());
                 self.adopt(ending).or(Err(Refusal::Impossible))?;
                 self.cuts.number = self.cuts.number.max(taken);
                 self.keep_only(plan.marker);
@@ -95,6 +96,10 @@ impl Shard {
                 }
                 if is_paused {
                     self.books(at)?.pause(at);
+                }
+                // Of the cursors that the restore has set, only those of siblings' feeds are still below their plan.
+                for (stream, cursor) in planned.into_iter().filter(|_| leap.is_some()) {
+                    self.cursors.raise(stream, plan.marker.prefix, cursor);
                 }
                 return Ok(Applied::Done);
             }

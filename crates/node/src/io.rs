@@ -270,6 +270,8 @@ pub enum ArchiveResult {
     WaybillWritten(Option<bool>),
     /// The highest number that is taken, or 0, and that waybill unless it is damaged. None if the read has failed.
     WaybillRead(Option<(u64, Option<std::sync::Arc<wire::Waybill>>)>),
+    /// Unasked: the archive has lost this waybill or one of its segments, and no later one that a roll needs.
+    LogLacks(u64),
     /// With those that the archive had before.
     RevocationsWritten(Result<BTreeSet<Fingerprint>, String>),
     /// All the revocations that were listed there. None if the fence is away, or closed.

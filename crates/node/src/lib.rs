@@ -70,5 +70,8 @@ pub use replica::{
     recovery::Recovery,
     replay::{CaughtUp, Damaged, Replay},
 };
-pub use shipping::replay::{Follower, check_cut, ledger_at, note_files};
+pub use shipping::{
+    replay::{Follower, check_cut, ledger_at, note_files},
+    rounds::LogEnd,
+};
 pub use tokens::store::{KeyedHash, Tokens};

@@ -157,9 +157,9 @@ async fn list(archive: &Archive) -> Result<()> {
     Ok(())
 }
 
-/// A backup is deleted only if `keep` intact ones have later cuts, were not written before it, and lack no history that it does
-/// not lack too. Its name may come from a wrong clock, and is no reason to delete it. Cuts alone would do, but for a cluster that
-/// has gone on from old folders.
+/// A backup is deleted only if `keep` intact ones have later cuts and names, were not written before it, and lack no history that it
+/// does not lack too. None of those proves an order by itself: a name may come from a wrong clock, a roll writes an old cut late, and
+/// cuts' numbers fall if a cluster goes on from old folders, or forgets those that no shard has logged.
 async fn prune(archive: &Archive, keep: u32) -> Result<()> {
     if let Some(reason) =
         replacements_need(archive).await.unwrap_or_else(|error| Some(format!("cannot be read: {error:#}")))
@@ -168,8 +168,8 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
     }
     let restored = restored_from(archive).await.context("the backup that the ledger was restored from is unknown")?;
     let now = Timestamp(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
-    // When each of the kept backups was written that can stand in for the next.
-    let mut substitutes: Vec<Timestamp> = Vec::new();
+    // The kept backups that can stand in for the next, each with when it was written.
+    let mut substitutes: Vec<(BackupName, Timestamp)> = Vec::new();
     let (mut kept, mut later, mut oldest) = (0, None, None::<Timestamp>);
     // One that is dated in the future shows that some clock is wrong, and is left for the operator to judge.
     for (name, state) in inspect_all(archive).await?.into_iter().rev().filter(|(name, _)| name.0 <= now) {
@@ -184,10 +184,10 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
             substitutes.clear();
         }
         // Only what is older than the backups that are kept is ever deleted: a bad one may be all that there is.
-        if substitutes.iter().filter(|later| **later >= written).count() < keep as usize {
+        if substitutes.iter().filter(|later| later.0 > name && later.1 >= written).count() < keep as usize {
             // Another run of a salvage needs the backup before it.
             if intact.is_some() && !archive.is_salvaged(name).await? {
-                substitutes.push(written);
+                substitutes.push((name, written));
                 kept += 1;
                 oldest = Some(oldest.map_or(name.0, |other| other.min(name.0)));
             }

@@ -143,11 +143,15 @@ impl Args {
         backup.manifest.policy.autoscale &= !self.no_autoscale;
         backup.manifest.policy.backup_every.take_if(|_| self.no_backups);
         let replicas = self.replicas.unwrap_or(backup.manifest.cluster_config.replicas);
-        println!("Copies of each shard: {replicas}. The cluster serves once it has nodes on that many machines.");
+        let or_most = if self.replace.is_some() { ", or after a wait on most of them" } else { "" };
+        println!(
+            "Copies of each shard: {replicas}. The cluster serves once it has nodes on that many machines{or_most}."
+        );
         self.nodes.inspect(|nodes| println!("No shard is loaded until {nodes} nodes have joined."));
         let is_salvaged = source.is_salvaged(name).await?;
-        // A salvage has paused the ranges that may have lost anything.
-        if self.replace.is_some() && !(self.paused || self.judge_afresh || is_salvaged) {
+        // A salvage has paused the ranges in which its own cluster may have lost anything. It knows nothing of a later cluster.
+        let is_covered = is_salvaged && self.replace == Some(ClusterId(source.cluster()));
+        if self.replace.is_some() && !(self.paused || self.judge_afresh || is_covered) {
             successor.opening = Opening::ToNewKeys;
         }
         let wait = successor.found(&source, &backup).await?;

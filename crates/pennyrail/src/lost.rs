@@ -83,10 +83,11 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
     // The cluster may still be at work. What its shards had forgotten by this time is in the files that are listed afterwards.
     let Latest { followers, damage } = Latest::replay(archive, |_, _| true, &|_, _, _| ()).await?;
     let (links, mut files) = (Vec::from_iter(ledger.shards().iter().flat_map(Shard::links)), Vec::new());
-    for file in archive.files_beyond(links.iter().copied()).await? {
+    let known = archive.files_of(&links).await?;
+    for file in archive.files_beyond(&known).await? {
         files.push(archive.whole_file(file).await?);
     }
-    let mut gaps = BTreeSet::from_iter(archive.gaps_beyond(&links, &files).await?);
+    let mut gaps = BTreeSet::from_iter(archive.gaps_beyond(&known, &files).await?);
     let mut latest_links = Vec::new();
     for (_, mut follower) in followers.into_values() {
         let shard = follower.shard().context("a shipped shard has not been loaded")?;
@@ -94,7 +95,7 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
         files.extend(WholeFile::remembered_by(shard));
     }
     // No later file names the newest.
-    gaps.extend(archive.files_missing(&links, &latest_links).await?);
+    gaps.extend(archive.files_missing(&known, &latest_links).await?);
     let mut records = in_causal_order(files);
     // A payment needs its payee's opening, which only their dates would put before it.
     records.sort_by_key(|it| {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail};
-use archive::{Archive, Error};
+use archive::{Archive, Error, KnownFiles};
 use indicatif::HumanCount;
 use ledger::{Key, Link, Shard, Timestamp};
 use server::roll::{NamedFiles, Rolled, Stopped};
@@ -30,6 +30,8 @@ pub async fn run(archive: &Archive, until: Option<SystemTime>) -> Result<()> {
         return Err(anyhow!("the shipped log {cause}. Restore one of `pennyrail backups list` instead"));
     };
     let (ended, later) = (target.time, archive.waybill_at(until.unwrap_or(Timestamp(u64::MAX))).await?);
+    // An idle ledger's last cut holds for a later time than its own.
+    let idle_until = archive.idle_until(target.number).await.map(|it| until.map_or(it, |until| until.min(it)));
     let (bar, last_line) = (restore::progress_bar(), Mutex::new(None::<Instant>));
     let progress = |what, done, total| {
         restore::show(&bar)(what, done, total);
@@ -60,7 +62,7 @@ pub async fn run(archive: &Archive, until: Option<SystemTime>) -> Result<()> {
         checked => checked?,
     };
 
-    let (began, ended_at) = (rfc3339(began), rfc3339(ended));
+    let [began, ended_at] = [began, ended].map(|time| rfc3339(idle_until.map_or(time, |it| it.max(time))));
     lines.push(format!("Requests from {began} on may be lost. The backup has all that were confirmed before that, and none from after {ended_at}."));
     if until.is_none()
         && let (newest, None) = archive.newest_waybill().await?
@@ -77,7 +79,7 @@ pub async fn run(archive: &Archive, until: Option<SystemTime>) -> Result<()> {
 /// The time of the last whole cut before any missing file was named.
 async fn last_cut_with_history(archive: &Archive, named: &NamedFiles) -> Result<Option<Timestamp>> {
     let link = |&file| (Key(0), Link { file, level: 0, start: 0, dates: None, times: None });
-    let missing = archive.files_missing(&[], &Vec::from_iter(named.keys().map(link))).await?;
+    let missing = archive.files_missing(&KnownFiles::default(), &Vec::from_iter(named.keys().map(link))).await?;
     Ok(missing.iter().filter_map(|file| named.get(file).copied()).min().flatten())
 }
 

@@ -121,7 +121,7 @@ impl Follow {
             crate::heap::keep_warm();
             return self.node.run();
         }
-        let secrets_tag = self.node.rehearse()?.secrets_tag();
+        let membership = self.node.rehearse()?;
         let archive = &place.archive();
         let fence = &FencePlan { place: place.fence.clone(), lease: self.lease.or(Some(wire::DEFAULT_LEASE)) };
         let wishes = format!("standby {:?}", (archive, &fence.place, &self.copy.copy));
@@ -147,7 +147,7 @@ impl Follow {
                     self.from.clone(),
                     self.copy.copy.clone(),
                     successor,
-                    secrets_tag,
+                    membership,
                     self.node.join.clone(),
                 )
                 .await?
@@ -423,7 +423,7 @@ async fn command(copy: &Archive, order: StandbyOrder, stop: &AtomicBool) -> Resu
 }
 
 /// The new cluster ships a whole cut only once every shard has been loaded.
-async fn await_service(Promotion { cluster, archive, backup, lost_from }: Promotion) -> Result<()> {
+async fn await_service(Promotion { cluster, archive, backup, lost_from, cut_ended }: Promotion) -> Result<()> {
     say(format!("The primary is fenced. Cluster {cluster:016x} has replaced it, from backup {backup}."));
     say(
         "It serves once the old leases have ended, and its nodes have loaded the ledger. Ending this command changes nothing.",
@@ -447,8 +447,12 @@ async fn await_service(Promotion { cluster, archive, backup, lost_from }: Promot
     say(match lost_from {
         None => "It serves, and nothing has been lost.".into(),
         Some(lost_from) => format!(
-            "It serves. Requests from {} on may be lost.\n{}",
+            "It serves. Requests from {} on may be lost.\n{}{}",
             rfc3339(lost_from),
+            cut_ended.map_or_else(String::new, |time| format!(
+                "If the primary's archive survives, list them there from the backup of `pennyrail backups roll --until {}`.\n",
+                rfc3339(time)
+            )),
             crate::restore::OLD_KEYS_WAIT
         ),
     });

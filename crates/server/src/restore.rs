@@ -23,6 +23,7 @@ use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Man
 use crate::{
     ArchivePlace, DataFolder, FencePlan,
     copies::{damaged, read_copy},
+    siblings::Siblings,
 };
 
 /// A backup that has been read into memory, and whose money adds up.
@@ -107,11 +108,17 @@ pub async fn sequences(source: &Archive, name: BackupName) -> Result<Vec<(Accoun
     Ok(sequences)
 }
 
+/// What a backup's shards lead to in the archive, for the keys that they serve.
+pub(crate) async fn links_of(source: &Archive, manifest: &Manifest) -> Result<Vec<(Key, Link)>, Error> {
+    let keep = |shard: Shard| Vec::from_iter(shard.links().filter(|(bucket, _)| shard.serves(*bucket)));
+    Ok(read_shards(source, manifest, keep, &|_, _, _| ()).await?.concat())
+}
+
 /// Gives what `keep` makes of each shard, in the manifest's order. They are decoded side by side, one for each core.
-async fn read_shards<T: Send + 'static>(
+pub(crate) async fn read_shards<T: Send + 'static>(
     source: &Archive,
     manifest: &Manifest,
-    keep: fn(Shard) -> T,
+    keep: impl Fn(Shard) -> T + Copy + Send + 'static,
     progress: Progress<'_>,
 ) -> Result<Vec<T>, Error> {
     let (total, done) = (source.size_of_parts(manifest).await?, AtomicU64::new(0));
@@ -175,6 +182,7 @@ impl Successor<'_> {
             let holds_back = opening == Opening::ToNewKeys && config.formats.newest >= Format::V7;
             let until = if holds_back { Some(self.time().await?.plus(wait)) } else { None };
             let may_lose = replaces.is_some() && drained_link.is_none() && config.formats.newest >= Format::V7;
+            let siblings = Siblings::find(source, &manifest, replaces.filter(|_| may_lose)).await;
             let prepare = |shard: &mut Shard| {
                 match until {
                     Some(until) => shard.begin_holding_back(until),
@@ -183,6 +191,7 @@ impl Successor<'_> {
                 }
                 if may_lose {
                     shard.begin_above_lost_versions(cluster.0);
+                    siblings.prepare(shard);
                 }
             };
             let found = || startup::found_restored(disk, config, cluster_config, &manifest, outlines, nodes, prepare);

@@ -13,7 +13,7 @@ use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledger::{FileId, GroupId, HashSecret, Invalid, Key, Link, Outline, Restored, Shard, Timestamp};
 use node::{Follower, ledger_at};
 use tokio::task::spawn_blocking;
-use wire::{BackupName, Formats, Leg, Manifest, SegmentId, Tip, Token, TokenList, Waybill, WholeCut};
+use wire::{BackupName, Leg, Manifest, SegmentId, Tip, Token, TokenList, Waybill, WholeCut};
 
 use crate::{new_backup::write_shards, restore::Progress};
 
@@ -199,8 +199,9 @@ impl Rolled {
     }
 
     /// Writes the backup, unless an earlier roll has. Its name is the time before which it has every confirmed request.
+    /// It has the cluster's format, so the previous version can restore it until an upgrade is finished.
     pub async fn write(self, archive: &Archive, progress: Progress<'_>) -> Result<BackupName, Error> {
-        let Rolled { waybill: Waybill { cluster_config, policy, .. }, cut, ledger, tokens, .. } = self;
+        let Rolled { waybill: Waybill { format, cluster_config, policy, .. }, cut, ledger, tokens, .. } = self;
         let (taken, mut name) = (archive.backups().await?, BackupName(cut.began));
         while taken.contains(&name) {
             let is_same = archive.manifest(name).await.is_ok_and(|manifest| manifest.cut == cut.number);
@@ -211,7 +212,6 @@ impl Rolled {
         }
         let write_part = async |part, slices| archive.write_rolled_part(part, slices).await;
         let shards = write_shards(ledger, name, write_part, progress).await?;
-        let format = Formats::OF_THIS_BUILD.newest;
         archive
             .write_rolled_manifest(&Manifest { format, name, cluster_config, cut: cut.number, shards, policy, tokens })
             .await?;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error, Fence, Location};
+use archive::{Archive, Error, Fence, KnownFiles, Location};
 use client::{Client, Survivors};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledger::{
@@ -23,7 +23,7 @@ use wire::{BackupName, Format, Manifest, Origin, StoredCopy, Tip};
 use crate::{
     copies::{read_copy, usable},
     new_backup::write_shards,
-    restore::Progress,
+    restore::{Progress, links_of},
     roll::Latest,
 };
 
@@ -38,6 +38,8 @@ pub struct Plan {
     /// None if the cluster is of a format that needs none, and has none.
     fence: Option<Fence>,
     without_backup: bool,
+    /// Those of the latest backup. They are found before the halt, while the other shards serve.
+    known: KnownFiles,
 }
 
 /// A salvage whose backup is complete.
@@ -77,16 +79,20 @@ impl Plan {
             if let Some(fence) = &fence {
                 fence.place().is_barred(fence.state()).await?;
             }
+            let mut known = KnownFiles::default();
             if let Some(config) = survivors.0.iter().find_map(|node| node.status.cluster_config) {
                 let backup =
                     latest_backup(&archive, config.origin).await.context("the latest backup cannot be read")?;
                 let has_every_key = backup.is_some() || config.origin == Origin::Empty || survivors.hold_every_key();
                 ensure!(has_every_key || without_backup, NO_STATE);
+                if let Some((place, manifest)) = backup {
+                    known = archive.files_of(&links_of(&place, &manifest).await?).await?;
+                }
             }
-            Ok((archive, location, fence))
+            Ok((archive, location, fence, known))
         };
-        let (archive, location, fence) = check.await.context("this has changed nothing")?;
-        Ok(Plan { survivors, archive, location, fence, without_backup })
+        let (archive, location, fence, known) = check.await.context("this has changed nothing")?;
+        Ok(Plan { survivors, archive, location, fence, without_backup, known })
     }
 
     /// Ends the cluster, and writes the backup. `describe` makes the report that is kept beside it.
@@ -135,6 +141,7 @@ impl Plan {
             backup,
             without_backup: self.without_backup,
             own_files,
+            known: std::mem::take(&mut self.known),
             inherited: None,
             cluster_config,
             progress,
@@ -150,6 +157,7 @@ impl Plan {
             if !has_lost_more || !archive.remake_forks(salvaged.ledger.shards(), &lost, ending.max_depth).await? {
                 break salvaged;
             }
+            evidence.known = KnownFiles::default();
         };
         report.unreadable = lost;
 
@@ -227,10 +235,21 @@ struct Stored<'a> {
     backup: Option<(Archive, Manifest)>,
     without_backup: bool,
     own_files: HashSet<FileId>,
+    known: KnownFiles,
     /// The ancestors' history up to this cluster's beginning, if some keys have no other state.
     inherited: Option<Vec<FileId>>,
     cluster_config: wire::ClusterConfig,
     progress: Progress<'a>,
+}
+
+impl Stored<'_> {
+    /// The cluster may have finished another backup before it halted.
+    fn know(&mut self, links: &[(Key, Link)]) -> Result<()> {
+        if !self.known.is_of(links) {
+            self.known = Handle::current().block_on(self.archive.files_of(links))?;
+        }
+        Ok(())
+    }
 }
 
 impl Evidence for Stored<'_> {
@@ -271,8 +290,9 @@ impl Evidence for Stored<'_> {
     }
 
     fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>> {
+        self.know(known)?;
         Handle::current().block_on(async {
-            let own = self.archive.files_beyond(known.iter().copied()).await?;
+            let own = self.archive.files_beyond(&self.known).await?;
             let inherited = self.inherited.iter().flatten().map(|&file| (file, false));
             let files = Vec::from_iter(inherited.chain(own.into_iter().map(|file| (file, true))));
             let archive = self.archive;
@@ -294,7 +314,8 @@ impl Evidence for Stored<'_> {
     }
 
     fn missing(&mut self, known: &[(Key, Link)], linked: &[(Key, Link)]) -> Result<Vec<FileId>> {
-        Ok(Handle::current().block_on(self.archive.files_missing(known, linked))?)
+        self.know(known)?;
+        Ok(Handle::current().block_on(self.archive.files_missing(&self.known, linked))?)
     }
 
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>> {

@@ -279,3 +279,31 @@ fn a_standbys_report_outlasts_a_limit_on_versions_and_keeps_its_name_for_earlier
         assert!(copy.is_standbys().await.unwrap() && copy.store.objects(&"standby".into()).await.unwrap().len() < 40);
     });
 }
+
+/// Bug 2371. One place is away as the leap is noted, and the other as a node that has restarted asks.
+#[test]
+fn no_node_is_told_that_there_was_no_leap_while_its_note_is_out_of_reach() {
+    for first_is_away_first in [false, true] {
+        simulate(0, async {
+            let (world, leap) = (World::default(), ledger::Leap { watch: 1, jumped: 9000, jumped_lately: 9000, at: 1 });
+            world.found().await;
+            let fence = FenceChange { place: Some(at("first")), ..FenceChange::default() };
+            let archive = Archive::open(at(&archive_of(FOUNDER))).await.unwrap();
+            Fence::find_original(&archive).await.unwrap().change(&fence).await.unwrap();
+            world.set_second(archive_of(FOUNDER), SecondPlace::At(at("second"))).await.unwrap();
+            let archive = at(&archive_of(FOUNDER));
+            let bearings =
+                Bearings { cluster: FOUNDER, archive, hint: None, is_restored: false, may_lack_fence: false };
+            let share = async |away: Option<&str>, new| {
+                cloud(|it| it.hung = away.into_iter().map(String::from).collect());
+                let mut lookout = Lookout::default();
+                assert!(matches!(lookout.look(&bearings).await, Ok(Verdict::Lease(_))));
+                lookout.share_leaps(new).unwrap().await.ok()
+            };
+            let [one, other] = if first_is_away_first { ["first", "second"] } else { ["second", "first"] };
+            share(Some(one), Some(leap)).await;
+            assert!(share(Some(other), None).await.is_none_or(|kept| kept.contains(&leap)));
+            assert!(share(None, None).await.unwrap().contains(&leap));
+        });
+    }
+}

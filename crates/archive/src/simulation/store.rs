@@ -215,7 +215,10 @@ impl ObjectStore for Server {
 #[async_trait::async_trait]
 impl PaginatedListStore for Server {
     async fn list_paginated(&self, prefix: Option<&str>, _: PaginatedListOptions) -> Result<PaginatedListResult> {
-        let result = self.list_with_delimiter(prefix.map(Path::from).as_ref()).await?;
+        let prefix = prefix.unwrap_or_default();
+        let folder = prefix.rsplit_once('/').map(|(folder, _)| Path::from(folder));
+        let mut result = self.list_with_delimiter(folder.as_ref()).await?;
+        result.objects.retain(|object| object.location.as_ref().starts_with(prefix));
         Ok(PaginatedListResult { result, page_token: None })
     }
 }

@@ -168,10 +168,9 @@ async fn a_page_in_place_of_the_owner_does_not_show_that_there_is_no_archive() {
     assert!(matches!(owner, Err(Error::BadLineage(..))), "{owner:?}");
 }
 
-/// Its first page ends before the object, whatever it is asked to start after. The rest of a busy day would outlast a read.
+/// Bug 113. Its first page ends before the object, whatever it is asked to start after. The rest of a busy day would outlast a read.
 #[tokio::test]
-#[should_panic(expected = "a bare 404 took more than a page")]
-async fn known_bug_113_a_bare_404_takes_one_page_at_a_store_that_ignores_where_to_start() {
+async fn a_bare_404_takes_one_page_at_a_store_that_ignores_where_to_start() {
     let parent = behind(|line, _| match line.contains("list-type") && !line.contains("continuation") {
         true if line.contains("prefix=ancestors") => (200, "<ListBucketResult></ListBucketResult>".into()),
         true => (200, list_of("a", 1, true)),

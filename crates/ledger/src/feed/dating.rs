@@ -101,6 +101,12 @@ impl Shard {
         }
     }
 
+    /// The same, for a shard that has yet to be loaded, and a cluster that it does not descend from.
+    pub fn begin_sharing_with(&mut self, cluster: u64, until: FeedTime) {
+        let keys = self.loading().expect("the shard has been loaded").plan.marker.prefix;
+        self.cursors.raise(ending(cluster), keys, until.0);
+    }
+
     /// The same for a salvaged shard, whose records are that cluster's only up to the present that these cursors have.
     pub(crate) fn end_feed_at(&mut self, cluster: u64, committed: &crate::Cursors) {
         if let Some(served) = self.served() {

@@ -81,7 +81,8 @@ fn a_hold_is_restored_with_its_timer() {
 fn unloaded(shard: &mut Shard) -> (Shard, Vec<Command>) {
     let copy = shard.start_backup(1);
     shard.step_backup(copy, u32::MAX);
-    shard.run(Command::Cut(1)).unwrap();
+    let cut = shard.cut_number() + 1;
+    shard.run(Command::Cut(cut)).unwrap();
     let mut portions = Vec::new();
     for mut slice in shard.take_backup_slices(copy).into_iter().map(|slice| slice.contents) {
         while !slice.is_empty() {
@@ -92,7 +93,7 @@ fn unloaded(shard: &mut Shard) -> (Shard, Vec<Command>) {
         }
     }
     let (marker, size) = (shard.marker().unwrap(), shard.size());
-    let plan = LoadPlan { marker, size, cluster: 1, cut: 1, copy: 1, parts: 1, nodes: None };
+    let plan = LoadPlan { marker, size, cluster: 1, cut, copy: 1, parts: 1, nodes: None };
     (Shard::unloaded(plan, DEPTH, SECRET), portions)
 }
 

@@ -1412,3 +1412,12 @@ fn a_closing_from_beyond_a_missing_file_comes_after_that_files_rebuilt_payments(
         assert!(paid.is_some() && paid < records.iter().position(|it| it.fact == Fact::Closed), "{records:?}");
     }
 }
+
+/// The same evidence, if the clocks were right and the hold's minute had passed before the salvage.
+#[test]
+#[should_panic(expected = "is held for its whole lifetime again")]
+fn known_bug_1031_a_hold_that_only_history_has_is_not_held_beyond_its_lifetime() {
+    let salvaged = salvaged(vec![], vec![], vec![vec![(1, hold_and_release().0)]]);
+    let ages = Vec::from_iter(salvaged.ledger.shards()[0].timed_holds(None).map(|it| it.age.as_millis()));
+    assert_ne!(ages, [0], "its money is held for its whole lifetime again");
+}

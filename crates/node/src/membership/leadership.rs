@@ -31,6 +31,15 @@ pub(crate) fn abdicate(reason: &str, group: &mut Group, cx: &mut Placing) {
     }
 }
 
+/// Hands the lead to this voter, if it answers and nothing else is changing.
+pub(crate) fn yield_to(voter: wire::ReplicaId, reason: &str, group: &mut Group, cx: &mut Placing) {
+    let view = group_view(group, cx.net.env);
+    let is_free = !view.is_handing_over && !view.has_pending_change && voter != view.leader;
+    if let Some(to) = view.voters.iter().find(|it| is_free && it.member.replica == voter && it.is_responsive) {
+        hand_over(Handover { to: to.member.clone(), reason: reason.into(), next_handover: None }, group, cx);
+    }
+}
+
 pub(crate) fn hand_over(Handover { to, reason, next_handover }: Handover, group: &mut Group, cx: &mut Placing) {
     cx.load.next_handover = next_handover.unwrap_or(cx.load.next_handover);
     cx.net.decided(group.id, format!("hand the lead to {}: {reason}", to.name));

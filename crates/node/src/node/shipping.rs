@@ -25,6 +25,11 @@ impl Node {
         Some((self.dock.newest_cut?.at(self.cx.env.now), self.dock.next_waybill))
     }
 
+    /// None unless this node writes the waybills.
+    pub fn log_end(&self) -> Option<crate::LogEnd> {
+        self.rounds.log_end()
+    }
+
     pub(super) fn take_poll(&mut self, caller: Caller, poll: Arc<Poll>) {
         if !matches!(&caller, Caller::Node(node, _) if *node == self.cx.env.config.addr) {
             self.rounds.charge.hear_rival(poll.waybill, self.cx.env.now);

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, ops::RangeInclusive};
 
 use ledger::{CUT_STRIDE, Command, Shard, Timestamp};
-use wire::{Base, Duty, Format, LeadReport, Poll, SegmentId, Stand, Tip};
+use wire::{Base, Duty, Format, LeadReport, Poll, ReplicaId, SegmentId, Stand, Tip};
 
 use super::copy::BaseCopy;
 use crate::{
@@ -30,6 +30,8 @@ pub(crate) struct Lead {
     copy: Option<BaseCopy>,
     /// Whether its trail cannot go on without that copy.
     has_gap: bool,
+    /// The voter that is to make that copy, since this node does not reach the archive.
+    pub successor: Option<ReplicaId>,
 }
 
 /// What a leader tells its node's dock.
@@ -79,6 +81,7 @@ impl Lead {
     ) -> Leading {
         let duty = poll.duties.get(&group.id);
         if let Some(duty) = duty {
+            self.successor = duty.successor;
             self.review_copy(poll.waybill, duty, may_copy, group, env);
         }
         let base = self.copy.as_ref().and_then(BaseCopy::base);

@@ -17,7 +17,11 @@ use ledger::{GroupId, Timestamp};
 use routing::Target;
 use wire::{Addr, Answer, Base, Duty, Format, PeerOp, Poll, Reach, TokenList, TokensVersion, Trail, Waybill, WholeCut};
 
-use super::{Age, charge::Charge, tally::Tally};
+use super::{
+    Age,
+    charge::Charge,
+    tally::{Reports, Tally},
+};
 use crate::{
     ArchiveTask, Tokens,
     context::{Network, RpcTag},
@@ -61,6 +65,16 @@ pub(crate) struct Rounds {
     /// When the last round began, and when the node first ran one or might have.
     began: Duration,
     first_tick: Option<Duration>,
+    /// The archive has lost this waybill, or one of its segments. No trail from before it can be replayed.
+    lost: u64,
+}
+
+/// Where the shipped log ends, as the node in charge knows it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LogEnd {
+    pub waybill: u64,
+    /// If the ledger has been idle since: a later time than its own, before which that waybill's cut has all that was confirmed.
+    pub idle_until: Option<Timestamp>,
 }
 
 /// What the next waybill continues.
@@ -71,6 +85,9 @@ struct Head {
     newest_cut: Option<WholeCut>,
     /// The last waybill in which this node has listed the tokens.
     tokens: Option<(u64, TokensVersion)>,
+    /// The first waybill that a replay needs.
+    first_needed: u64,
+    idle_until: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -139,10 +156,12 @@ impl Rounds {
     }
 
     /// The archive has given the highest number that is taken, and that waybill unless it is damaged.
-    pub fn read(&mut self, newest: Option<(u64, Option<Arc<Waybill>>)>, clock: &Clock, now: Duration) {
+    pub fn read(&mut self, newest: Option<(u64, Option<Arc<Waybill>>)>, clock: &Clock, cut: &mut u64, now: Duration) {
         self.stage = Stage::Resting;
         let Some((number, waybill)) = newest else { return };
         let head = waybill.map_or(Head { number, ..Head::default() }, |it| Head::of(&it, None));
+        // No idle shard has logged that cut, so a restart of all nodes forgets it. Backups are ordered by theirs.
+        *cut = head.newest_cut.map_or(0, |it| it.number).max(*cut);
         let age = |cut: WholeCut| Duration::from_millis(passed(clock, now).0.saturating_sub(cut.began.0));
         self.newest_cut = head.newest_cut.map(|cut| Age { age: age(cut), as_of: now });
         // If the store was slow, so was the write that has kept the leader silent. That may be about to poll again.
@@ -186,6 +205,17 @@ impl Rounds {
         self.newest_cut.filter(|_| self.head.is_some())
     }
 
+    /// None unless this node is in charge.
+    pub fn log_end(&self) -> Option<LogEnd> {
+        self.head.as_ref().map(|head| LogEnd { waybill: head.number, idle_until: head.idle_until })
+    }
+
+    /// Has the log begin afresh, as far as it needs this waybill.
+    pub fn note_loss(&mut self, waybill: u64) {
+        self.lost = waybill;
+        self.head.iter_mut().for_each(|head| head.tokens = None);
+    }
+
     pub fn expected_for(&self, now: Duration) -> Duration {
         self.first_tick.map_or(Duration::ZERO, |first| now.saturating_sub(first))
     }
@@ -222,13 +252,16 @@ impl Rounds {
             // A follower waits until it can be told where the cut is.
             let is_ready = |id: &_| round.has_stands || reports.leader().is_none_or(|it| it.0 == *id);
             let follows = shipper.is_some_and(|(_, it)| it.lead.is_none()) && net.env.format >= Format::V7;
+            let has_gap = shipper.is_some_and(|(_, it)| it.can_continue == Some(false));
+            let is_gap_lasting = has_gap && self.hurried > MAX_HURRIED_ROUNDS && net.env.format >= Format::V7;
             let duty = Duty {
                 trail: trail.map(|trail| (trail.tip, trail.since)),
                 shipper: shipper.map(|(id, _)| id).filter(is_ready).filter(|_| !reports.is_shipped()),
                 stand: reports.stand().filter(|_| follows && round.has_stands).map(|stand| stand.tip),
-                must_probe: reports.is_stalled(),
+                must_probe: reports.is_stalled() || is_gap_lasting,
+                successor: reports.prompt_follower().filter(|_| is_gap_lasting && reports.is_stalled()),
                 must_log: round.cut.is_some() && !reports.is_unanimous(),
-                must_copy: renewed == Some(group) || shipper.is_some_and(|(_, it)| it.can_continue == Some(false)),
+                must_copy: renewed == Some(group) || has_gap,
             };
             for (node, _) in reports.0.values() {
                 duties.entry(node.clone()).or_default().insert(group, duty.clone());
@@ -256,7 +289,8 @@ impl Rounds {
             let trail = head.trails.get(&group)?;
             let most =
                 (lead.copy_bytes * MAX_BYTES_PER_COPIED).max(limits.log_bytes.saturating_mul(MAX_BYTES_PER_LOGGED));
-            (trail.bytes > most || head.number > trail.since + limits.trail_waybills).then_some((trail.since, group))
+            let is_long = trail.bytes > most || head.number > trail.since + limits.trail_waybills;
+            (is_long || trail.since <= self.lost).then_some((trail.since, group))
         });
         due.min().map(|(_, group)| group).filter(|_| !leads().any(|(_, lead)| lead.is_copying))
     }
@@ -301,13 +335,19 @@ impl Rounds {
         });
         let is_served = self.tally.serves_every_key();
         // A switch-over waits for a cut from after the last lease, and can tell one only by its number.
-        let is_owed = around.is_unleased || head.newest_cut.is_none_or(|cut| cut.waybill < head.number);
+        let is_owed = around.is_unleased
+            || head.first_needed <= self.lost
+            || head.newest_cut.is_none_or(|cut| cut.waybill < head.number);
         if has_news || is_served && is_owed {
             // Every answer has brought this node's number up to its sender's.
             *around.cut = ledger::next_shipped_cut(*around.cut);
             self.stage = Stage::Due(Round { cut: Some(*around.cut), calm_polls: 0, ..round }.into());
         } else if is_served {
             self.note_whole();
+            // A deposed leader has no news either.
+            if let Some(head) = self.head.as_mut().filter(|_| self.tally.0.values().all(Reports::is_unanimous)) {
+                head.idle_until = Some(round.began);
+            }
         }
     }
 
@@ -381,7 +421,14 @@ impl Head {
     fn of(waybill: &Waybill, tokens: Option<(u64, TokensVersion)>) -> Head {
         let bare = |&Trail { since, tip, bytes, .. }| Trail { since, tip, bytes, leg: None, digest: None };
         let trails = waybill.trails.iter().map(|(&group, trail)| (group, bare(trail))).collect();
-        Head { number: waybill.number, trails, newest_cut: waybill.newest_cut, tokens }
+        Head {
+            number: waybill.number,
+            trails,
+            newest_cut: waybill.newest_cut,
+            tokens,
+            first_needed: waybill.first_needed(),
+            idle_until: None,
+        }
     }
 
     /// They are listed whenever they change, and once in `most` waybills so that older ones can go.

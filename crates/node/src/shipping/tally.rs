@@ -61,6 +61,13 @@ impl Reports {
         self.leader().is_some_and(|(_, report, _)| report.reach == Reach::Stalled)
     }
 
+    /// The voter that is furthest on, of those whose nodes the archive answers.
+    pub fn prompt_follower(&self) -> Option<ReplicaId> {
+        let voters = self.leader()?.2.voters.iter().flatten().filter_map(|id| Some((*id, &self.0.get(id)?.1)));
+        let prompt = voters.filter(|(_, it)| it.reach == Reach::Prompt && it.is_vouched);
+        prompt.max_by_key(|(_, it)| it.last_index).map(|(id, _)| id)
+    }
+
     pub fn leg(&self) -> Option<&Leg> {
         self.all().find_map(|report| report.leg.as_ref())
     }

@@ -281,3 +281,35 @@ fn the_feed_reports_the_events_that_a_salvage_has_given_up_and_goes_on_beyond_th
     assert_fails(&new.run(["changes", "--rehearsal"]), "--pass-gaps");
     assert!(said(new.run(["changes", "--rehearsal", "--pass-gaps"])).contains("frozen"));
 }
+
+/// Bug 1952. The first restore is from the later backup, or from the earlier.
+#[test]
+#[ignore = "long"]
+fn a_consumer_of_a_restored_ledger_rewinds_after_another_backup_of_the_first_has_replaced_that() {
+    for order in [[1, 0], [0, 1]] {
+        let mut bench = Bench::start_with_a_short_lease(1, false);
+        let names = [(); 2].map(|()| (bench.pay(2), back_up(&bench)).1);
+        let (from, command) = (crate::backups::archive(&bench), bench.cluster.nodes[0].command.clone());
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut replace = |name: &str, replaced: &std::path::Path, folder| {
+            bench.cluster.nodes[0].kill();
+            bench.cluster.nodes[0].command = command.clone();
+            let id = crate::backups::cluster_of(replaced);
+            let (output, node) = crate::backups::replace_with_only(&from, &bench, name, &id, folder, &[]);
+            said(output);
+            bench.cluster.nodes[0].command = node;
+            bench.cluster.nodes[0].start().unwrap();
+            eventually(|| bench.run(["resume"]).status.success().then_some(()));
+            said(bench.run(["pay", "reserve:PNY", "1001", "5"]));
+            catch_up(&bench, "limit=100", "")
+        };
+        let (mut events, cursor) = replace(&names[order[0]], &from, &folders[0]);
+        let (all, _) = replace(&names[order[1]], &folders[0].path().join("archive"), &folders[1]);
+        let refusal = eventually(|| Some(get(&bench, 0, &format!("cursor={cursor}"))).filter(|it| it.0 == 410)).1;
+        let rewind = &refusal["rewind"];
+        events.retain(|event| event["time"].as_str() < rewind["since"].as_str());
+        assert!(!events.is_empty(), "{refusal}");
+        events.extend(catch_up(&bench, "limit=100", rewind["cursor"].as_str().unwrap()).0);
+        assert_eq!(by_account(events), all);
+    }
+}

@@ -2,6 +2,9 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
+    process::Command,
+    thread,
     time::{Duration, SystemTime},
 };
 
@@ -401,4 +404,53 @@ fn known_bug_2013_nor_does_a_key_from_before_the_upgrade() {
         said(bench.run(line.split(' ')));
     }
     assert!(!bench.run(top_up(12).split(' ')).status.success(), "the key has paid a second payee");
+}
+
+/// Bug 2240. The command reads a copy of the archive, in which one file is a pipe. While it waits there, the copy gains all that the
+/// cluster has done since: two payments that it has forgotten, and one that it remembers.
+#[test]
+#[ignore = "long"]
+fn a_list_that_is_made_while_the_cluster_serves_has_no_hole() {
+    let mut bench = Bench::start(1);
+    let remembering = bench.cluster.nodes[0].command.clone();
+    crate::backups::forget_at_once(&mut bench);
+    let pay_and_forget = |bench: &Bench, count| {
+        bench.pay(count);
+        wait_until_archived(bench);
+        eventually(|| (bench.cluster.statuses()[0].replicas[0].records == 0).then_some(()));
+        await_cut(bench);
+    };
+    pay_and_forget(&bench, 1);
+    let (name, before) = (back_up(&bench), history(&bench));
+    pay_and_forget(&bench, 1);
+    let (live, copy) = (archive(&bench), bench.dir.path().join("copy"));
+    let update = |bench: &mut Bench| {
+        bench.cluster.nodes[0].kill();
+        assert!(Command::new("cp").arg("-rTn").args([&live, &copy]).output().is_ok());
+        bench.cluster.nodes[0].start().unwrap();
+    };
+    let file = history(&bench).into_iter().find(|file| !before.contains(file)).unwrap();
+    let pipe = copy.join(file.strip_prefix(&live).unwrap());
+    update(&mut bench);
+    pay_and_forget(&bench, 2);
+    bench.cluster.nodes[0].kill();
+    bench.cluster.nodes[0].command = remembering;
+    bench.cluster.nodes[0].start().unwrap();
+    bench.pay(1);
+    await_cut(&bench);
+
+    fs::remove_file(&pipe).unwrap();
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let list = thread::spawn({
+        let copy = copy.clone();
+        move || said(backups(&copy, &["lost", &name]))
+    });
+    let mut writer = fs::File::create(&pipe).unwrap();
+    fs::remove_file(&pipe).unwrap();
+    update(&mut bench);
+    std::io::copy(&mut fs::File::open(&file).unwrap(), &mut writer).unwrap();
+    drop(writer);
+    let sequences =
+        Vec::from_iter(rows_of(&list.join().unwrap()).iter().map(|row| row["sequence"].parse::<u64>().unwrap()));
+    assert!(!sequences.is_empty() && sequences.windows(2).all(|it| it[0] + 1 == it[1]), "{sequences:?}");
 }

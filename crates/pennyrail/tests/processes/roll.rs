@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use client::{Bulk, Commit, Wait};
@@ -205,4 +205,64 @@ fn a_restored_cluster_ships_a_log_of_its_own() {
     await_cut(&new);
     wipe(&mut new);
     assert_eq!(rehearse(&new, &roll(&archive(&new), &[]).0, 1).balance(), 5);
+}
+
+/// Bug 2370.
+#[test]
+fn a_roll_before_the_upgrade_has_the_format_that_the_previous_version_restores() {
+    let bench = Bench::start_before_the_upgrade(1);
+    await_cut(&bench);
+    let name = roll(&archive(&bench), &[]).0.parse().unwrap();
+    let read = async { archive::Archive::open(archive::Location::Folder(archive(&bench))).await?.manifest(name).await };
+    assert_eq!(bench.runtime.block_on(read).unwrap().format, wire::Formats::OF_THIS_BUILD.oldest);
+}
+
+/// Bug 2149.
+#[test]
+#[ignore = "long"]
+fn a_roll_of_an_idle_ledger_names_a_time_from_after_its_last_waybill() {
+    let bench = Bench::start(1);
+    eventually(|| {
+        let last = fs::metadata(waybills(&archive(&bench)).pop()?).ok()?.modified().ok()?;
+        await_cut(&bench);
+        let named = roll(&archive(&bench), &[]).1;
+        (named > last && fs::metadata(waybills(&archive(&bench)).pop()?).ok()?.modified().ok()? == last).then_some(())
+    });
+    // A roll to an earlier time claims nothing beyond that.
+    let until = await_cut(&bench);
+    bench.pay(1);
+    assert!(roll(&archive(&bench), &["--until", &until]).1 <= humantime::parse_rfc3339(&until).unwrap());
+}
+
+/// Bug 929.
+#[test]
+#[ignore = "long"]
+fn the_log_begins_afresh_once_it_has_lost_a_segment() {
+    let bench = Bench::start(1);
+    bench.pay(3);
+    await_cut(&bench);
+    fs::remove_dir_all(archive(&bench).join("log/segments")).unwrap();
+    assert_fails(&backups(&archive(&bench), &["roll"]), "lacks log/segments");
+    let waited = Instant::now();
+    while !backups(&archive(&bench), &["roll"]).status.success() {
+        assert!(waited.elapsed() < 2 * TEST_TIMEOUT, "no roll gets past the lost segment");
+        thread::sleep(Duration::from_secs(1));
+    }
+    assert_eq!(rehearse(&bench, &roll(&archive(&bench), &[]).0, 1).balance(), 3);
+}
+
+/// Bug 2375. An earlier version forgot the numbers of cuts at a restart.
+#[test]
+fn prune_keeps_the_newest_backup_though_an_earlier_roll_has_a_higher_cut() {
+    let bench = Bench::start(1);
+    let until = await_cut(&bench);
+    let newest = back_up(&bench);
+    let rolled = roll(&archive(&bench), &["--until", &until]).0.parse().unwrap();
+    bench.runtime.block_on(async {
+        let archive = archive::Archive::open(archive::Location::Folder(archive(&bench))).await.unwrap();
+        let manifest = wire::Manifest { cut: 1 << 40, ..archive.manifest(rolled).await.unwrap() };
+        archive.write_rolled_manifest(&manifest).await.unwrap();
+    });
+    said(backups(&archive(&bench), &["prune", "--keep", "1"]));
+    assert!(said(backups(&archive(&bench), &["list"])).contains(&newest));
 }

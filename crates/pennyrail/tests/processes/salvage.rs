@@ -934,3 +934,20 @@ fn a_search_after_a_salvage_shows_just_the_payments_that_the_ledger_has() {
     }
     assert!(found == kept, "a search shows {} payments, and the ledger has {}", found.len(), kept.len());
 }
+
+/// Bug 2372. The salvage has paused nothing for the sake of the cluster that was first restored from it.
+#[test]
+#[ignore = "long"]
+fn a_salvages_backup_holds_keys_back_if_it_replaces_a_later_cluster() {
+    let mut bench = Bench::start(3);
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    let (report, from) = (report(&bench, salvage(&bench, "n2,n3")), archive(&bench));
+    bench.cluster.nodes[0].kill();
+    let (name, folders) = (report["name"].as_str().unwrap(), [(); 2].map(|()| tempdir().unwrap()));
+    let holds_back = |replaced: &std::path::Path, folder| {
+        let (output, _) = crate::backups::replace_with_only(&from, &bench, name, &cluster_of(replaced), folder, &[]);
+        said(output).contains("gets \"try again\" until")
+    };
+    assert!(!holds_back(&from, &folders[0]));
+    assert!(holds_back(&folders[0].path().join("archive"), &folders[1]));
+}

@@ -1001,3 +1001,32 @@ fn by_hand_a_promotion_of_a_large_ledger() {
 fn round_of_nothing() -> Vec<Transfer> {
     (0..PAYERS).map(|id| Transfer { from: AccountId::from(u128::from(u64::MAX - id)), ..top_up() }).collect()
 }
+
+/// Bug 2374.
+#[test]
+#[ignore = "long"]
+fn no_switch_over_begins_while_a_machine_has_the_previous_program() {
+    let (bench, _) = primary(3);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    region.nodes[2].kill();
+    region.nodes[2].command.push(format!("--formats={0}-{0}", wire::Formats::OF_THIS_BUILD.oldest));
+    region.nodes[2].start().unwrap();
+    region.await_report(|it| it.obstacles.iter().any(|it| it.contains("lacks format")));
+    assert_fails(&region.run(&["switch"]), "nothing has been changed");
+}
+
+/// Bug 2373. A backup is named for its cut.
+#[test]
+#[ignore = "long"]
+fn a_promotion_names_the_roll_of_the_primarys_log_that_has_its_own_cut() {
+    let (mut bench, _) = primary(1);
+    let region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    bench.cluster.nodes[0].kill();
+    let said_by_promotion = said(region.run(&["promote", "--yes", "--despite-gap"]));
+    let until = said_by_promotion.split("--until ").nth(1).and_then(|rest| rest.split('`').next());
+    let rolled = said(crate::backups::backups(&archive(&bench), &["roll", "--until", until.unwrap()]));
+    let name = rolled.lines().last().unwrap();
+    assert!(said_by_promotion.contains(&format!("from backup {name}.")), "{name} is not in: {said_by_promotion}");
+}

@@ -92,7 +92,7 @@ impl Gate {
                     ArchiveResult::Leaps(_) | ArchiveResult::Revoked(_) | ArchiveResult::FenceTakesWrites(_) => {
                         return None;
                     }
-                    lost @ ArchiveResult::Lost(_) => lost,
+                    lost @ (ArchiveResult::Lost(_) | ArchiveResult::LogLacks(_)) => lost,
                 }))
             }
             Event::Archive(ArchiveResult::StoreTime { since, shown }) => {

@@ -3,11 +3,10 @@
 use std::{convert::Infallible, time::Duration};
 
 use archive::Error;
+use client::Client;
 use futures_util::future::join_all;
-use tokio::{
-    net::TcpStream,
-    time::{sleep, timeout},
-};
+use tokio::time::sleep;
+use wire::Addr;
 
 use super::{HISTORY, MACHINES, RETRY_INTERVAL, Standby, TICK};
 
@@ -17,7 +16,7 @@ const HISTORY_INTERVAL: Duration = Duration::from_hours(24);
 const MAX_MENDING_PAUSE: Duration = Duration::from_secs(60);
 const MACHINES_INTERVAL: Duration = Duration::from_secs(2);
 /// It outlasts one lost packet.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Standby<'_> {
     /// A large history takes hours, so a copy that has passed once counts as whole until a check finds otherwise.
@@ -66,20 +65,24 @@ impl Standby<'_> {
 
     /// A promotion serves with a majority of its machines, but no switch-over should leave a healthy primary for that.
     pub(super) async fn check_machines(&self) -> Infallible {
+        let (own, format) = (&self.successor.config.addr, self.successor.config.formats.newest);
+        let others = Vec::from_iter(self.seeds.iter().filter(|seed| *seed != own).cloned());
+        let client = |node: &Addr| Client::new(vec![node.clone()], self.membership.credentials.clone());
+        let clients = Vec::from_iter(others.iter().map(|node| (node, client(node).with_timeout(STATUS_TIMEOUT))));
         loop {
-            let is_down = async |seed: &wire::Addr| {
-                let connected = timeout(CONNECT_TIMEOUT, TcpStream::connect(seed.as_str())).await;
-                (!matches!(connected, Ok(Ok(_)))).then(|| seed.to_string())
+            let why_unfit = async |(node, client): &(&Addr, Client)| match client.status(Some((*node).clone())).await {
+                Ok(status) if status.formats.check(format).is_ok() => None,
+                Ok(_) => Some(format!("{node}, whose program lacks format {format}")),
+                Err(_) => Some(node.to_string()),
             };
-            let others = Vec::from_iter(self.seeds.iter().filter(|seed| **seed != self.successor.config.addr));
-            let down = Vec::from_iter(join_all(others.iter().copied().map(is_down)).await.into_iter().flatten());
+            let unfit = Vec::from_iter(join_all(clients.iter().map(why_unfit)).await.into_iter().flatten());
             let needed = usize::from(self.successor.replicas.or(self.found.borrow().replicas).unwrap_or(1));
             // Machines may join that are not seeds, so without `--nodes` there are taken to be enough.
             let planned = self.successor.nodes.map_or(needed, |nodes| nodes as usize).max(others.len() + 1);
-            let (up, down) = (planned - down.len(), down.join(", "));
-            let trouble = (up < needed).then(|| match down.is_empty() {
+            let (up, unfit) = (planned - unfit.len(), unfit.join(", and at "));
+            let trouble = (up < needed).then(|| match unfit.is_empty() {
                 true => format!("each shard has {needed} copies, and the standby has machines for {up}; add some, or give --replicas"),
-                false => format!("each shard has {needed} copies, and a promoted cluster would lack the node at {down}"),
+                false => format!("each shard has {needed} copies, and a promoted cluster would lack the node at {unfit}"),
             });
             self.note(MACHINES, Vec::from_iter(trouble));
             sleep(MACHINES_INTERVAL).await;

@@ -151,7 +151,7 @@ impl Standby<'_> {
                       the standby's machines the latest `node/`, and restart them";
         self.note(
             CREDENTIALS,
-            Vec::from_iter(sign.secrets.filter(|&tag| tag != self.secrets_tag).map(|_| differ.into())),
+            Vec::from_iter(sign.secrets.filter(|&tag| tag != self.membership.secrets_tag()).map(|_| differ.into())),
         );
         let found = &mut *self.found.borrow_mut();
         if std::mem::replace(&mut found.sign, sign).at != sign.at || found.signed.is_none() {

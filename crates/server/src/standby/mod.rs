@@ -16,6 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use access::Membership;
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, FenceState, HeldCut, Location, Orders, SignOfLife, StandbyReport};
 use ledger::{FileId, Key, Link, Timestamp};
@@ -53,8 +54,8 @@ pub struct Standby<'a> {
     copy: Archive,
     /// The cluster that a promotion founds.
     successor: Successor<'a>,
-    /// That of the credentials with which its node would run.
-    secrets_tag: u32,
+    /// The credentials with which its node would run.
+    membership: Membership,
     /// The machines that its node would join.
     seeds: Vec<Addr>,
     found: RefCell<Findings>,
@@ -124,7 +125,7 @@ impl<'a> Standby<'a> {
         primary: Location,
         copy: Location,
         successor: Successor<'a>,
-        secrets_tag: u32,
+        membership: Membership,
         seeds: Vec<Addr>,
     ) -> Result<Option<Standby<'a>>> {
         let copy = Archive::open_or_begin_copy(copy, &primary).await?;
@@ -139,7 +140,7 @@ impl<'a> Standby<'a> {
             (newest.and_then(|it| it.newest_cut), StandbyReport { loose_end, ..Default::default() });
         let found = Findings { log_end, newest_cut, report, format, ..Findings::default() }.into();
         let successor = Successor { replaces: Some(ClusterId(copy.cluster())), ..successor };
-        let standby = Standby { primary, copy, successor, secrets_tag, seeds, found };
+        let standby = Standby { primary, copy, successor, membership, seeds, found };
         match soon(standby.check_new_places()).await {
             Err(error) if standby.is_founded_elsewhere(&error).await => Ok(None),
             Err(error @ (Error::Foreign(_) | Error::Fenced(_) | Error::UnfitPlace(..))) => Err(error)

@@ -120,6 +120,7 @@ impl Standby<'_> {
             return Err(Halt::Refused("the standby has no whole cut yet".into()));
         };
         self.show("writing the ledger as a backup".into());
+        let cut_ended = Some(waybill.time);
         let mut rolled = replay.finish(&self.copy, waybill).await?;
         let (cut_began, totals, (outlines, links)) =
             (rolled.cut.began, rolled.ledger.totals().into(), rolled.outline());
@@ -131,7 +132,7 @@ impl Standby<'_> {
         let archive = successor.archive.address(Some(successor.cluster));
         let archive = archive.ok_or_else(|| Halt::Refused("the new archive has no address".into()))?;
         let (cluster, lost_from) = (successor.cluster.0, Some(cut_began).filter(|_| !is_lossless));
-        let promotion = Promotion { cluster, archive, backup: name.to_string(), lost_from };
+        let promotion = Promotion { cluster, archive, backup: name.to_string(), lost_from, cut_ended };
         {
             let report = &mut self.found.borrow_mut().report;
             report.promotion = Some(promotion);

@@ -5,6 +5,8 @@
 //! Their priority is not lowered: they share queues with the event loop, which
 //! would wait for any that a crowded machine starved.
 
+mod shipped_log;
+
 use std::{
     collections::BTreeSet,
     io,
@@ -22,7 +24,7 @@ use ledger::{
     Bookmark, Errand, Excerpt, FeedAnswer, FileId, FindAnswer, Key, Place, Prefix, Query, Replay, Timestamp, Wanted,
 };
 use monitor::LogMarkOutcome;
-use node::{ArchiveResult, ArchiveTask, Event};
+use node::{ArchiveResult, ArchiveTask, Event, LogEnd};
 use tokio::{
     runtime::{Builder, Runtime},
     sync::{Notify, OnceCell, watch},
@@ -145,6 +147,8 @@ struct Store {
     whereabouts: watch::Sender<Whereabouts>,
     /// No roll to an earlier time need be possible. It moves when this node begins a block of waybills.
     trimmable: watch::Sender<Timestamp>,
+    /// None unless this node writes the waybills.
+    log_end: watch::Sender<Option<LogEnd>>,
     /// Set once the store has refused a second write of one name. The node's address for it may have changed since the last run.
     is_fit: OnceCell<()>,
     /// In microseconds.
@@ -194,6 +198,10 @@ impl Archiver {
         }
     }
 
+    pub fn note_log_end(&self, end: Option<LogEnd>) {
+        self.writing.store.log_end.send_if_modified(|known| std::mem::replace(known, end) != end);
+    }
+
     /// Sees to it, once, that a restored cluster's archive has `origin-links`.
     pub fn note_origin(&self, ClusterConfig { cluster, origin, .. }: ClusterConfig) {
         self.noting.call_once(|| {
@@ -213,6 +221,8 @@ impl Archiver {
                 self.writing.runtime.spawn(self.writing.store.clone().mirror_revocations(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().tidy_history(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().trim_log(cluster));
+                self.writing.runtime.spawn(self.writing.store.clone().note_idleness(cluster));
+                self.writing.runtime.spawn(self.writing.store.clone().check_log(cluster));
                 self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
             });
         }
@@ -293,6 +303,7 @@ impl WorkerPool {
             has_revocations: Notify::new(),
             whereabouts: watch::Sender::new(Whereabouts::Unasked),
             trimmable: watch::Sender::new(Timestamp(0)),
+            log_end: watch::Sender::new(None),
             is_fit: OnceCell::new(),
             slowest_mark: AtomicU64::new(0),
             indexing,
@@ -416,17 +427,6 @@ impl Store {
         while origin != Origin::Empty && !attempt().await.unwrap_or(false) {
             sleep(pause).await;
             pause = ORIGIN_TURN.min(2 * pause);
-        }
-    }
-
-    /// What one attempt leaves goes in the next.
-    async fn trim_log(self: Arc<Store>, cluster: ClusterId) {
-        let mut trimmable = self.trimmable.subscribe();
-        while trimmable.changed().await.is_ok() {
-            let keep_from = *trimmable.borrow_and_update();
-            if let Err(reason) = async { self.patient(cluster)?.trim_log(keep_from).await }.await {
-                tracing::warn!(event = "log_untrimmed", "the old part of the shipped log cannot be deleted: {reason}");
-            }
         }
     }
 

@@ -299,6 +299,41 @@ fn whole_cuts_go_on_while_one_leader_cannot_reach_the_archive() {
     }
 }
 
+/// Bug 2008. The archive comes back for all nodes but one, once the replicas have dropped the entries that it lacks.
+#[test]
+fn a_leader_that_cannot_store_a_fresh_base_gives_way_to_a_follower_that_can() {
+    for (key, delay) in [Key(0), Key(u64::MAX)].into_iter().flat_map(|key| [(key, MS), (key, 600 * SECOND)]) {
+        let mut world = cluster(1, Limits { tail_bytes: 16 << 10, ..Limits::default() });
+        let (node, before) = (leader_of(&world, key), world.waybills().len());
+        let others = Parties::NODES.without(Parties::node(node));
+        world.inject(Fault::Archive { nodes: Parties::node(node), delay, failing: 1.0 }).unwrap();
+        let outage = world.inject(Fault::Archive { nodes: others, delay: MS, failing: 1.0 }).unwrap();
+        rush_for(&mut world, 3 * SECOND);
+        world.heal(outage).unwrap();
+        let healed = world.date();
+        pay_for(&mut world, 10 * SECOND);
+        let began = world.waybills().last().unwrap().newest_cut.unwrap().began;
+        assert!(began > healed && copies_since(&world, before) > 0, "no cut is whole, with {key:?} and {delay:?}");
+    }
+}
+
+/// Bug 2375. A shard that is idle does not log the cut that a round draws.
+#[test]
+fn cuts_numbers_go_on_rising_after_a_restart_of_all_nodes() {
+    let (mut world, nodes) = three_nodes();
+    let last_cut = |world: &World| world.waybills().last().unwrap().newest_cut.unwrap().number;
+    for _ in 0..5 {
+        pay(&mut world, 1, 2);
+        world.run_for(2 * SECOND).unwrap();
+    }
+    let (before, count) = (last_cut(&world), world.waybills().len());
+    let crashes = nodes.map(|node| kill(&mut world, node));
+    crashes.into_iter().for_each(|crash| world.heal(crash).unwrap());
+    pay_for(&mut world, 5 * SECOND);
+    let later = Vec::from_iter(world.waybills()[count..].iter().filter_map(|it| Some(it.whole_cut()?.number)));
+    assert!(!later.is_empty() && later.iter().all(|&cut| cut > before), "{before} was followed by {later:?}");
+}
+
 /// No majority of the clocks agrees, and the earliest in reach is five minutes behind. Or else they have all stepped back.
 #[test]
 fn waybills_are_dated_like_their_entries_though_clocks_are_behind() {

@@ -34,8 +34,10 @@ types::extensible! {
         pub must_copy: bool,
         /// The leader's stand, at which a follower's leg is to end. Since format 7.
         pub stand: Option<Tip>,
-        /// Its leader's node is [stalled](Reach::Stalled), so the others must find out whether they are. Since format 7.
+        /// Its leader's node is [stalled](Reach::Stalled), or may be, so each must find out whether its own is. Since format 7.
         pub must_probe: bool,
+        /// Its leader must hand over to this voter, since only a leader makes a fresh base. Since format 7.
+        pub successor: Option<ReplicaId>,
     }
 }
 
