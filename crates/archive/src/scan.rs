@@ -25,12 +25,12 @@ impl Archive {
         Ok(self.own_files().await?.into_iter().filter(|file| !known.contains(file)).collect())
     }
 
-    /// The files from beyond a backup's links that the archive lacks, as far as these `later` ones name them, or nodes have missed them.
-    pub async fn gaps_beyond(&self, known: &KnownFiles, later: &[WholeFile]) -> Result<Vec<FileId>, Error> {
+    /// The files from beyond a backup's links that the archive lacks, as far as later ones have `named` them, or nodes have missed them.
+    pub async fn gaps_beyond(&self, known: &KnownFiles, mut named: BTreeSet<FileId>) -> Result<Vec<FileId>, Error> {
         let own = HashSet::<_>::from_iter(self.own_files().await?);
-        let named = later.iter().flat_map(|file| &file.rows).filter_map(|row| row.previous);
+        named.extend(self.list_missing().await?);
         let mut gaps = Vec::new();
-        for file in BTreeSet::from_iter(named.chain(self.list_missing().await?)) {
+        for file in named {
             if !own.contains(&file)
                 && !known.contains(&file)
                 && self.unless_lost(|| self.find(file)).await?.is_none()

@@ -63,8 +63,8 @@ pub use payment::{Details, Manner, Payment};
 pub use pockets::PocketFindings;
 pub use refund::{Mark, Original};
 pub use salvage::{
-    Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, WholeFile,
-    in_causal_order, salvage,
+    CausalOrder, Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged,
+    WholeFile, salvage,
 };
 pub use secret::HashSecret;
 pub use shard::Shard;

@@ -6,22 +6,27 @@
 //! A restored ledger makes no lost version again, and the backup's shows that nothing has changed since. So of an account's freezes and thaws
 //! only the last has a row, which names that version. The same goes for its labels.
 
+mod sources;
+
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    io::{Write, stdout},
+    collections::BTreeSet,
+    io::{Stdout, stdout},
+    pin::pin,
     time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use archive::Archive;
+use futures_util::TryStreamExt;
 use ledger::{
-    Absence, AccountId, Cap, Fact, HoldEnd, Outcome, Progress, Query, Record, Restored, Shard, Terms, Timestamp,
-    Transfer, TransferId, WholeFile, in_causal_order,
+    Absence, AccountId, Cap, CausalOrder, Fact, FeedTime, HoldEnd, Outcome, Progress, Query, Record, Restored, Shard,
+    Terms, Timestamp, Transfer, TransferId,
 };
 use serde::Serialize;
 use server::roll::Latest;
 use wire::BackupName;
 
+use self::sources::{Source, Survey, rank_of_opening};
 use crate::restore;
 
 /// The fields of a [`Row`], which are printed even if there is none.
@@ -81,52 +86,35 @@ struct Row {
 pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
     let ledger = restore::read(archive, name).await?.ledger;
     // The cluster may still be at work. What its shards had forgotten by this time is in the files that are listed afterwards.
-    let Latest { followers, damage } = Latest::replay(archive, |_, _| true, &|_, _, _| ()).await?;
-    let (links, mut files) = (Vec::from_iter(ledger.shards().iter().flat_map(Shard::links)), Vec::new());
-    let known = archive.files_of(&links).await?;
-    for file in archive.files_beyond(&known).await? {
-        files.push(archive.whole_file(file).await?);
-    }
-    let mut gaps = BTreeSet::from_iter(archive.gaps_beyond(&known, &files).await?);
+    let Latest { mut followers, damage } = Latest::replay(archive, |_, _| true, &|_, _, _| ()).await?;
+    let known = archive.files_of(&Vec::from_iter(ledger.shards().iter().flat_map(Shard::links))).await?;
+    let mut sources = Vec::from_iter(archive.files_beyond(&known).await?.into_iter().map(Source::File));
     let mut latest_links = Vec::new();
-    for (_, mut follower) in followers.into_values() {
-        let shard = follower.shard().context("a shipped shard has not been loaded")?;
+    for (_, follower) in followers.values_mut() {
+        let shard: &Shard = follower.shard().context("a shipped shard has not been loaded")?;
         latest_links.extend(shard.links());
-        files.extend(WholeFile::remembered_by(shard));
+        sources.extend(Source::memory_of(shard));
     }
+    let survey = Survey::of(sources, archive).await?;
+    let mut gaps = BTreeSet::from_iter(archive.gaps_beyond(&known, survey.named.clone()).await?);
     // No later file names the newest.
     gaps.extend(archive.files_missing(&known, &latest_links).await?);
-    let mut records = in_causal_order(files);
-    // A payment needs its payee's opening, which only their dates would put before it.
-    records.sort_by_key(|it| {
-        (!matches!(it.fact, Fact::Issued(_)), !matches!(it.fact, Fact::Opened(_)), it.fact != Fact::PocketMade)
-    });
 
-    let ends = BTreeMap::from_iter(records.iter().filter_map(|it| match it.fact {
-        Fact::HoldClosed(end) => Some(((it.transfer.from, it.transfer.id), end)),
-        _ => None,
-    }));
-
-    // Sorted, so that the highest version of each stays.
-    let mut last_versions = BTreeMap::from_iter(BTreeSet::from_iter(records.iter().filter_map(Counter::version_in)));
-
-    let mut backup = Backup { archive, accounted_for: ledger.unacknowledged(), ledger, listed: BTreeSet::new() };
-    let mut out = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    let mut out = csv::WriterBuilder::new().has_headers(false).from_writer(stdout());
     out.write_record(HEADER.split(','))?;
-    for record in records {
-        if let Some((counter, version)) = Counter::version_in(&record) {
-            let kept = backup.version(counter)?;
-            if version > kept && last_versions.get(&counter) == Some(&version) {
-                last_versions.remove(&counter);
-                let row = Row::of(&record, None).expect("a change of a version has no row");
-                out.serialize(Row { if_version: Some(kept), ..row })?;
-            }
-        } else if backup.lacks_request_of(&record).await? {
-            let end = ends.get(&(record.transfer.from, record.transfer.id)).copied();
-            Row::of(&record, end).into_iter().try_for_each(|row| out.serialize(row))?;
+    let mut backup = Backup { archive, accounted_for: ledger.unacknowledged(), ledger, listed: BTreeSet::new() };
+    backup.write_rows(&survey.openings, &survey, &mut out).await?;
+    let (mut order, mut reads) = (CausalOrder::default(), pin!(survey.read_again(archive)));
+    while let Some((files, complete)) = reads.try_next().await? {
+        let count = files.len();
+        for (place, mut file) in (1..).zip(files) {
+            file.rows.retain(|row| rank_of_opening(&row.record).is_none() && !backup.has_payment(&row.record));
+            let records = order.add(file, if place == count { complete } else { FeedTime::START });
+            backup.write_rows(&records, &survey, &mut out).await?;
         }
     }
-    stdout().write_all(&out.into_inner()?)?;
+    backup.write_rows(&order.finish(), &survey, &mut out).await?;
+    out.flush()?;
     ensure!(
         gaps.is_empty(),
         "this list is incomplete, since the archive lacks these files of history: {}. Put them back, or add their requests from your \
@@ -146,7 +134,7 @@ pub async fn list(archive: &Archive, name: BackupName) -> Result<()> {
 
 /// What has a version.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Counter {
+pub enum Counter {
     Freezes(AccountId),
     Labels(AccountId),
 }
@@ -161,13 +149,41 @@ impl Counter {
 struct Backup<'a> {
     archive: &'a Archive,
     ledger: Restored,
-    /// The payments whose credits need no rows: the backup has their receipts, or they have a row already.
+    /// The payments whose credits need no rows: the backup has their receipts, or another of their credits has a row.
     accounted_for: BTreeSet<(AccountId, TransferId)>,
     /// The holds, and the closings of empty accounts, that have rows.
     listed: BTreeSet<(AccountId, TransferId)>,
 }
 
 impl Backup<'_> {
+    async fn write_rows(
+        &mut self,
+        records: &[Record],
+        survey: &Survey<'_>,
+        out: &mut csv::Writer<Stdout>,
+    ) -> Result<()> {
+        for record in records {
+            if let Some((counter, version)) = Counter::version_in(record) {
+                let kept = self.version(counter)?;
+                if version > kept && survey.last_versions.get(&counter) == Some(&version) {
+                    let row = Row::of(record, None).expect("a change of a version has no row");
+                    out.serialize(Row { if_version: Some(kept), ..row })?;
+                }
+            } else if self.lacks_request_of(record).await? {
+                let end = survey.ends.get(&(record.transfer.from, record.transfer.id)).copied();
+                Row::of(record, end).into_iter().try_for_each(|row| out.serialize(row))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether it is an entry that the backup has, or a credit that the backup has in flight. No debit will come for such a credit.
+    fn has_payment(&self, record: &Record) -> bool {
+        let is_in_flight = || self.accounted_for.contains(&(record.transfer.from, record.transfer.id));
+        record.sequence().is_some_and(|sequence| self.ledger.has_entry(record.account(), sequence))
+            || matches!(record.fact, Fact::Credited(_)) && is_in_flight()
+    }
+
     fn version(&self, counter: Counter) -> Result<u64> {
         Ok(match counter {
             Counter::Freezes(id) => self.ledger.owner(id).account(id)?.map_or(0, |it| it.version),
@@ -181,19 +197,11 @@ impl Backup<'_> {
         let shard = self.ledger.owner(id);
         let account = shard.account(id)?;
         Ok(match record.fact {
-            Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry)
-                if self.ledger.has_entry(id, entry.sequence) =>
-            {
-                false
-            }
-            Fact::Issued(_) => true,
-            Fact::Debited(..) => {
-                self.accounted_for.insert(key);
-                true
-            }
+            _ if self.has_payment(record) => false,
+            Fact::Issued(_) | Fact::Debited(..) => true,
             // Shards archive on their own schedules, so the debit may be missing. Each credit with a breakdown shows the whole.
             Fact::Credited(_) if record.terms().breakdown.is_some() => self.accounted_for.insert(key),
-            Fact::Credited(_) => !self.accounted_for.contains(&key),
+            Fact::Credited(_) => true,
             Fact::Opened(_) => account.is_none() && !id.is_reserve(),
             Fact::PocketMade => record.terms().extras().into.is_some_and(|name| !shard.has_pocket(id, name)),
             // These go by their versions.

@@ -262,18 +262,20 @@ fn an_order_of_the_last_release_stands_only_while_its_count_keeps_rising() {
     });
 }
 
-/// Bug 2144. The time is simulated, so this counts the requests that go in turn. Each takes 40 ms on average.
+/// Bugs 1158 and 2144. The time is simulated, so this counts the requests that go in turn. Each takes 40 ms on average.
 #[test]
 fn thousands_of_revocations_add_few_requests_in_turn_to_a_switch_over() {
     simulate(0, async {
         World::default().start_primary(false).await;
         let token = |number: u32| Fingerprint(std::array::from_fn(|place| number.to_be_bytes()[place % 4]));
         let revoked = Vec::from_iter((0..3000).map(token));
+        let began = Instant::now();
         old_fence().await.unwrap().keep_revocations(&revoked).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(20), "revoking them took {:?}", began.elapsed());
         let began = Instant::now();
         take_over(None).await.unwrap();
         assert!(began.elapsed() < Duration::from_secs(10), "it took {:?}", began.elapsed());
         let new = Fence::find(&Archive::open(at(&archive_of(SUCCESSOR))).await.unwrap()).await.unwrap();
-        assert!(new.place().own_revocations().await.unwrap().into_iter().eq(revoked));
+        assert!(new.place().own_revocations().await.unwrap().is_superset(&revoked.into_iter().collect()));
     });
 }

@@ -307,3 +307,17 @@ fn no_node_is_told_that_there_was_no_leap_while_its_note_is_out_of_reach() {
         });
     }
 }
+
+/// A node's first look takes three requests in turn, and is given up after the time of two.
+#[test]
+#[should_panic(expected = "no lease after")]
+fn known_bug_1851_a_first_look_at_a_store_that_takes_ten_seconds_is_not_made_twice() {
+    simulate(0, async {
+        World::default().found().await;
+        cloud(|it| it.delay = Duration::from_secs(10));
+        let archive = at(&archive_of(FOUNDER));
+        let bearings = Bearings { cluster: FOUNDER, archive, hint: None, is_restored: false, may_lack_fence: false };
+        let (began, verdict) = (Instant::now(), Lookout::default().look(&bearings).await);
+        assert!(matches!(verdict, Ok(Verdict::Lease(_))), "no lease after {:?}", began.elapsed());
+    });
+}

@@ -31,6 +31,8 @@ pub struct Cloud {
     pub rng: SmallRng,
     /// The share of requests that meet each kind of fault.
     pub faults: f64,
+    /// What each request takes beyond its usual time.
+    pub delay: Duration,
     /// The buckets that answer nothing.
     pub hung: BTreeSet<String>,
     /// The buckets that answer nothing to the nodes of a cluster, or with 0, to everybody else.
@@ -63,6 +65,7 @@ pub fn begin(seed: u64) {
         objects,
         rng,
         faults: 0.0,
+        delay: Duration::ZERO,
         hung,
         cut_off,
         requests: 0,
@@ -138,7 +141,7 @@ impl Server {
         let failure = || Error::Generic { store: "simulated", source: "the connection was reset".into() };
         let way = (NODE_OF.try_with(|cluster| *cluster).unwrap_or_default(), bucket);
         let exchange = tokio::spawn(async move {
-            sleep(there).await;
+            sleep(there + cloud(|it| it.delay)).await;
             while cloud(|it| it.hung.contains(&way.1) || it.cut_off.contains(&way)) {
                 sleep(Duration::from_secs(1)).await;
             }

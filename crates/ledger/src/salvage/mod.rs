@@ -24,13 +24,16 @@ mod refunds;
 mod replay;
 mod window;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use self::{baseline::Baseline, pieces::Pieces};
-pub use self::{order::in_causal_order, window::Exposure};
+pub use self::{order::CausalOrder, window::Exposure};
 use crate::{
-    AccountId, BACKUP_CUT_STRIDE, Command, Contents, Currency, Excerpt, FileId, GroupId, HashSecret, Instruction,
-    Invalid, Key, Link, Restore, Restored, Row, Shard, Timestamp, Wanted,
+    AccountId, BACKUP_CUT_STRIDE, Command, Contents, Currency, Excerpt, FeedTime, FileId, GroupId, HashSecret,
+    Instruction, Invalid, Key, Link, Restore, Restored, Row, Shard, Timestamp, Wanted, store::Bucket,
 };
 
 /// Why a restored cluster cannot be salvaged. Only that backup has the records that had not been archived at its cut.
@@ -89,17 +92,37 @@ impl WholeFile {
     /// The records that a shard has in memory, as if they had been archived after all others.
     /// Those of keys that it neither serves nor has sealed are left out, since a copy in part may lack their terms.
     pub fn remembered_by(shard: &Shard) -> Vec<WholeFile> {
+        WholeFile::remembered_within(shard, FeedTime::START..=FeedTime(u64::MAX))
+    }
+
+    /// Those of them that have these times.
+    pub fn remembered_within(shard: &Shard, times: RangeInclusive<FeedTime>) -> Vec<WholeFile> {
         let mut eras = BTreeMap::<_, Vec<_>>::new();
-        let sealed = shard.giving().filter(|it| it.is_sealed()).map(|it| it.handoff().moving());
-        let keys = shard.served().into_iter().chain(sealed.filter(|it| !shard.serves(it.first())));
-        for history in keys.flat_map(|prefix| shard.store.buckets(prefix)).map(|bucket| &bucket.history) {
-            for (position, stored, _) in history.range(history.positions()) {
+        for history in remembering(shard).map(|bucket| &bucket.history) {
+            for (position, stored, _) in history.range(history.positions()).filter(|it| times.contains(&it.1.time())) {
                 let row = Row { record: history.record(position, &stored), previous: None };
                 eras.entry(stored.time().era()).or_default().push(row);
             }
         }
         eras.into_iter().map(|(era, rows)| WholeFile { era, mark: u64::MAX, rows }).collect()
     }
+
+    /// Spans of time that cover those records, about so many each.
+    pub fn remembered_spans(shard: &Shard, records: usize) -> Vec<RangeInclusive<FeedTime>> {
+        let histories = remembering(shard).map(|bucket| &bucket.history);
+        let mut times = Vec::from_iter(histories.flat_map(|it| it.range(it.positions())).map(|it| it.1.time()));
+        times.sort_unstable();
+        let mut starts = Vec::from_iter(times.iter().copied().step_by(records));
+        starts.dedup();
+        let ends = starts.iter().skip(1).map(|next| FeedTime(next.0 - 1)).chain(times.last().copied());
+        starts.iter().zip(ends).map(|(&start, end)| start..=end).collect()
+    }
+}
+
+fn remembering(shard: &Shard) -> impl Iterator<Item = &Bucket> {
+    let sealed = shard.giving().filter(|it| it.is_sealed()).map(|it| it.handoff().moving());
+    let keys = shard.served().into_iter().chain(sealed.filter(|it| !shard.serves(it.first())));
+    keys.flat_map(|prefix| shard.store.buckets(prefix))
 }
 
 /// What a salvage reads. Each call must give the same whenever it is repeated, or more records.

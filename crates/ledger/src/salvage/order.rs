@@ -2,11 +2,11 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
 };
 
 use super::WholeFile;
-use crate::{Fact, FeedTime, Record};
+use crate::{AccountId, Fact, FeedTime, Record, TransferId};
 
 pub(super) type Timed = (FeedTime, Record);
 
@@ -39,29 +39,100 @@ pub(super) fn for_replay(mut records: Vec<&Timed>) -> Vec<(FeedTime, &Record)> {
     timed
 }
 
-/// Each event of these files once, in an order in which they could happen again: each account's own, with every debit before its credits.
-/// Dates alone do not give that, since many records share one, and two shards' clocks differ.
-pub fn in_causal_order(files: Vec<WholeFile>) -> Vec<Record> {
-    let timed = |WholeFile { era, mark, rows }| {
-        rows.into_iter().map(move |crate::Row { record, .. }| (mark, (FeedTime::new(era, record.at), record)))
-    };
-    let joined = join(files.into_iter().flat_map(timed).collect());
-    let mut pending = VecDeque::from_iter(for_replay(joined.iter().collect()).into_iter().map(|(_, record)| record));
-    let payment = |record: &Record| (record.transfer.from, record.transfer.id);
-    let is_debit = |record: &Record| matches!(record.fact, Fact::Debited(..));
-    let mut undebited = BTreeSet::from_iter(pending.iter().copied().filter(|it| is_debit(it)).map(payment));
-    let (mut waiting, mut ordered) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    while let Some(record) = pending.pop_front() {
-        let is_early = matches!(record.fact, Fact::Credited(_)) && undebited.contains(&payment(record));
-        if is_early || waiting.contains_key(&record.account()) {
-            waiting.entry(record.account()).or_default().push(record);
-            continue;
+type Payment = (AccountId, TransferId);
+
+fn payment(record: &Record) -> Payment {
+    (record.transfer.from, record.transfer.id)
+}
+
+/// Gives each event once, in an order in which they could happen again: each account's own, with every debit before whatever follows
+/// its credits. Dates alone do not give that, since many records share one, and two shards' clocks differ. A credit itself is given only if
+/// its debit never comes.
+///
+/// It holds only what later files may have to precede, and the payments in flight. So its memory does not grow with their number.
+#[derive(Default)]
+pub struct CausalOrder {
+    /// Each with its file's mark.
+    unsorted: Vec<(u64, Timed)>,
+    /// How many of those were left when they were last sorted.
+    left: usize,
+    /// For each debit that has been given and each of its payees, how many credits are still to come.
+    in_flight: BTreeMap<(Payment, AccountId), u8>,
+    /// Each account's records, from a credit on whose debit has not been given.
+    waiting: BTreeMap<AccountId, VecDeque<(FeedTime, Record)>>,
+}
+
+impl CausalOrder {
+    /// Takes a file, after which no other has a record from before `complete`. Gives those whose turn has come.
+    pub fn add(&mut self, WholeFile { era, mark, rows }: WholeFile, complete: FeedTime) -> Vec<Record> {
+        self.unsorted.extend(rows.into_iter().map(|row| (mark, (FeedTime::new(era, row.record.at), row.record))));
+        // The dates of era 0 are in no order.
+        if complete.era() == 0 || self.unsorted.len() < 2 * self.left {
+            return Vec::new();
         }
-        ordered.push(record);
-        if is_debit(record) && undebited.remove(&payment(record)) {
-            let freed = record.terms().legs(record.transfer).filter_map(|leg| waiting.remove(&leg.to));
-            freed.flat_map(|records| records.into_iter().rev()).for_each(|record| pending.push_front(record));
+        let records = Vec::from_iter(self.unsorted.extract_if(.., |(_, (time, _))| *time < complete));
+        self.left = self.unsorted.len();
+        self.sort(records)
+    }
+
+    /// Gives the rest.
+    pub fn finish(mut self) -> Vec<Record> {
+        let records = std::mem::take(&mut self.unsorted);
+        let mut given = self.sort(records);
+        let mut rest = Vec::from_iter(std::mem::take(&mut self.waiting).into_values().flatten());
+        rest.sort_by_key(|(time, _)| *time);
+        let debits = rest.iter().filter(|(_, it)| matches!(it.fact, Fact::Debited(..)));
+        let debits = BTreeSet::from_iter(debits.map(|(_, it)| payment(it)));
+        rest.into_iter().for_each(|timed| self.offer(timed, &|it| debits.contains(&it), &mut given));
+        given.extend(self.waiting.into_values().flatten().map(|(_, record)| record));
+        given
+    }
+
+    /// How many records and payments it holds.
+    pub fn weight(&self) -> usize {
+        self.unsorted.len() + self.in_flight.len() + self.waiting.values().map(VecDeque::len).sum::<usize>()
+    }
+
+    fn sort(&mut self, records: Vec<(u64, Timed)>) -> Vec<Record> {
+        let (joined, mut given) = (join(records), Vec::new());
+        for (time, record) in for_replay(joined.iter().collect()) {
+            self.offer((time, record.clone()), &|_| true, &mut given);
+        }
+        given
+    }
+
+    /// A credit waits while its debit `may_come`.
+    fn offer(&mut self, timed: Timed, may_come: &impl Fn(Payment) -> bool, given: &mut Vec<Record>) {
+        let mut accounts = vec![timed.1.account()];
+        self.waiting.entry(accounts[0]).or_default().push_back(timed);
+        while let Some(account) = accounts.pop() {
+            let Entry::Occupied(mut queue) = self.waiting.entry(account) else { continue };
+            while let Some((time, record)) = queue.get_mut().pop_front() {
+                match record.fact {
+                    Fact::Credited(_)
+                        if let Entry::Occupied(mut due) = self.in_flight.entry((payment(&record), account)) =>
+                    {
+                        *due.get_mut() -= 1;
+                        if *due.get() == 0 {
+                            due.remove();
+                        }
+                        continue;
+                    }
+                    Fact::Credited(_) if may_come(payment(&record)) => {
+                        queue.get_mut().push_front((time, record));
+                        break;
+                    }
+                    Fact::Debited(..) => record.terms().legs(record.transfer).for_each(|leg| {
+                        *self.in_flight.entry((payment(&record), leg.to)).or_default() += 1;
+                        accounts.push(leg.to);
+                    }),
+                    _ => {}
+                }
+                given.push(record);
+            }
+            if queue.get().is_empty() {
+                queue.remove();
+            }
         }
     }
-    ordered.into_iter().chain(waiting.into_values().flatten()).cloned().collect()
 }

@@ -1421,3 +1421,31 @@ fn known_bug_1031_a_hold_that_only_history_has_is_not_held_beyond_its_lifetime()
     let ages = Vec::from_iter(salvaged.ledger.shards()[0].timed_holds(None).map(|it| it.age.as_millis()));
     assert_ne!(ages, [0], "its money is held for its whole lifetime again");
 }
+
+/// Bug 2147. Two accounts pay one unit back and forth, in shards whose clocks are 50 ms apart. Each file comes twice, and the archive
+/// lacks the last debit.
+#[test]
+fn lost_payments_are_put_in_order_with_memory_that_does_not_grow_with_their_number() {
+    const PAYMENTS: u64 = 10_000;
+    let record = |number: u64, is_debit| {
+        let (from, to) = (1 + number % 2, 2 - number % 2);
+        let entry = Entry { currency: "PNY".parse().unwrap(), sequence: number + 1, balance: 0 };
+        let (account, fact) = if is_debit { (from, Fact::Debited(entry, None)) } else { (to, Fact::Credited(entry)) };
+        let transfer = transfer(number as _, u128::from(from).into(), u128::from(to).into(), 1);
+        Record::new(Timestamp(number + 50 * account), transfer, fact)
+    };
+    let (mut order, mut given, mut heaviest) = (CausalOrder::default(), Vec::new(), 0);
+    for first in (0..PAYMENTS).step_by(100) {
+        for complete in [first, first + 100] {
+            let records = (first..first + 100).flat_map(|number| [record(number, true), record(number, false)]);
+            let records = records.filter(|it| *it != record(PAYMENTS - 1, true));
+            let file =
+                WholeFile { era: 1, mark: first, rows: records.map(|record| Row { record, previous: None }).collect() };
+            given.extend(order.add(file, FeedTime::new(1, Timestamp(complete + 50))));
+            heaviest = heaviest.max(order.weight());
+        }
+    }
+    given.extend(order.finish());
+    assert!(given.into_iter().eq((0..PAYMENTS).map(|number| record(number, number < PAYMENTS - 1))));
+    assert!(heaviest < 1000, "it has held {heaviest}");
+}

@@ -301,6 +301,7 @@ fn a_consumer_of_a_restored_ledger_rewinds_after_another_backup_of_the_first_has
             bench.cluster.nodes[0].start().unwrap();
             eventually(|| bench.run(["resume"]).status.success().then_some(()));
             said(bench.run(["pay", "reserve:PNY", "1001", "5"]));
+            crate::roll::await_cut(&bench);
             catch_up(&bench, "limit=100", "")
         };
         let (mut events, cursor) = replace(&names[order[0]], &from, &folders[0]);

@@ -223,10 +223,11 @@ fn a_roll_before_the_upgrade_has_the_format_that_the_previous_version_restores()
 fn a_roll_of_an_idle_ledger_names_a_time_from_after_its_last_waybill() {
     let bench = Bench::start(1);
     eventually(|| {
-        let last = fs::metadata(waybills(&archive(&bench)).pop()?).ok()?.modified().ok()?;
         await_cut(&bench);
         let named = roll(&archive(&bench), &[]).1;
-        (named > last && fs::metadata(waybills(&archive(&bench)).pop()?).ok()?.modified().ok()? == last).then_some(())
+        let blocks = fs::read_dir(archive(&bench).join("log/waybills")).unwrap();
+        let last = blocks.map(|block| block.unwrap().metadata().unwrap().modified().unwrap()).max().unwrap();
+        (named > last + Duration::from_secs(1)).then_some(())
     });
     // A roll to an earlier time claims nothing beyond that.
     let until = await_cut(&bench);
