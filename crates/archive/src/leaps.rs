@@ -20,9 +20,4 @@ impl Archive {
         }
         Ok(leaps)
     }
-
-    /// An emptied bucket has none either, so it fails unless the place is the cluster's.
-    pub(crate) async fn leaps_of_own_cluster(&self) -> Result<Vec<Leap>, Error> {
-        tokio::try_join!(self.share_leaps(None), self.check_owner()).map(|(leaps, ())| leaps)
-    }
 }

@@ -130,22 +130,10 @@ impl Lookout {
         Some(self.place()?.store.clone().read_clock())
     }
 
-    /// Stores the `new` leap at that place, and gives all that are kept. If the fence has two places, a note may be at either, so it
-    /// fails unless both answer.
+    /// Stores the `new` leap at that place, and gives all that are kept there.
     pub fn share_leaps(&self, new: Option<Leap>) -> Option<impl Future<Output = Result<Vec<Leap>, Error>> + use<>> {
         let place = self.place()?.patient();
-        let other = self.last_read().and_then(|link| match self.is_at_second_place() {
-            true => Some(link.place.clone()),
-            false => link.second.clone(),
-        });
-        let share = async move {
-            let mut leaps = place.share_leaps(new).await?;
-            if let Some(other) = other {
-                leaps.extend(place.other(place.parse(&other.address)?).await?.leaps_of_own_cluster().await?);
-            }
-            Ok(leaps)
-        };
-        Some(async move { within(&mut { FIRST_LOOK_TIMEOUT }, share).await })
+        Some(async move { within(&mut { FIRST_LOOK_TIMEOUT }, place.share_leaps(new)).await })
     }
 
     fn place(&self) -> Option<&Archive> {

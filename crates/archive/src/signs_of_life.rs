@@ -42,6 +42,7 @@ pub struct LogCover {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SignOfLife {
+    /// By the clocks that date the log, if the node knows that time.
     pub at: Timestamp,
     pub cover: Option<LogCover>,
     /// The tag of the node's secrets, which a standby compares with its own.
@@ -64,6 +65,8 @@ pub(crate) struct Signer {
     writes: JoinSet<Result<(), Error>>,
     /// The end of the validity of the last sign that a place has taken.
     valid_until: Option<Instant>,
+    /// The time of its last sign under [`SERVING`]. A healthy cluster leaves those alone, so one that a wrong clock has dated would stay.
+    served_at: Timestamp,
     /// Keeps the connection to the second place.
     second: Option<(Place, Arc<OnceCell<Archive>>)>,
 }
@@ -82,7 +85,7 @@ impl Signer {
             _ = self.note(written.expect("the write of a sign has panicked"));
         }
         let cover = sign.cover.filter(|cover| sign.at < cover.until.plus(INTERVAL));
-        let name = if cover.is_some() { SHIPPING } else { SERVING };
+        let name = if cover.is_some() && sign.at >= self.served_at { SHIPPING } else { SERVING };
         let is_valid = self.valid_until.is_some_and(|until| Instant::now() < until);
         let is_due = |(began, last): (Instant, _)| {
             began.elapsed() >= INTERVAL || (last, name) == (SERVING, SHIPPING) && self.writes.is_empty()
@@ -99,6 +102,7 @@ impl Signer {
 
     fn begin(&mut self, answered: &Archive, second: Option<&Place>, name: Reel, sign: SignOfLife, format: Format) {
         (self.last, self.writes) = (Some((Instant::now(), name)), JoinSet::new());
+        self.served_at = if name == SERVING { sign.at } else { self.served_at };
         let place = answered.patient();
         self.writes.spawn(async move { place.write_sign(name, sign, format).await });
         if let Some(named) = second {

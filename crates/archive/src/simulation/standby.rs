@@ -280,32 +280,24 @@ fn a_standbys_report_outlasts_a_limit_on_versions_and_keeps_its_name_for_earlier
     });
 }
 
-/// Bug 2371. One place is away as the leap is noted, and the other as a node that has restarted asks.
+/// Bug 2376. The node has just started, and knows of no cut yet.
 #[test]
-fn no_node_is_told_that_there_was_no_leap_while_its_note_is_out_of_reach() {
-    for first_is_away_first in [false, true] {
-        simulate(0, async {
-            let (world, leap) = (World::default(), ledger::Leap { watch: 1, jumped: 9000, jumped_lately: 9000, at: 1 });
-            world.found().await;
-            let fence = FenceChange { place: Some(at("first")), ..FenceChange::default() };
-            let archive = Archive::open(at(&archive_of(FOUNDER))).await.unwrap();
-            Fence::find_original(&archive).await.unwrap().change(&fence).await.unwrap();
-            world.set_second(archive_of(FOUNDER), SecondPlace::At(at("second"))).await.unwrap();
-            let archive = at(&archive_of(FOUNDER));
-            let bearings =
-                Bearings { cluster: FOUNDER, archive, hint: None, is_restored: false, may_lack_fence: false };
-            let share = async |away: Option<&str>, new| {
-                cloud(|it| it.hung = away.into_iter().map(String::from).collect());
-                let mut lookout = Lookout::default();
-                assert!(matches!(lookout.look(&bearings).await, Ok(Verdict::Lease(_))));
-                lookout.share_leaps(new).unwrap().await.ok()
-            };
-            let [one, other] = if first_is_away_first { ["first", "second"] } else { ["second", "first"] };
-            share(Some(one), Some(leap)).await;
-            assert!(share(Some(other), None).await.is_none_or(|kept| kept.contains(&leap)));
-            assert!(share(None, None).await.unwrap().contains(&leap));
-        });
-    }
+fn a_sign_from_a_clock_that_was_ahead_is_replaced_once_that_is_mended() {
+    simulate(0, async {
+        let world = World::default();
+        world.found().await;
+        world.set_second(archive_of(FOUNDER), SecondPlace::At(at("second"))).await.unwrap();
+        let (archive, mut lookout) = (at(&archive_of(FOUNDER)), Lookout::default());
+        let bearings = Bearings { cluster: FOUNDER, archive, hint: None, is_restored: false, may_lack_fence: false };
+        for (at, has_cover) in [(86_400_000, false), (5000, true), (10_000, true)] {
+            let cover = has_cover.then_some(crate::LogCover { until: Timestamp(at), next_waybill: 2 });
+            lookout.look(&bearings).await.unwrap();
+            lookout.leave_sign(SignOfLife { at: Timestamp(at), cover, secrets: None }, Format::V7).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            let sign = lookout.fence().unwrap().sign_of_life().await.unwrap();
+            assert_eq!((sign.at, sign.cover), (Timestamp(at), cover));
+        }
+    });
 }
 
 /// A node's first look takes three requests in turn, and is given up after the time of two.

@@ -25,6 +25,11 @@ impl Node {
         Some((self.dock.newest_cut?.at(self.cx.env.now), self.dock.next_waybill))
     }
 
+    /// The date that it would give an entry now. None unless the clocks have been checked.
+    pub fn date(&self) -> Option<ledger::Timestamp> {
+        self.cx.clock.date(self.cx.env.now)
+    }
+
     /// None unless this node writes the waybills.
     pub fn log_end(&self) -> Option<crate::LogEnd> {
         self.rounds.log_end()

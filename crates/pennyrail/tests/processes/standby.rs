@@ -1030,3 +1030,24 @@ fn a_promotion_names_the_roll_of_the_primarys_log_that_has_its_own_cut() {
     let name = rolled.lines().last().unwrap();
     assert!(said_by_promotion.contains(&format!("from backup {name}.")), "{name} is not in: {said_by_promotion}");
 }
+
+/// Bug 2377. The cluster's time is an hour ahead of the clock of the fence's folder, and its log then stops reaching the standby.
+#[test]
+#[ignore = "long"]
+fn the_standby_sees_its_gap_though_the_fences_clock_is_behind_the_logs_dates() {
+    let (bench, _) = primary(1);
+    let link = bench.dir.path().join("link");
+    std::os::unix::fs::symlink(archive(&bench), &link).unwrap();
+    let mut region = Region::follow(&bench, &link, "b");
+    let ahead = Faults { skew_ms: 3_600_000, store_skew_ms: 3_600_000, ..Faults::default() };
+    bench.cluster.nodes[0].remote().set_faults(&ahead).unwrap();
+    let later = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_mins(30)).as_millis() as u64;
+    region.await_report(|report| {
+        bench.runtime.block_on(bench.client.open(u128::from(rand::random::<u64>()).into(), currency())).unwrap();
+        report.held.is_some_and(|held| held.began.0 > later)
+    });
+    fs::remove_file(&link).unwrap();
+    region.restart();
+    bench.runtime.block_on(bench.client.open(7.into(), currency())).unwrap();
+    region.await_report(|report| report.gap.is_some());
+}

@@ -18,7 +18,7 @@ use std::{
 
 use access::Membership;
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error, FenceState, HeldCut, Location, Orders, SignOfLife, StandbyReport};
+use archive::{Archive, Error, FenceState, HeldCut, Location, LogCover, Orders, SignOfLife, StandbyReport};
 use ledger::{FileId, Key, Link, Timestamp};
 use tokio::time::{sleep, timeout};
 use wire::{Addr, ClusterId, Format, Origin, Waybill, WholeCut};
@@ -113,6 +113,12 @@ fn now() -> Timestamp {
 
 fn wait_for_leases(link: &FenceState) -> Duration {
     wire::time_to_outlast(link.leases(0).into_values().max().unwrap_or_default())
+}
+
+/// About how long the log has gone on beyond this waybill, by no clock: all of them may have stepped back. A busy ledger writes one each
+/// second, and more only while no cut is whole.
+fn time_beyond(waybill: u64, cover: Option<LogCover>) -> Duration {
+    Duration::from_secs(cover.map_or(0, |it| it.next_waybill.saturating_sub(waybill + 1)))
 }
 
 async fn soon<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
@@ -251,7 +257,8 @@ impl<'a> Standby<'a> {
         let said = cover.filter(|it| it.next_waybill <= held.waybill + 1).map(|it| it.until);
         found.covered = said.unwrap_or(found.covered);
         let covered = found.covered.max(held.began);
-        (at > covered.plus(MAX_UNCOVERED)).then_some((covered, at))
+        let served_until = at.max(covered.plus(time_beyond(held.waybill, cover)));
+        (served_until > covered.plus(MAX_UNCOVERED)).then_some((covered, served_until))
     }
 
     /// It counts from the first waybill after the cut, since an idle ledger writes none.

@@ -42,6 +42,8 @@ pub struct Look {
     pub cluster: ClusterId,
     pub format: Format,
     pub since: Now,
+    /// See [`node::Node::date`].
+    pub date: Option<Timestamp>,
     pub leaps: Option<LeapErrand>,
     /// What the node's clocks are [read](crate::clock::read) with.
     pub clocks: (Instant, i64),
@@ -139,8 +141,8 @@ pub fn spawn(
                 sharing = Some(runtime.spawn(async move { _ = shared.await.map(ArchiveResult::Leaps).map(tell) }));
             }
             let shown = runtime.block_on(watch.read_clock(since, has_read));
-            // One node's wrong clock must not vouch for the future.
-            let at = shown.as_ref().map_or(since.wall, |it| *it.start());
+            // A standby compares it with the log's dates. One node's wrong clock must not vouch for the future.
+            let at = look.date.or(shown.as_ref().map(|it| *it.start())).unwrap_or(since.wall);
             tell(ArchiveResult::StoreTime { since, shown });
             if has_lease {
                 let cover = cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
