@@ -11,3 +11,5 @@
 **Open** for a hold that a salvage rebuilds from history or from its capture. It has its first `expires_at`, but its money is held for its whole lifetime again. Shortening that by dates was considered and dropped: the clocks may have jumped, and `a_hold_that_only_history_has_is_counted_afresh_*` guards against just that. A hold in the shipped log is no longer rebuilt, so this is now rare.
 
 **The tests** are `a_hold_whose_date_has_passed_*` and `a_hold_that_is_reinstated_while_open_*`, which was the known bug's.
+
+`known_bug_1031_*` asserts the promise for the rest. It has the same evidence as the test that guards against a jump, so no salvage can pass both until it reads more, such as the store's dates of the files and the fence's notes of leaps. That has not been built.

@@ -13,7 +13,7 @@ so the oldest archive's statements and keys got 503 until somebody edited that l
 
 **The first fix caused a bug.** It took no 404 without those codes, so a server that leaves them out could no longer hold an archive. The case that first showed [bug 22](22-backups-are-starved.md) has such a server, and failed before it began. With the listing it passes again.
 A tester then found that a listing of a busy day's whole folder outlasts a read, so that a restored ledger's statements got 503. It now takes one page, from just before the object: `a_bare_404_takes_one_page_of_a_listing`.
-The tester's case passes once its scripted store is made to honour `start-after`, as S3 does. A store that has neither that nor error codes is still listed from the start of the folder, and that case still fails there. **That stays open:** `known_bug_113_a_bare_404_takes_one_page_at_a_store_that_ignores_where_to_start`.
+The tester's case passes once its scripted store is made to honour `start-after`, as S3 does. A store that has neither that nor error codes is still listed from the start of the folder, and that case still failed there. So the listing's prefix is now the object's whole name: `a_bare_404_takes_one_page_at_a_store_that_ignores_where_to_start`.
 
 **Cost.** One more request for the size of a file that is not there. At a server that leaves those codes out of its 404, every missing object costs a page of a listing.
 

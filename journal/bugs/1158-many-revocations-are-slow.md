@@ -7,6 +7,4 @@
 
 **Cause.** Each revocation was written in turn, and a restore copies them to the new archive and again to the new fence.
 
-**Fixed in part.** `47a33bfd` stores sixteen at a time. That was not timed, and has no test of its own.
-
-**Open** for revoking many at once, which has not been run again.
+**Fixed.** `47a33bfd` stores sixteen at a time, and [bug 2144](2144-revoked-tokens-prolong-a-switch-over.md) has the restore's part. On `b3e6f29b`, 24 callers revoked 1,200 tokens in 25 s with no 503, in one run on busy cores with a store of 25 ms. `thousands_of_revocations_add_few_requests_in_turn_*` counts both on simulated time.

@@ -1,7 +1,13 @@
 # 1952. No rewind after a second restore from the first cluster's archive
 
-**Found by** independent testing on real processes, on `da12cf7d`, in 3 trials of 3. **Open,** with no test. Nothing is lost, and the feed gives no wrong event.
+**Found by** independent testing on real processes, on `da12cf7d`, in 3 trials of 3. Nothing is lost, and the feed gives no wrong event.
 
 A is restored as B, and a consumer follows B. That backup was the wrong one, so an earlier backup of A is restored as C, which replaces B. The consumer gets 410 `cursor_lost` with no `rewind`, and must start again.
 
 **Cause.** C knows the cuts of its ancestors, and B is none of them. The right rewind goes to the earlier of B's cut and C's, but nothing in C's logs has B's. To put it there needs a new format.
+
+**Fix.** The restore follows the fences from A to the cluster that it replaces, reads the backup that each was restored from, and gives each new shard the earlier of the two cuts as that cluster's. It is the cursor that a shard keeps for an ancestor, so readers are unchanged.
+
+**Test.** `a_consumer_of_a_restored_ledger_rewinds_after_another_backup_of_the_first_has_replaced_that`, with the backups in either order.
+
+**Cost.** Such a restore reads two backups more, after it has closed the fence. There is still no rewind if B's backup is gone, or if B came from an ancestor of A.

@@ -8,8 +8,8 @@
 
 **Fix.** A follower of the first shard runs the rounds once its leader's polls have stopped for 1.5 s. In format 7 a follower also ships for a leader whose probe of the archive stalls while its own does not. [The decision](../decisions/shipping.md#while-one-node-cannot-reach-the-archive) has the designs that failed.
 
-**Open:** only a leader makes a fresh base. So a trail that has a gap, under a leader that cannot reach the archive, still waits for the lead to move.
+Only a leader makes a fresh base. So once a gap has lasted for two seconds, the shard's nodes probe the archive, and a leader whose probe stalls hands over to a voter whose probe does not. `a_leader_that_cannot_store_a_fresh_base_gives_way_*` shows it.
 
 **Tests.** `whole_cuts_go_on_while_one_leader_cannot_reach_the_archive`, with a store that refuses and one that is silent, for the first shard's leader and for another. The `lasting` seeds have that fault, and now demand fresh cuts.
 
-**Cost.** One empty object every 0.4 s from a node whose upload lasts longer than that, and from its followers while it is stalled. Three fields of polls and their answers, in format 7.
+**Cost.** One empty object every 0.4 s from a node whose upload lasts longer than that, and from its followers while it is stalled. Four fields of polls and their answers, in format 7.

@@ -13,10 +13,8 @@
 **The same mistake elsewhere.** Over the binary port, such a leader also said that a receipt was credited, that an account or a currency did not exist, and whether its feed had news.
 A round of statuses for each would be dear. So these now ride on the next entry, as a read does (`Leader::tell`). A credit that was proposed after its request came needs no second entry.
 
-"No news" is said ten times a second to an idle consumer. It takes an entry only if no majority has been heard since the question came. So packets that were delayed across a revocation can still let that one answer out.
-
 **Its cost.** With credentials, one more commit for an opening that is probed, for news of the feed, and for a settlement whose credit was proposed before it was awaited. Under load they share entries. It was not timed.
 
-**Tests.** `a_leader_that_has_just_been_cut_off_gives_no_outcome_from_the_archive` and `nor_does_it_tell_of_a_credit_a_missing_account_or_news`. Each was seen to fail without its fix.
+**"No news"** is said ten times a second to an idle consumer, so an entry for each would keep an idle cluster writing. At first it went out if a majority had been heard since the question came, which delayed packets could feign. It now waits for the ordinary check of a token, whose questions are sent afterwards. All of a node's waits end on one beat, so they share ten rounds of statuses a second. That is the cost, for a node with idle consumers. While a voter is away each check also lists the fence's revocations, and takes 100 ms more.
 
-**What stays open.** That "no news". `known_bug_2101_nor_does_it_say_no_news_on_the_word_of_delayed_packets` shows a leader that says it though no other node has heard from it since the question. Like the tests above, it revokes no token, since the leader could not tell.
+**Tests.** `a_leader_that_has_just_been_cut_off_gives_no_outcome_from_the_archive`, `nor_does_it_tell_of_a_credit_a_missing_account_or_news` and `nor_does_it_say_no_news_on_the_word_of_delayed_packets`. Each was seen to fail without its fix. They revoke no token, since the leader could not tell.

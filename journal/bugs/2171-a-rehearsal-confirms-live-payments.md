@@ -20,4 +20,14 @@ That left an admin's token, and a cluster with no credentials. Now the restore r
 
 **Cost.** A rehearsal's payments need an admin's token of its own, or the nodes' secret. A live admin cannot read there either. A rehearsal that 0.3.0 has founded keeps its live admins.
 
-**What stays open.** Found by independent testing of the fixes. The restore revokes only the tokens in the backup, and a node learns the first admin's token from its credentials. So if the backup is from before the cluster had its present credentials, and the rehearsal's nodes are given those, the rehearsal confirms that live admin's payment. `known_bug_2171_nor_does_a_rehearsal_of_a_backup_from_before_the_credentials` shows it.
+## A backup from before the credentials
+
+**Found by** independent testing of the fixes. The restore revoked only the tokens in the backup, and a node learns the first admin's token from its credentials. So a rehearsal of a backup from before the cluster had its present credentials, whose nodes were given those, confirmed that live admin's payment.
+
+**Fix.** The restore also revokes the admins that the live ledger has now. It reads them from the newest waybill and the newest backup, of the source and of every cluster before or after it. That works on the archives of 0.3.0.
+
+To take no token at all from a rehearsal's credentials would be simpler. But the first token of credentials that were made for the rehearsal would then be refused, and `up --restore` would need another way in.
+
+**Test.** `nor_does_a_rehearsal_of_a_backup_from_before_the_credentials`, which was the known bug's.
+
+**Cost.** A few reads. A token that the rehearsal had first, and that its operator later gives to the live ledger too, is an admin's at both.

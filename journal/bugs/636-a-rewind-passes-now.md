@@ -60,3 +60,10 @@ No fix was built. To have `now` await the archive is exact, but every first requ
 A third way has neither price, and was not tried: a later page notes in the cursor that the archive has passed its start, and the salvage keeps a second time for such cursors. It needs a new answer, a new cursor and a new stored value.
 
 **The test** is `known_bug_636_a_consumer_from_now_gets_an_overwritten_event_that_a_salvage_makes`.
+
+**Two more designs,** which lost by argument:
+
+- Give a tail's unproven events to a consumer that began after the tail's last entry. It needs only one more stored time. But a deposed leader may have gone on appending until after that start, so it still misses events. And a survivor that merely lagged would bring the first form back, inside the fault model.
+- Keep each range's term in the cursor, and give the tail to a consumer that has seen a later term. That decides, since inside the fault model such a tail is never used. But a cursor has room for 33 ranges, which are not the shards, so beyond those it would need the lowest term or the highest, and either is wrong for some.
+
+With today's cursor no fix is possible: the survivors, the archive and the cursor are the same whether the event was committed before the consumer began, or was overwritten. The shipped log tells them apart once the new leader has shipped anything, and the salvage already drops such a tail.

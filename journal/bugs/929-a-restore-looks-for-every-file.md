@@ -15,3 +15,11 @@ So there is no second walk, and no new state. Promise 22 changed with it.
 **What lost,** by argument. To check the last day's files would take 9 minutes for 12 shards. A walk of its own in the background would be ten times quicker, but needs its own record of progress.
 
 **The test** is `a_restored_ledger_serves_at_once_*`. [The measurements](../decisions/packs.md#a-years-archive) compare a day with a year.
+
+## Lost objects of the shipped log
+
+No node noticed that a waybill or a segment was gone, so every roll failed until each shard's next copy, up to 20,000 waybills later.
+
+**Fix.** The node that writes the waybills checks all that a roll needs, 30 s after it has taken charge and then every 15 minutes. Each trail that needs a lost object gets a fresh base. `the_log_begins_afresh_once_it_has_lost_a_segment` shows it.
+
+**Cost.** Up to 20,000 reads for each check, four at a time. A segment is only looked for, so damage within one still goes unnoticed.
