@@ -1,4 +1,4 @@
-# 2370 and 2372 to 2377. Seven faults of rolls, restores and the standby
+# 2370 and 2372 to 2378. Eight faults of rolls, restores and the standby
 
 **Found by** independent testing of the operator's tools, on `b3e6f29b`.
 
@@ -11,7 +11,8 @@
 | 2375 | `prune --keep 1` deleted the newest backup for an older roll. Idle shards do not log a round's cut, so a restart of all nodes made the numbers fall. | The node in charge goes on from the newest waybill's number. And a backup stands in for another only if its name is later too. | `cuts_numbers_go_on_rising_*`, `prune_keeps_the_newest_backup_though_*` |
 | 2376 | A healthy primary's standby was not ready for a day. A node that had just started left a sign under `leases/serving` while the store's clock was ahead, and a healthy cluster never writes that name. | A node writes it again once its time has gone back. | `a_sign_from_a_clock_that_was_ahead_*` |
 | 2377 | `promote --yes` lost 50 s of payments. Signs were dated by the store's clock, which had stepped back, and were compared with the log's dates. | They are dated as the log is. The standby also counts the waybills that it lacks, in case all clocks step back. | `the_standby_sees_its_gap_though_*` |
+| 2378 | Every clock was set back an hour, and a promotion then claimed all requests until an hour ahead. A cut's beginning kept the old time, as entries' dates do. | It is no later than both the node's clock and the store's. | `waybills_are_dated_like_their_entries_though_clocks_are_behind` |
 
 **What is left.** If every clock steps back while the log does not reach the standby, a gap of under 16 waybills is hidden for as long as the step.
 
-**Cost.** A backup that a slow clock has named stands in for no earlier one.
+**Cost.** If all clocks wrongly step back, a roll or a promotion names a time that is early by the step. A backup that a slow clock has named stands in for no earlier one.

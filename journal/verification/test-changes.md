@@ -2442,3 +2442,4 @@ A second reader has since compared this, the section before it, and the changes 
 - `no_row_undoes_a_change_of_the_restored_ledger_*` no longer compares the versions of the account that the list brings back, and the list's rows have no `--times`. The version's leap has taken that column's place, and `nor_does_a_callers_duplicate_of_a_lost_thaw` checks what it was for.
 - The known bugs' tests of 113, 2050, 2053, 2101, 2171 and 2242 are ordinary ones. That of 2050 waits for the usual minute instead of 20 s, since the fix waits for 20. That of 2101 makes 5 attempts that must all hold, instead of 30 of which one could show the bug. That of 2053 has a second node, a store with a limit, and a check of each sign.
 - The planted bugs `delayed-thaw-is-applied` and `restored-shard-grows-by-one` follow their lines.
+- `waybills_are_dated_like_their_entries_though_clocks_are_behind` demanded that a cut's beginning keep the true time after all clocks and the store's had stepped back. That is the very history of bug 2378, in which the earlier time is the true one. It now demands the earlier time, within the same 5 s. The waybill's own time is judged as before.

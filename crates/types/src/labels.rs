@@ -22,7 +22,7 @@ pub struct Label {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Labelling {
     pub labels: Labels,
-    /// How many times they have been set. It is apart from the version of the account's freezes.
+    /// Each change raises it. It is apart from the version of the account's freezes.
     pub version: u64,
 }
 

@@ -160,6 +160,7 @@ impl Rounds {
         self.stage = Stage::Resting;
         let Some((number, waybill)) = newest else { return };
         let head = waybill.map_or(Head { number, ..Head::default() }, |it| Head::of(&it, None));
+        self.lost = self.lost.min(number);
         // No idle shard has logged that cut, so a restart of all nodes forgets it. Backups are ordered by theirs.
         *cut = head.newest_cut.map_or(0, |it| it.number).max(*cut);
         let age = |cut: WholeCut| Duration::from_millis(passed(clock, now).0.saturating_sub(cut.began.0));
@@ -412,9 +413,11 @@ impl Rounds {
 
 /// A time that has passed. One slow clock does not take it behind the last that the others agreed on, and a step of all clocks does not
 /// take it beyond both the count and the store's clock. The count alone misses a pause of all nodes.
+/// Clocks that have all stepped back may have been set right, so it is not beyond both this node's and the store's either.
 fn passed(clock: &Clock, now: Duration) -> Timestamp {
     let by_walls = clock.earliest().unwrap_or(clock.time(now)).max(clock.passed());
-    clock.kept().max(clock.by_store()).map_or(by_walls, |borne_out| borne_out.min(by_walls))
+    let shown = clock.by_store().map(|by_store| by_store.max(clock.wall()));
+    clock.kept().max(clock.by_store()).into_iter().chain(shown).fold(by_walls, Timestamp::min)
 }
 
 impl Head {
