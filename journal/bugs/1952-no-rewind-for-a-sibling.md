@@ -6,8 +6,8 @@ A is restored as B, and a consumer follows B. That backup was the wrong one, so 
 
 **Cause.** C knows the cuts of its ancestors, and B is none of them. The right rewind goes to the earlier of B's cut and C's, but nothing in C's logs has B's. To put it there needs a new format.
 
-**Fix.** The restore follows the fences from A to the cluster that it replaces, reads the backup that each was restored from, and gives each new shard the earlier of the two cuts as that cluster's. It is the cursor that a shard keeps for an ancestor, so readers are unchanged.
+**Fix.** The restore finds the cluster that it replaces, reads the backup of A that this descends from, and gives each new shard the earlier of the two cuts as that cluster's. It is the cursor that a shard keeps for an ancestor, so readers are unchanged.
 
 **Test.** `a_consumer_of_a_restored_ledger_rewinds_after_another_backup_of_the_first_has_replaced_that`, with the backups in either order.
 
-**Cost.** Such a restore reads two backups more, after it has closed the fence. There is still no rewind if B's backup is gone, or if B came from an ancestor of A.
+**Cost.** Such a restore reads two backups more, before it closes the fence. There is still no rewind if B's backup is gone, if B came from an ancestor of A, or if the restore has failed after it had closed the fence, and was run again.

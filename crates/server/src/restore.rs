@@ -161,6 +161,9 @@ impl Successor<'_> {
         let archive = self.archive.location(cluster).map_err(Error::from)?;
         let succession =
             Succession { archive, fence, cluster, replaces, stopped, without_fence, longest_lease, drained_link };
+        let may_lose = replaces.is_some() && drained_link.is_none() && self.config.formats.newest >= Format::V7;
+        // Afterwards the source's fence leads straight to the new cluster.
+        let siblings = Siblings::find(source, &manifest, replaces.filter(|_| may_lose)).await;
         let (wait, mut revoked) =
             succession.take_over(source, (manifest.name, manifest.format, manifest.cluster_config.origin)).await?;
         let origin =
@@ -181,8 +184,6 @@ impl Successor<'_> {
             let Successor { config, nodes, opening, .. } = *self;
             let holds_back = opening == Opening::ToNewKeys && config.formats.newest >= Format::V7;
             let until = if holds_back { Some(self.time().await?.plus(wait)) } else { None };
-            let may_lose = replaces.is_some() && drained_link.is_none() && config.formats.newest >= Format::V7;
-            let siblings = Siblings::find(source, &manifest, replaces.filter(|_| may_lose)).await;
             let prepare = |shard: &mut Shard| {
                 match until {
                     Some(until) => shard.begin_holding_back(until),

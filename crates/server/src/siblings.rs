@@ -3,8 +3,6 @@
 //!
 //! **Invariant:** no time that is given for a sibling is later than either cut. A sibling of which too little is known gets none.
 
-use std::collections::BTreeMap;
-
 use archive::{Archive, Error};
 use ledger::{FeedTime, Prefix, Shard};
 use wire::{ClusterId, Manifest, Origin};
@@ -14,44 +12,48 @@ use crate::restore::read_shards;
 /// For each shard of a backup, up to when it has all of its cluster's records.
 type Cuts = Vec<(Prefix, FeedTime)>;
 
-/// Each with the cuts that bound what it shares with the new cluster.
 #[derive(Default)]
-pub(crate) struct Siblings(BTreeMap<u64, Cuts>);
+pub(crate) struct Siblings {
+    clusters: Vec<u64>,
+    /// Those of both backups.
+    cuts: Cuts,
+}
 
 impl Siblings {
-    /// Those from the first that replaced the backup's cluster to the `last`. No restore fails for their sake.
-    pub async fn find(source: &Archive, backup: &Manifest, last: Option<ClusterId>) -> Siblings {
-        let mut siblings = Siblings::default();
-        if let Some(ClusterId(last)) = last.filter(|last| last.0 != source.cluster())
-            && let Err(why) = siblings.add_up_to(last, source, backup).await
-        {
-            tracing::warn!("the feed's consumers of cluster {last:016x} may get no rewind: {why}");
-        }
-        siblings
+    /// The `replaced` cluster, and its ancestors after the backup's own. No restore fails for their sake.
+    pub async fn find(source: &Archive, backup: &Manifest, replaced: Option<ClusterId>) -> Siblings {
+        let Some(ClusterId(replaced)) = replaced.filter(|it| it.0 != source.cluster()) else {
+            return Siblings::default();
+        };
+        let found = Siblings::read(source, backup, replaced).await;
+        let warn = |why: &Error| tracing::warn!("the feed's consumers of cluster {replaced:016x} get no rewind: {why}");
+        found.inspect_err(warn).ok().flatten().unwrap_or_default()
     }
 
-    async fn add_up_to(&mut self, last: u64, source: &Archive, backup: &Manifest) -> Result<(), Error> {
-        let (own, mut next) = (cuts_of(source, backup).await?, source.successor().await?);
-        while let Some(sibling) = next {
-            let origin = sibling.newest_waybill().await?.1.map(|waybill| waybill.cluster_config.origin);
-            if let Some((Origin::Replacement(name), parent)) = origin.zip(sibling.parent().await?) {
-                let cuts = match parent.cluster() == source.cluster() {
-                    true => Some([own.clone(), cuts_of(&parent, &parent.manifest(name).await?).await?].concat()),
-                    // A later cut is never before its cluster's own beginning.
-                    false => self.0.get(&parent.cluster()).cloned(),
-                };
-                self.0.extend(cuts.map(|cuts| (sibling.cluster(), cuts)));
-            }
-            next = if sibling.cluster() == last { None } else { sibling.successor().await? };
+    async fn read(source: &Archive, backup: &Manifest, replaced: u64) -> Result<Option<Siblings>, Error> {
+        let (mut next, mut clusters) = (source.successor().await?, Vec::new());
+        while let Some(earlier) = next.take_if(|it| it.cluster() != replaced) {
+            next = earlier.successor().await?;
         }
-        Ok(())
+        // No cut of a cluster is before its own beginning, so only the eldest's backup counts.
+        while let Some(sibling) = next {
+            clusters.push(sibling.cluster());
+            next = sibling.parent().await?;
+            if let Some(parent) = next.as_ref().filter(|it| it.cluster() == source.cluster()) {
+                let origin = sibling.newest_waybill().await?.1.map(|waybill| waybill.cluster_config.origin);
+                let Some(Origin::Replacement(name)) = origin else { break };
+                let cuts = [cuts_of(parent, &parent.manifest(name).await?).await?, cuts_of(source, backup).await?];
+                return Ok(Some(Siblings { clusters, cuts: cuts.concat() }));
+            }
+        }
+        Ok(None)
     }
 
     /// For a shard that has yet to be loaded.
     pub fn prepare(&self, shard: &mut Shard) {
         let keys = shard.loading().expect("the shard has been loaded").plan.marker.prefix;
-        for (&sibling, cuts) in &self.0 {
-            let shared = cuts.iter().filter(|(prefix, _)| prefix.overlaps(keys)).map(|&(_, cut)| cut).min();
+        let shared = self.cuts.iter().filter(|(prefix, _)| prefix.overlaps(keys)).map(|&(_, cut)| cut).min();
+        for &sibling in &self.clusters {
             shard.begin_sharing_with(sibling, shared.expect("a backup lacks some keys"));
         }
     }

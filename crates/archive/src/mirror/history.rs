@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use ledger::FileId;
 use parquet::errors::ParquetError;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Mirror;
 use crate::{Error, compute, file, index::Index, path, store::Overwrite::Same};
@@ -23,6 +23,9 @@ const MAX_REMEMBERED: usize = 1 << 20;
 
 /// Between attempts at the lost files, which an operator may bring back.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A file counts as lost only if the rest of its archive has outlasted it by so long.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A file's bytes, and the files that its forks lead to.
 type Fetched = (Bytes, BTreeSet<FileId>);
@@ -42,7 +45,8 @@ impl Mirror {
             self.copied.clear();
         }
         wanted.append(&mut self.wanted);
-        let mut progress = self.progress.get().clone();
+        let (mut progress, mut has_waited) = (self.progress.get().clone(), false);
+        let known_lost = progress.lost.clone();
         if self.retried.is_none_or(|at| at.elapsed() >= RETRY_INTERVAL) {
             self.retried = Some(Instant::now());
             progress.pending.append(&mut progress.lost);
@@ -63,7 +67,16 @@ impl Mirror {
                 self.progress.check_last(&self.copy).await?;
             }
             self.copied.extend(present.into_iter().map(|(file, _)| file));
-            let fetched = try_join_all(absent.iter().map(|&(file, _)| self.fetch_file(file))).await?;
+            let fetch = || try_join_all(absent.iter().map(|&(file, _)| self.fetch_file(file)));
+            let mut fetched = fetch().await?;
+            // An archive that is being deleted may lose a file first. A cut without that file would be worse than the one before it.
+            if absent.iter().zip(&fetched).any(|((file, _), fetched)| fetched.is_none() && !known_lost.contains(file)) {
+                if !std::mem::replace(&mut has_waited, true) {
+                    sleep(LOSS_TIMEOUT).await;
+                    fetched = fetch().await?;
+                }
+                self.primary.check_owner().await?;
+            }
             let mut writes = Vec::new();
             for ((file, _), fetched) in absent.into_iter().zip(fetched) {
                 let Some((contents, below)) = fetched else {

@@ -279,3 +279,20 @@ fn thousands_of_revocations_add_few_requests_in_turn_to_a_switch_over() {
         assert!(new.place().own_revocations().await.unwrap().is_superset(&revoked.into_iter().collect()));
     });
 }
+
+/// Bug 2431. The copy must stop at the cut before, and not go on to one that lacks the file.
+#[test]
+fn a_file_that_goes_a_moment_before_the_rest_of_its_archive_is_not_passed_over() {
+    simulate(0, async {
+        let last = begin_copy().await;
+        let open = async |place| Archive::open(at(place)).await.unwrap();
+        let mut mirror = Mirror::resume(open("primary").await, open("copy").await, |_, _| Ok(())).await.unwrap();
+        let primary = open("primary").await.store;
+        primary.delete(&crate::path(last.file)).await.unwrap();
+        let delete_the_rest = async {
+            sleep(Duration::from_secs(1)).await;
+            primary.delete(&crate::OWNER.into()).await.unwrap()
+        };
+        assert!(tokio::join!(mirror.copy_history([last.file].into()), delete_the_rest).0.is_err());
+    });
+}
