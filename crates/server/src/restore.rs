@@ -4,25 +4,17 @@
 //! can start only once the cluster that it replaces has been fenced. The replacement's own fence then names every lease
 //! that it must wait for. A rehearsal only reads the archive that it comes from.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, Fence, Succession};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{AccountId, GroupId, Key, Link, Outline, Provenance, Restored, Shard, Timestamp, Total};
+use ledger::{AccountId, GroupId, Key, Link, Outline, Restored, Shard, Timestamp, Total};
 use node::Config;
 use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, Scope, Token};
 
 use crate::{
     ArchivePlace, DataFolder, FencePlan,
-    copies::{damaged, read_copy},
+    copies::{damaged, read_shards},
     siblings::Siblings,
 };
 
@@ -112,25 +104,6 @@ pub async fn sequences(source: &Archive, name: BackupName) -> Result<Vec<(Accoun
 pub(crate) async fn links_of(source: &Archive, manifest: &Manifest) -> Result<Vec<(Key, Link)>, Error> {
     let keep = |shard: Shard| Vec::from_iter(shard.links().filter(|(bucket, _)| shard.serves(*bucket)));
     Ok(read_shards(source, manifest, keep, &|_, _, _| ()).await?.concat())
-}
-
-/// Gives what `keep` makes of each shard, in the manifest's order. They are decoded side by side, one for each core.
-pub(crate) async fn read_shards<T: Send + 'static>(
-    source: &Archive,
-    manifest: &Manifest,
-    keep: impl Fn(Shard) -> T + Copy + Send + 'static,
-    progress: Progress<'_>,
-) -> Result<Vec<T>, Error> {
-    let (total, done) = (source.size_of_parts(manifest).await?, AtomicU64::new(0));
-    let count = |bytes| progress("bytes read", done.fetch_add(bytes, Relaxed) + bytes, total);
-    let (cut, depth) = (manifest.cut, manifest.cluster_config.max_depth);
-    let read = async |(place, shard)| {
-        let copy = read_copy(source, manifest.copy(shard), Provenance::Past, cut, depth, &count).await?;
-        let kept = tokio::task::spawn_blocking(move || keep(copy.shard)).await.expect("auditing a shard has panicked");
-        Ok::<_, Error>((place, kept))
-    };
-    let kept = stream::iter(manifest.shards.iter().enumerate()).map(&read).buffer_unordered(crate::cores());
-    Ok(kept.try_collect::<BTreeMap<usize, T>>().await?.into_values().collect())
 }
 
 impl Successor<'_> {

@@ -7,7 +7,7 @@ use archive::{Archive, Error};
 use ledger::{FeedTime, Prefix, Shard};
 use wire::{ClusterId, Manifest, Origin};
 
-use crate::restore::read_shards;
+use crate::copies::read_shards;
 
 /// For each shard of a backup, up to when it has all of its cluster's records.
 type Cuts = Vec<(Prefix, FeedTime)>;
