@@ -89,3 +89,18 @@ fn a_word_that_the_leader_is_alive_lets_one_call_try_before_all_the_others() {
     world.moods[0] = Mood::Well;
     world.max_latency();
 }
+
+/// Bug 505. Each answer once doubled the pause, up to a second.
+#[test]
+fn a_call_goes_on_soon_after_a_long_search_has_ended() {
+    for (round_trip, most) in [(1, 102), (100, 210)] {
+        for entropy in 0..20 {
+            let mut world = World::new(entropy);
+            (world.round_trip, world.moods[0]) = (round_trip, Mood::Says(Answer::Retry(Unavailable::Searching)));
+            world.call(Target::Owner);
+            world.run(3000);
+            world.moods[0] = Mood::Well;
+            assert!(world.max_latency() <= 3000 + most, "over a round trip of {round_trip} ms");
+        }
+    }
+}
