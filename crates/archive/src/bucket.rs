@@ -109,6 +109,12 @@ impl Bucket {
         Ok(self.objects.delete(path).await?)
     }
 
+    /// One request deletes a thousand.
+    pub async fn delete_all(&self, paths: Vec<Path>) -> Result<(), Error> {
+        let deleted = self.objects.delete_stream(Box::pin(futures_util::stream::iter(paths.into_iter().map(Ok))));
+        Ok(deleted.try_for_each(|_| ready(Ok(()))).await?)
+    }
+
     pub async fn names(&self, prefix: &Path) -> Result<Vec<String>, Error> {
         let listed = self.objects.list_with_delimiter(Some(prefix)).await?;
         let paths = listed.objects.iter().map(|object| &object.location).chain(&listed.common_prefixes);

@@ -86,6 +86,12 @@ impl Extent {
         Extent { span: start as u64..written.len() as u64, checksum: crc32fast::hash(&written[start..]) }
     }
 
+    /// The part, out of its whole file.
+    pub fn checked_in<'a>(&self, file: &'a [u8]) -> Result<&'a [u8]> {
+        let part = file.get(self.span.start as usize..self.span.end as usize).unwrap_or_default();
+        self.check(part).map(|()| part)
+    }
+
     pub fn check(&self, bytes: &[u8]) -> Result<()> {
         (crc32fast::hash(bytes) == self.checksum).then_some(()).ok_or_else(|| malformed("a part fails its checksum"))
     }
@@ -166,8 +172,7 @@ impl Index {
 
     /// Compares every part of the file with its checksum.
     pub fn check_parts(&self, file: &[u8]) -> Result<()> {
-        let part = |span: &Range<u64>| file.get(span.start as usize..span.end as usize).unwrap_or_default();
-        self.extents().try_for_each(|extent| extent.check(part(&extent.span)))
+        self.extents().try_for_each(|extent| extent.checked_in(file).map(drop))
     }
 
     pub fn memory(&self) -> usize {

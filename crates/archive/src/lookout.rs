@@ -130,10 +130,14 @@ impl Lookout {
         Some(self.place()?.store.clone().read_clock())
     }
 
-    /// Stores the `new` leap at that place, and gives all that are kept there.
+    /// Stores the `new` leap at that place first, and gives all that are kept at either. It fails while one is away.
     pub fn share_leaps(&self, new: Option<Leap>) -> Option<impl Future<Output = Result<Vec<Leap>, Error>> + use<>> {
         let place = self.place()?.patient();
-        Some(async move { within(&mut { FIRST_LOOK_TIMEOUT }, place.share_leaps(new)).await })
+        let other = match self.second.answered_by() {
+            Some(link) => Some(link.place.clone()),
+            None => self.fence()?.state().second.clone(),
+        };
+        Some(async move { within(&mut { FIRST_LOOK_TIMEOUT }, place.share_leaps(new, other)).await })
     }
 
     fn place(&self) -> Option<&Archive> {

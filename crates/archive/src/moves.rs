@@ -103,6 +103,7 @@ impl Archive {
         if let Some(present) = present {
             present.finish_move().await?;
             place.take_revocations(present).await?;
+            place.take_leaps(present).await?;
             latest = latest.max(present.generation(LATEST).await?);
             is_copy &= present.describe().await? != place.describe().await?;
         }

@@ -11,7 +11,6 @@ mod places;
 
 use std::{
     any::Any,
-    collections::BTreeSet,
     ops::Range,
     sync::{
         Arc,
@@ -182,15 +181,6 @@ impl Reader {
         let memory =
             |forks: &Forks| forks.values().map(|links| size_of::<(Key, Vec<Link>)>() + size_of_val(&links[..])).sum();
         self.part(file, &block.forks, memory, file::decode_forks).await
-    }
-
-    /// The files that any of this one's forks links to.
-    pub async fn files_in_forks(&self, file: FileId) -> Result<BTreeSet<FileId>, Error> {
-        let mut files = BTreeSet::new();
-        for block in &self.index(file).await?.blocks {
-            files.extend(self.forks(file, block).await?.values().flatten().map(|link| link.file));
-        }
-        Ok(files)
     }
 
     async fn rows(&self, index: &Index, account: AccountId, which: Rows) -> Result<Vec<Row>, Error> {

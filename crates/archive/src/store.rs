@@ -27,7 +27,7 @@ pub const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// An upload is late after this time, and that of its bytes at this rate.
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(700);
 const SLOW_BYTES_PER_SECOND: f64 = 4e6;
-/// The deletions that are sent at once.
+/// The deletions that a folder is given at once.
 const MAX_DELETIONS: usize = 16;
 
 /// Why an object may be written with no condition. A write can arrive at any time after its sender has given up, and so after a
@@ -282,6 +282,10 @@ impl Store {
 
     /// Deletes several at once, in any order.
     pub async fn delete_all(&self, paths: Vec<Path>) -> Result<(), Error> {
+        if self.is_bucket() && !paths.is_empty() {
+            let of_bucket = async |bucket: Bucket, _| bucket.delete_all(paths).await;
+            return self.send(Limit::Write, &Path::default(), |_, _| unreachable!("it is a bucket"), of_bucket).await;
+        }
         let deletions = stream::iter(paths).map(|path| async move { self.delete(&path).await });
         deletions.buffer_unordered(MAX_DELETIONS).try_collect().await
     }

@@ -23,6 +23,13 @@ pub struct Now {
     pub uptime: Duration,
     /// Names the boot of the machine from which that is counted, if the system tells.
     pub boot: Option<u64>,
+    /// Counts the *chimes* of a timer that the kernel sets again whenever it fires, for [`Now::CHIME`] later at least. It goes on while the
+    /// process is paused, and a leap of the machine's clocks fires it only once. It stays at 0 on a system that has none.
+    pub chimes: u32,
+}
+
+impl Now {
+    pub const CHIME: Duration = Duration::from_secs(1);
 }
 
 /// The right to answer about money until either of the machine's clocks reaches its end. A clock can stand still or be set

@@ -39,5 +39,5 @@ pub fn read(start: Instant, skew_ms: i64) -> Now {
 pub fn now(elapsed: Duration, skew_ms: i64) -> Now {
     let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default();
     let wall = Timestamp((since_1970().as_millis() as u64).saturating_add_signed(skew_ms));
-    Now { elapsed, wall, uptime, boot: *MACHINE_BOOT }
+    Now { elapsed, wall, uptime, boot: *MACHINE_BOOT, chimes: 0 }
 }

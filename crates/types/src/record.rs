@@ -161,6 +161,16 @@ impl Record {
         }
     }
 
+    /// About the memory that it takes. Labels can make that twenty times a plain transfer's.
+    pub fn bytes(&self) -> usize {
+        let of_rules = |it: &crate::Rules| size_of_val(it) + it.extras.as_ref().map_or(0, |extras| extras.bytes());
+        let of_terms = |it: &Terms| {
+            let labels = it.labels.as_ref().map_or(0, |labels| labels.bytes());
+            size_of_val(it) + size_of_val(&it.fees[..]) + it.rules.as_deref().map_or(0, of_rules) + labels
+        };
+        size_of::<Record>() + self.terms.as_deref().map_or(0, of_terms)
+    }
+
     /// The record as its account may see it. No payee learns of the others.
     pub fn without_breakdown(mut self) -> Record {
         self.terms.take_if(|terms| terms.breakdown.take().is_some() && terms.is_empty());

@@ -15,7 +15,7 @@ use crate::{
     store::Store,
 };
 
-/// The offsets under which the cache has a packed file's place, a day's packs in each archive, and each pack's table.
+/// The offsets under which the cache has a packed or inherited file's place, a day's packs in each archive, and each pack's table.
 const PLACE: u64 = u64::MAX - 1;
 const PACKS: u64 = 3 << 62;
 const TABLE: u64 = 2 << 62;
@@ -49,7 +49,13 @@ impl Reader {
                 Ok((self.loose_or_known((stores.len(), &store), file, &send).await?, store))
             };
             match asked.await {
-                Ok((Some(found), _)) => return Ok(found),
+                Ok((Some(found), store)) => {
+                    // Its other parts are then spared the way through this archive. A packed file's place has been cached.
+                    if !self.cache.contains_key(&(file, PLACE)) {
+                        self.cache_place(file, Place::loose(file), &store);
+                    }
+                    return Ok(found);
+                }
                 Ok((None, store)) => stores.push(store),
                 // The packs of the archives that have answered may still have it.
                 Err(error) => {
@@ -122,8 +128,12 @@ impl Reader {
         file: FileId,
         send: &impl Fn(Place, Store) -> F,
     ) -> Result<Option<T>, Error> {
-        self.cache.insert((file, PLACE), Cached { part: Arc::new((place.clone(), store.clone())), memory: 0 });
+        self.cache_place(file, place.clone(), store);
         send(place, store.clone()).await
+    }
+
+    fn cache_place(&self, file: FileId, place: Place, store: &Store) {
+        self.cache.insert((file, PLACE), Cached { part: Arc::new((place, store.clone())), memory: 0 });
     }
 
     /// Its place in the packs that have been listed before. A day that has not been is listed now.

@@ -14,31 +14,32 @@ use futures_util::{
     future::try_join_all,
     stream::{self, FuturesUnordered},
 };
-use ledger::{FileId, Row};
+use ledger::FileId;
 use tokio::sync::Mutex;
 
 use super::{
+    older::{Gleaned, MAX_DECODINGS, OlderFiles},
     runs::{Entry, RUNS, Run},
     state::State,
     terms::{Terms, path_of_new},
     witness::with_witness,
 };
-use crate::{Archive, Error, compute, lineage::Ancestors, listings::LISTING_TIMEOUT};
+use crate::{Archive, Error, lineage::Ancestors, listings::LISTING_TIMEOUT};
 
 /// So many new files, or runs of one tier, are merged at once.
 const FAN_IN: usize = 8;
 /// The runs of the lowest tier have fewer entries than this.
 const SMALLEST_TIER: u64 = if cfg!(test) { 16 } else { 8192 };
 const TIERS: usize = 12;
-/// The most older files whose terms are sorted in memory at once. A full file has up to 4 MB of them.
-const BATCH_FILES: usize = 32;
-/// A batch of new files is full at so many entries, which take 32 MB, or at so many files.
-const MAX_NEW_ENTRIES: usize = 1 << 20;
-const MAX_NEW_FILES: usize = 4096;
+/// A batch of files is full at so many entries, which take 32 MB, or at so many files.
+pub(super) const MAX_BATCH_ENTRIES: usize = 1 << 20;
+pub(super) const MAX_BATCH_FILES: usize = 4096;
 /// The new files whose terms are fetched at once. A full batch may still grow by so many.
 const MAX_TERMS_READ: usize = 30;
-/// The older files that are read at once. A full one takes 50 MB when it is decoded.
-const READ_FILES: usize = 2;
+/// Each search reads the terms of all new files. So while this many keep coming, the indexer does not wait to be called again.
+const BUSY_FILES: usize = 64;
+/// That ends after so many passes, since another node may have taken over.
+const MAX_PASSES: usize = 8;
 /// After this time, a listing has every file that had been written. The unit tests' stores list at once.
 const LISTING_WAIT: Duration = if cfg!(test) { Duration::ZERO } else { LISTING_TIMEOUT };
 /// A part that no state has named for this long was left by a merge that failed.
@@ -66,20 +67,30 @@ fn tier(run: &Run) -> usize {
     ((run.entries * FAN_IN as u64 / SMALLEST_TIER).max(1).ilog(FAN_IN as u64) as usize).min(TIERS - 1)
 }
 
-fn entries(file: FileId, Terms { times, terms }: &Terms) -> impl Iterator<Item = Entry> {
+pub(super) fn entries(file: FileId, Terms { times, terms }: &Terms) -> impl Iterator<Item = Entry> {
     terms.iter().map(move |&term| Entry { term, file, times: *times })
 }
 
 impl Archive {
     /// Puts the terms of the newest files in a run, once there are enough of them, and merges runs.
     pub async fn tend_index(&self) -> Result<(), Error> {
-        let Ok(turn) = self.turns.absorbing.try_lock() else { return Ok(()) };
+        for _ in 0..MAX_PASSES {
+            if self.take_in_new_files().await? < BUSY_FILES {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives their number.
+    async fn take_in_new_files(&self) -> Result<usize, Error> {
+        let Ok(turn) = self.turns.absorbing.try_lock() else { return Ok(0) };
         let new = self.new_files().await?;
         if new.len() < FAN_IN {
-            return Ok(());
+            return Ok(0);
         }
         self.verify().await?;
-        let mut new = new.into_iter();
+        let (count, mut new) = (new.len(), new.into_iter());
         while new.len() > 0 {
             let NewBatch { files, entries, lost } = self.read_new(&mut new).await?;
             let run = self.write_run(entries).await?;
@@ -91,15 +102,15 @@ impl Archive {
             self.change_index(add, files.iter().flat_map(|&file| with_witness(path_of_new(file))).collect()).await?;
         }
         drop(turn);
-        self.merge_tiers().await
+        self.merge_tiers().await.map(|()| count)
     }
 
     /// Takes files until it has a batch. Each batch costs a change of state, so many small files must share one.
     async fn read_new(&self, new: &mut impl Iterator<Item = FileId>) -> Result<NewBatch, Error> {
         let (mut batch, mut reads, mut unread) = (NewBatch::default(), FuturesUnordered::new(), Vec::new());
-        let mut new = new.take(MAX_NEW_FILES);
+        let mut new = new.take(MAX_BATCH_FILES);
         loop {
-            let room = if batch.entries.len() < MAX_NEW_ENTRIES && unread.len() < READ_FILES {
+            let room = if batch.entries.len() < MAX_BATCH_ENTRIES && unread.len() < MAX_DECODINGS {
                 MAX_TERMS_READ - reads.len()
             } else {
                 0
@@ -112,11 +123,12 @@ impl Archive {
                 None => unread.push(file),
             }
         }
-        let read = |file| async move { Ok::<_, Error>((file, self.read_older_file(file).await?)) };
+        let older = &OlderFiles::of(self);
+        let read = |file| async move { Ok::<_, Error>((file, older.read(file).await?)) };
         let mut reads = stream::iter(unread).map(read).buffer_unordered(FAN_IN);
         while let Some((file, read)) = reads.try_next().await? {
             match read {
-                Some((entries, _)) => batch.entries.extend(entries),
+                Some(gleaned) => batch.entries.extend(gleaned.entries),
                 None => batch.lost.push(file),
             }
         }
@@ -163,12 +175,12 @@ impl Archive {
         let mut seen = &listed | &state.lost;
         // If a bucket's newest files have been deleted, only its shard knows of them.
         files.extend(linked.into_iter().filter(|&it| seen.insert(it)));
+        let older = OlderFiles::of(self);
         loop {
-            let batch = Vec::from_iter(std::iter::from_fn(|| files.pop_last()).take(BATCH_FILES));
-            let read = stream::iter(batch.clone()).map(|file| self.read_older_file(file)).buffered(READ_FILES);
-            let (mut all, mut lost, read) = (Vec::new(), Vec::new(), read.try_collect::<Vec<_>>().await?);
-            for (&file, read) in batch.iter().zip(read) {
-                let Some((entries, earlier)) = read else {
+            let (mut all, mut lost, mut batch) = (Vec::new(), Vec::new(), BTreeSet::new());
+            for (file, read) in older.read_batch(&mut files).await? {
+                batch.insert(file);
+                let Some(Gleaned { entries, earlier, .. }) = read else {
                     self.report_lost(file, &report).await?;
                     lost.push(file);
                     continue;
@@ -204,7 +216,7 @@ impl Archive {
         Ok(if lost == ANCESTORS {
             self.origin_links().await?.is_some()
         } else {
-            self.read_older_file(lost).await?.is_some()
+            OlderFiles::of(self).read(lost).await?.is_some()
         })
     }
 
@@ -218,7 +230,8 @@ impl Archive {
     /// For a file that a node has missed, and that is back. If the index was built without it, that is begun again.
     pub(crate) async fn index_returned(&self, file: FileId) -> Result<(), Error> {
         let (_, state) = self.index_state().await?;
-        let Some((entries, _)) = self.read_older_file(file).await?.filter(|_| state.generation != 0) else {
+        let Some(Gleaned { entries, .. }) = OlderFiles::of(self).read(file).await?.filter(|_| state.generation != 0)
+        else {
             return Ok(());
         };
         match entries.first() {
@@ -237,25 +250,6 @@ impl Archive {
             None => files.push(ANCESTORS),
         }
         Ok(files)
-    }
-
-    /// Its entries, and the earlier files that its rows and forks name. None if it is lost.
-    async fn read_older_file(&self, file: FileId) -> Result<Option<(Vec<Entry>, BTreeSet<FileId>)>, Error> {
-        if file == ANCESTORS {
-            return Ok(None);
-        }
-        let read = async || match self.whole_file(file).await {
-            Err(Error::Missing(_)) => self.whole_inherited_file(file).await,
-            whole => whole,
-        };
-        let Some(whole) = self.unless_lost(read).await? else { return Ok(None) };
-        let Some(mut earlier) = self.unless_lost(|| self.reader.files_in_forks(file)).await? else { return Ok(None) };
-        let index = move || {
-            let terms = Terms::of(whole.rows.iter().map(|row| &row.record));
-            earlier.extend(whole.rows.iter().filter_map(|Row { previous, .. }| *previous));
-            Some((terms.iter().flat_map(|terms| entries(file, terms)).collect(), earlier))
-        };
-        Ok(compute(index).await)
     }
 
     async fn merge_tiers(&self) -> Result<(), Error> {
@@ -301,4 +295,4 @@ impl Archive {
 }
 
 /// No file has this id. It is of the last day, so every search reports it.
-const ANCESTORS: FileId = FileId(NonZeroU64::MAX);
+pub(super) const ANCESTORS: FileId = FileId(NonZeroU64::MAX);

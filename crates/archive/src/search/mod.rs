@@ -20,12 +20,16 @@
 
 mod indexer;
 mod inherited;
+mod older;
 mod runs;
 mod state;
 mod terms;
 mod witness;
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{Day, FileId, Matches, PaymentCursor, PaymentPage, PaymentSearch, Timestamp, Unsearched};
@@ -43,12 +47,23 @@ const MAX_REQUESTS: usize = 32;
 const MAX_FILES: usize = 16;
 /// After so many row groups, a page ends short. That takes a reference which is common, among accounts that seldom use it.
 const MAX_GROUPS: usize = 256;
+/// So does one that has taken this long, once it has read as many files as it reads at once. A call is given up after 5 s.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a search starts again because a merge has deleted a run that it was reading.
 const MAX_ATTEMPTS: usize = 4;
 
 impl Archive {
     /// Searches every file whose write had ended before the call, or says which it has not. Buckets have this `depth`.
     pub async fn find_payments(&self, search: &PaymentSearch, depth: u8) -> Result<PaymentPage, Error> {
+        self.find_payments_until(Instant::now() + PAGE_TIMEOUT, search, depth).await
+    }
+
+    async fn find_payments_until(
+        &self,
+        deadline: Instant,
+        search: &PaymentSearch,
+        depth: u8,
+    ) -> Result<PaymentPage, Error> {
         // A note is deleted only once the index has its file, or is being built again. So the notes come first.
         let noted = self.list_missing().await?;
         let (mut candidates, state) = self.candidates(Term::of(&search.term)).await?;
@@ -62,10 +77,11 @@ impl Archive {
         let (mut matches, mut lost, mut groups, mut floor) = (Matches::new(search), state.lost, 0, None);
         let read = async |file| self.unless_lost(|| self.payments_in(file, search, depth)).await;
         let mut reads = stream::iter(files.clone()).map(|(file, _)| read(file)).buffered(MAX_FILES);
-        for (file, times) in files {
+        for (done, (file, times)) in files.into_iter().enumerate() {
+            let is_long = groups >= MAX_GROUPS || done >= MAX_FILES && Instant::now() >= deadline;
             let (latest, after) = (times.span().1, Timestamp(times.span().1.0 + 1));
             // The next page must start earlier than this one did.
-            if matches.is_full_after(latest) || groups >= MAX_GROUPS && after.0 + 1 < period.until.0 {
+            if matches.is_full_after(latest) || is_long && after.0 + 1 < period.until.0 {
                 floor = Some(PaymentCursor::before(after));
                 break;
             }

@@ -124,7 +124,7 @@ impl Archive {
         let store = async || {
             let path = path_of_new(file);
             tokio::try_join!(self.store.create(&path, sealed.clone()), self.add_witness(&path))?;
-            let is_listed = self.list_witnessed(NEW).await?.has_both(file.0.get());
+            let is_listed = self.lists_both(NEW, file.0.get()).await?;
             is_listed.then_some(()).ok_or_else(|| Error::Unreachable(format!("`{path}` is not listed")))
         };
         await_listing(store, |stored| matches!(stored, Err(Error::Unreachable(_)))).await

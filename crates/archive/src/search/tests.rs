@@ -99,6 +99,45 @@ async fn every_payment_is_found_while_rival_indexers_merge_and_the_runs_stay_few
     }
 }
 
+/// Bug 2126. Every file has a key of that second, and its fingerprints rule out all but the oldest.
+#[tokio::test]
+async fn a_search_that_is_out_of_time_gives_a_cursor_and_goes_on_from_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive(folder.path()).await;
+    archive.complete_index().await.unwrap();
+    let late = |file| {
+        let mut record = payment(file, 1);
+        record.transfer.id = TransferId::new(Timestamp(NOON), file.into());
+        record
+    };
+    for file in 0..50 {
+        let pieces = vec![vec![Row { record: late(file), previous: None }]];
+        archive.write(name(file), Contents { pieces, ..Contents::default() }).await.unwrap();
+    }
+    let (mut search, mut pages) = (PaymentSearch::new(SearchTerm::Key(late(0).transfer.id)), Vec::new());
+    while pages.is_empty() || search.before.is_some() {
+        let page = archive.find_payments_until(std::time::Instant::now(), &search, DEPTH).await.unwrap();
+        pages.push(page.payments.len());
+        search.before = page.next;
+    }
+    assert_eq!(pages, [0, 0, 0, 1]);
+}
+
+/// Bug 2040. So does a backlog of older ones, as far as they are of one day.
+#[tokio::test]
+async fn older_files_that_are_small_share_a_change_of_state() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive(folder.path()).await;
+    for file in 0..100 {
+        write_old(&archive, file).await;
+    }
+    archive.complete_index().await.unwrap();
+    assert_eq!(archive.index_state().await.unwrap().0, 2);
+    for file in 0..100 {
+        assert_finds(&archive, file).await;
+    }
+}
+
 /// Bug 2040. A change of state takes a dozen requests in turn.
 #[tokio::test]
 async fn a_backlog_of_small_files_is_taken_in_by_one_change_of_state() {

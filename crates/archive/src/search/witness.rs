@@ -37,6 +37,16 @@ impl Archive {
         self.store.probe(&witness(path), Bytes::new()).await.map(drop)
     }
 
+    /// Whether a listing shows the object with this number, and its witness. It asks for few other names, however many there are.
+    pub(super) async fn lists_both(&self, folder: &str, number: u64) -> Result<bool, Error> {
+        let name = format!("{number:016x}");
+        let lists = async |folder: Path| {
+            let near = self.store.between(&folder, name[..name.len() - 1].into()..format!("{name}0")).await?;
+            Ok::<_, Error>(near.iter().any(|it| it.path.filename() == Some(&name)))
+        };
+        Ok(tokio::try_join!(lists(folder.into()), lists(witness(&folder.into())))? == (true, true))
+    }
+
     pub(super) async fn list_witnessed(&self, folder: &str) -> Result<Listed, Error> {
         let (own, witnesses) = (folder.into(), witness(&folder.into()));
         let names = tokio::try_join!(self.store.names(&own), self.store.names(&witnesses))?;

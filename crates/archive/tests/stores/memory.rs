@@ -106,9 +106,10 @@ impl State {
                 (200, Vec::new())
             }
             "POST" => {
-                let key = text.split("Key>").nth(1).unwrap().trim_end_matches("</");
-                self.objects.remove(key);
-                (200, format!("<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>").into())
+                let keys = text.split("<Key>").skip(1).map(|rest| rest.split_once("</Key>").unwrap().0);
+                let keys = keys.inspect(|key| drop(self.objects.remove(*key)));
+                let deleted = String::from_iter(keys.map(|key| format!("<Deleted><Key>{key}</Key></Deleted>")));
+                (200, format!("<DeleteResult>{deleted}</DeleteResult>").into())
             }
             _ => self.objects.get(&key).map_or((404, "<Code>NoSuchKey</Code>".into()), |object| (200, object.clone())),
         }

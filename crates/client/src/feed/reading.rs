@@ -28,6 +28,8 @@ const MAX_UNMEASURED_WINDOW_MS: u64 = 30_000;
 /// A page with no event ends after this long, or after its wait, if its cursor has moved. A caller that gave up on it would
 /// begin again from the old cursor, for ever.
 const QUIET_PAGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A page ends with the round that takes its events to so many bytes. A full one of ordinary payments has fewer.
+const MAX_PAGE_BYTES: usize = 4 << 20;
 
 /// One page of the change feed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +74,7 @@ pub struct Reading {
     wait: Duration,
     timeout: Duration,
     events: Vec<Record>,
+    bytes: usize,
     /// Whether a shard has been read, even if it had no event.
     has_read: bool,
     /// The eras that the events may be of.
@@ -169,6 +172,7 @@ impl Reading {
             wait,
             timeout,
             events: Vec::new(),
+            bytes: 0,
             asked: Vec::new(),
             cluster: None,
             wants_routes: false,
@@ -179,7 +183,8 @@ impl Reading {
     /// Whether it has events, and is full or has read its window.
     fn is_ready(&self) -> bool {
         // Another round is not worth the last quarter of a page.
-        4 * self.events.len() > 3 * self.limit || !self.events.is_empty() && self.stage != Stage::Reading
+        let is_full = 4 * self.events.len() > 3 * self.limit || self.bytes >= MAX_PAGE_BYTES;
+        is_full || !self.events.is_empty() && self.stage != Stage::Reading
     }
 
     /// Whether it has passed every event that was committed before it began.
@@ -386,6 +391,7 @@ impl Reading {
         if !events.is_empty() {
             self.eras.extend([part.stretch.since, FeedTime(part.stretch.until.0 - 1)].map(FeedTime::era));
         }
+        self.bytes += events.iter().map(Record::bytes).sum::<usize>();
         self.events.append(&mut events);
         self.has_read = true;
         match rest {

@@ -10,6 +10,8 @@ use crate::{Ask, Error, Reply, Unknown};
 
 /// After so many slices a page ends short. A filter that few accounts pass has then been tried on about two million.
 const MAX_SLICES: u32 = 64;
+/// So it does once its accounts have so many bytes of labels.
+const MAX_LABEL_BYTES: usize = 1 << 20;
 
 /// Which page of accounts is wanted. The default is the first 100 of all.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +45,7 @@ pub struct Listing {
     /// The slices so far of a crowded bucket, merged.
     crowded: Option<AccountPage>,
     slices: u32,
+    is_hurried: bool,
 }
 
 impl Default for AccountList {
@@ -85,7 +88,12 @@ fn place(listed: &Listed) -> ListCursor {
 impl Listing {
     /// It has made no call yet.
     pub fn new(scan: AccountScan) -> Listing {
-        Listing { scan, found: Vec::new(), crowded: None, slices: 0 }
+        Listing { scan, found: Vec::new(), crowded: None, slices: 0, is_hurried: false }
+    }
+
+    /// Has the page end as soon as it has a cursor to give.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
     }
 
     /// The first call.
@@ -111,8 +119,10 @@ impl Listing {
         self.slices += 1;
         // A slice of past balances may have taken long, and would be lost if the next one failed.
         let has_enough = self.room() == 0 || self.scan.at.is_some() && !self.found.is_empty();
+        let label_bytes: usize = self.found.iter().map(|it| it.labelling.labels.bytes()).sum();
+        let must_end = self.is_hurried || self.slices == MAX_SLICES || label_bytes >= MAX_LABEL_BYTES;
         match page.next {
-            Some(next) if !has_enough && self.slices < MAX_SLICES => self.scan.from = next,
+            Some(next) if !has_enough && !must_end => self.scan.from = next,
             next => return ControlFlow::Break(Ok(AccountPage { accounts: std::mem::take(&mut self.found), next })),
         }
         ControlFlow::Continue(self.ask())

@@ -3,7 +3,11 @@
 mod listing;
 mod seeking;
 
-use std::{collections::BTreeSet, ops::ControlFlow};
+use std::{
+    collections::BTreeSet,
+    ops::ControlFlow,
+    time::{Duration, Instant},
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use types::{
@@ -23,6 +27,8 @@ use crate::{
 
 /// The calls that one page has open at once, where it takes one for each account.
 const MAX_CALLS: usize = 16;
+/// A page that has taken this long ends where it is, with a cursor. A caller that gave up on it would begin it again, for ever.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An account as it stood at a past time.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,9 +93,17 @@ impl Client {
 
     /// One page of every account's balance at a past time. Its work grows with the entries that have been made since.
     pub async fn balances_at(&self, at: Timestamp, list: &AccountList) -> Result<BalancePage, Error> {
+        let began = Instant::now();
         let AccountPage { accounts, next } = self.list(list, Some(at)).await?;
-        let balances = stream::iter(accounts).map(|listed| self.past_balance(listed, at)).buffered(MAX_CALLS);
+        // One whose balance is not known yet takes a statement.
+        let (mut accounts, mut read) = (accounts.into_iter().peekable(), 0);
+        let timely = std::iter::from_fn(|| {
+            let is_late = read >= MAX_CALLS && began.elapsed() >= PAGE_TIMEOUT;
+            accounts.next_if(|it| it.past.is_some() || !is_late).inspect(|it| read += usize::from(it.past.is_none()))
+        });
+        let balances = stream::iter(timely).map(|listed| self.past_balance(listed, at)).buffered(MAX_CALLS);
         let mut balances: Vec<_> = balances.try_collect().await?;
+        let next = accounts.next().map(|it| ListCursor::of(it.account.id)).or(next);
         balances.retain(|balance| balance.sequence > 0);
         Ok(BalancePage { balances, next })
     }
@@ -172,9 +186,12 @@ impl Client {
             let accounts = all.filter(|it| list.filter.admits(it.account.currency, &it.labelling)).collect();
             return Ok(AccountPage { accounts, next: None }.cut(scan.limit));
         }
-        let mut listing = Listing::new(scan);
+        let (mut listing, began) = (Listing::new(scan), Instant::now());
         let mut ask = listing.ask();
         loop {
+            if began.elapsed() >= PAGE_TIMEOUT {
+                listing.hurry();
+            }
             match listing.hear(self.call(vec![ask]).await.pop().expect("a request got no reply")) {
                 ControlFlow::Continue(next) => ask = next,
                 ControlFlow::Break(page) => return page,

@@ -18,6 +18,8 @@ const MAX_COST: u32 = 4096;
 /// What it adds to that to find a place in a bucket, and to copy, encode and send an event.
 const BUCKET_COST: u32 = 1;
 const EVENT_COST: u32 = 1;
+/// An event costs that again for each so many bytes, which no ordinary payment has.
+const BYTES_PER_COST: usize = 512;
 
 pub enum FeedProgress {
     Done(FeedAnswer),
@@ -132,8 +134,8 @@ fn share_of(key: Key, bucket: &Bucket, stretch: Stretch, room: usize, cost: &mut
             && let record = bucket.history.record(position, &stored)
             && record.event_id().is_some()
         {
+            *cost += EVENT_COST * (1 + record.bytes() / BYTES_PER_COST) as u32;
             share.remembered.push((time, record));
-            *cost += EVENT_COST;
         }
     }
     Some(share)

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::share::{Lead, Share};
+use super::share::{Lead, MAX_ANSWER_BYTES, Room, Share};
 use crate::{Excerpt, FeedAnswer, FeedTime, FileId, Head, Key, KeyRange, Period, Stretch, Wanted};
 
 /// The files of one bucket that an answer reads, and of all its buckets. Each may take three requests to the store.
@@ -153,10 +153,11 @@ impl Replay {
     pub(super) fn finish(&mut self) -> FeedAnswer {
         let Some(limit) = self.limit else { return FeedAnswer::Window(self.window()) };
         let mut events = Vec::with_capacity(limit.min(self.shares.iter().map(|share| share.remembered.len()).sum()));
+        let mut room = Room { events: limit, bytes: MAX_ANSWER_BYTES };
         for share in self.shares.drain(..) {
             let keys = KeyRange { first: share.keys.first, ..self.stretch.keys };
             let cut = (share.until < self.stretch.until).then_some(Head { time: share.until, passed: 0 });
-            if let head @ Some(_) = share.give(&mut events, limit).or(cut) {
+            if let head @ Some(_) = share.give(&mut events, &mut room).or(cut) {
                 return FeedAnswer::Events { events, rest: Some(Stretch { keys, head, ..self.stretch }) };
             }
         }

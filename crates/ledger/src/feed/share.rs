@@ -7,6 +7,24 @@ use std::collections::BTreeSet;
 
 use crate::{Fact, FeedTime, Head, Key, KeyRange, Link, Period, Record, Timestamp};
 
+/// An answer ends with the event that takes it to so many bytes. A full one of ordinary payments has half of that.
+pub(super) const MAX_ANSWER_BYTES: usize = 512 << 10;
+
+/// What an answer can still take.
+pub(super) struct Room {
+    pub events: usize,
+    pub bytes: usize,
+}
+
+impl Room {
+    /// Says whether it had room for the event.
+    fn take(&mut self, event: &Record) -> bool {
+        let fits = self.events > 0 && self.bytes > 0;
+        (self.events, self.bytes) = (self.events.saturating_sub(1), self.bytes.saturating_sub(event.bytes()));
+        fits
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Share {
     /// The bucket's lowest key, and those of its keys that are wanted.
@@ -53,6 +71,8 @@ impl Lead {
     /// No record under it is before this.
     pub fn earliest(&self) -> FeedTime {
         match self.link.feed_times() {
+            // The events of era 0 are entries, and holds of what earlier entries have paid in. So it has none.
+            Some((first, _)) if first.era() > 0 && self.before == FeedTime::START => first,
             _ if self.link.level > 0 && self.before.era() == 0 => at_position(self.before, self.link.start),
             Some((first, _)) if first.era() > 0 => first,
             _ => at_position(self.after, self.link.start),
@@ -114,14 +134,14 @@ impl Share {
         self.remembered = events;
     }
 
-    /// Adds its events to `page`, up to `limit` in all. If some are left over, returns where they start.
-    pub fn give(self, page: &mut Vec<Record>, limit: usize) -> Option<Head> {
+    /// Adds its events to `page`, as far as there is `room`. If some are left over, returns where they start.
+    pub fn give(self, page: &mut Vec<Record>, room: &mut Room) -> Option<Head> {
         let mut events = self.remembered;
         events.retain(|(time, _)| (self.start.time..self.until).contains(time));
         events.sort_by_key(|(time, record)| (*time, record.account()));
         let first_at = |time: FeedTime| events.partition_point(|event| event.0 < time);
         let passed = first_at(self.start.time.next()).min(self.start.passed as usize);
-        let end = events.len().min(passed + limit - page.len());
+        let end = passed + events[passed..].iter().take_while(|(_, event)| room.take(event)).count();
         let rest = events.get(end).map(|&(time, _)| Head { time, passed: (end - first_at(time)) as u32 });
         page.extend(events.drain(passed..end).map(|(_, record)| record.without_breakdown()));
         rest

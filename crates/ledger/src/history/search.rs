@@ -236,6 +236,15 @@ impl Search {
         }
     }
 
+    /// Has a page end with its next file of rows, unless that is its first, which may give it no entry. A look-up must go on.
+    pub fn hurry(&mut self) {
+        if let Goal::Entries(draft, _) | Goal::Period(draft, _) = &mut self.goal
+            && draft.reads > 0
+        {
+            draft.reads = MAX_READS - 1;
+        }
+    }
+
     /// What it needs next. The parts may be read in any order, or all at once.
     pub fn wants(&self) -> Vec<(FileId, Wanted)> {
         let (rows, fork) = (|which| Wanted::Rows(self.query.account(), which), Wanted::Fork(self.bucket));

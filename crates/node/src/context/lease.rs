@@ -23,7 +23,7 @@ use crate::{
     ArchiveTask, LeapErrand, Lease, Now,
     cluster::{gossip::Hints, peers::Peers},
     env::{Env, output::Output},
-    time::{MAX_SKEW, MIN_LOOK_INTERVAL, lead},
+    time::{MAX_SKEW, lead},
 };
 
 /// The most nodes that are asked for their lease in one round.
@@ -198,9 +198,9 @@ impl Leaseholder {
         Some(question.asked)
     }
 
-    /// Looks without waiting for a tick.
-    pub fn look_soon(&mut self, env: &mut Env) {
-        if self.look_began.is_none() && env.is_due(self.look_ended + MIN_LOOK_INTERVAL) {
+    /// Looks without waiting for a tick, once this pause has passed since the last look.
+    pub fn look_soon(&mut self, pause: Duration, env: &mut Env) {
+        if self.look_began.is_none() && env.is_due(self.look_ended + pause) {
             self.look(env);
         }
     }

@@ -7,6 +7,7 @@ pub(crate) mod network;
 mod peer_clocks;
 mod pending;
 mod placing;
+mod proofs;
 pub(crate) mod rebuilds;
 pub(crate) mod returns;
 mod scouts;
@@ -133,11 +134,22 @@ impl Context {
             _ => Mark::Absent(request.absence),
         };
         let mut cost = 0;
-        match shard.search_at_cost(query, known, &mut cost) {
+        match shard.search_at_cost(query, known.max(self.archive.proofs.of(query)), &mut cost) {
             Ok(progress) => self.archive.search(query, progress, request, &mut self.env),
             Err(_not_owner) => self.returned.push(request),
         }
         cost
+    }
+
+    /// Begins a look-up that a request will need later, unless what is `known` or has been proved lately is enough. Gives that.
+    pub fn search_ahead(&mut self, query: Query, known: Mark, token: TokenId, shard: &Shard) -> Mark {
+        let known = known.max(self.archive.proofs.of(query));
+        if known != Mark::Found
+            && let Ok(Ok(ledger::Progress::Unfinished(search))) = shard.search(query, known)
+        {
+            self.archive.search_ahead(search, token, &mut self.env);
+        }
+        known
     }
 
     /// Queues a read until the node has time for it. It is refused if its token's other reads keep it waiting too long.

@@ -93,6 +93,11 @@ impl PendingRequest {
         self.op.payment().and_then(|(transfer, terms)| Some((transfer, terms.refund_of?)))
     }
 
+    /// If it is a refund, the look-up of its payment's mark.
+    pub fn refund_mark(&self) -> Option<Query> {
+        self.refund().map(|(refund, id)| Query::RefundMark { refunder: refund.from, payer: refund.to, id })
+    }
+
     /// The look-up of the hold that it captures or replaces, unless that has been found.
     pub fn unchecked_hold(&self) -> Option<Query> {
         let (transfer, terms) = self.op.payment().filter(|_| !self.has_found_hold)?;
@@ -208,6 +213,10 @@ pub(crate) enum RpcTag {
     Reserve(AccountId),
     /// A look-up of the payment that this refund names.
     Original(Box<(Transfer, PendingRequest)>, Wait),
+    /// The same, while the refund waits for the look-up of its own id. It has the payment's id.
+    OriginalAhead(Box<(Transfer, TransferId)>),
+    /// A lookup of the payees that a payment will need after the one that it waits for.
+    PayeesAhead(Vec<AccountId>),
     /// A read of this payee's pockets.
     Pockets(Box<Check>, Wait),
     /// The claim of this top-up's key.

@@ -218,7 +218,7 @@ impl Rebuilds {
         };
         if self.asked.is_none_or(|asked| env.is_due(asked + pause)) {
             self.asked = Some(env.now);
-            lease.look_soon(env);
+            lease.look_soon(crate::time::MIN_LOOK_INTERVAL, env);
             env.use_archive(ArchiveTask::FindRebuilds { since: env.now });
             env.wake_by(env.now + SEARCH_RETRY_INTERVAL);
         }

@@ -5,8 +5,14 @@ use std::time::Duration;
 /// A search that nobody has asked after for this long is dropped.
 pub(super) const IDLE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A page of a statement that has taken this long ends with its next file, and gives a cursor. Callers wait 2 s for each attempt.
+pub(super) const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// How long a result that nobody has fetched is kept. Callers retry sooner than this.
 pub(crate) const RESULT_TTL: Duration = Duration::from_secs(1);
+
+/// How long a look-up's proof is kept. It outlasts a call's attempts, and is over before an operator can take a shard back to an old disk.
+pub(super) const PROOF_TTL: Duration = Duration::from_secs(3);
 
 /// The pause between health checks of an archive that is failing.
 pub(super) const ARCHIVE_RECHECK_INTERVAL: Duration = Duration::from_secs(1);

@@ -25,14 +25,11 @@ use super::{
 use crate::{
     env::Env,
     payments::proposals::{Proposals, Waiter},
-    time::{Clock, MAX_SKEW, Members, Poll, lead, millis},
+    time::{Clock, MAX_NODES_THAT_LOOK, MAX_SKEW, Members, Poll, lead, millis},
 };
 
 /// Holds in one command: about a millisecond's work, so that many which expire together delay no payment.
 const MAX_HOLDS: usize = 1024;
-
-/// In a larger cluster, new holds cause no looks of their own. Those could get the fence throttled, and so end its leases.
-const MAX_NODES_THAT_FOLLOW_UP: usize = 100;
 
 /// What [`Counting`] works with.
 pub(crate) struct Parts<'a> {
@@ -68,6 +65,10 @@ pub(crate) struct Counting {
     outstanding: Option<(usize, Timelines)>,
     anchored: Option<Anchored>,
     closed: Closed,
+    /// The accounts whose calls have had to wait for an overdue hold, since holds were last closed.
+    awaited: BTreeSet<AccountId>,
+    /// Whether more holds were over than its last command could close.
+    is_behind: bool,
 }
 
 /// Timelines that count no reboot, and on which no hold has started since this moment.
@@ -91,6 +92,18 @@ impl Counting {
     pub fn timekeepers(&self, shard: &Shard, members: &BTreeSet<Addr>) -> BTreeSet<Addr> {
         let timelines = shard.served().into_iter().flat_map(|served| self.timelines(shard).under(served));
         timelines.flat_map(|(_, timeline)| timekeepers(timeline, members)).collect()
+    }
+
+    /// Has this account's holds closed before any others that are over.
+    pub fn hurry(&mut self, account: AccountId) {
+        if self.awaited.len() < MAX_HOLDS {
+            self.awaited.insert(account);
+        }
+    }
+
+    /// Whether it should go on without waiting for a tick.
+    pub fn is_due(&self) -> bool {
+        self.is_behind && self.outstanding.is_none()
     }
 
     /// From when to count the hold that this transfer opens now. None while the node has no date.
@@ -144,6 +157,7 @@ impl Counting {
 
     pub fn tick(&mut self, clock: &mut Clock, parts: &mut Parts) {
         let (shard, members) = (parts.shard, parts.members.nodes);
+        self.is_behind &= self.outstanding.is_some();
         let Some(served) = shard.served() else { return };
         let fresh = Anchored { keys: served, seen: clock.seen(), at: parts.env.now };
         // A merge may bring another leader's readings, and holds that it has started on a closed timeline.
@@ -180,6 +194,7 @@ impl Counting {
             None if has_uncounted => clock.want_poll([]),
             None => {}
         }
+        self.awaited.clear();
         self.witness(served, since, clock, parts);
     }
 
@@ -194,7 +209,7 @@ impl Counting {
             return;
         };
         if !clock.has_read_store_after(self.closed.since) {
-            if members.len() <= MAX_NODES_THAT_FOLLOW_UP {
+            if members.len() <= MAX_NODES_THAT_LOOK {
                 clock.follow_up_with_store(self.closed.since);
             }
             return;
@@ -252,9 +267,15 @@ impl Counting {
         let Some(passed) = clock.earliest() else { return };
         // A hold outlasts the date that it was answered with, unless that came from other clocks than there are now.
         let has_had_its_date = |expires: Timestamp| expires <= passed || lead(expires, passed) > MAX_DATE_WAIT;
-        let ended = parts.shard.ended_holds(keys, after(clock.passed_since(poll).min(MAX_POLL_AGE_MS)));
+        let (shard, now) = (parts.shard, after(clock.passed_since(poll).min(MAX_POLL_AGE_MS)));
+        let awaited = self.awaited.iter().filter(|account| keys.contains(account.key()));
+        let awaited = awaited.flat_map(|&account| shard.open_holds(account).iter().map(move |&hold| (account, hold)));
+        let has_ended = |end: Moment| end.timeline == now.timeline && end.count <= now.count;
+        let others = shard.ended_holds(keys, now).filter(|(account, _)| !self.awaited.contains(account));
+        let ended = awaited.filter(|(_, hold)| hold.end.is_some_and(has_ended)).chain(others);
         let ended = ended.filter(|(_, hold)| has_had_its_date(hold.expires)).take(MAX_HOLDS);
         let holds = Vec::from_iter(ended.map(|(account, hold)| (account, hold.id)));
+        self.is_behind |= holds.len() == MAX_HOLDS;
         if !holds.is_empty() {
             self.propose(TimeStep::Expire(holds), parts);
         }

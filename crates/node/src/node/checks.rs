@@ -31,6 +31,7 @@ impl Node {
                     request.learn(account, Payee::Holds(currency));
                     self.dispatch(request);
                 } else {
+                    self.payees.ask_ahead(account, &request, &self.replicas, network!(self.cx));
                     by_owner.entry(self.cx.hints.owner(account.key())).or_default().push((account, request));
                 }
             }

@@ -93,6 +93,8 @@ impl Node {
                     self.dispatch(request)
                 }
             }
+            RpcTag::OriginalAhead(asked) => self.refunds.heard_ahead(*asked, answer),
+            RpcTag::PayeesAhead(accounts) => self.payees.heard_ahead(&accounts, answer),
             RpcTag::Claim(request, wait) => {
                 drop(wait);
                 if let Some(request) = self.refunds.heard_of_claim(*request, answer, &mut self.cx.env) {

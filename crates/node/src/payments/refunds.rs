@@ -5,16 +5,16 @@
 //!
 //! A refund can need three searches of the archive: for its own id, for its payment, and for that payment's mark. Each may
 //! take longer than a caller waits, and a search's result is kept only briefly. So the node remembers how far each recent
-//! refund has got, and a retry goes on from there.
+//! refund has got, and a retry goes on from there. A request waits for one search at a time, but the others begin *ahead* of it.
 
-use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
 
 use ledger::{Absence, AccountId, Effects, Mark, Original, Payee, Query, QueryResult, Transfer, TransferId};
 use routing::{Target, Work};
 use wire::{Answer, DataOp, Op, TokenId, Unavailable};
 
 use crate::{
-    context::{Network, PENDING_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
+    context::{Network, PENDING_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag, archive::MAX_SEARCHES_AHEAD},
     env::Env,
     flow::waits::{Wait, Waits},
 };
@@ -32,6 +32,22 @@ pub(crate) struct Refunds {
     progress: BTreeMap<RefundId, Progress>,
     /// The keys of `progress`, the oldest first.
     by_age: VecDeque<RefundId>,
+    /// Those whose payment is being looked up ahead.
+    ahead: BTreeSet<RefundId>,
+}
+
+fn id_of(refund: Transfer, payment: TransferId) -> RefundId {
+    [(refund.from, refund.id), (refund.to, payment)]
+}
+
+fn search_for(refund: Transfer, payment: TransferId) -> DataOp {
+    DataOp::Search(Query::Outcome { payer: refund.to, id: payment })
+}
+
+fn call_owner(op: DataOp, token: TokenId, tag: RpcTag, net: &mut Network) {
+    let (work, now) = (Work { op: Op::Data(op), token }, net.env.now);
+    let call = net.calls.start(now, net.hints.routes(), work, Target::Owner, now + RPC_TIMEOUT, tag);
+    net.overlay.hurry(call);
 }
 
 struct Progress {
@@ -57,7 +73,7 @@ impl Refunds {
         let findings = request.findings.get_or_insert_default();
         let paid = findings.original.filter(|original| matches!(original, Original::Paid(_)));
         let paid = paid.map(|original| (original, findings.pockets().refunded.clone()));
-        match self.progress.entry([(refund.from, refund.id), (refund.to, payment)]) {
+        match self.progress.entry(id_of(refund, payment)) {
             Entry::Vacant(entry) => {
                 self.by_age.push_back(*entry.key());
                 entry.insert(Progress { absence: request.absence, paid, mark: findings.mark });
@@ -75,6 +91,28 @@ impl Refunds {
         }
     }
 
+    /// If the request is a refund, this has its payment looked up meanwhile. A later attempt learns of it.
+    pub fn look_up_ahead(&mut self, request: &PendingRequest, net: &mut Network) {
+        if let Some((refund, payment)) = request.refund().filter(|_| request.findings().original.is_none())
+            && self.ahead.len() < MAX_SEARCHES_AHEAD
+            && self.ahead.insert(id_of(refund, payment))
+        {
+            let tag = RpcTag::OriginalAhead(Box::new((refund, payment)));
+            call_owner(search_for(refund, payment), request.token, tag, net);
+        }
+    }
+
+    /// That the payment is missing may not stay true, so the refund asks again for itself.
+    pub fn heard_ahead(&mut self, (refund, payment): (Transfer, TransferId), answer: Answer) {
+        self.ahead.remove(&id_of(refund, payment));
+        if let Answer::Found(QueryResult::Outcome(Some(record))) = answer
+            && let original @ Original::Paid(_) = Original::of(refund, Some(&record))
+            && let Some(progress) = self.progress.get_mut(&id_of(refund, payment))
+        {
+            progress.paid = Some((original, record.effects().clone()));
+        }
+    }
+
     pub fn look_up_original(
         &mut self,
         refund: Transfer,
@@ -83,15 +121,8 @@ impl Refunds {
         waits: &mut Waits,
         net: &mut Network,
     ) {
-        let op = DataOp::Search(Query::Outcome { payer: refund.to, id: payment });
-        self.ask(
-            op,
-            request.token,
-            request,
-            |request, wait| RpcTag::Original(Box::new((refund, request)), wait),
-            waits,
-            net,
-        )
+        let tag = |request, wait| RpcTag::Original(Box::new((refund, request)), wait);
+        self.ask(search_for(refund, payment), request.token, request, tag, waits, net)
     }
 
     pub fn look_up_pockets(&mut self, payee: AccountId, request: PendingRequest, waits: &mut Waits, net: &mut Network) {
@@ -113,10 +144,7 @@ impl Refunds {
             return net.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
         };
         self.asked += 1;
-        let (work, now) = (Work { op: Op::Data(op), token }, net.env.now);
-        let tag = tag(request, wait);
-        let call = net.calls.start(now, net.hints.routes(), work, Target::Owner, now + RPC_TIMEOUT, tag);
-        net.overlay.hurry(call);
+        call_owner(op, token, tag(request, wait), net);
     }
 
     /// Like [`Refunds::heard_of_original`].

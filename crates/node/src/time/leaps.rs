@@ -63,12 +63,8 @@ impl Leaps {
     }
 
     pub fn errand(&self) -> Option<LeapErrand> {
-        match self.own {
-            // A fence that takes no writes must not keep an outage from counting.
-            _ if self.are_wanted && self.kept.is_none() => Some(LeapErrand { new: None }),
-            Own::Unstored(leap) => Some(LeapErrand { new: Some(leap) }),
-            Own::Settled | Own::Watched(_) => None,
-        }
+        let new = if let Own::Unstored(leap) = self.own { Some(leap) } else { None };
+        (new.is_some() || self.are_wanted && self.kept.is_none()).then_some(LeapErrand { new })
     }
 
     pub fn hear(&mut self, kept: Vec<Leap>) {

@@ -39,6 +39,14 @@ pub(super) const MIN_PATIENCE: Duration = Duration::from_millis(5);
 pub(super) const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(3);
 /// The same for looks at the fence.
 pub(crate) const MIN_LOOK_INTERVAL: Duration = Duration::from_millis(10);
+/// In a larger cluster, a hold with a fresh key causes no look. So many could get the fence throttled, and so end its leases.
+pub(crate) const MAX_NODES_THAT_LOOK: usize = 100;
+
+/// The least time between a node's looks for requests. A cluster that looks for every hold so makes about 700 a second at most.
+pub(crate) fn look_interval(nodes: usize) -> Duration {
+    MIN_LOOK_INTERVAL * if nodes <= MAX_NODES_THAT_LOOK { nodes.div_ceil(7).max(1) as u32 } else { 1 }
+}
+
 /// The least time between two checks for which no request waits, and between two questions of one check to one node.
 pub(super) const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The least time between the looks at the fence that follow new holds. Each costs about 2 ms of a core.

@@ -34,7 +34,7 @@ use wire::{Addr, Jumps, Note, PeerMessage};
 pub(crate) use self::{
     check::Members,
     estimate::Standing,
-    limits::{MAX_JITTER, MAX_SKEW, MAX_UNWITNESSED, MIN_LOOK_INTERVAL},
+    limits::{MAX_JITTER, MAX_NODES_THAT_LOOK, MAX_SKEW, MAX_UNWITNESSED, MIN_LOOK_INTERVAL, look_interval},
     origin::{lead, millis},
     poll::{Answer, Interval, Poll},
 };
@@ -721,7 +721,7 @@ mod tests {
 
     fn at(ms: u64) -> Now {
         let elapsed = Duration::from_millis(ms);
-        Now { elapsed, uptime: elapsed, wall: ledger::Timestamp(1 << 40).plus(elapsed), boot: None }
+        Now { elapsed, uptime: elapsed, wall: ledger::Timestamp(1 << 40).plus(elapsed), ..Now::default() }
     }
 
     /// A node whose only peer is heard at these times. Each packet answers the first question since the one before, by its clock then.

@@ -3,6 +3,8 @@
 //! **Invariant:** `seen` grows only while the node watches time pass, by the slower of its two clocks. Whatever the clocks gain at
 //! once is `jumped`, since a pause looks just like a leap. The time between two runs is measured once, at the start of the second,
 //! so no later step can pass for it. Nothing that the node hears ever changes a reading.
+//!
+//! The part of a pause that the kernel has [watched](Now::chimes) is `stopped`, like the time between two runs.
 
 use std::time::Duration;
 
@@ -77,7 +79,7 @@ impl Stopwatch {
         if span.max(uptime) > MAX_GAP {
             self.count.origin = self.count.origin.minus(gap);
             (self.reading.stretch, self.is_unlogged) = (self.reading.stretch.wrapping_add(1), true);
-            let stop = if is_starting { gap.min(at_most(uptime)) } else { Duration::ZERO };
+            let stop = if is_starting { gap.min(at_most(uptime)) } else { gap.min(watched(last, now)) };
             self.reading.stopped += millis(stop);
             gained = gained.max(uptime) - stop;
         }
@@ -114,6 +116,11 @@ impl Stopwatch {
         let Now { wall, uptime, boot, .. } = self.last;
         LoggedReading { reading: self.reading(), wall, uptime, boot, lately_began: self.lately_began }
     }
+}
+
+/// Time that the kernel has seen pass. The first chime may have come at once, and a leap may have brought another forward.
+fn watched(last: Now, now: Now) -> Duration {
+    (Now::CHIME * now.chimes.saturating_sub(last.chimes).saturating_sub(2)).min(lead(now.wall, last.wall))
 }
 
 fn origin_of(now: Now) -> Timestamp {

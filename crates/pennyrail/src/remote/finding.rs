@@ -180,8 +180,14 @@ impl Action for Find {
         let period = parse::period(self.since.as_deref(), self.until.as_deref())?;
         let term =
             term.or(self.rejected.map(SearchTerm::Rejected)).expect("a search has no term, though one is required");
-        let search = PaymentSearch { term, accounts: self.among, period, before: self.cursor, limit: self.limit };
-        let view = view::FoundTransfers::from(client.find_payments(&search).await?);
+        let mut search = PaymentSearch { term, accounts: self.among, period, before: self.cursor, limit: self.limit };
+        let view = loop {
+            match client.find_payments(&search).await? {
+                // It has run out of time.
+                page if page.payments.is_empty() && page.next.is_some() => search.before = page.next,
+                page => break view::FoundTransfers::from(page),
+            }
+        };
         let mut lines = Vec::from_iter(view.transfers.iter().map(|it| {
             let view::FoundTransfer { id, status, code, from, to, amount, terms, time, .. } = it;
             let reason = code.map_or(String::new(), |code| format!(" ({code})"));

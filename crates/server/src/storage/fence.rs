@@ -104,7 +104,7 @@ pub fn spawn(
     let (sender, looks) = channel();
     thread::Builder::new().name("fence".into()).spawn(move || {
         // One that hangs is not joined by another.
-        let mut sharing = None::<JoinHandle<()>>;
+        let mut sharing = None::<(Option<ledger::Leap>, JoinHandle<()>)>;
         for look in looks {
             let Look { since, clocks, cut, .. } = look;
             let (found, bearings) = (watch.lookout.fence().map(Fence::for_task), watch.bearings(&look).ok());
@@ -132,10 +132,14 @@ pub fn spawn(
             let link = watch.lookout.fence().filter(|_| has_read).map(Fence::state).or(watch.lookout.last_read());
             let found = link.filter(|_| has_lease).map(FenceState::rebuilds);
             tell(ArchiveResult::Rebuilds { since: since.elapsed, found });
-            let errand = look.leaps.filter(|_| verdict.is_ok() && sharing.as_ref().is_none_or(JoinHandle::is_finished));
-            if let Some(shared) = errand.and_then(|it| watch.lookout.share_leaps(it.new)) {
+            // A new note must not wait behind a read of a place that hangs.
+            let is_due = |new: &_| sharing.as_ref().is_none_or(|(old, task)| task.is_finished() || old != new);
+            if let Some(new) = look.leaps.map(|it| it.new).filter(|new| verdict.is_ok() && is_due(new))
+                && let Some(shared) = watch.lookout.share_leaps(new)
+            {
                 let tell = tell.clone();
-                sharing = Some(runtime.spawn(async move { _ = shared.await.map(ArchiveResult::Leaps).map(tell) }));
+                let task = runtime.spawn(async move { _ = shared.await.map(ArchiveResult::Leaps).map(tell) });
+                sharing = Some((new, task));
             }
             let shown = runtime.block_on(watch.read_clock(since, has_read));
             // One node's wrong clock must not vouch for the future.

@@ -114,13 +114,14 @@ impl Timely {
         Ok(longest)
     }
 
-    /// A call that a power cut has held up is owed less. One that starts once the cluster is whole again is not.
+    /// A call that a power cut has held up is owed less. One that starts once the cluster is whole again is not, and
+    /// none is owed an answer sooner than it would be without the power cut.
     fn wait(&self, world: &World, accounts: &[AccountId], start: Time, end: Time) -> (Delay, Duration) {
         let moves_it = |it: &TimedHandoff| accounts.iter().any(|account| it.handoff.moving().contains(account.key()));
         let is_moved = world.handoffs().iter().any(|it| moves_it(it) && it.begun <= end && start <= it.ended);
         let usual = if is_moved { Delay::Handoff } else { Delay::Failover };
         match self.power_cuts.iter().rfind(|cut| cut.from <= end) {
-            Some(cut) if !self.recoveries.iter().any(|at| (cut.until..=start).contains(at)) => {
+            Some(cut) if end.since(start) > usual.limit() && !self.recoveries.iter().any(|at| (cut.until..=start).contains(at)) => {
                 (Delay::PowerCut, end.since(cut.until))
             }
             _ => (usual, end.since(start)),

@@ -134,13 +134,26 @@ impl World {
             (self.archive_pipe, carried, request.times_out) = (queued.busy_until(deadline), deadline, true);
         }
         if self.has_slow_store {
-            carried += slow_store::latency(&request.task, self.rng_for(&request.task));
+            let parts = if let ArchiveTask::Read { parts, .. } = &request.task { parts.len() - request.part } else { 1 };
+            let together = 0..parts.clamp(1, self.parts_at_once());
+            carried += together.map(|_| slow_store::latency(&request.task, self.rng_for(&request.task))).max().unwrap();
         }
         let mut due = carried + self.shape.network_latency + up_to(self.rng_for(&request.task), slowest);
         if matches!(request.task, ArchiveTask::LookAtFence { .. }) && due > self.now + LOOK_TIMEOUT {
             (due, request.times_out) = (self.now + LOOK_TIMEOUT, true);
         }
+        if self.verbosity > 1 {
+            let task = match &request.task {
+                ArchiveTask::Read { query, parts } => format!("Read {} of {} for {query:?}", request.part, parts.len()),
+                task => format!("{task:?}").chars().take(120).collect(),
+            };
+            self.trace(|| format!("  n{node} > store, for {:?}: {task}", due - self.now));
+        }
         self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, request);
+    }
+
+    fn parts_at_once(&self) -> usize {
+        if self.has_slow_store && std::env::var("P8").is_ok() { 8 } else { 1 }
     }
 
     pub(super) fn finish_archive_task(&mut self, node: usize) {
@@ -152,8 +165,9 @@ impl World {
         } else {
             Ok(())
         };
-        if result.is_ok() && matches!(&task, ArchiveTask::Read { parts, .. } if part + 1 < parts.len()) {
-            return self.start_archive_request(node, ArchiveRequest { task, part: part + 1, times_out });
+        let part = part + self.parts_at_once();
+        if result.is_ok() && matches!(&task, ArchiveTask::Read { parts, .. } if part < parts.len()) {
+            return self.start_archive_request(node, ArchiveRequest { task, part, times_out });
         }
         if let ArchiveTask::LookAtFence { since, leaps } = task {
             if let Some(errand) = leaps.filter(|_| result.is_ok()) {

@@ -22,12 +22,27 @@ pub struct Clock {
     uptime_lost: Duration,
     pub uptime_gained: Duration,
     pub boot: u64,
+    /// The time for which the kernel's timer had run at the last change, and the leaps that have fired it.
+    ticked: Duration,
+    leaps: u32,
 }
+
+/// As Linux rounds the timer of [`Now::chimes`].
+const CHIME_MS: u128 = 1024;
+/// A clock that runs faster than this percentage of the true rate does so by leaps.
+const MAX_TICKING_RATE: u32 = 400;
 
 impl Clock {
     /// The clocks of a new process on this machine.
     pub fn start(&self, now: Duration) -> Clock {
-        Clock { set_at: now, read: Duration::ZERO, rate: 100, missed: Duration::ZERO, ..*self }
+        Clock {
+            set_at: now,
+            read: Duration::ZERO,
+            rate: 100,
+            missed: Duration::ZERO,
+            ticked: Duration::ZERO,
+            ..*self
+        }
     }
 
     pub fn miss(&mut self, span: Duration) {
@@ -36,13 +51,19 @@ impl Clock {
     }
 
     pub fn set(&mut self, now: Duration, rate: u32, skew_ms: i64) {
-        *self = Clock { set_at: now, read: self.now(now).elapsed, rate, skew_ms, ..*self };
+        let leaps = self.leaps + u32::from(self.rate > MAX_TICKING_RATE && rate != self.rate);
+        *self = Clock { set_at: now, read: self.now(now).elapsed, rate, skew_ms, ticked: self.ticked(now), leaps, ..*self };
+    }
+
+    fn ticked(&self, now: Duration) -> Duration {
+        self.ticked + (now - self.set_at) * self.rate.min(MAX_TICKING_RATE) / 100
     }
 
     /// Moves the monotonic clock and the uptime ahead at once.
     pub fn leap(&mut self, span: Duration) {
         self.read += span;
         self.uptime_gained += span;
+        self.leaps += 1;
     }
 
     pub fn now(&self, now: Duration) -> Now {
@@ -51,7 +72,8 @@ impl Clock {
         // The machine's own clock is as slow as a lease allows.
         let uptime = (now - self.uptime_lost) * 10 / 11 + self.uptime_gained;
         let wall = Timestamp(DAWN.plus(now - self.missed).0.saturating_add_signed(self.skew_ms));
-        Now { elapsed, wall, uptime, boot: Some(self.boot) }
+        let chimes = (self.ticked(now).as_millis() / CHIME_MS) as u32 + self.leaps;
+        Now { elapsed, wall, uptime, boot: Some(self.boot), chimes }
     }
 
     /// The true time by which it will read `elapsed`. It must be running.

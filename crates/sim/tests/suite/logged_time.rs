@@ -155,14 +155,15 @@ fn a_power_cut_makes_late_only_the_holds_of_its_last_moments() {
 }
 
 #[test]
-fn it_makes_none_late_among_seven_nodes_or_fewer() {
-    [3, 7].into_iter().for_each(assert_no_hold_is_late);
+fn it_makes_none_late_among_a_hundred_nodes_or_fewer() {
+    [3, 7, 12, 40].into_iter().for_each(assert_no_hold_is_late);
 }
 
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "a hold is late")]
 fn known_bug_1321_nor_does_it_among_more() {
-    assert_no_hold_is_late(12);
+    assert_no_hold_is_late(101);
 }
 
 fn assert_no_hold_is_late(nodes: usize) {

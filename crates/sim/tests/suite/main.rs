@@ -32,6 +32,7 @@ mod leases;
 mod logged_time;
 mod long_outage;
 mod long_pause;
+mod look_ups;
 mod lost_disks;
 mod lost_members;
 mod many_refunds;

@@ -187,8 +187,8 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             return cx.search(Query::Outcome { payer: from, id }, request, &group.shard);
         }
         (Err(Refusal::OtherVersion(version)), _) => Answer::OtherVersion(version),
-        (Err(Refusal::MarkForgotten), _) if let Some((refund, id)) = request.refund() => {
-            return cx.search(Query::RefundMark { refunder: refund.from, payer: refund.to, id }, request, &group.shard);
+        (Err(Refusal::MarkForgotten), _) if let Some(mark) = request.refund_mark() => {
+            return cx.search(mark, request, &group.shard);
         }
         (Err(Refusal::OutOfTurn(Rejection::HoldNotOpen)), _) if let Some(hold) = request.unchecked_hold() => {
             return cx.search(hold, request, &group.shard);

@@ -214,6 +214,7 @@ impl Leader {
         } else if !shard.reinstates(transfer.from, manner)
             && awaits_expiry(transfer, terms, &mut self.proposals, shard, &cx.clock)
         {
+            self.counting.hurry(transfer.from);
             Unavailable::Crowded
         } else if let Err(reason) = admit_lasting(cost, group, cx)
             .and_then(|()| self.receipts.admit(others, outboxes(group, cx), env))

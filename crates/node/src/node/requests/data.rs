@@ -1,6 +1,6 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{AccountId, Currency, Query, Shard, Transfer, TransferId};
+use ledger::{AccountId, Currency, Payee, Query, Shard, Transfer, TransferId};
 use wire::{Answer, DataOp, Denial, Op};
 
 use super::{admission::Sender, dispatch::local_owner};
@@ -48,12 +48,20 @@ impl Node {
             Ok(group) => group,
             Err(diversion) => return self.divert(request, diversion),
         };
+        let is_refund =
+            request.refund().is_some_and(|(it, _)| group.shard.remembered_outcome(it.from, it.id).is_none());
+        if let Some(query) = request.refund_mark().filter(|_| is_refund) {
+            let mark = self.cx.search_ahead(query, request.findings().mark, request.token, &group.shard);
+            request.findings.get_or_insert_default().mark = mark;
+            self.refunds.share_progress(&mut request);
+        }
         // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
         if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
-            && is_late(&self.cx)(id)
+            && (is_refund || is_late(&self.cx)(id))
             && request.rebuilt.is_none()
             && group.shard.needs_look_up(payer, id, request.absence)
         {
+            self.refunds.look_up_ahead(&request, network!(self.cx));
             return self.cx.search(Query::Outcome { payer, id }, request, &group.shard);
         }
         match next_check(&request, &group.shard) {
@@ -114,7 +122,8 @@ enum Check {
     Pockets(AccountId),
 }
 
-/// They are made one at a time: the payee, the payee of each fee, a refund's payment, and then the payee's pockets.
+/// The request waits for one at a time: the payee, the payee of each fee, a refund's payment, and then the payee's pockets.
+/// The ledger judges them in that order, so none is needed after a payee that is missing.
 fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
     let Some((transfer, terms)) = request.op.payment() else {
         let Op::Data(op) = &request.op else { return None };
@@ -125,6 +134,16 @@ fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
         return Some(Check::Account(transfer.to));
     }
     let findings = request.findings();
+    let is_missing = |account: AccountId, finding: Option<&Payee>| match shard.serves(account.key()) {
+        true => shard.currency_of(account).is_none(),
+        false => finding == Some(&Payee::Missing),
+    };
+    let mut fees = terms.fees.iter().enumerate().take(findings.fee_payees.len() + 1);
+    if !terms.is_empty() && is_missing(transfer.to, request.checked.as_ref())
+        || fees.any(|(place, fee)| is_missing(fee.to, findings.fee_payees.get(place)))
+    {
+        return None;
+    }
     let fee = terms.fees.get(findings.fee_payees.len()).map(|fee| Check::Account(fee.to));
     let original = terms.refund_of.filter(|_| findings.original.is_none());
     let needs_pockets = shard.needs_payees_pockets(transfer.from, terms)

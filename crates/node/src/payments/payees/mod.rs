@@ -15,7 +15,7 @@ mod popular;
 mod warming;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     iter::Zip,
     vec::IntoIter,
 };
@@ -44,12 +44,16 @@ const HEARD_PER_EXTRA: usize = 128;
 const INHERITED_PER_TURN: usize = 256;
 /// Only so many accounts of one question count towards being popular. A longer one is for a payout, whose payees are not.
 const MAX_COUNTED: usize = 64;
+/// The most payees that are asked about before their payments need them.
+const MAX_AHEAD: usize = 1024;
 
 pub(crate) struct Payees {
     /// The checks that this turn's requests need.
     pub unchecked: Vec<Check>,
     /// Checks that other nodes have been asked.
     asked: usize,
+    /// The payees that are being asked about for the cache alone.
+    ahead: BTreeSet<AccountId>,
     /// Whether another shard's node has been asked about a reserve whose own shard cannot be reached.
     is_asking_around: bool,
     /// Popular payees that others have told of, on their way into the cache.
@@ -74,9 +78,9 @@ struct Cold {
 
 impl Payees {
     pub fn new(capacity: usize, secret: HashSecret) -> Payees {
-        let (unchecked, asked, is_asking_around, heard, cold, nearby) = Default::default();
+        let (unchecked, asked, ahead, is_asking_around, heard, cold, nearby) = Default::default();
         let (cache, popular) = (Cache::new(capacity, secret), Popular::new(capacity, secret));
-        Payees { unchecked, asked, is_asking_around, heard, awaited_page: None, cache, cold, popular, nearby }
+        Payees { unchecked, asked, ahead, is_asking_around, heard, awaited_page: None, cache, cold, popular, nearby }
     }
 
     pub fn open_requests(&self) -> usize {
@@ -147,6 +151,32 @@ impl Payees {
         }
     }
 
+    /// While a request waits for the check of this account, the payees of its later fees are asked about too. It then finds them cached.
+    pub fn ask_ahead(&mut self, account: AccountId, request: &PendingRequest, groups: &impl Groups, net: &mut Network) {
+        let Some((_, terms)) = request.op.payment().filter(|_| self.ahead.len() < MAX_AHEAD) else { return };
+        let later = terms.fees.iter().skip(request.findings().fee_payees.len()).map(|fee| fee.to);
+        let (later, mut by_owner) = (Vec::from_iter(later.filter(|&it| it != account)), BTreeMap::<_, Vec<_>>::new());
+        for (&payee, known) in later.iter().zip(self.known(&later, groups)) {
+            if known.is_none() && self.ahead.insert(payee) {
+                by_owner.entry(net.hints.owner(payee.key())).or_default().push(payee);
+            }
+        }
+        by_owner.into_values().for_each(|payees| self.nearby.ask(payees.clone(), RpcTag::PayeesAhead(payees), net));
+    }
+
+    pub fn heard_ahead(&mut self, accounts: &[AccountId], answer: Answer) {
+        accounts.iter().for_each(|account| _ = self.ahead.remove(account));
+        self.cache_answer(accounts, answer);
+    }
+
+    fn cache_answer(&mut self, accounts: &[AccountId], answer: Answer) {
+        if let Answer::Currencies { held, popular } = answer {
+            let found = accounts.iter().zip(held).filter_map(|(&account, held)| Some((account, held?)));
+            found.for_each(|(account, currency)| _ = self.cache.insert(account, currency));
+            self.learn(popular);
+        }
+    }
+
     /// Any account in a currency shows that its reserve exists, so the reserve's shard need not be up.
     fn deduce_reserve(&mut self, account: AccountId, groups: &impl Groups) -> Option<Currency> {
         let currency = account.reserved_currency()?;
@@ -170,10 +200,7 @@ impl Payees {
 
     pub fn heard_of_reserve(&mut self, reserve: AccountId, answer: Answer) {
         self.is_asking_around = false;
-        if let Answer::Currencies { held, popular } = answer {
-            held.into_iter().flatten().for_each(|currency| _ = self.cache.insert(reserve, currency));
-            self.learn(popular);
-        }
+        self.cache_answer(&[reserve], answer);
     }
 
     /// Answers another node's question. An account that is asked about repeatedly counts as popular.

@@ -12,6 +12,7 @@ mod steps_back;
 mod stops;
 mod ties;
 mod unaffordable;
+mod waits;
 mod weak_witness;
 mod witnessed;
 
