@@ -21,7 +21,7 @@ const BLOOM_BITS_PER_ID: usize = 10;
 /// Parquet's split-block Bloom filter is made of blocks of this size.
 pub const BLOOM_BLOCK_BYTES: usize = 32;
 
-type Fingerprint = [u8; 4];
+pub type Fingerprint = [u8; 4];
 
 /// What a file's index says about the ids of one group's debits and rejections.
 #[derive(Serialize, Deserialize)]
@@ -71,11 +71,16 @@ impl Ids {
             Verdict::Absent
         } else if id.date() >= self.first_timely_date {
             Verdict::AskBloomFilter
-        } else if self.late.binary_search(&fingerprint(&key(payer, id))).is_ok() {
+        } else if self.late.binary_search(&fingerprint_of(payer, id)).is_ok() {
             Verdict::Likely
         } else {
             Verdict::Absent
         }
+    }
+
+    /// The date before which an id is late, and the fingerprints of those that are.
+    pub fn late(&self) -> (Timestamp, &[Fingerprint]) {
+        (self.first_timely_date, &self.late)
     }
 
     pub fn memory(&self) -> usize {
@@ -102,6 +107,10 @@ fn key(payer: AccountId, id: TransferId) -> [u8; 32] {
     key[..16].copy_from_slice(&u128::from(payer).to_be_bytes());
     key[16..].copy_from_slice(&u128::from(id).to_be_bytes());
     key
+}
+
+pub fn fingerprint_of(payer: AccountId, id: TransferId) -> Fingerprint {
+    fingerprint(&key(payer, id))
 }
 
 fn fingerprint(key: &[u8; 32]) -> Fingerprint {

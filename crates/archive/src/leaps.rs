@@ -38,3 +38,28 @@ impl Archive {
         Ok(if all != kept && self.write_note(Unordered, LEAPS, &all).await.is_ok() { all } else { kept })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::search::tests::archive;
+
+    fn leap(watch: u32) -> Leap {
+        Leap { watch, jumped: 60_000, jumped_lately: 60_000, at: 1 }
+    }
+
+    /// Bug 2371.
+    #[tokio::test]
+    async fn a_note_that_has_reached_one_place_is_never_missed_at_the_other() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (first, second) = (archive(folders[0].path()).await, archive(folders[1].path()).await);
+        let (named, away) = (Some(second.describe().await.unwrap()), folders[0].path().join("away"));
+        second.share_leaps(Some(leap(1)), None).await.unwrap();
+        assert_eq!(first.share_leaps(None, named.clone()).await.unwrap(), [leap(1)]);
+
+        std::fs::rename(folders[1].path(), &away).unwrap();
+        assert!(first.share_leaps(Some(leap(2)), named.clone()).await.is_err());
+        std::fs::rename(&away, folders[1].path()).unwrap();
+        assert_eq!(first.share_leaps(None, named).await.unwrap(), [leap(2), leap(1)]);
+    }
+}

@@ -286,6 +286,16 @@ impl Archive {
     pub async fn read_all(&self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Error> {
         self.reader.read_all(parts).await
     }
+
+    /// Whether look-ups of refunds have gone through forks that have no summary yet.
+    pub fn lacks_summaries(&self) -> bool {
+        self.reader.lacks_summaries()
+    }
+
+    /// Stores those summaries, so that later look-ups need not.
+    pub async fn summarise(&self) -> Result<(), Error> {
+        self.reader.summarise().await
+    }
 }
 
 /// The cluster that the object [`OWNER`] names, whether or not it has been fenced since.

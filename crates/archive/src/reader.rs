@@ -8,12 +8,14 @@
 //! for the store. The cache is empty until something is read.
 
 mod places;
+mod summaries;
 
 use std::{
     any::Any,
+    collections::BTreeSet,
     ops::Range,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
@@ -27,6 +29,7 @@ use parquet::errors::ParquetError;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
 use tokio::sync::Semaphore;
 
+use self::summaries::Subject;
 use crate::{
     Error,
     activity::Activity,
@@ -60,11 +63,13 @@ pub struct Reader {
     store: Store,
     pub ancestors: Ancestors,
     /// By file and offset. No part starts at 0, so that stands for the index. Nor does any at the last offset, which stands for
-    /// what the [search](crate::search) has under that name, nor in the upper half, which is for [`places`].
+    /// what the [search](crate::search) has under that name, nor in the upper three quarters, which are for [`places`] and [`summaries`].
     cache: Cache<(FileId, u64), Cached, ByMemory>,
     requests: Semaphore,
     /// Whether it has found a file in a pack.
     has_met_packs: AtomicBool,
+    unsummarised: Mutex<BTreeSet<Subject>>,
+    summarising: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone)]
@@ -92,7 +97,8 @@ impl Reader {
             .build();
         let options = options.expect("the cache's options are not valid");
         let cache = Cache::with_options(options, ByMemory, DefaultHashBuilder::default(), Default::default());
-        Reader { store, ancestors, cache, requests: Semaphore::new(MAX_REQUESTS), has_met_packs: false.into() }
+        let (requests, (has_met_packs, unsummarised, summarising)) = (Semaphore::new(MAX_REQUESTS), Default::default());
+        Reader { store, ancestors, cache, requests, has_met_packs, unsummarised, summarising }
     }
 
     pub async fn read_all(&self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Error> {
@@ -101,15 +107,20 @@ impl Reader {
     }
 
     pub async fn read(&self, file: FileId, wanted: Wanted) -> Result<Excerpt, Error> {
-        let index = self.index(file).await?;
+        let index = || self.index(file);
         Ok(match wanted {
-            Wanted::ForkWith(_, account) if !self.may_be_active(&index, account.key()).await? => Excerpt::Inactive,
-            Wanted::Fork(bucket) | Wanted::ForkWith(bucket, _) => Excerpt::Fork(self.fork(&index, bucket).await?),
-            Wanted::Rows(account, which @ Rows::Newest(..)) => {
-                Excerpt::Rows(Vec::from_iter(self.newest(&index, account, which).await?))
+            Wanted::ForkFor(bucket, account, id) => self.fork_for(Subject { file, bucket, account }, id).await?,
+            Wanted::ForkWith(_, account) if !self.may_be_active(&*index().await?, account.key()).await? => {
+                Excerpt::Inactive
             }
-            Wanted::Rows(account, which) => Excerpt::Rows(self.rows(&index, account, which).await?),
-            Wanted::Keys(keys, period) => Excerpt::Rows(self.rows_of_keys(&index, keys, period).await?),
+            Wanted::Fork(bucket) | Wanted::ForkWith(bucket, _) => {
+                Excerpt::Fork(self.fork(&*index().await?, bucket).await?)
+            }
+            Wanted::Rows(account, which @ Rows::Newest(..)) => {
+                Excerpt::Rows(Vec::from_iter(self.newest(&*index().await?, account, which).await?))
+            }
+            Wanted::Rows(account, which) => Excerpt::Rows(self.rows(&*index().await?, account, which).await?),
+            Wanted::Keys(keys, period) => Excerpt::Rows(self.rows_of_keys(&*index().await?, keys, period).await?),
         })
     }
 

@@ -244,8 +244,10 @@ impl Archive {
 
     /// What takes the place of each of these parts of a lost file: a remade fork, or else [`Excerpt::GivenUp`].
     pub async fn in_place_of(&self, lost: FileId, parts: &[Wanted]) -> Result<Vec<Excerpt>, Error> {
-        let bucket =
-            |part: &Wanted| if let Wanted::Fork(it) | Wanted::ForkWith(it, _) = *part { Some(it) } else { None };
+        let bucket = |part: &Wanted| match *part {
+            Wanted::Fork(it) | Wanted::ForkWith(it, _) | Wanted::ForkFor(it, ..) => Some(it),
+            Wanted::Rows(..) | Wanted::Keys(..) => None,
+        };
         let has_forks = parts.iter().any(|part| bucket(part).is_some());
         let (files, mut excerpts) = (if has_forks { self.substitutes(lost).await? } else { Vec::new() }, Vec::new());
         for part in parts {

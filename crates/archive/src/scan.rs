@@ -113,38 +113,32 @@ impl Archive {
     /// The same, with what orders it among other files.
     pub async fn whole_file(&self, file: FileId) -> Result<WholeFile, Error> {
         let bytes = self.reader.request_of((0, &self.store), file, Place::whole).await?;
-        decode_aside(file, bytes.ok_or(Error::Missing(file))?).await
+        decode(file, bytes.ok_or(Error::Missing(file))?).await
     }
 
     /// The same, for an ancestor's file.
     pub async fn whole_inherited_file(&self, file: FileId) -> Result<WholeFile, Error> {
         for generation in (1..).zip(&self.ancestor_stores().await?) {
             if let Some(bytes) = self.reader.request_of(generation, file, Place::whole).await? {
-                return decode_aside(file, bytes).await;
+                return decode(file, bytes).await;
             }
         }
         Err(Error::Missing(file))
     }
 }
 
-async fn decode_aside(file: FileId, bytes: Bytes) -> Result<WholeFile, Error> {
-    compute(move || decode(file, &bytes)).await.map_err(|error| Error::Damaged(file, error.to_string()))
+async fn decode(file: FileId, bytes: Bytes) -> Result<WholeFile, Error> {
+    let decode = move || {
+        let (Index { groups, era, mark, .. }, mut all) = (Index::parse(file, &bytes)?, Vec::new());
+        for group in &groups {
+            all.extend(rows_of(group, &bytes)?);
+        }
+        Ok(WholeFile { era, mark, rows: all })
+    };
+    compute(decode).await.map_err(|error: parquet::errors::ParquetError| Error::Damaged(file, error.to_string()))
 }
 
-pub(crate) fn decode(file: FileId, bytes: &[u8]) -> parquet::errors::Result<WholeFile> {
-    let (Index { groups, era, mark, .. }, mut all) = (Index::parse(file, bytes)?, Vec::new());
-    for Group { rows, layout, .. } in groups {
-        all.extend(columns::read_all(&RowGroup::open(rows.checked_in(bytes)?, &layout)?)?);
-    }
-    Ok(WholeFile { era, mark, rows: all })
-}
-
-/// The files that any of this one's forks links to.
-pub(crate) fn files_in_forks(file: FileId, bytes: &[u8]) -> parquet::errors::Result<BTreeSet<FileId>> {
-    let mut files = BTreeSet::new();
-    for block in Index::parse(file, bytes)?.blocks {
-        let forks = crate::file::decode_forks(block.forks.checked_in(bytes)?)?;
-        files.extend(forks.values().flatten().map(|link| link.file));
-    }
-    Ok(files)
+/// One group's, out of the bytes of its whole file.
+pub(crate) fn rows_of(Group { rows, layout, .. }: &Group, file: &[u8]) -> parquet::errors::Result<Vec<ledger::Row>> {
+    columns::read_all(&RowGroup::open(rows.checked_in(file)?, layout)?)
 }

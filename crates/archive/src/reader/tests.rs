@@ -116,3 +116,63 @@ async fn an_index_that_is_longer_than_the_first_guess_is_fetched_whole() {
     let reader = Reader::new(prompt(store_with(rows.clone()).await), Ancestors::default());
     assert_eq!(reader.read(FILE, outcome(&rows[7])).await.unwrap(), Excerpt::Rows(vec![rows[7].clone()]));
 }
+
+const BUCKET: Key = Key(0);
+const MERCHANT: u128 = 7;
+
+/// Stores the files under a link of this level, a minute apart. Each has a timely id of the merchant, and one from over a day before.
+async fn plant(store: &InMemory, level: u8, rows: &mut Vec<Row>) -> Link {
+    let mut links = Vec::new();
+    for _ in (0..8).filter(|_| level > 0) {
+        links.push(Box::pin(plant(store, level - 1, rows)).await);
+    }
+    let (number, at) = (rows.len() as u64, NOW + 30_000 * rows.len() as u64);
+    let dated = |date| Row { record: Record { at: Timestamp(at), ..row(MERCHANT, date).record }, previous: None };
+    let own = if level == 0 { vec![dated(NOW - 30 * HOUR + 2 * number), dated(at)] } else { Vec::new() };
+    rows.extend(own.clone());
+    let file = FileId((1 + 4 * number + u64::from(level)).try_into().unwrap());
+    let forks = links.first().map(|_| (BUCKET, links.clone())).into_iter().collect();
+    let pieces = Vec::from_iter((level == 0).then_some(own));
+    store.put(&path(file), file::encode(file, Contents { pieces, forks, ..Contents::default() }).into()).await.unwrap();
+    let leaf = Link { file, level, start: number, dates: None, times: None };
+    let first = links.first().copied().unwrap_or(leaf);
+    let span = |of_first: Option<(Timestamp, Timestamp)>, own| {
+        Some((of_first.map_or(Timestamp(own), |it| it.0), Timestamp(at)))
+    };
+    Link {
+        start: first.start,
+        dates: span(first.dates, NOW - 30 * HOUR + 2 * number),
+        times: span(first.times, at),
+        ..leaf
+    }
+}
+
+/// Bug 2441. The merchant has 512 files, and any of them may have a mark of yesterday's payments.
+#[tokio::test(start_paused = true)]
+async fn a_summary_rules_out_a_whole_fork_in_one_request_and_never_an_id_that_is_under_it() {
+    let (store, mut rows) = (InMemory::new(), Vec::new());
+    let top = plant(&store, 3, &mut rows).await;
+    let store = Arc::new(ThrottledStore::new(store, ThrottleConfig::default()));
+    let cold = || Reader::new(prompt(store.clone()), Ancestors::default());
+    let rules_out = async |reader: &Reader, account: u128, id| {
+        reader.read(top.file, Wanted::ForkFor(BUCKET, account.into(), id)).await.unwrap() == Excerpt::Inactive
+    };
+    let (first, unused) = (cold(), TransferId::new(Timestamp(NOW - 29 * HOUR), 0));
+    assert!(!rules_out(&first, MERCHANT, unused).await && first.lacks_summaries());
+    first.summarise().await.unwrap();
+
+    store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(1));
+    let (reader, began) = (cold(), Instant::now());
+    assert!(rules_out(&reader, MERCHANT, unused).await);
+    assert_eq!(began.elapsed().as_secs(), 1);
+    for row in rows {
+        assert!(!rules_out(&reader, MERCHANT, row.record.transfer.id).await, "it has ruled out {row:?}");
+    }
+    assert!(!rules_out(&reader, MERCHANT + 1, unused).await, "another account's summary has been used");
+
+    let summary = format!("index/late/{MERCHANT:032x}-{}", top.file).into();
+    let mut bytes = store.get(&summary).await.unwrap().bytes().await.unwrap().to_vec();
+    bytes[40] ^= 1;
+    store.put(&summary, bytes.into()).await.unwrap();
+    assert!(!rules_out(&cold(), MERCHANT, unused).await, "a damaged summary has been used");
+}

@@ -125,7 +125,7 @@ impl Archive {
         }
         let older = &OlderFiles::of(self);
         let read = |file| async move { Ok::<_, Error>((file, older.read(file).await?)) };
-        let mut reads = stream::iter(unread).map(read).buffer_unordered(FAN_IN);
+        let mut reads = stream::iter(unread).map(read).buffer_unordered(MAX_DECODINGS);
         while let Some((file, read)) = reads.try_next().await? {
             match read {
                 Some(gleaned) => batch.entries.extend(gleaned.entries),

@@ -17,12 +17,12 @@ use super::{
     runs::Entry,
     terms::Terms,
 };
-use crate::{Archive, Error, compute, packs::Place, scan, store::Store};
+use crate::{Archive, Error, compute, file::decode_forks, index::Index, packs::Place, scan::rows_of, store::Store};
 
 /// The files that are fetched at once, and about the most bytes that they have between them.
 const MAX_FETCHES: usize = 64;
 const MAX_FETCHED_BYTES: usize = 16 << 20;
-/// The files that are decoded at once. A full one then takes 50 MB.
+/// The files that are decoded at once, each a row group at a time. So the work leaves the other cores to payments.
 pub(super) const MAX_DECODINGS: usize = 2;
 
 /// What the index takes from one file.
@@ -53,8 +53,7 @@ impl<'a> OlderFiles<'a> {
         let day = files.last().map(|file| file.day());
         let (mut batch, mut reads, mut entries, mut bytes) = (Vec::new(), FuturesUnordered::new(), 0, 1);
         loop {
-            let width =
-                (MAX_FETCHED_BYTES * batch.len() / bytes).min(2 * batch.len()).clamp(MAX_DECODINGS, MAX_FETCHES);
+            let width = (MAX_FETCHED_BYTES * batch.len() / bytes).min(2 * batch.len()).clamp(1, MAX_FETCHES);
             while reads.len() < width
                 && entries < MAX_BATCH_ENTRIES
                 && batch.len() + reads.len() < MAX_BATCH_FILES
@@ -109,8 +108,15 @@ impl<'a> OlderFiles<'a> {
 }
 
 fn glean(file: FileId, bytes: &Bytes) -> parquet::errors::Result<Gleaned> {
-    let (rows, mut earlier) = (scan::decode(file, bytes)?.rows, scan::files_in_forks(file, bytes)?);
-    earlier.extend(rows.iter().filter_map(|row| row.previous));
-    let terms = Terms::of(rows.iter().map(|row| &row.record));
+    let (index, mut earlier, mut terms) = (Index::parse(file, bytes)?, BTreeSet::new(), Vec::new());
+    for block in &index.blocks {
+        earlier.extend(decode_forks(block.forks.checked_in(bytes)?)?.values().flatten().map(|link| link.file));
+    }
+    for group in &index.groups {
+        let rows = rows_of(group, bytes)?;
+        earlier.extend(rows.iter().filter_map(|row| row.previous));
+        terms.extend(Terms::of(rows.iter().map(|row| &row.record)));
+    }
+    let terms = Terms::join(terms);
     Ok(Gleaned { entries: terms.iter().flat_map(|it| entries(file, it)).collect(), earlier, bytes: bytes.len() })
 }

@@ -92,6 +92,16 @@ impl Terms {
         (!terms.is_empty()).then(|| Terms { times: Seconds(earliest / 1000, latest / 1000 - earliest / 1000), terms })
     }
 
+    /// Those of a file, given those of its parts.
+    pub fn join(parts: Vec<Terms>) -> Option<Terms> {
+        let first = parts.iter().map(|it| it.times.0).min()?;
+        let last = parts.iter().map(|it| it.times.0 + it.times.1).max()?;
+        let mut terms = Vec::from_iter(parts.into_iter().flat_map(|it| it.terms));
+        terms.sort_unstable();
+        terms.dedup();
+        Some(Terms { times: Seconds(first, last - first), terms })
+    }
+
     pub fn has(&self, term: Term) -> bool {
         self.terms.binary_search(&term).is_ok()
     }

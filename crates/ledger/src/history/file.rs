@@ -37,6 +37,8 @@ pub enum Wanted {
     Fork(Key),
     /// The same, if its level is 2 or more; unless the file can tell that the account has no entry under it.
     ForkWith(Key, AccountId),
+    /// The same, unless the archive can tell that the account has no outcome and no mark with this id under it.
+    ForkFor(Key, AccountId, TransferId),
     Rows(AccountId, Rows),
     /// Every row of these keys in the period, by key, and each account's in the file's order. It can be large.
     Keys(KeyRange, Period),
@@ -58,7 +60,7 @@ pub enum Rows {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Excerpt {
     Fork(Vec<Link>),
-    /// The account has no entry under the fork.
+    /// The account has nothing that was wanted under the fork.
     Inactive,
     /// By rising sequence number.
     Rows(Vec<Row>),
@@ -93,7 +95,7 @@ impl Contents {
             Wanted::ForkWith(_, account) if !self.active.iter().any(|keys| keys.contains(&account.key())) => {
                 Excerpt::Inactive
             }
-            Wanted::Fork(bucket) | Wanted::ForkWith(bucket, _) => {
+            Wanted::Fork(bucket) | Wanted::ForkWith(bucket, _) | Wanted::ForkFor(bucket, ..) => {
                 Excerpt::Fork(self.forks.get(&bucket).cloned().unwrap_or_default())
             }
             Wanted::Keys(keys, period) => {

@@ -110,6 +110,7 @@ impl LookUp {
                     }
                 }
                 (1.., Excerpt::Fork(fork)) if !fork.is_empty() => self.descend(&fork),
+                (1.., Excerpt::Inactive) => {}
                 (_, Excerpt::GivenUp) => self.has_gap = true,
                 _ => return Err(BrokenLink),
             }

@@ -254,7 +254,14 @@ impl Search {
                     Query::RefundMark { payer, .. } => Rows::RefundMark(payer, look_up.id),
                     _ => Rows::Outcome(look_up.id),
                 });
-                look_up.round().map(|link| (link.file, if link.level == 0 { outcome } else { fork })).collect()
+                let part = |level| match (level, self.query) {
+                    (0, _) => outcome,
+                    (catalogue::MIN_LISTED_LEVEL.., Query::RefundMark { refunder, .. }) => {
+                        Wanted::ForkFor(self.bucket, refunder, look_up.id)
+                    }
+                    _ => fork,
+                };
+                look_up.round().map(|link| (link.file, part(link.level))).collect()
             }
             Goal::Period(Draft { sequence, .. }, seek) | Goal::CursorsEntry(_, sequence, seek) => {
                 let part = |level| match level {

@@ -238,13 +238,17 @@ impl Counting {
         if poll.store.is_none() && timeline.earlier.is_some() {
             clock.follow_up_with_store(parts.env.now);
         }
-        if timeline.earlier.is_some() {
-            clock.want_leaps();
-        }
         if evidence.is_too_narrow(timeline) {
             clock.want_wide_poll();
         }
         let revised = evidence.revise(timeline, true);
+        let if_none_leapt = || Poll { leaps: Some([].into()), ..poll.clone() };
+        if poll.leaps.is_none()
+            && revised.earlier.is_some()
+            && (Evidence { poll: &if_none_leapt(), ..evidence }).revise(timeline, true) != revised
+        {
+            clock.want_leaps();
+        }
         if revised != *timeline {
             self.anchor(keys, revised, poll, parts);
         }

@@ -25,6 +25,9 @@ pub(super) const MAX_TIMEKEEPERS: usize = 7;
 /// A key with so many timelines gets another only if none of its kind can do without the clocks that are away.
 const USUAL_TIMELINES: usize = 4;
 
+/// A stopwatch that seems to have had more gaps than this since an anchor has been restarted.
+const MAX_GAPS: u32 = 256;
+
 /// A poll, and the nodes that are meant to be on.
 #[derive(Clone, Copy)]
 pub(super) struct Evidence<'a> {
@@ -50,6 +53,11 @@ struct Pair<'a> {
 impl Pair<'_> {
     fn has_run_on(self) -> bool {
         self.then.reading.stretch == self.now.reading.stretch
+    }
+
+    /// Whether its process has lived since the anchor, and so has seen every jump. Each gap adds one to a stretch, and a start draws it anew.
+    fn has_lived_on(self) -> bool {
+        self.now.reading.stretch.wrapping_sub(self.then.reading.stretch) < MAX_GAPS
     }
 
     /// The count, by the time that it has seen alone.
@@ -152,8 +160,14 @@ impl<'a> Evidence<'a> {
         let by_walls = reached_by(majority, pairs, claim).min(median(pairs, claim));
         let by_walls = by_walls.filter(|_| anchor.has_read_store && self.hears_most());
         let unrefuted = by_uptimes.max(by_walls).map(|claimed| {
-            let vetoes = pairs.iter().filter(|it| it.jumped() > 0).map(|&it| claim(it));
-            vetoes.fold(claimed - self.jumps_of_others(anchor, pairs, claimed), Millis::min)
+            let (watchers, others) =
+                (pairs.iter().filter(|it| it.jumped() > 0), self.jumps_of_others(anchor, pairs, claimed));
+            if pairs.iter().any(|it| it.has_lived_on()) {
+                return watchers.map(|&it| claim(it)).fold(claimed - others.fold(0, Millis::max), Millis::min);
+            }
+            // Each watcher may have been down during the jumps that the others saw.
+            let all: Millis = others.chain(watchers.clone().map(|it| it.jumped())).sum();
+            watchers.map(|&it| claim(it) + it.jumped() - all).reduce(Millis::min).unwrap_or(claimed - all).min(claimed)
         });
         unrefuted.max(self.witnessed_pause(anchor, pairs))
     }
@@ -175,22 +189,23 @@ impl<'a> Evidence<'a> {
         self.poll.answers.values().filter(|it| !pairs.iter().any(|pair| std::ptr::eq(pair.now, *it)))
     }
 
-    /// The most that any node which is no timekeeper, or has not answered, has seen its clocks jump, as far as that was since the anchor.
+    /// What each node has seen its clocks jump since the anchor, as far as that is in no timekeeper's answer.
     /// A note that is dated beyond both the `claimed` count and the store's clock is from a time when that was wrong.
-    fn jumps_of_others(self, anchor: &Anchor, pairs: &[Pair], claimed: Millis) -> Millis {
+    fn jumps_of_others(self, anchor: &Anchor, pairs: &[Pair], claimed: Millis) -> impl Iterator<Item = Millis> {
         let others = self.others(pairs);
         let since = anchor.store_origin + anchor.count - millis(MAX_UNWITNESSED);
-        let told = others.filter(|it| it.reading.jumped_to >= since).map(|it| it.reading.jumped_lately);
-        let has_answered = |leap: &Leap| self.poll.answers.values().any(|it| it.reading.watch == leap.watch);
+        let told = others.filter(move |it| it.reading.jumped_to >= since).map(|it| it.reading.jumped_lately);
         let until =
             self.poll.store.map_or(0, |it| it.high).max(anchor.store_origin + claimed) + millis(MAX_UNWITNESSED);
         let noted = self.poll.leaps.as_deref().into_iter().flatten();
-        let noted = noted.filter(|it| (since..=until).contains(&it.at) && !has_answered(it));
-        let noted = noted.map(|leap| match anchor.timekeepers.iter().find(|it| it.reading.watch == leap.watch) {
-            Some(then) => leap.jumped - then.reading.jumped,
-            None => leap.jumped_lately,
-        });
-        told.chain(noted).fold(0, Millis::max)
+        // A watcher whose disk had hung answers without the jump.
+        let untold = move |leap: &Leap| {
+            let answers = self.poll.answers.values().map(|it| it.reading);
+            let mut readings = answers.chain(anchor.timekeepers.iter().map(|it| it.reading));
+            let known = readings.find(|it| it.watch == leap.watch);
+            known.map_or(leap.jumped_lately, |it| (leap.jumped - it.jumped).max(0))
+        };
+        told.chain(noted.filter(move |it| (since..=until).contains(&it.at)).map(untold))
     }
 
     fn hears_most(self) -> bool {

@@ -1,7 +1,7 @@
 //! Leaves word of a leap at the fence. The nodes that were down take it for their outage, and its watcher may be down when they ask.
 //!
 //! **Invariant:** a jump of the node's clocks is stored unless the time has been confirmed since, and no outage counts
-//! for a hold until the node has read what the others have stored.
+//! for a hold until the node has read what the others have stored, after the poll that shows that outage.
 //!
 //! Say that n2 and n3 are stopped, every clock leaps by a minute, and n1 then dies. When n2 and n3 return, their uptimes and
 //! the store's clock all show a minute's outage. Only n1's note shows that it was none.
@@ -10,14 +10,18 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{Leap, Millis, Reading, Timestamp};
 
-use super::{limits::CHECK_TIMEOUT, store::StoreClock};
+use super::{
+    limits::{CHECK_TIMEOUT, LOOK_INTERVAL},
+    store::StoreClock,
+};
 use crate::LeapErrand;
 
 pub(super) struct Leaps {
-    /// As the fence had them when this run last asked. None until it has.
-    pub kept: Option<Arc<[Leap]>>,
-    /// A node that has restarted reads them at once. Any other does only if it finds that timekeepers have had an outage.
-    pub are_wanted: bool,
+    /// As the fence had them when this run last asked, and what the stopwatch had seen by the answer.
+    kept: Option<(Millis, Arc<[Leap]>)>,
+    are_wanted: bool,
+    /// No look is made for them alone before this.
+    next_look: Duration,
     /// The stopwatch's sum of jumps, as of the last turn.
     jumped: Millis,
     own: Own,
@@ -32,8 +36,21 @@ enum Own {
 }
 
 impl Leaps {
-    pub fn new(reading: Reading, has_restarted: bool) -> Leaps {
-        Leaps { kept: None, are_wanted: has_restarted, jumped: reading.jumped, own: Own::Settled }
+    pub fn new(reading: Reading) -> Leaps {
+        Leaps { kept: None, are_wanted: false, next_look: Duration::ZERO, jumped: reading.jumped, own: Own::Settled }
+    }
+
+    /// None unless they were read once the stopwatch had seen this much. A watcher that has not answered may have noted one just before.
+    pub fn read_since(&self, seen: Millis) -> Option<Arc<[Leap]>> {
+        self.kept.clone().filter(|(at, _)| *at >= seen).map(|(_, kept)| kept)
+    }
+
+    pub fn want(&mut self, store: &mut StoreClock, now: Duration) {
+        self.are_wanted = true;
+        if now >= self.next_look {
+            self.next_look = now + LOOK_INTERVAL;
+            store.want_after(now);
+        }
     }
 
     /// Runs in each turn. `confirmed` is when the last check began, if the time stands confirmed.
@@ -64,13 +81,13 @@ impl Leaps {
 
     pub fn errand(&self) -> Option<LeapErrand> {
         let new = if let Own::Unstored(leap) = self.own { Some(leap) } else { None };
-        (new.is_some() || self.are_wanted && self.kept.is_none()).then_some(LeapErrand { new })
+        (new.is_some() || self.are_wanted).then_some(LeapErrand { new })
     }
 
-    pub fn hear(&mut self, kept: Vec<Leap>) {
+    pub fn hear(&mut self, kept: Vec<Leap>, seen: Millis) {
         if matches!(&self.own, Own::Unstored(leap) if kept.contains(leap)) {
             self.own = Own::Settled;
         }
-        self.kept = Some(kept.into());
+        (self.kept, self.are_wanted) = (Some((seen, kept.into())), false);
     }
 }

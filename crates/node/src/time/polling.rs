@@ -72,9 +72,9 @@ impl Clock {
         }
     }
 
-    /// Has the next look at the fence read the [leaps](super::leaps) there, unless this run has.
+    /// Has the next look at the fence read the [leaps](super::leaps) there, and come soon.
     pub fn want_leaps(&mut self) {
-        self.leaps.are_wanted = true;
+        self.leaps.want(&mut self.store, self.read_at);
     }
 
     /// What the next look must do besides.
@@ -83,7 +83,7 @@ impl Clock {
     }
 
     pub fn hear_leaps(&mut self, kept: Vec<Leap>) {
-        self.leaps.hear(kept);
+        self.leaps.hear(kept, self.seen());
     }
 
     /// Has the next poll stand for the whole cluster.
@@ -117,6 +117,6 @@ impl Clock {
             let [low, high] = [store.time.low, store.time.high].map(|origin| then(origin.plus(self.read_at)));
             Interval { low, high }
         });
-        Poll { store, date: self.date(self.read_at).map(then), leaps: self.leaps.kept.clone(), ..poll }
+        Poll { store, date: self.date(self.read_at).map(then), leaps: self.leaps.read_since(poll.at), ..poll }
     }
 }

@@ -12,7 +12,7 @@ use ledger::{Millis, Reading, Timestamp};
 
 use super::{
     gaps::at_most,
-    limits::{MAX_GAP, MAX_JITTER, STEP_TIMEOUT},
+    limits::{MAX_GAP, MAX_JITTER, MAX_SKEW, STEP_TIMEOUT},
     origin::{Bounds, Running, lead, millis},
 };
 use crate::{Now, env::logged_time::LoggedReading};
@@ -60,9 +60,10 @@ impl Stopwatch {
     }
 
     /// Reads the node's clocks, and says whether they have parted or left a gap.
-    /// A gap while the node `is_starting` belongs to its outage: it may have been reading its log.
+    /// A gap while the node `is_starting` belongs to its outage, until it has run for a second: it may have been reading its log.
     #[inline]
     pub fn run(&mut self, now: Now, is_starting: bool) -> bool {
+        let is_starting = is_starting && self.counted() < Duration::from_millis(COUNT_AT_START.0) + MAX_SKEW;
         let last = std::mem::replace(&mut self.last, now);
         let (span, uptime) = (now.elapsed.saturating_sub(last.elapsed), now.uptime.saturating_sub(last.uptime));
         let (before, own) = (origin_of(last), origin_of(now));

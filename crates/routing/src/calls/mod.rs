@@ -88,6 +88,8 @@ pub struct Calls<T> {
     dialling: Dialling,
     dials_ahead: DialsAhead,
     next_early_inquiry: Duration,
+    /// When all the quick retries of searches so far will have been paid for.
+    quick_retries_until: Duration,
     /// The leader that the last early inquiry was about.
     slow_leader: Option<Addr>,
     next_route_fetch: Duration,
@@ -129,6 +131,7 @@ impl<T> Calls<T> {
             dialling: Dialling::default(),
             dials_ahead: DialsAhead::default(),
             next_early_inquiry: Duration::ZERO,
+            quick_retries_until: Duration::ZERO,
             slow_leader: None,
             next_route_fetch: Duration::ZERO,
             refresh: None,

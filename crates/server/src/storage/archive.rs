@@ -227,6 +227,7 @@ impl Archiver {
                 self.tend(cluster, mark.prefix, *date)
             }
             ArchiveTask::ReadMarks(_, query, _) if query.keys.contains(Key(0)) => self.check_inheritance(cluster),
+            ArchiveTask::Read { .. } => self.summarise(cluster),
             _ => {}
         }
         pool.start(cluster, task);
@@ -246,6 +247,18 @@ impl Archiver {
                 tracing::warn!(event = "upkeep_failed", "old files or marks are left as they are for now: {reason}");
             }
         });
+    }
+
+    /// Stores what the last round of a refund's look-up has lacked. If that fails, a later look-up asks again.
+    fn summarise(&self, cluster: ClusterId) {
+        let WorkerPool { store, runtime, .. } = &self.searching;
+        if store.archive.get().is_some_and(Archive::lacks_summaries) {
+            let (store, writing) = (store.clone(), self.writing.store.clone());
+            runtime.spawn(async move {
+                writing.check_whereabouts(cluster).await?;
+                store.archive(cluster)?.summarise().await
+            });
+        }
     }
 
     fn check_inheritance(&self, cluster: ClusterId) {

@@ -121,7 +121,10 @@ impl Timely {
         let is_moved = world.handoffs().iter().any(|it| moves_it(it) && it.begun <= end && start <= it.ended);
         let usual = if is_moved { Delay::Handoff } else { Delay::Failover };
         match self.power_cuts.iter().rfind(|cut| cut.from <= end) {
-            Some(cut) if end.since(start) > usual.limit() && !self.recoveries.iter().any(|at| (cut.until..=start).contains(at)) => {
+            Some(cut)
+                if end.since(start) > usual.limit()
+                    && !self.recoveries.iter().any(|at| (cut.until..=start).contains(at)) =>
+            {
                 (Delay::PowerCut, end.since(cut.until))
             }
             _ => (usual, end.since(start)),

@@ -134,7 +134,8 @@ impl World {
             (self.archive_pipe, carried, request.times_out) = (queued.busy_until(deadline), deadline, true);
         }
         if self.has_slow_store {
-            let parts = if let ArchiveTask::Read { parts, .. } = &request.task { parts.len() - request.part } else { 1 };
+            let parts =
+                if let ArchiveTask::Read { parts, .. } = &request.task { parts.len() - request.part } else { 1 };
             let together = 0..parts.clamp(1, self.parts_at_once());
             carried += together.map(|_| slow_store::latency(&request.task, self.rng_for(&request.task))).max().unwrap();
         }
@@ -152,8 +153,9 @@ impl World {
         self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, request);
     }
 
+    /// The archive's reader has eight of a round's parts under way. Here the next eight wait for the slowest of those.
     fn parts_at_once(&self) -> usize {
-        if self.has_slow_store && std::env::var("P8").is_ok() { 8 } else { 1 }
+        if self.has_slow_store { 8 } else { 1 }
     }
 
     pub(super) fn finish_archive_task(&mut self, node: usize) {

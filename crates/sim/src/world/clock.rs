@@ -35,14 +35,7 @@ const MAX_TICKING_RATE: u32 = 400;
 impl Clock {
     /// The clocks of a new process on this machine.
     pub fn start(&self, now: Duration) -> Clock {
-        Clock {
-            set_at: now,
-            read: Duration::ZERO,
-            rate: 100,
-            missed: Duration::ZERO,
-            ticked: Duration::ZERO,
-            ..*self
-        }
+        Clock { set_at: now, read: Duration::ZERO, rate: 100, missed: Duration::ZERO, ticked: Duration::ZERO, ..*self }
     }
 
     pub fn miss(&mut self, span: Duration) {
@@ -52,7 +45,8 @@ impl Clock {
 
     pub fn set(&mut self, now: Duration, rate: u32, skew_ms: i64) {
         let leaps = self.leaps + u32::from(self.rate > MAX_TICKING_RATE && rate != self.rate);
-        *self = Clock { set_at: now, read: self.now(now).elapsed, rate, skew_ms, ticked: self.ticked(now), leaps, ..*self };
+        *self =
+            Clock { set_at: now, read: self.now(now).elapsed, rate, skew_ms, ticked: self.ticked(now), leaps, ..*self };
     }
 
     fn ticked(&self, now: Duration) -> Duration {

@@ -324,6 +324,44 @@ fn so_is_it_if_that_node_is_down_when_the_others_return() {
     }
 }
 
+fn leap_all(world: &mut World, span: Duration) {
+    let leap = Fault::Leap { first: Parties::NODES, span, store: true };
+    world.inject(leap).and_then(|it| world.heal(it)).unwrap();
+}
+
+/// Bug 2330. Among twelve, the second watcher has had no quorum since its start.
+#[test]
+fn so_is_it_if_another_node_watches_a_second_leap() {
+    for nodes in [3, 12] {
+        let story = |world: &mut World| {
+            let mut outages = Vec::from_iter((1..nodes).map(|node| world.inject(kill(node)).unwrap()));
+            leap_all(world, 20 * SECOND);
+            world.run_for(2 * SECOND).and_then(|()| world.heal(outages.remove(0))).unwrap();
+            world.run_for(2 * SECOND).unwrap();
+            outages.push(world.inject(kill(0)).unwrap());
+            leap_all(world, 20 * SECOND);
+            world.run_for(2 * SECOND).unwrap();
+            outages.into_iter().for_each(|it| world.heal(it).unwrap());
+        };
+        assert_lasted(time_a_hold(&mut cluster(0, nodes), Duration::ZERO, story), 60..=67);
+    }
+}
+
+/// Bug 2333. Two machines have booted, and read the fence, before the note is there. The third boots once its watcher is gone.
+#[test]
+fn so_is_it_if_the_note_is_stored_just_after_the_others_have_started() {
+    let story = |world: &mut World| {
+        let holders = holders(world);
+        let watcher = (0..4).find(|node| !holders.contains(node)).unwrap();
+        let outages = Vec::from_iter(holders.iter().map(|&node| unplug(world, node)));
+        leap_all(world, 40 * SECOND);
+        outages[..2].iter().for_each(|&it| world.heal(it).unwrap());
+        world.run_for(4 * SECOND).and_then(|()| world.inject(kill(watcher))).unwrap();
+        world.heal(outages[2]).unwrap();
+    };
+    assert_lasted(time_a_hold(&mut cluster(0, 4), Duration::ZERO, story), 60..=66);
+}
+
 #[test]
 #[should_panic(expected = "the hold was closed before its date")]
 fn known_bug_1821_so_is_it_if_that_node_dies_before_its_note_is_stored() {

@@ -60,8 +60,10 @@ impl Machine {
         let has_run_on = matches!(self.state, State::Up | State::Frozen) && uptime <= 2 * STEP;
         let jumped = reading.jumped;
         match std::mem::replace(&mut self.state, State::Up) {
-            State::Off => reading.off += wall.max(0),
-            State::Killed => reading.stopped += uptime,
+            State::Off => (reading.off, reading.stretch) = (reading.off + wall.max(0), reading.stretch + MAX_GAPS),
+            State::Killed => {
+                (reading.stopped, reading.stretch) = (reading.stopped + uptime, reading.stretch + MAX_GAPS)
+            }
             _ if has_run_on => {
                 (reading.seen, reading.jumped) = (reading.seen + uptime, reading.jumped + (wall - uptime).max(0))
             }

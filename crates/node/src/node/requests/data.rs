@@ -53,7 +53,6 @@ impl Node {
         if let Some(query) = request.refund_mark().filter(|_| is_refund) {
             let mark = self.cx.search_ahead(query, request.findings().mark, request.token, &group.shard);
             request.findings.get_or_insert_default().mark = mark;
-            self.refunds.share_progress(&mut request);
         }
         // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
         if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()

@@ -270,6 +270,58 @@ fn a_deep_archive_is_read_in_order_through_the_upgrade_and_through_steps_of_the_
     }
 }
 
+/// Bug 2125. Each reader from the beginning once went down every bucket's catalogue, in search of events from before format 4.
+#[test]
+fn a_ledger_that_has_always_had_a_feed_reads_no_file_for_era_0() {
+    let mut ledger = Ledger::new(3, true);
+    for _ in 0..100 {
+        ledger.pay_some(40);
+        ledger.archive(true);
+    }
+    let stretch = Stretch { keys: Prefix::ROOT.into(), since: FeedTime::START, until: FeedTime::FIRST_ERA, head: None };
+    for want in [Want::Window, Want::Events { limit: 100 }] {
+        let progress = ledger.shards[&Key(0)].read_feed(FeedQuery { cluster: 1, stretch, want }, 1, &mut 0);
+        assert!(matches!(progress, FeedProgress::Done(_)), "it needs the archive");
+    }
+}
+
+/// Bug 2036. These changes of labels take over 10 MB, in fewer events than a page may have.
+#[test]
+fn a_page_of_long_events_is_bounded_in_bytes() {
+    for is_archived in [false, true] {
+        let mut ledger = Ledger::new(3, true);
+        ledger.split_all();
+        let labels = Labels::new((0..8).map(|n| Label::new(&format!("note{n}"), &"v".repeat(128)).unwrap())).unwrap();
+        for (version, account) in (0..4).flat_map(|version| (0..ACCOUNTS).map(move |it| (version, AccountId::from(it))))
+        {
+            let change = SetLabels { account, labels: labels.clone(), version, nonce: version };
+            ledger.run(account.key(), Command::SetLabels(change.into()));
+        }
+        (0..5).filter(|_| is_archived).for_each(|_| ledger.archive(true));
+        ledger.now.0 += 10;
+        let (mut cursor, mut events) = (FeedCursor::beginning(Prefix::ROOT), Vec::new());
+        loop {
+            let mut reading = Reading::new(cursor, Reading::MAX_LIMIT, Duration::ZERO, Duration::MAX);
+            loop {
+                let asks = reading.asks(&ledger.routes, Duration::ZERO);
+                let replies = asks.into_iter().map(|ask| ledger.answer(ask)).collect();
+                if reading.absorb(replies, Duration::ZERO).unwrap() {
+                    break;
+                }
+            }
+            let page = reading.finish().unwrap();
+            let bytes: usize = page.events.iter().map(Record::bytes).sum();
+            assert!(bytes <= 5 << 20, "a page has {bytes} bytes");
+            events.extend(page.events);
+            cursor = page.cursor;
+            if page.caught_up {
+                break;
+            }
+        }
+        assert!(events.iter().map(Record::bytes).sum::<usize>() > 10 << 20 && by_account(events) == ledger.truth());
+    }
+}
+
 #[test]
 #[ignore = "long"]
 fn a_busy_accounts_file_is_read_in_slices_of_time() {
