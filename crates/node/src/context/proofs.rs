@@ -16,20 +16,20 @@ const MAX_PROOFS: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Proofs {
-    by_query: BTreeMap<Query, Mark>,
-    /// The keys of that, the oldest first.
+    /// Each with when it was last added to.
+    by_query: BTreeMap<Query, (Duration, Mark)>,
+    /// Every addition, the oldest first.
     by_age: VecDeque<(Duration, Query)>,
 }
 
 impl Proofs {
     pub fn of(&self, query: Query) -> Mark {
-        self.by_query.get(&query).copied().unwrap_or(Mark::Absent(Absence::default()))
+        self.by_query.get(&query).map_or(Mark::Absent(Absence::default()), |&(_, proof)| proof)
     }
 
     pub fn add(&mut self, query: Query, proof: Mark, now: Duration) {
-        if self.by_query.insert(query, proof.max(self.of(query))).is_none() {
-            self.by_age.push_back((now, query));
-        }
+        self.by_query.insert(query, (now, proof.max(self.of(query))));
+        self.by_age.push_back((now, query));
         self.prune(now);
     }
 
@@ -38,7 +38,9 @@ impl Proofs {
             && (self.by_age.len() > MAX_PROOFS || now >= at + PROOF_TTL)
         {
             self.by_age.pop_front();
-            self.by_query.remove(&query);
+            if self.by_query.get(&query).is_some_and(|&(added, _)| added == at) {
+                self.by_query.remove(&query);
+            }
         }
     }
 }

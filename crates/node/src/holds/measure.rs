@@ -18,7 +18,7 @@ use ledger::{Anchor, Leap, Millis, Timekeeper, Timeline, TimelineId};
 use wire::Addr;
 
 use super::timeouts::{MAX_ANCHOR_AGE_MS, MAX_DEPARTURE_MS};
-use crate::time::{Answer, Interval, MAX_UNWITNESSED, Poll, millis};
+use crate::time::{Answer, Interval, MAX_GAP, MAX_UNWITNESSED, Poll, millis};
 
 /// As many as a check of the clocks usually compares, so that holds need no questions of their own.
 pub(super) const MAX_TIMEKEEPERS: usize = 7;
@@ -41,6 +41,29 @@ struct Measure {
     count: Interval,
     /// Whether no node that is away, and no reading of the store's clock, can prove more.
     is_settled: bool,
+}
+
+/// What one node has seen its clocks jump, and the date just after the last of that.
+#[derive(Clone, Copy)]
+struct Jumps {
+    sum: Millis,
+    end: Millis,
+}
+
+impl Jumps {
+    /// Two nodes have seen the same if their sums agree, and their ends are nearer than those of two jumps of that size can be.
+    fn sum_of_distinct(all: impl Iterator<Item = Jumps>) -> Millis {
+        let mut distinct = Vec::<Jumps>::new();
+        for new in all {
+            let is_same =
+                |it: &&mut Jumps| (it.sum - new.sum).abs() <= millis(MAX_GAP) && 2 * (it.end - new.end).abs() < new.sum;
+            match distinct.iter_mut().find(is_same) {
+                Some(same) => same.sum = same.sum.max(new.sum),
+                None => distinct.push(new),
+            }
+        }
+        distinct.iter().map(|it| it.sum).sum()
+    }
 }
 
 /// A timekeeper that has answered, by the stopwatch that its anchor names.
@@ -160,14 +183,17 @@ impl<'a> Evidence<'a> {
         let by_walls = reached_by(majority, pairs, claim).min(median(pairs, claim));
         let by_walls = by_walls.filter(|_| anchor.has_read_store && self.hears_most());
         let unrefuted = by_uptimes.max(by_walls).map(|claimed| {
-            let (watchers, others) =
-                (pairs.iter().filter(|it| it.jumped() > 0), self.jumps_of_others(anchor, pairs, claimed));
+            let watchers = pairs.iter().filter(|it| it.jumped() > 0);
+            let others = self.jumps_of_others(anchor, pairs, claimed);
             if pairs.iter().any(|it| it.has_lived_on()) {
-                return watchers.map(|&it| claim(it)).fold(claimed - others.fold(0, Millis::max), Millis::min);
+                let largest = others.map(|it| it.sum).fold(0, Millis::max);
+                return watchers.map(|&it| claim(it)).fold(claimed - largest, Millis::min);
             }
             // Each watcher may have been down during the jumps that the others saw.
-            let all: Millis = others.chain(watchers.clone().map(|it| it.jumped())).sum();
-            watchers.map(|&it| claim(it) + it.jumped() - all).reduce(Millis::min).unwrap_or(claimed - all).min(claimed)
+            let own = watchers.clone().map(|it| Jumps { sum: it.jumped(), end: it.now.reading.jumped_to });
+            let all = Jumps::sum_of_distinct(others.chain(own));
+            let vetoes = watchers.map(|&it| claim(it) + it.jumped() - all);
+            vetoes.reduce(Millis::min).unwrap_or(claimed - all).min(claimed)
         });
         unrefuted.max(self.witnessed_pause(anchor, pairs))
     }
@@ -191,10 +217,12 @@ impl<'a> Evidence<'a> {
 
     /// What each node has seen its clocks jump since the anchor, as far as that is in no timekeeper's answer.
     /// A note that is dated beyond both the `claimed` count and the store's clock is from a time when that was wrong.
-    fn jumps_of_others(self, anchor: &Anchor, pairs: &[Pair], claimed: Millis) -> impl Iterator<Item = Millis> {
+    fn jumps_of_others(self, anchor: &Anchor, pairs: &[Pair], claimed: Millis) -> impl Iterator<Item = Jumps> {
         let others = self.others(pairs);
         let since = anchor.store_origin + anchor.count - millis(MAX_UNWITNESSED);
-        let told = others.filter(move |it| it.reading.jumped_to >= since).map(|it| it.reading.jumped_lately);
+        let told = others
+            .filter(move |it| it.reading.jumped_to >= since)
+            .map(|it| Jumps { sum: it.reading.jumped_lately, end: it.reading.jumped_to });
         let until =
             self.poll.store.map_or(0, |it| it.high).max(anchor.store_origin + claimed) + millis(MAX_UNWITNESSED);
         let noted = self.poll.leaps.as_deref().into_iter().flatten();
@@ -203,7 +231,7 @@ impl<'a> Evidence<'a> {
             let answers = self.poll.answers.values().map(|it| it.reading);
             let mut readings = answers.chain(anchor.timekeepers.iter().map(|it| it.reading));
             let known = readings.find(|it| it.watch == leap.watch);
-            known.map_or(leap.jumped_lately, |it| (leap.jumped - it.jumped).max(0))
+            Jumps { sum: known.map_or(leap.jumped_lately, |it| (leap.jumped - it.jumped).max(0)), end: leap.at }
         };
         told.chain(noted.filter(move |it| (since..=until).contains(&it.at)).map(untold))
     }

@@ -1,7 +1,7 @@
 //! Leaves word of a leap at the fence. The nodes that were down take it for their outage, and its watcher may be down when they ask.
 //!
 //! **Invariant:** a jump of the node's clocks is stored unless the time has been confirmed since, and no outage counts
-//! for a hold until the node has read what the others have stored, after the poll that shows that outage.
+//! for a hold until the node has read what the others have stored, at the time of the poll that shows that outage.
 //!
 //! Say that n2 and n3 are stopped, every clock leaps by a minute, and n1 then dies. When n2 and n3 return, their uptimes and
 //! the store's clock all show a minute's outage. Only n1's note shows that it was none.
@@ -11,7 +11,8 @@ use std::{sync::Arc, time::Duration};
 use ledger::{Leap, Millis, Reading, Timestamp};
 
 use super::{
-    limits::{CHECK_TIMEOUT, LOOK_INTERVAL},
+    limits::{CHECK_TIMEOUT, LOOK_INTERVAL, MAX_GAP},
+    origin::millis,
     store::StoreClock,
 };
 use crate::LeapErrand;
@@ -20,8 +21,8 @@ pub(super) struct Leaps {
     /// As the fence had them when this run last asked, and what the stopwatch had seen by the answer.
     kept: Option<(Millis, Arc<[Leap]>)>,
     are_wanted: bool,
-    /// No look is made for them alone before this.
-    next_look: Duration,
+    /// When a look was last asked for, for their sake. That is done once a second at most.
+    asked_at: Option<Duration>,
     /// The stopwatch's sum of jumps, as of the last turn.
     jumped: Millis,
     own: Own,
@@ -37,20 +38,17 @@ enum Own {
 
 impl Leaps {
     pub fn new(reading: Reading) -> Leaps {
-        Leaps { kept: None, are_wanted: false, next_look: Duration::ZERO, jumped: reading.jumped, own: Own::Settled }
+        Leaps { kept: None, are_wanted: false, asked_at: None, jumped: reading.jumped, own: Own::Settled }
     }
 
-    /// None unless they were read once the stopwatch had seen this much. A watcher that has not answered may have noted one just before.
+    /// None if they were read long before the stopwatch had seen this much. A watcher that has not answered may have noted one since.
     pub fn read_since(&self, seen: Millis) -> Option<Arc<[Leap]>> {
-        self.kept.clone().filter(|(at, _)| *at >= seen).map(|(_, kept)| kept)
+        self.kept.clone().filter(|(at, _)| *at + millis(MAX_GAP) >= seen).map(|(_, kept)| kept)
     }
 
-    pub fn want(&mut self, store: &mut StoreClock, now: Duration) {
+    pub fn want(&mut self, now: Duration) {
         self.are_wanted = true;
-        if now >= self.next_look {
-            self.next_look = now + LOOK_INTERVAL;
-            store.want_after(now);
-        }
+        self.asked_at = self.asked_at.filter(|&at| now < at + LOOK_INTERVAL).or(Some(now));
     }
 
     /// Runs in each turn. `confirmed` is when the last check began, if the time stands confirmed.
@@ -62,6 +60,9 @@ impl Leaps {
         own: Timestamp,
         now: Duration,
     ) {
+        if let Some(asked_at) = self.asked_at.filter(|_| self.are_wanted) {
+            store.want_after(asked_at);
+        }
         let Reading { watch, jumped, jumped_lately, .. } = reading;
         if std::mem::replace(&mut self.jumped, jumped) != jumped {
             self.own = Own::Watched(now);

@@ -13,7 +13,7 @@ pub(super) const MAX_DRIFT: Duration = Duration::from_millis(200);
 /// A check puts a date no further ahead of a clock that may be right, so that with its drift it still agrees with that.
 pub(super) const MAX_LEAD: Duration = MAX_SKEW.saturating_sub(MAX_DRIFT).saturating_sub(MAX_JITTER);
 /// A node has a turn at every tick. A longer span between two is a *gap*: either a pause, or a leap of its clocks.
-pub(super) const MAX_GAP: Duration = Duration::from_millis(250);
+pub(crate) const MAX_GAP: Duration = Duration::from_millis(250);
 /// Entries wait for a check once a peer shows a time that is this far beyond their date. A date may be 200 ms before its call, and a
 /// packet's delay hides some of that.
 pub(super) const MAX_LAG: Duration = Duration::from_millis(190);

@@ -34,7 +34,7 @@ use wire::{Addr, Jumps, Note, PeerMessage};
 pub(crate) use self::{
     check::Members,
     estimate::Standing,
-    limits::{MAX_JITTER, MAX_NODES_THAT_LOOK, MAX_SKEW, MAX_UNWITNESSED, MIN_LOOK_INTERVAL, look_interval},
+    limits::{MAX_GAP, MAX_JITTER, MAX_NODES_THAT_LOOK, MAX_SKEW, MAX_UNWITNESSED, MIN_LOOK_INTERVAL, look_interval},
     origin::{lead, millis},
     poll::{Answer, Interval, Poll},
 };
@@ -43,7 +43,7 @@ use self::{
     estimate::{Estimate, is_contested, is_vouched},
     leaps::Leaps,
     limits::{
-        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_LAG, MAX_ROUND_TRIP, MIN_CHECK_INTERVAL,
+        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_LAG, MAX_ROUND_TRIP, MIN_CHECK_INTERVAL,
         MIN_PATIENCE, OUTLIER_TIMEOUT, PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
     },
     origin::{Bounds, Running},

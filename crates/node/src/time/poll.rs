@@ -46,7 +46,7 @@ pub(crate) struct Poll {
     /// None if the store's clock has not been read since the node's last gap, or if the last look at it failed.
     pub store: Option<Interval>,
     pub date: Option<Millis>,
-    /// Those that watchers have left at the fence. None until the node has read them after that moment.
+    /// Those that watchers have left at the fence. None unless the node has read them at about that moment, or since.
     pub leaps: Option<Arc<[Leap]>>,
 }
 

@@ -74,7 +74,7 @@ impl Clock {
 
     /// Has the next look at the fence read the [leaps](super::leaps) there, and come soon.
     pub fn want_leaps(&mut self) {
-        self.leaps.want(&mut self.store, self.read_at);
+        self.leaps.want(self.read_at);
     }
 
     /// What the next look must do besides.
