@@ -168,6 +168,7 @@ Older entries also use these words:
 - [evidence.md](decisions/evidence.md): no vote rests on what only a machine's memory holds.
 - [rebuild.md](decisions/rebuild.md): one shard from its survivor, while the others serve.
 - [logged-time.md](decisions/logged-time.md): holds that end by time in the log.
+- [chimes.md](decisions/chimes.md): how the kernel tells a pause from a leap.
 - [orders-in-the-log.md](decisions/orders-in-the-log.md): orders and tokens on the same quorum as a payment.
 - [always-wait.md](decisions/always-wait.md): why no declaration shortens a replacement's wait.
 - [finding.md](decisions/finding.md): an index for searches that no payment waits for, and past balances by undoing.

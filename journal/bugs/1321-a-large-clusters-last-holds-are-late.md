@@ -6,4 +6,11 @@
 
 **Cause.** A hold counts no reboot until a look at the store has followed it, which [bug 178](178-a-slow-answer-upholds-an-old-date.md) needed. Only up to seven nodes wait for that look, and for 200 ms at most.
 
-**Open.** Every opening could wait, at the price of more reads of the fence, or of sharing one node's look. Only a store that is away leaves no choice. The test is `known_bug_1321_*`.
+**Fixed in part.** Among up to 100 nodes, every opening now waits for a look. A node pauses 10 ms between looks for each seven nodes, so that a cluster makes no more than one of seven did: 700 a second.
+Sharing a scout's look lost on paper. An opening would wait for the scout's current look and its next, and for a second and a half whenever that scout died.
+
+**Cost.** [Bug 928](928-each-hold-waits-for-the-store.md) now reaches those clusters: an opening takes a look and up to one pause longer, and each look takes about 2 ms of a core. A hold no longer needs a second entry there.
+
+**What is left.** Larger clusters, and a look that takes over 200 ms.
+
+**Tests.** `it_makes_none_late_among_a_hundred_nodes_or_fewer` has the story that was expected to fail among 12. `known_bug_1321_*` now has 101.

@@ -5,7 +5,6 @@
 | bug | how it shows | cause |
 | --- | --- | --- |
 | 2037 | A zone that falls silent puts the store on every commit for a second. | Each shard loses a voter and a scribe at once, and waits a second to record the voter as out. The drill's `reboot` closes its sockets, and so hides this. |
-| 2038 | When 600,000 holds expire together, their payers wait up to 20 s. | One command of 1,024 holds is in flight at a time, and a waiting payer's hold is not closed first. |
 | 2042 | `/readyz` never passes with 512 shards on three nodes. | For each shard, the census asks each voter for the status of all its replicas. |
 | 2043 | Recovery from a power cut takes 7 to 14 s with 44 to 128 shards, on full cores or beside a store that throttles. | Not traced. |
 | 2044 | `load` of a million accounts takes 115 s on nodes of 512 MiB, and 5 s on larger ones. | The library waits from a lower backlog than that at which a shard writes early. |

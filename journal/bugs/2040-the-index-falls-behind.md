@@ -12,6 +12,12 @@
 
 **Result.** In one run of the same load, no file waited at the end, and a search took 1.1 s.
 
-**What is left.** By arithmetic the limit is now about 180 files a second at that store, or 1,800 busy shards, and deletions set it. Older files are still read two at a time, so a restored year takes months to index. Status does not show the backlog.
+**The second fix.** Deletions still set a limit of 180 files a second, and older files took 15 requests each, two at a time.
 
-**Test.** `a_backlog_of_small_files_is_taken_in_by_one_change_of_state`, which was seen to fail without the fix.
+- One request deletes a thousand objects. A write confirms its terms by a listing that starts at their name. While 64 files or more keep coming, the indexer makes up to eight passes at a call.
+- An older file is fetched once, whole, from the archive that had the one before. Up to 64 are under way, and up to 4,096 share a change of state.
+
+**What is left.** By arithmetic the index now takes in about 800 new files a second at that store, or 8,000 busy shards, and the reads of their terms set that. Older files go as fast as two cores decode them, so a year takes days.
+The names of all of them are held in memory meanwhile. Status does not show the backlog.
+
+**Test.** `a_backlog_of_small_files_is_taken_in_by_one_change_of_state`, which was seen to fail without the first fix, and `older_files_that_are_small_share_a_change_of_state`.

@@ -13,5 +13,3 @@
 | 2077 | On Python 3.11.2, a call that a cancelled task makes while it cleans up raises `CancelledError`, though it pays. | That version's `asyncio.timeout` does so in such a task. |
 | 2078 | Python never sends a lone key that ends in a line break. | It is not trimmed, and the refusal of the header passes for a node's failure. |
 | 2079 | Go gets no answer through a balancer, given a `tls.Config` that another transport has used. | That offers HTTP/2, which the package does not speak. |
-| 2080 | After a pause of all nodes, a payment waits 11 s for an overdue hold. | A pause does not count towards a hold's lifetime. |
-| 2081 | While the store hangs, one caller's fast clock delays everybody's holds. | They share a queue for the look at the fence. |

@@ -15,3 +15,6 @@ It ran in the simulator, with all nodes frozen for a minute under a hold of 30 s
 The simulated look is quicker than a real store's, whose median of 25 ms would be added to those waits.
 
 **It lost.** A frozen machine sees just what a healthy one sees, so the wait falls on every tap-out, and not on a rare path. And it does not help a large cluster, whose leaders cannot all look for each capture without getting the fence throttled, which ends their leases.
+
+**No look closes the case.** Say that n1 reads the store's clock for a capture, and all machines are frozen for an hour between that answer and the entry. n1 sees just what it would without the freeze, so it pays.
+A look only moves the moment at which the freeze must fall. A capture that waits for one can also pass its hold's date meanwhile, with right clocks, and be refused though it came in time.

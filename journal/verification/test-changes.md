@@ -2436,3 +2436,16 @@ A second reader has since compared this, the section before it, and the changes 
 - The helper `command` of `lost_requests.rs` bears a missing column.
 - The histories of `holds/measure/tests.rs` never have a note of a leap.
 - Format 7's samples were written again.
+
+## With the fixes of look-ups and holds
+
+Nobody else has read these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| The seeds `slow-store` and `single-slow-store` | A round of a look-up reads eight parts at once, and waits for the slowest. It read them in turn. That is **easier**: with the same nodes, 20 seeds of 100 were late before, and 11 of 300 after. | `Reader::read_all` has eight under way, so the seeds timed a reader that does not exist. They still lack its cache. |
+| The judge of `single` and `single-slow-store` | A call that is answered within its usual limit passes, however long ago the power came back. That is slightly **easier**. | A call of 0.5 s that began 4.9 s after the power's return was failed for taking 5.4. |
+| `known_bug_1321_*` | Its story among 12 nodes, and among 40, is an ordinary test. It now has 101, and is a long one. | The bug is fixed up to 100. |
+| `holds/measure/tests.rs` | A restart changes a stopwatch's stretch by more than a gap does. | So does a real one, and the fix of bug 2330 goes by that. |
+| The simulator's clocks | They have [chimes](../decisions/chimes.md). | They are new. |
+| The bucket in `crates/archive/tests/stores/memory.rs` | It deletes every key of a request. | It took only the first. |

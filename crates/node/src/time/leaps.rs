@@ -21,6 +21,8 @@ pub(super) struct Leaps {
     /// As the fence had them when this run last asked, and what the stopwatch had seen by the answer.
     kept: Option<(Millis, Arc<[Leap]>)>,
     are_wanted: bool,
+    /// Whether the node has run before, and has yet to poll for any hold.
+    pub has_restarted: bool,
     /// When a look was last asked for, for their sake. That is done once a second at most.
     asked_at: Option<Duration>,
     /// The stopwatch's sum of jumps, as of the last turn.
@@ -37,8 +39,15 @@ enum Own {
 }
 
 impl Leaps {
-    pub fn new(reading: Reading) -> Leaps {
-        Leaps { kept: None, are_wanted: false, asked_at: None, jumped: reading.jumped, own: Own::Settled }
+    pub fn new(reading: Reading, has_restarted: bool) -> Leaps {
+        Leaps {
+            kept: None,
+            are_wanted: false,
+            has_restarted,
+            asked_at: None,
+            jumped: reading.jumped,
+            own: Own::Settled,
+        }
     }
 
     /// None if they were read long before the stopwatch had seen this much. A watcher that has not answered may have noted one since.

@@ -139,7 +139,7 @@ impl Clock {
             read_at: now.elapsed,
             last: now,
             is_starting: true,
-            leaps: Leaps::new(stopwatch.reading()),
+            leaps: Leaps::new(stopwatch.reading(), reading.is_some()),
             stopwatch,
             polls: Polls::default(),
             estimate: Estimate::new(own, now, logged, jumps),

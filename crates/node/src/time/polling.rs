@@ -67,6 +67,10 @@ impl Clock {
     /// Likewise, and has it come soon.
     pub fn want_poll(&mut self, nodes: impl IntoIterator<Item = Addr>) {
         self.include_in_polls(nodes);
+        // The first poll after a restart may show an outage.
+        if std::mem::take(&mut self.leaps.has_restarted) {
+            self.want_leaps();
+        }
         if self.polls.open.is_none() {
             self.want_urgent_check();
         }

@@ -1,0 +1,18 @@
+# 2330, 2333 and 2371. Three more ways past a leap's watcher
+
+**Found by** independent testing of the fix of [bug 1821](1821-a-leap-passes-for-a-restart.md), and of the standby, on `b3e6f29b`. Each ended a hold early, against promise 25. **Fixed.**
+
+| bug | how it showed | cause | fix |
+| --- | --- | --- | --- |
+| 2330 | Every clock stepped twice, while first only n0 was up and then only n1. A hold of 90 s lasted 13. | The largest jump was taken off the outage, as if all watchers had seen the same. | Unless a timekeeper has lived through it all, every watcher's jumps are taken off, but those of one size and end only once. |
+| 2333 | Two machines booted half a second before the watcher's note was stored. A hold of 90 s lasted 11. | A node read the notes once in a run. | An outage counts only by notes that were read 250 ms before its poll, or later. |
+| 2371 | The note was at one place of the fence, and the other answered. A hold of 600 s lasted 18. | A node wrote and read only the place of its last look. | It writes to both, and no outage counts until it has read both. A move of the fence takes the notes along. |
+
+The same reading found two more. A node that had restarted and had no quorum took a leap for its outage, however long it had been up; now it does so only in its first second. And a watcher's note was ignored once it answered, though a hung disk may have lost its reading of the jump.
+
+**Cost.** If all timekeepers restart and several nodes have seen different parts of the same jumps, holds are late by the overlap. A first version took off every watcher's sum. Three tests of one shared leap and a restart then found holds 5 to 10 s late.
+After an outage of all timekeepers, holds are late until both places of the fence answer. An outage takes one more look to count.
+
+**What is left,** by reading. A reading has only a sum and its last end. So two watchers still pass for one if each has seen its own jump, of the same size, and both then see a third before any anchor is logged.
+
+**Tests.** `so_is_it_if_another_node_watches_a_second_leap` and `so_is_it_if_the_note_is_stored_just_after_*` each have a planted bug. `a_note_that_has_reached_one_place_is_never_missed_at_the_other` is of the archive alone.
