@@ -5,7 +5,6 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
-    num::NonZeroU64,
     time::Duration,
 };
 
@@ -18,10 +17,10 @@ use ledger::FileId;
 use tokio::sync::Mutex;
 
 use super::{
-    older::{Gleaned, MAX_DECODINGS, OlderFiles},
+    older::{ANCESTORS, Gleaned, MAX_BATCH_ENTRIES, MAX_BATCH_FILES, MAX_DECODINGS, OlderFiles, entries},
     runs::{Entry, RUNS, Run},
     state::State,
-    terms::{Terms, path_of_new},
+    terms::path_of_new,
     witness::with_witness,
 };
 use crate::{Archive, Error, lineage::Ancestors, listings::LISTING_TIMEOUT};
@@ -31,9 +30,6 @@ const FAN_IN: usize = 8;
 /// The runs of the lowest tier have fewer entries than this.
 const SMALLEST_TIER: u64 = if cfg!(test) { 16 } else { 8192 };
 const TIERS: usize = 12;
-/// A batch of files is full at so many entries, which take 32 MB, or at so many files.
-pub(super) const MAX_BATCH_ENTRIES: usize = 1 << 20;
-pub(super) const MAX_BATCH_FILES: usize = 4096;
 /// The new files whose terms are fetched at once. A full batch may still grow by so many.
 const MAX_TERMS_READ: usize = 30;
 /// Each search reads the terms of all new files. So while this many keep coming, the indexer does not wait to be called again.
@@ -65,10 +61,6 @@ struct NewBatch {
 
 fn tier(run: &Run) -> usize {
     ((run.entries * FAN_IN as u64 / SMALLEST_TIER).max(1).ilog(FAN_IN as u64) as usize).min(TIERS - 1)
-}
-
-pub(super) fn entries(file: FileId, Terms { times, terms }: &Terms) -> impl Iterator<Item = Entry> {
-    terms.iter().map(move |&term| Entry { term, file, times: *times })
 }
 
 impl Archive {
@@ -293,6 +285,3 @@ impl Archive {
         self.store.delete_all(orphans.map(|part| part.path).collect()).await
     }
 }
-
-/// No file has this id. It is of the last day, so every search reports it.
-pub(super) const ANCESTORS: FileId = FileId(NonZeroU64::MAX);

@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeSet,
+    num::NonZeroU64,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
@@ -12,13 +13,14 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use ledger::FileId;
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::{
-    indexer::{ANCESTORS, MAX_BATCH_ENTRIES, MAX_BATCH_FILES, entries},
-    runs::Entry,
-    terms::Terms,
-};
+use super::{runs::Entry, terms::Terms};
 use crate::{Archive, Error, compute, file::decode_forks, index::Index, packs::Place, scan::rows_of, store::Store};
 
+/// No file has this id. It is of the last day, so every search reports it.
+pub(super) const ANCESTORS: FileId = FileId(NonZeroU64::MAX);
+/// A batch of files is full at so many entries, which take 32 MB, or at so many files.
+pub(super) const MAX_BATCH_ENTRIES: usize = 1 << 20;
+pub(super) const MAX_BATCH_FILES: usize = 4096;
 /// The files that are fetched at once, and about the most bytes that they have between them.
 const MAX_FETCHES: usize = 64;
 const MAX_FETCHED_BYTES: usize = 16 << 20;
@@ -105,6 +107,10 @@ impl<'a> OlderFiles<'a> {
         let (bytes, _turn) = (bytes.ok_or(Error::Missing(file))?, self.decodings.acquire().await);
         compute(move || glean(file, &bytes)).await.map_err(|error| Error::Damaged(file, error.to_string()))
     }
+}
+
+pub(super) fn entries(file: FileId, Terms { times, terms }: &Terms) -> impl Iterator<Item = Entry> {
+    terms.iter().map(move |&term| Entry { term, file, times: *times })
 }
 
 fn glean(file: FileId, bytes: &Bytes) -> parquet::errors::Result<Gleaned> {
