@@ -25,12 +25,12 @@ Seeds 70000000 to 70000100 of `single-slow-store` were traced, and 42 of them fa
 | --- | --- |
 | A caller asks again at once while its node searches. A refund's three searches begin together. | 16 of 100 |
 | The simulator [reads a round's parts together](../verification/test-changes.md#with-the-fixes-of-look-ups-and-holds), as the real reader does. That changes the test, and not the system. | 13 of 200 |
-| A node keeps each proof of absence for 3 s, a look-up starts eight links wide, and one that must wait for an entry begins before it. The judge allows a call its usual limit after a power cut. | 11 of 300, or 20 of 100 with reads in turn |
+| A node keeps each proof of absence for 3 s, a look-up follows eight links at once below a fork, and one that must wait for an entry begins before it. The judge allows a call its usual limit after a power cut. | 11 of 300, or 20 of 100 with reads in turn |
 
 **Wrong guesses.** The first backoff let every waiting call ask again at once, and `late-keys-wait-quietly` counted 6,341 retries a second, of 1,500 allowed. So a caller now makes 200 quick retries a second at most.
 The first store of proofs let one lapse 3 s after it was first made, however it had grown since. `late-keys` then began slow look-ups again.
 
-**Cost.** A refund that turns out to be a replay may have begun two searches for nothing. A key that is found in its oldest file may have read seven others.
+**Cost.** A refund that turns out to be a replay may have begun two searches for nothing. An old key that is found in its oldest file may have read seven others.
 
 **What is left** is mostly the failover itself. In seed 70000142 a plain read took 1.03 s, with no look-up at all: the election's three requests took 0.25 s, and then one log mark took 0.46. Of 13 late seeds, 12 had a fault or its end within the call or just before it, and 3 were plain reads.
 A thousand seeds have some thousands of failovers, and one request in a thousand takes over 0.3 s. So no change to look-ups can make them all pass, and the drills keep their allowance.

@@ -19,8 +19,8 @@ use crate::{FileId, Key, Mark, Record, TransferId, store::Store};
 
 /// The most links that a look-up follows at once.
 const MAX_ROUND_LINKS: usize = 64;
-/// It starts with so many, which take no longer to read than one.
-const FIRST_ROUND_LINKS: usize = 8;
+/// Once it has read a fork it follows so many, which take no longer to read than one.
+const FORK_ROUND_LINKS: usize = 8;
 
 /// Proof that one payer's id has no outcome before some position in the history of the payer's bucket. It is good for
 /// that payer and id only, or for one mark. The default proves nothing, and only a look-up makes any other.
@@ -53,8 +53,8 @@ pub(super) struct LookUp {
     unknown: Range<u64>,
     /// The links that it has yet to follow, the oldest last.
     pending: Vec<Link>,
-    /// How many of those it follows at once. Most ids are used soon after their date, so it starts with the oldest
-    /// links. If their files do not have the id, it is late or unused, and every other file is as likely to be needed.
+    /// How many of those it follows at once. Most ids are used soon after their date, so it starts with the oldest link
+    /// alone. If that file does not have the id, it is late or unused, and every other file is as likely to be needed.
     width: usize,
     /// Whether it has met a file that a salvage has given up. Its proof then says nothing of that file.
     pub has_gap: bool,
@@ -68,9 +68,14 @@ impl LookUp {
     pub fn new(store: &Store, key: Key, id: TransferId, known: Mark) -> LookUp {
         let unknown = known.absence().before..store.header(key).forgotten;
         let proof = known.as_of(Absence::as_of(store, key));
-        let mut look_up = LookUp { id, proof, unknown, pending: Vec::new(), width: FIRST_ROUND_LINKS, has_gap: false };
+        let mut look_up = LookUp { id, proof, unknown, pending: Vec::new(), width: 1, has_gap: false };
         look_up.descend(store.catalogue(key));
         look_up
+    }
+
+    /// For a mark, which is no likelier in the oldest file than in any other.
+    pub fn widened(self) -> LookUp {
+        LookUp { width: MAX_ROUND_LINKS, ..self }
     }
 
     /// Takes the links of a catalogue or a fork. This is the only place that decides which files are read: a filter
@@ -109,7 +114,10 @@ impl LookUp {
                         self.proof = self.proof.max(Mark::of(&record, self.proof.absence()));
                     }
                 }
-                (1.., Excerpt::Fork(fork)) if !fork.is_empty() => self.descend(&fork),
+                (1.., Excerpt::Fork(fork)) if !fork.is_empty() => {
+                    self.width = self.width.max(FORK_ROUND_LINKS);
+                    self.descend(&fork)
+                }
                 (1.., Excerpt::Inactive) => {}
                 (_, Excerpt::GivenUp) => self.has_gap = true,
                 _ => return Err(BrokenLink),

@@ -208,7 +208,9 @@ impl Shard {
             return certainty.conclude(known.as_of(Absence::as_of(&self.store, key)));
         }
         let bucket = self.store.prefix_of(key).first();
-        pursue(query, bucket, Goal::Outcome(LookUp::new(&self.store, key, id, known), certainty))
+        let look_up = LookUp::new(&self.store, key, id, known);
+        let look_up = if let Query::RefundMark { .. } = query { look_up.widened() } else { look_up };
+        pursue(query, bucket, Goal::Outcome(look_up, certainty))
     }
 }
 
