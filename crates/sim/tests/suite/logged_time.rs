@@ -347,6 +347,30 @@ fn so_is_it_if_another_node_watches_a_second_leap() {
     }
 }
 
+/// The same with steps and power cuts. The first watcher may still lead, and log an anchor. The two may be up together for a moment.
+#[test]
+fn so_is_it_if_another_node_watches_a_second_step() {
+    let spans = [0, 100, 1000].into_iter().flat_map(|alone| [0, 150, 1200].map(|together| (alone * MS, together * MS)));
+    for (place, (alone, together)) in spans.flat_map(|spans| [(0, spans), (1, spans)]) {
+        let story = |world: &mut World| {
+            let mut nodes = roles(world);
+            nodes.rotate_left(place);
+            let outages = [nodes[1], nodes[2]].map(|node| unplug(world, node));
+            world.run_for(alone).unwrap();
+            set_clocks(world, &nodes, 100_000);
+            world.run_for(3 * SECOND).and_then(|()| world.heal(outages[0])).unwrap();
+            world.run_for(together).unwrap();
+            let outage = unplug(world, nodes[0]);
+            world.run_for(3 * SECOND).unwrap();
+            set_clocks(world, &nodes, 200_000);
+            world.run_for(3 * SECOND).unwrap();
+            [outage, outages[1]].into_iter().for_each(|it| world.heal(it).unwrap());
+        };
+        println!("node {place} is alone after {alone:?}, and with the next for {together:?}");
+        assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=70);
+    }
+}
+
 /// Bug 2333. Two machines have booted, and read the fence, before the note is there. The third boots once its watcher is gone.
 #[test]
 fn so_is_it_if_the_note_is_stored_just_after_the_others_have_started() {
