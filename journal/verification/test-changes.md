@@ -2458,6 +2458,18 @@ Nobody else has read these yet.
 
 Figures for a zone's loss of power from before this are those of a kill, and too good: in [zones](../decisions/zones.md), [scribes](../decisions/scribes.md#the-rival-four-of-six) and [faults at full size](../measurements/faults-at-full-size.md). No second reader has checked this change yet.
 
+## With the fixes of look-ups and holds
+
+Nobody else has read these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| The seeds `slow-store` and `single-slow-store` | A round of a look-up reads eight parts at once, and waits for the slowest. It read them in turn. That is **easier**: with the same nodes, 20 seeds of 100 were late before, and 11 of 300 after. | `Reader::read_all` has eight under way, so the seeds timed a reader that does not exist. They still lack its cache. |
+| The judge of `single` and `single-slow-store` | A call that is answered within its usual limit passes, however long ago the power came back. That is slightly **easier**. | A call of 0.5 s that began 4.9 s after the power's return was failed for taking 5.4. |
+| `known_bug_1321_*` | Its story among 12 nodes, and among 40, is an ordinary test. It now has 101, and is a long one. | The bug is fixed up to 100. |
+| `holds/measure/tests.rs` | A restart changes a stopwatch's stretch by more than a gap does. | So does a real one, and the fix of bug 2330 goes by that. |
+| The simulator's clocks | They have [chimes](../decisions/chimes.md). | They are new. |
+| The bucket in `crates/archive/tests/stores/memory.rs` | It deletes every key of a request. | It took only the first. |
 ## Versions after a restore, and known bugs that are fixed
 
 - `no_row_undoes_a_change_of_the_restored_ledger_*` no longer compares the versions of the account that the list brings back, and the list's rows have no `--times`. The version's leap has taken that column's place, and `nor_does_a_callers_duplicate_of_a_lost_thaw` checks what it was for.

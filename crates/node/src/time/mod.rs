@@ -34,7 +34,7 @@ use wire::{Addr, Jumps, Note, PeerMessage};
 pub(crate) use self::{
     check::Members,
     estimate::Standing,
-    limits::{MAX_JITTER, MAX_SKEW, MAX_UNWITNESSED, MIN_LOOK_INTERVAL},
+    limits::{MAX_GAP, MAX_JITTER, MAX_NODES_THAT_LOOK, MAX_SKEW, MAX_UNWITNESSED, MIN_LOOK_INTERVAL, look_interval},
     origin::{lead, millis},
     poll::{Answer, Interval, Poll},
 };
@@ -43,7 +43,7 @@ use self::{
     estimate::{Estimate, is_contested, is_vouched},
     leaps::Leaps,
     limits::{
-        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_LAG, MAX_ROUND_TRIP, MIN_CHECK_INTERVAL,
+        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_LAG, MAX_ROUND_TRIP, MIN_CHECK_INTERVAL,
         MIN_PATIENCE, OUTLIER_TIMEOUT, PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
     },
     origin::{Bounds, Running},
@@ -721,7 +721,7 @@ mod tests {
 
     fn at(ms: u64) -> Now {
         let elapsed = Duration::from_millis(ms);
-        Now { elapsed, uptime: elapsed, wall: ledger::Timestamp(1 << 40).plus(elapsed), boot: None }
+        Now { elapsed, uptime: elapsed, wall: ledger::Timestamp(1 << 40).plus(elapsed), ..Now::default() }
     }
 
     /// A node whose only peer is heard at these times. Each packet answers the first question since the one before, by its clock then.
