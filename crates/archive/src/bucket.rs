@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** "no such object" and an empty object never come from a [gateway] in front of the bucket.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::ready, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
