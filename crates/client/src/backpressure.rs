@@ -12,6 +12,8 @@ use crate::Client;
 
 /// Bulk work waits while any shard has used more than its archive budget divided by this.
 const BUDGET_DIVISOR: u64 = 8;
+/// But a shard writes early only from a quarter of its budget, or from so many records. Below that, each would wait for the other.
+const EARLY_WRITE_RECORDS: u64 = 1 << 20;
 /// The pause between two surveys of the nodes, and what each node adds to it.
 const PAUSE: Duration = Duration::from_millis(200);
 const PAUSE_PER_NODE: Duration = Duration::from_millis(2);
@@ -50,7 +52,6 @@ impl Backpressure {
 }
 
 fn is_behind(node: &NodeStatus) -> bool {
-    node.replicas
-        .iter()
-        .any(|replica| replica.role == Role::Leader && replica.unarchived > node.archive_budget / BUDGET_DIVISOR)
+    let most = (node.archive_budget / BUDGET_DIVISOR).max(EARLY_WRITE_RECORDS.min(node.archive_budget / 3));
+    node.replicas.iter().any(|replica| replica.role == Role::Leader && replica.unarchived > most)
 }

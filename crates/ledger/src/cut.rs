@@ -18,7 +18,7 @@ use std::{
 use crate::{Currency, Cursors, Outbox, Shard, Stream, Sums, Timestamp, Unacknowledged};
 
 /// The shipped log's cuts are at multiples of this, and so are backups'. Those need no sums, which take a time that grows with the
-/// buckets and the currencies. So no shard counts a cut with such a number.
+/// buckets. So no shard counts a cut with such a number.
 pub const CUT_STRIDE: u64 = 64;
 
 /// The number for an audit's cut, given the highest so far.
@@ -172,13 +172,12 @@ impl Shard {
         }
     }
 
-    /// Reads each bucket's running sums, and no account but those that serve a reserve. None unless it serves.
+    /// Reads the store's running sums, and no account but those that serve a reserve. None unless it serves.
     pub(crate) fn count(&self) -> Option<Cut> {
         let (prefix, marker) = self.served().zip(self.marker())?;
-        let (mut supplies, mut balances, mut reserved) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        let (mut supplies, balances, mut reserved) = (Vec::new(), self.store.balances(prefix), BTreeMap::new());
         for bucket in self.store.buckets(prefix) {
             supplies.extend(bucket.supplies.iter().map(|(&currency, &supply)| (currency, supply)));
-            bucket.balances().for_each(|(currency, sum)| *balances.entry(currency).or_default() += sum);
             bucket.reserved().for_each(|(currency, sum)| *reserved.entry(currency).or_default() += u128::from(sum));
         }
         let outboxes = self.outboxes().filter(|(_, outbox)| outbox.len() > 0);

@@ -61,6 +61,8 @@ types::extensible! {
         pub keeps_expiry: bool,
         /// The breakdown of its credits names its caps, and the holds before the one that it captures. Since format 7.
         pub traces_all: bool,
+        /// A new name among its caps counts against its token. Since format 7.
+        pub owns_new_caps: bool,
     }
 }
 

@@ -119,7 +119,7 @@ impl Books<'_> {
             Err(rejection @ (Rejection::AccountFrozen | Rejection::HoldNotOpen)) => return Err(rejection),
             funds => funds,
         };
-        let room = restrictions.caps.least_room(terms.caps())?;
+        let room = restrictions.caps.least_room(terms.caps(), self.maker_of_caps())?;
         if room < least {
             return Err(Rejection::CapExceeded);
         }
@@ -148,8 +148,9 @@ impl Books<'_> {
         }
         // A reinstated payment may come after its account's closing.
         if !terms.caps().is_empty() && !self.store.restrictions(payer).closed {
+            let maker = self.maker_of_caps();
             self.change_caps(payer, |caps| {
-                terms.caps().iter().for_each(|cap| caps.add(cap, terms.total(transfer.amount)))
+                terms.caps().iter().for_each(|cap| caps.add(cap, terms.total(transfer.amount), maker))
             });
         }
         if terms.rules().closes {
@@ -169,6 +170,11 @@ impl Books<'_> {
             self.store.edit(found.key).restrict(&found, restrictions);
         }
         Ok(Applied::Done)
+    }
+
+    /// The token that a new name counts against.
+    fn maker_of_caps(&self) -> crate::TokenId {
+        if self.manner.owns_new_caps { self.token } else { crate::TokenId::NONE }
     }
 
     fn change_caps(&mut self, payer: &Found, change: impl FnOnce(&mut Caps)) {

@@ -145,8 +145,10 @@ impl Ruled {
 }
 
 impl Cap {
-    /// The most names under which one account may ever pay. It keeps them in memory until it is closed.
+    /// The most names that one token may bring to one account, which keeps them in memory until it is closed.
     pub const MAX_NAMES: usize = 16;
+    /// The most that all tokens together may.
+    pub const MAX_NAMES_OF_ALL_TOKENS: usize = 4 * Cap::MAX_NAMES;
 }
 
 impl Terms {

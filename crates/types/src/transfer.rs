@@ -270,8 +270,9 @@ pub enum Rejection {
     #[error("the payer has paid in two higher periods under this cap's name, and keeps no count for a lower one")]
     CapPeriodOver,
     #[error(
-        "the payer has caps of {} other names, which is the most; use one of those, with a new key",
-        Cap::MAX_NAMES
+        "the payer has caps of {} other names from this token, or {} from all; use one of those, with a new key",
+        Cap::MAX_NAMES,
+        Cap::MAX_NAMES_OF_ALL_TOKENS
     )]
     TooManyCaps,
     #[error(

@@ -51,6 +51,8 @@ pub(super) enum Change {
     FingerprintsAfter(Key, Option<Timestamp>),
     /// Since format 6.
     Fingerprint(Key, u64),
+    /// `CountedRestrictions`, with the token that made each name of a cap. Since format 7.
+    OwnedRestrictions(AccountId, Box<Restrictions>, Box<(LaterAdditions, Vec<crate::TokenId>)>),
 }
 
 type LaterAdditions = (Additions, Vec<(TransferId, HoldAdditions)>, Pockets);
@@ -74,6 +76,7 @@ impl Change {
             | Change::TimedRestrictions(id, ..)
             | Change::RuledRestrictions(id, ..)
             | Change::CountedRestrictions(id, ..)
+            | Change::OwnedRestrictions(id, ..)
             | Change::Labels(id, _)
             | Change::DelayedRestrictions(id, ..) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
@@ -148,6 +151,11 @@ impl Store {
             }
             Change::CountedRestrictions(id, ref rest, ref more) => {
                 self.copy_additions(id, rest, &more.0, &more.1, &more.2)?
+            }
+            Change::OwnedRestrictions(id, ref rest, ref more) => {
+                let ((additions, holds, pockets), makers) = &**more;
+                let additions = Additions { caps: additions.caps.clone().with_makers(makers), ..additions.clone() };
+                self.copy_additions(id, rest, &additions, holds, pockets)?
             }
             Change::Stream(_, last) => self.edit(key).set_last(last),
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),

@@ -1,7 +1,11 @@
 //! The only way to change a bucket. Each method keeps its digest and the store's counts, and notes the [`Change`] that
 //! would do the same in a copy.
 
-use std::{collections::BTreeSet, num::Wrapping, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::Wrapping,
+    ops::Range,
+};
 
 use serde::Serialize;
 
@@ -27,7 +31,7 @@ pub(crate) struct Editor<'a> {
     latest: &'a mut FeedTime,
     counts: &'a mut Counts,
     streams: &'a mut BTreeSet<Stream>,
-    currencies: &'a mut BTreeSet<Currency>,
+    totals: &'a mut BTreeMap<Currency, u128>,
     expiries: &'a mut BTreeSet<(super::Due, usize)>,
     timed: &'a mut BTreeSet<(Key, AccountId)>,
     changed: Option<&'a mut Vec<(Place, Change)>>,
@@ -38,11 +42,11 @@ impl Store {
     #[inline(always)]
     pub fn edit(&mut self, key: Key) -> Editor<'_> {
         let number = self.number(key);
-        let Store { secret, shelves, counts, streams, currencies, expiries, timed, changed, watched, .. } = self;
+        let Store { secret, shelves, counts, streams, totals, expiries, timed, changed, watched, .. } = self;
         let changed = watched.contains(&number).then_some(changed);
         let Shelf { bucket, digest, latest } = shelves.entry(number);
         let bucket = bucket.get_or_insert_with(Bucket::new);
-        Editor { key, number, secret, bucket, digest, latest, counts, streams, currencies, expiries, timed, changed }
+        Editor { key, number, secret, bucket, digest, latest, counts, streams, totals, expiries, timed, changed }
     }
 }
 
@@ -161,7 +165,6 @@ impl Editor<'_> {
     #[inline]
     pub fn open(&mut self, account: StoredAccount) -> Found {
         let slot = self.bucket.accounts.push(self.secret, &account);
-        self.currencies.insert(account.currency);
         self.count_opened(slot, account);
         Found { key: self.key, slot, account }
     }
@@ -170,7 +173,6 @@ impl Editor<'_> {
     pub(super) fn open_copied(&mut self, base: Base, rows: Copied, accounts: &[StoredAccount]) {
         let first = self.bucket.accounts.len() as u32;
         self.bucket.accounts.append(self.secret, base, rows, accounts);
-        self.currencies.extend(self.bucket.accounts.balances.iter().map(|&(currency, _)| currency));
         (first..).zip(accounts).for_each(|(slot, &account)| self.count_opened(slot, account));
     }
 
@@ -178,6 +180,7 @@ impl Editor<'_> {
     fn count_opened(&mut self, slot: u32, account: StoredAccount) {
         self.bucket.reserves.extend(account.id.serves_reserve().then_some(slot));
         self.counts.accounts += 1;
+        *self.totals.entry(account.currency).or_default() += u128::from(account.balance);
         if u128::from(account.id) > u64::MAX.into() {
             self.bucket.long_ids += 1;
             self.counts.long_ids += 1;
@@ -190,6 +193,8 @@ impl Editor<'_> {
     #[inline(always)]
     pub fn update(&mut self, &Found { slot, account: ref old, .. }: &Found, account: &StoredAccount) {
         self.bucket.accounts.replace(slot, old, account);
+        *self.totals.entry(old.currency).or_default() -= u128::from(old.balance);
+        *self.totals.entry(account.currency).or_default() += u128::from(account.balance);
         *self.digest += account.digest().wrapping_sub(old.digest());
         self.note(Part::Account(slot), |_| Change::Account(*account));
     }
@@ -257,6 +262,7 @@ impl Editor<'_> {
         new.iter().flat_map(Restrictions::hold_additions).for_each(|it| replace(self.digest, None, Some((id, it))));
         replace(self.digest, None, new.as_ref().and_then(Restrictions::of_rules).map(|it| (id, it)));
         replace(self.digest, None, new.as_ref().and_then(|new| new.pockets.if_any()).map(|it| (id, it)));
+        replace(self.digest, None, new.as_ref().and_then(Restrictions::makers).map(|it| (id, it)));
         self.counts.largest = self.counts.largest.max(new.as_ref().map_or(0, Restrictions::bytes));
         self.counts.restrictions -= restricted.bytes;
         let old = restricted.replace(account, new);
@@ -265,6 +271,7 @@ impl Editor<'_> {
         old.iter().flat_map(Restrictions::hold_additions).for_each(|it| replace(self.digest, Some((id, it)), None));
         replace(self.digest, old.as_ref().and_then(Restrictions::of_rules).map(|it| (id, it)), None);
         replace(self.digest, old.as_ref().and_then(|old| old.pockets.if_any()).map(|it| (id, it)), None);
+        replace(self.digest, old.as_ref().and_then(Restrictions::makers).map(|it| (id, it)), None);
         replace(self.digest, old.map(|old| (id, old)), None);
         self.counts.restrictions += restricted.bytes;
         self.expiries.extend(restricted.firsts_due().map(|due| (due, number)));

@@ -33,7 +33,10 @@ mod table;
 mod tape;
 mod terms;
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -77,8 +80,8 @@ pub(crate) struct Store {
     secret: HashSecret,
     shelves: Shelves,
     streams: BTreeSet<Stream>,
-    /// Of every account that has been in the store, so that no search is made for any other.
-    currencies: BTreeSet<Currency>,
+    /// What all its accounts hold together, in the currency of every account that has been in the store. No search is made for any other.
+    totals: BTreeMap<Currency, u128>,
     /// The number of each bucket that has open holds, by its first expiry.
     expiries: BTreeSet<(Due, usize)>,
     /// The accounts that have holds with timers.
@@ -103,7 +106,7 @@ impl Store {
             secret,
             shelves: Shelves::default(),
             streams: BTreeSet::new(),
-            currencies: BTreeSet::new(),
+            totals: BTreeMap::new(),
             expiries: BTreeSet::new(),
             timed: BTreeSet::new(),
             counts: Counts::default(),
@@ -185,7 +188,18 @@ impl Store {
 
     /// Whether an account under `prefix` holds this currency.
     pub fn has_account_in(&self, currency: Currency, prefix: Prefix) -> bool {
-        self.currencies.contains(&currency) && self.buckets(prefix).any(|bucket| bucket.has_account_in(currency))
+        self.totals.contains_key(&currency) && self.buckets(prefix).any(|bucket| bucket.has_account_in(currency))
+    }
+
+    /// What the accounts under `prefix` hold in each currency. It reads only the other buckets, which are empty except in a handoff.
+    pub fn balances(&self, prefix: Prefix) -> BTreeMap<Currency, u128> {
+        let (mut balances, inside, all) = (self.totals.clone(), self.numbers(prefix), self.numbers(Prefix::ROOT));
+        let others = self.shelves.buckets(all.start..inside.start).chain(self.shelves.buckets(inside.end..all.end));
+        for (currency, sum) in others.flat_map(|(_, bucket)| bucket.balances()) {
+            *balances.entry(currency).or_default() -= sum;
+        }
+        balances.retain(|_, sum| *sum > 0);
+        balances
     }
 
     pub fn find(&self, id: AccountId) -> Option<Found> {
@@ -242,6 +256,7 @@ impl Store {
             let Some(bucket) = self.shelves.take(number) else { continue };
             bucket.restricted.firsts_due().for_each(|due| _ = self.expiries.remove(&(due, number)));
             self.counts.subtract(&bucket);
+            bucket.balances().for_each(|(currency, sum)| *self.totals.entry(currency).or_default() -= sum);
             self.garbage.push(bucket);
         }
         // A patch clears thousands of single buckets, and fills each again.

@@ -165,6 +165,11 @@ impl Restrictions {
         (self.closed || self.caps != Caps::NONE).then_some((self.closed, &self.caps))
     }
 
+    /// The [makers](Caps::makers) of its caps' names, if any.
+    pub(super) fn makers(&self) -> Option<Vec<crate::TokenId>> {
+        Some(self.caps.makers()).filter(|makers| !makers.is_empty())
+    }
+
     /// The change that gives a copy of the account these restrictions.
     pub(super) fn to_change(&self, account: AccountId) -> Change {
         let rest = Box::new(Restrictions {
@@ -179,12 +184,11 @@ impl Restrictions {
             let (timers, delays) = (self.timers.clone(), self.delays().collect());
             Additions { timers, delays, closed: self.closed, caps: self.caps.clone() }
         };
-        if self.hold_additions().next().is_some() || self.pockets.if_any().is_some() {
-            Change::CountedRestrictions(
-                account,
-                rest,
-                Box::new((additions(), self.hold_additions().collect(), self.pockets.clone())),
-            )
+        let later = || (additions(), self.hold_additions().collect(), self.pockets.clone());
+        if let Some(makers) = self.makers() {
+            Change::OwnedRestrictions(account, rest, Box::new((later(), makers)))
+        } else if self.hold_additions().next().is_some() || self.pockets.if_any().is_some() {
+            Change::CountedRestrictions(account, rest, Box::new(later()))
         } else if self.of_rules().is_some() {
             Change::RuledRestrictions(account, rest, Box::new(additions()))
         } else if self.delays().next().is_some() {

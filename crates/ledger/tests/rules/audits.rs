@@ -122,3 +122,23 @@ fn one_cut_stands_for_skipped_numbers_and_a_snapshot_keeps_only_the_number() {
     restored.run(Command::Cut(7)).unwrap();
     assert_eq!((restored.cut_number(), restored.cut(7)), (7, None));
 }
+
+#[test]
+fn a_cut_counts_neither_frozen_nor_staged_accounts() {
+    let balances = |shard: &mut Shard| {
+        let number = next_audited_cut(shard.cut_number());
+        shard.run(Command::Cut(number)).unwrap();
+        shard.cut(number).unwrap().sums.balances.values().sum::<u128>()
+    };
+    let mut lower = funded(&[under("0", 0), under("1", 0)]);
+    let whole = balances(&mut lower);
+    let mut upper = split(&mut lower, 2);
+    let parts = [balances(&mut lower), balances(&mut upper)];
+    assert!(parts[0] + parts[1] == whole && !parts.contains(&0));
+    let handoff = begin_merge(&mut upper, &mut lower);
+    upper.pack(u32::MAX);
+    lower.import(handoff, upper.parcels()).unwrap();
+    assert_eq!([balances(&mut lower), balances(&mut upper)], parts);
+    finish(&mut upper, &mut lower);
+    assert_eq!(balances(&mut lower), whole);
+}

@@ -42,14 +42,18 @@ impl Held {
             (i128::from(held) + left).max(0) as u64
         };
         let limits = &env.config.limits;
-        let is_overfull = env.is_pressed_for_memory || all.accounts / MAX_LIMITS_HELD > limits.max_accounts;
-        let (unarchived, parts) = match env.is_pressed_for_memory {
-            true => (0, replicas * PRESSED_PARTS),
-            false => (bound(self.unarchived, all.unarchived, limits.max_unarchived), replicas),
+        let is_overfull = env.is_at_end_of_memory || all.accounts / MAX_LIMITS_HELD > limits.max_accounts;
+        let (accounts, unarchived, parts) = match env.is_pressed_for_memory {
+            true => (0, 0, replicas * PRESSED_PARTS),
+            false => (
+                bound(self.accounts, all.accounts, limits.max_accounts),
+                bound(self.unarchived, all.unarchived, limits.max_unarchived),
+                replicas,
+            ),
         };
         MemoryQuota {
             replicas: self.replicas,
-            accounts: if is_overfull { 0 } else { bound(self.accounts, all.accounts, limits.max_accounts).max(1) },
+            accounts: if is_overfull { 0 } else { accounts.max(1) },
             unarchived,
             even_part: limits.max_unarchived / parts,
         }
@@ -62,6 +66,8 @@ pub(crate) enum Fullness {
     Roomy,
     /// It takes only what protects money, and copies of what it holds.
     Full,
+    /// It has no room for records either, and takes only what protects money.
+    Pressed,
     /// It takes nothing.
     Overfull,
 }
@@ -98,6 +104,7 @@ impl Restraint {
             fullness: match quota.accounts {
                 _ if held.replicas == 0 || held.accounts < quota.accounts => Fullness::Roomy,
                 0 => Fullness::Overfull,
+                _ if quota.unarchived == 0 => Fullness::Pressed,
                 _ => Fullness::Full,
             },
             file_at: from(quota.unarchived.saturating_sub(parts - parts / 4), quota.even_part / 4),

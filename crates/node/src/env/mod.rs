@@ -52,6 +52,10 @@ pub(crate) struct Env {
     pub is_short_of_disk: bool,
     /// Whether the process has reached [`Limits::max_resident`](crate::Limits::max_resident).
     pub is_pressed_for_memory: bool,
+    /// Whether it is well past that too.
+    pub is_at_end_of_memory: bool,
+    /// While it is pressed, it reads one page of a list or of the feed after each measure of its memory.
+    pub has_room_for_a_page: bool,
     /// How far it was below that, at the last measure.
     pub spare_memory_bytes: u64,
     pub output: Output,
@@ -95,6 +99,8 @@ impl Env {
             free_bytes: u64::MAX,
             is_short_of_disk: false,
             is_pressed_for_memory: false,
+            is_at_end_of_memory: false,
+            has_room_for_a_page: false,
             spare_memory_bytes: u64::MAX,
             output: Output::default(),
             garbage: Garbage::default(),

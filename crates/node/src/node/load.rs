@@ -14,6 +14,8 @@ use crate::{
 
 /// A node is pressed for memory until it is under its limit by one part in this many, so that its quotas do not flap.
 const RELIEF_PARTS: u64 = 16;
+/// Freezes and pages go on until it is over that limit by one part in this many, which is halfway to `--memory`.
+const LAST_PARTS: u64 = 14;
 
 /// Adds up what the replicas hold, in all and with each node that votes beside this one. If it `tells`, those nodes hear
 /// what room is left.
@@ -44,6 +46,8 @@ pub(super) fn note_resident(bytes: u64, cx: &mut Context) {
     let limit = cx.env.config.limits.max_resident;
     let margin = if cx.env.is_pressed_for_memory { limit / RELIEF_PARTS } else { 0 };
     cx.env.is_pressed_for_memory = bytes >= limit - margin;
+    cx.env.is_at_end_of_memory = bytes.saturating_sub(limit) >= limit / LAST_PARTS;
+    cx.env.has_room_for_a_page = !cx.env.is_at_end_of_memory;
     cx.env.spare_memory_bytes = limit.saturating_sub(bytes);
     cx.load.is_pressed_for_memory = cx.env.is_pressed_for_memory;
 }

@@ -49,12 +49,15 @@ impl Node {
 
     /// Returns its cost in records.
     fn read_history(&mut self, group: GroupId, request: PendingRequest) -> u32 {
+        let is_page = is_for_many_accounts(&request.op) && !matches!(request.op, Op::Data(DataOp::Search(_)));
+        let env = &mut self.cx.env;
+        let lacks_room = is_page && env.is_pressed_for_memory && !std::mem::take(&mut env.has_room_for_a_page);
         match (self.replicas.leader_mut(group), &request.op) {
             (Some(replica), &Op::Data(DataOp::Search(query))) => {
                 self.cx.search_at_cost(query, request, &replica.group.shard)
             }
             // A page of a list or of the feed may take megabytes, and no payment waits for one.
-            (Some(_), op) if self.cx.env.is_pressed_for_memory && is_for_many_accounts(op) => {
+            (Some(_), _) if lacks_room => {
                 self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::SearchesFull));
                 0
             }

@@ -235,6 +235,25 @@ fn only_an_admin_undoes_what_a_stolen_token_did_to_an_accounts_caps() {
 }
 
 #[test]
+fn one_token_cannot_use_up_an_accounts_names_of_caps() {
+    let bench = start();
+    let gates = [(); 5].map(|()| bench.token(grant(&["pay"], None)).0);
+    let pay = |gate: usize, name: usize| {
+        let cap = json!({ "name": name.to_string(), "period": 1, "max": 9 });
+        let body = json!({ "from": "1001", "to": OPERATOR.to_string(), "amount": 1, "cap": cap });
+        bench.http(0, &gates[gate], "POST /v1/transfers", &body.to_string()).0 == 201
+    };
+    for gate in 0..4 {
+        assert!((0..Cap::MAX_NAMES).all(|name| pay(gate, gate * Cap::MAX_NAMES + name)), "gate {gate}");
+        assert!(!pay(gate, 99) && pay(gate, 0));
+        // A copy of the account must know whose each name is.
+        assert!(bench.run([["split", ""], ["merge", "0"]][gate % 2]).status.success());
+        assert!(!pay(gate, 99));
+    }
+    assert!(!pay(4, 99) && pay(4, 63));
+}
+
+#[test]
 fn a_token_is_told_a_payers_balance_only_if_it_has_a_scope_for_that() {
     let bench = start();
     for (scopes, is_told) in [(&["pay"][..], false), (&["pay", "balance"], true), (&["pay", "read"], true)] {

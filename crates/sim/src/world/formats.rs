@@ -32,7 +32,7 @@ fn since_command(command: &Command) -> Format {
 }
 
 fn is_new_manner(manner: Manner) -> bool {
-    manner.is_claim || manner.takes_back_shares || manner.keeps_expiry || manner.traces_all
+    manner.is_claim || manner.takes_back_shares || manner.keeps_expiry || manner.traces_all || manner.owns_new_caps
 }
 
 pub fn check(packet: &Packet) -> Result<(), Failure> {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use client::{Ask, Wait};
 use ledger::{
-    AccountId, FindQuery, Instruction, Label, Labels, Prefix, SetFrozen, SetLabels, Terms, Transfer, TransferId,
+    AccountId, AccountList, FindQuery, Instruction, Label, Labels, Prefix, SetFrozen, SetLabels, Terms, Transfer,
+    TransferId,
 };
 use node::Limits;
 use sim::{Capacity, Fault, Parties, Shape, World};
@@ -107,16 +108,35 @@ fn a_node_that_is_pressed_for_memory_gets_nothing_that_lasts_and_its_shards_stil
         assert!(pays(&mut world, 0.into(), 1.into()));
         assert!(is_answered(&mut world, Ask::Find(FindQuery::Account(0.into(), None).into())));
         let split = world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
-        for ask in [Ask::Open(99.into(), "PNY".parse().unwrap()), label(1.into(), 0), freeze(2, 0)] {
+        for ask in [Ask::Open(99.into(), "PNY".parse().unwrap()), label(1.into(), 0)] {
             assert!(!is_answered(&mut world, ask.clone()), "it took {ask:?}");
         }
+        world.measure_memory(node, 1750);
+        world.run_for(1000 * MS).unwrap();
+        assert!(!is_answered(&mut world, freeze(2, 0)), "it took a freeze at the end of its memory");
+        let freeze = world.calls().len() - 1;
         world.measure_memory(node, 1550);
         world.run_for(2000 * MS).unwrap();
-        assert!(world.calls()[split + 1..].iter().all(|call| call.reply.is_none()), "it is hardly under its limit");
+        assert!(world.calls()[split + 1..freeze].iter().all(|it| it.reply.is_none()), "it is hardly under its limit");
         assert_eq!(world.replicas(node).len(), 1);
         world.measure_memory(node, 1400);
         world.settle().unwrap();
     }
+}
+
+#[test]
+fn a_node_that_is_pressed_for_memory_takes_freezes_and_reads_a_page_after_each_measure() {
+    let limits = Limits { max_resident: 1600, max_accounts: 1000, max_unarchived: 1000, ..Limits::default() };
+    let mut world = cluster(limits, Capacity::default());
+    let measure = |world: &mut World| (0..3).for_each(|node| world.measure_memory(node, 1600));
+    measure(&mut world);
+    world.run_for(1000 * MS).unwrap();
+    assert!(is_answered(&mut world, freeze(2, 0)));
+    let page = || Ask::Find(FindQuery::Accounts(AccountList::default().scan(None)).into());
+    assert!(is_answered(&mut world, page()) && !is_answered(&mut world, page()));
+    measure(&mut world);
+    world.run_for(2000 * MS).unwrap();
+    assert!(world.calls().last().unwrap().reply.is_some());
 }
 
 #[test]

@@ -142,6 +142,7 @@ impl Leader {
                 has_found_hold,
                 traces_hold,
                 traces_all,
+                owns_new_caps: traces_all && !terms.caps().is_empty(),
                 ..manner
             };
             let (shard, proposals) = (&group.shard, &mut self.proposals);

@@ -33,7 +33,7 @@ impl Leader {
 
 #[inline]
 pub(super) fn admit_lasting(cost: Cost, group: &Group, cx: &Context) -> Result<(), Unavailable> {
-    let most = if cost.protects { Fullness::Full } else { Fullness::Roomy };
+    let most = if cost.protects { Fullness::Pressed } else { Fullness::Roomy };
     (!cost.lasts || fullness(group, cx) <= most).then_some(()).ok_or(Unavailable::OutOfMemory)
 }
 
