@@ -20,7 +20,7 @@ use crate::{
     index::{Block, Extent, Group, Index, rank},
 };
 
-/// What is fetched to read one row: 200 KB at most. Smaller groups compress worse.
+/// What is fetched to read one row: 200 KB of plain transfers. Smaller groups compress worse.
 const GROUP_ROWS: usize = 4096;
 /// Few files take more for each row, so few are copied as they grow.
 const USUAL_ROW_BYTES: usize = 55;

@@ -42,7 +42,7 @@ use crate::{
 };
 
 /// Enough for the row groups of a million transfers, or for the indexes and filters of fifty million.
-static CACHE_BYTES: AtomicU64 = AtomicU64::new(128 << 20);
+pub(crate) static CACHE_BYTES: AtomicU64 = AtomicU64::new(128 << 20);
 /// Roughly what an entry of the cache takes, besides its part.
 const ENTRY_BYTES: usize = 256;
 /// Bytes read from the end of a file in the hope that they hold its index: enough for a full file with few late ids.
@@ -52,7 +52,7 @@ const MAX_REQUESTS: usize = 16;
 /// One search leaves half of those for others.
 const MAX_REQUESTS_PER_SEARCH: usize = MAX_REQUESTS / 2;
 
-/// Gives a smaller cache to every archive that this process opens from now on.
+/// Gives a smaller cache to every archive that this process opens from now on, and has it make smaller packs.
 pub fn limit_cache(bytes: u64) {
     CACHE_BYTES.fetch_min(bytes, Ordering::Relaxed);
 }

@@ -17,8 +17,8 @@ use crate::{Archive, Error, compute, day_named, folder::Pace, folder_of, loose_n
 const PACKING_AGE: Duration = Duration::from_secs(7 * 86_400);
 /// A loose file stays this long beside its pack. A query or a copy that lists the folder in less time sees one of them, in any order.
 const GRACE: Duration = Duration::from_secs(86_400);
-/// A packer holds about twice this in memory.
-const MAX_PACK_BYTES: u64 = 64 << 20;
+/// No node packs a larger file, which would gain little.
+const MAX_PACKED_BYTES: u64 = 16 << 20;
 /// The table then takes 40 KB, which a reader fetches at once.
 const MAX_PACK_FILES: usize = if cfg!(test) { 16 } else { 2048 };
 /// The files that are fetched at once.
@@ -85,11 +85,12 @@ impl Archive {
         let mut has_worked = !packed.is_empty();
         self.store.delete_all(packed.into_keys().map(path).collect()).await?;
 
+        loose.retain(|_, object| object.size <= self.upkeep.pack_bytes / 4);
         while !loose.is_empty() {
             let (mut bytes, began) = (0, Instant::now());
             let fits = |object: &&Object| {
                 bytes += object.size;
-                bytes <= MAX_PACK_BYTES
+                bytes <= self.upkeep.pack_bytes
             };
             let count = loose.values().take_while(fits).take(MAX_PACK_FILES).count();
             has_worked |= self.write_pack(std::iter::from_fn(|| loose.pop_first()).take(count).collect()).await?;
@@ -103,7 +104,7 @@ impl Archive {
         let names = ids.start().to_string()..format!("{}z", ids.end());
         let objects = self.store.between(&folder_of(ids.start().day()).into(), names).await?;
         let named = objects.into_iter().filter_map(|it| Some((loose_named(it.path.filename()?)?, it)));
-        Ok(named.filter(|(file, object)| ids.contains(file) && object.size <= MAX_PACK_BYTES / 4).collect())
+        Ok(named.filter(|(file, object)| ids.contains(file) && object.size <= MAX_PACKED_BYTES).collect())
     }
 
     /// Whether the pack is durable, and has the bytes that were packed.

@@ -105,6 +105,21 @@ async fn an_ancestors_outage_hides_no_pack_of_this_archive_and_makes_no_file_mis
     assert!(read(&reader, FILES).await.is_err_and(|error| !matches!(error, Error::Missing(_))));
 }
 
+#[tokio::test]
+async fn a_small_node_makes_small_packs_and_leaves_larger_files_loose() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut packer = archive(folder.path()).await;
+    write_files(&packer).await;
+    let sizes = |paths: Vec<PathBuf>| BTreeSet::from_iter(paths.iter().map(|it| fs::metadata(it).unwrap().len()));
+    let files = sizes(objects(&folder).0);
+    packer.upkeep.pack_bytes = files.first().unwrap() - 1;
+    assert!(!packer.pack_day(day(), Prefix::ROOT, after(2)).await.unwrap());
+    packer.upkeep.pack_bytes = 4 * files.last().unwrap();
+    while packer.pack_day(day(), Prefix::ROOT, after(2)).await.unwrap() {}
+    let packs = sizes(objects(&folder).1);
+    assert!(counts(&folder).0 <= 1 && packs.last() <= Some(&(5 * files.last().unwrap())), "{packs:?}");
+}
+
 /// The day of an upgrade has files with fewer columns beside the new ones.
 #[tokio::test]
 async fn the_files_of_an_earlier_format_get_packs_of_their_own() {

@@ -6,7 +6,7 @@ use std::{ops::Range, time::Duration};
 use super::{Collected, Contents, Fold, Row, Span, catalogue::MIN_LISTED_LEVEL};
 use crate::{
     Day, Key, Shard, Timestamp,
-    store::{Bucket, PREFETCHED, Sought, fetch_all},
+    store::{Bucket, PREFETCHED, Sought, fetch_all, weight},
 };
 
 /// Listing this many accounts takes about as long as collecting one record.
@@ -18,6 +18,8 @@ const ACCOUNTS_PER_RECORD: u64 = 32;
 pub struct Collecting {
     pub contents: Contents,
     pub rows: u64,
+    /// The memory of those with their terms, in records.
+    pub weight: u64,
     /// The day of its first record, once it has one.
     pub day: Option<Day>,
     /// Likewise its era.
@@ -93,6 +95,7 @@ impl Collecting {
             self.contents.mark = self.contents.mark.max(shard.cursors.highest(super::MARKS, served));
         }
         self.rows += rows.len() as u64;
+        self.weight += rows.iter().map(|row| 1 + row.record.terms.as_deref().map_or(0, weight)).sum::<u64>();
         self.contents.pieces.extend((!rows.is_empty()).then_some(rows));
         self.steps.extend((!step.spans.is_empty()).then_some(step));
         self.walk.current(shard).is_some()

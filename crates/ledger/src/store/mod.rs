@@ -52,7 +52,7 @@ pub(crate) use self::{
     prefetch::{PREFETCHED, PREFETCHED_BUCKETS},
     record::StoredRecord,
     restrictions::{Due, Restrictions, Timer},
-    terms::{max_records_of_labels, max_records_of_pocket},
+    terms::{max_records_of_labels, max_records_of_pocket, weight},
 };
 use self::{
     bucket::Part,

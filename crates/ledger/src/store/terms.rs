@@ -67,7 +67,7 @@ fn breakdown_bytes(fees: &[Fee]) -> usize {
     BREAKDOWN_BYTES + size_of_val(fees)
 }
 
-pub(super) fn weight(terms: &Terms) -> u64 {
+pub(crate) fn weight(terms: &Terms) -> u64 {
     let reference = terms.reference.as_ref().map_or(0, |reference| reference.as_str().len());
     let rules = terms.rules.as_ref().map_or(0, |it| RULES_BYTES + it.extras.as_deref().map_or(0, Extras::bytes));
     let traces = terms.breakdown.as_ref().map_or(0, |it| {

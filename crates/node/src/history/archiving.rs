@@ -76,6 +76,8 @@ struct Write {
     files: Vec<(FileId, Contents)>,
     steps: VecDeque<(FileId, Collected)>,
     rows: u64,
+    /// Of those rows with their terms, in records.
+    weight: u64,
 }
 
 impl Write {
@@ -292,11 +294,13 @@ impl Archiving {
         cx: &mut ArchivingContext,
     ) -> State {
         let &Limits { file_rows, max_unarchived, slice_records, .. } = &cx.env.config.limits;
-        let max_rows = cx.archive.file_limit.rows().min(file_rows.max(max_unarchived / ROOM_PER_COLLECTED_ROW));
+        let max_weight = file_rows.max(max_unarchived / ROOM_PER_COLLECTED_ROW);
+        let max_rows = cx.archive.file_limit.rows().min(max_weight);
         for records in slices(records, slice_records) {
             let room = max_rows.saturating_sub(write.rows + self.collecting.rows);
             let has_more = self.collecting.step(&group.shard, room.min(records.into()) as u32);
-            let is_full = write.rows + self.collecting.rows >= max_rows;
+            let is_full =
+                write.rows + self.collecting.rows >= max_rows || write.weight + self.collecting.weight >= max_weight;
             if has_more && !is_full && self.collecting.rows < file_rows {
                 continue;
             }
@@ -318,11 +322,12 @@ impl Archiving {
 
     fn close_file(&mut self, write: &mut Write, shard: &Shard, env: &mut Env) {
         let next = self.collecting.successor(shard);
-        let Collecting { contents, steps, day, rows, .. } = std::mem::replace(&mut self.collecting, next);
+        let Collecting { contents, steps, day, rows, weight, .. } = std::mem::replace(&mut self.collecting, next);
         if let Some(file) = day.map(|day| FileId::new(day, env.rng.random())) {
             write.files.push((file, contents));
             write.steps.extend(steps.into_iter().map(|step| (file, step)));
             write.rows += rows;
+            write.weight += weight;
         }
     }
 }

@@ -115,6 +115,11 @@ impl World {
         self.archive.values().flat_map(Contents::rows)
     }
 
+    /// The rows of the largest file.
+    pub fn most_rows_in_a_file(&self) -> usize {
+        self.archive.values().map(|file| file.rows().count()).max().unwrap_or(0)
+    }
+
     pub(super) fn start_archive_task(&mut self, node: usize, task: ArchiveTask) {
         self.start_archive_request(node, ArchiveRequest { task, part: 0, times_out: false });
     }

@@ -164,6 +164,23 @@ fn without_the_archive_all_of_a_nodes_shards_together_stop_at_its_limit() {
     assert!(world.calls()[first..].iter().all(|call| call.paid().is_some()), "the shards are slow to serve again");
 }
 
+/// Each row weighs over 5 records, so a write may have 50 and the rest of a step.
+#[test]
+fn a_backlog_of_payments_with_fees_is_written_in_parts_that_a_node_has_memory_for() {
+    let limits = Limits { max_unarchived: 2000, file_rows: 250, slice_records: 8, ..Limits::default() };
+    let mut world = cluster(limits, Capacity::default());
+    world.run_for(15_000 * MS).unwrap();
+    let outage = world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+    for number in 100..150 {
+        let fees = Vec::from_iter((2..5).map(|to| Fee { to: to.into(), amount: 1.try_into().unwrap() }));
+        let payment = pay(&world, number, Terms { fees: fees.into(), ..Terms::default() });
+        assert!(succeeds(&mut world, payment));
+    }
+    world.heal(outage).and_then(|()| world.run_for(30_000 * MS)).unwrap();
+    assert_eq!(world.replicas(0)[0].unarchived, 0);
+    assert!(world.most_rows_in_a_file() < 100, "{}", world.most_rows_in_a_file());
+}
+
 /// The limit is three seconds of this load, as the least one is of a busy node's, and each write takes a tenth of a second.
 #[test]
 fn a_nodes_limit_delays_no_transfer_while_the_archive_works() {

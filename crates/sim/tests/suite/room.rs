@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use client::{Ask, Wait};
+use client::{AccountList, Ask, Wait};
 use ledger::{
-    AccountId, AccountList, FindQuery, Instruction, Label, Labels, Prefix, SetFrozen, SetLabels, Terms, Transfer,
-    TransferId,
+    AccountId, FindQuery, Instruction, Label, Labels, Prefix, SetFrozen, SetLabels, Terms, Transfer, TransferId,
 };
 use node::Limits;
 use sim::{Capacity, Fault, Parties, Shape, World};
