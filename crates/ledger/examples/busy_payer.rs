@@ -97,7 +97,8 @@ fn main() {
             payer.pay(behind);
             times[0] += began.elapsed();
             let imported = payer.shard.giving().unwrap().next_parcel();
-            let took = carry(&mut payer.shard, &mut lower, handoff, Step::Pack { handoff, imported, records: STEP });
+            let took =
+                carry(&mut payer.shard, &mut lower, handoff, Step::PackTersely { handoff, imported, records: STEP });
             (times[1], times[2], bytes, steps) = (times[1] + took.0, times[2] + took.1, bytes + took.2, steps + 1);
         }
         let [pay, pack, import] = times.map(|it| it / steps);

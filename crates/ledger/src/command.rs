@@ -247,6 +247,8 @@ pub enum Step {
     PackPatch { handoff: Handoff, imported: u64, records: u32, sound: BTreeSet<u32> },
     /// Receiver: `Import`, but a parcel that opens a copy leaves the staged records in place. Since format 5.
     Patch { handoff: Handoff, parcel: Parcel },
+    /// Giver: `Pack`, and from now on its parcels leave out the changes that later ones undo. Since format 7.
+    PackTersely { handoff: Handoff, imported: u64, records: u32 },
 }
 
 impl From<Step> for Command {

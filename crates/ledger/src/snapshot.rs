@@ -14,7 +14,7 @@ use crate::{
     backup::BackupCopy,
     cut::Cuts,
     state::ShardState,
-    store::{Batch, Copier, Garbage, Store},
+    store::{Batch, Copier, Deferral, Garbage, Store},
 };
 
 /// One snapshot under way, of one [`Shard`] value.
@@ -50,6 +50,8 @@ types::extensible! {
     pub(crate) struct Appendix {
         timelines: Timelines,
         orders: Orders,
+        /// A giver's. Since format 7.
+        deferral: Option<Deferral>,
     }
 }
 
@@ -125,7 +127,8 @@ impl Shard {
 
     /// None while format 5 can hold the shard.
     pub(crate) fn appendix(&self) -> Option<Appendix> {
-        Some(Appendix { timelines: self.timelines.clone(), orders: self.orders.clone() })
+        let deferral = self.giving().and_then(|giving| giving.deferral().cloned());
+        Some(Appendix { timelines: self.timelines.clone(), orders: self.orders.clone(), deferral })
             .filter(|appendix| *appendix != Appendix::default())
     }
 
@@ -191,9 +194,13 @@ pub(crate) fn absorb_slice(store: &mut Store, slice: &[u8], cut: u64) -> Result<
 impl Shard {
     /// Becomes the shard that a copy ends with. It must have that copy's store.
     pub(crate) fn adopt(&mut self, ending: Ending) -> Result<(), Invalid> {
-        let Ending { state, cursors, cut, is_outdated, digest, appendix: Appendix { timelines, orders } } = ending;
+        let Ending { state, cursors, cut, is_outdated, digest, appendix: Appendix { timelines, orders, deferral } } =
+            ending;
         (self.timelines, self.orders) = (timelines, orders);
         (self.state, self.cursors, self.cuts, self.is_outdated) = (state, cursors, Cuts::after(cut), is_outdated);
+        if let Some((giving, deferral)) = self.state.giving_mut().zip(deferral) {
+            giving.defer(deferral);
+        }
         if self.digest() != digest {
             return Err(Invalid("snapshot digest mismatch"));
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Contents;
 use crate::{
     Cursors, Handoff, Parcel, Refusal, Timelines, digest,
-    store::{Copier, Store},
+    store::{Copier, Deferral, Store},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +63,17 @@ impl Giving {
         self.copier.as_ref().map_or(0, Copier::changes)
     }
 
+    pub(crate) fn deferral(&self) -> Option<&Deferral> {
+        self.copier.as_ref()?.deferral.as_ref()
+    }
+
+    /// From now on its backlog leaves out what later changes undo, unless it does so already.
+    pub(crate) fn defer(&mut self, deferral: Deferral) {
+        if let Some(copier) = &mut self.copier {
+            copier.deferral.get_or_insert(deferral);
+        }
+    }
+
     pub(super) fn pack(
         &mut self,
         store: &Store,
@@ -73,6 +84,7 @@ impl Giving {
     ) {
         self.parcels.retain(|parcel| parcel.number >= imported);
         while let Some(copier) = &mut self.copier {
+            copier.catch_up(store);
             let is_last = !copier.is_behind();
             let batch = copier.step_over(store, records, sound);
             let closes = is_last && self.sealed && copier.has_walked_all();

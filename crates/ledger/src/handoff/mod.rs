@@ -81,6 +81,11 @@ impl Shard {
                 records,
                 None,
             ),
+            Step::PackTersely { handoff, imported, records } => {
+                let giving = self.state.giving_of(handoff)?;
+                giving.defer(Default::default());
+                giving.pack(&self.store, (&self.cursors, &self.timelines), imported, records, None)
+            }
             Step::PackPatch { handoff, imported, records, sound } => {
                 let giving = Some(self.state.giving_of(handoff)?).filter(|it| it.is_sealed()).ok_or(Refusal::Stale)?;
                 giving.pack(&self.store, (&self.cursors, &self.timelines), imported, records, Some(&sound))

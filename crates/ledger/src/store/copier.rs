@@ -1,6 +1,6 @@
 //! Copies a prefix in small steps while it goes on changing. Handoffs and snapshots both use this.
 //!
-//! **Invariant:** the batches so far, followed by the backlog, rebuild exactly what the store now holds before
+//! **Invariant:** the batches so far, followed by the backlog and what is [deferred](Deferral), rebuild exactly what the store now holds before
 //! the copier's place. Each step extends that by walking on. Each change before the place, deletions included,
 //! joins the backlog; a change at or after it needs nothing, as the walk will find its result.
 
@@ -12,7 +12,10 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Bucket, Change, PREFETCHED, Part, Place, Store, accounts::Base, footprint::RECORD_BYTES, run};
+use super::{
+    Bucket, Change, Deferral, PREFETCHED, Part, Place, Store, accounts::Base, deferral::Fate, footprint::RECORD_BYTES,
+    run,
+};
 use crate::{Invalid, Key, Prefix, Terms};
 
 /// The backlog is cut at this size, so that a copier that was left waiting makes many batches, not a huge one.
@@ -31,6 +34,9 @@ pub(crate) struct Copier {
     overflow: VecDeque<(Bytes, usize)>,
     backlog: Vec<u8>,
     changes: usize,
+    /// Format 6 has none, so a snapshot carries it beside the rest.
+    #[serde(skip)]
+    pub deferral: Option<Deferral>,
 }
 
 /// What is left of one step.
@@ -112,7 +118,7 @@ impl<'a> Repeats<'a> {
 impl Copier {
     pub fn new(store: &Store, prefix: Prefix) -> Copier {
         let next = Some(Place { bucket: store.numbers(prefix).start, part: Part::Header });
-        Copier { prefix, next, overflow: VecDeque::new(), backlog: Vec::new(), changes: 0 }
+        Copier { prefix, next, overflow: VecDeque::new(), backlog: Vec::new(), changes: 0, deferral: None }
     }
 
     pub fn has_walked_all(&self) -> bool {
@@ -126,7 +132,15 @@ impl Copier {
 
     /// Changes in the backlog.
     pub fn changes(&self) -> usize {
-        self.changes + self.overflow.iter().map(|(_, changes)| changes).sum::<usize>()
+        let deferred = self.deferral.as_ref().map_or(0, Deferral::changes);
+        self.changes + deferred + self.overflow.iter().map(|(_, changes)| changes).sum::<usize>()
+    }
+
+    /// Adds what has been deferred to the backlog. It must come before each step.
+    pub fn catch_up(&mut self, store: &Store) {
+        if let Some(deferral) = self.deferral.as_mut().map(std::mem::take) {
+            deferral.catch_up(store).for_each(|change| self.push(change));
+        }
     }
 
     /// Ends the next batch at the first change that brings its backlog to `bytes`. The rest waits for later steps.
@@ -163,6 +177,7 @@ impl Copier {
     }
 
     fn take_step(&mut self, store: &Store, mut room: Room, sound: Option<&BTreeSet<u32>>) -> Batch {
+        assert!(self.deferral.iter().all(|it| *it == Deferral::default()), "a copier steps before it has caught up");
         if let Some((changes, _)) = self.overflow.pop_front() {
             return Batch { changes, check: None };
         }
@@ -251,12 +266,21 @@ impl Copier {
             }
             (_, Some(next)) => place < *next,
         };
-        if is_walked {
-            self.write(&Piece::Change(repeats.shorten(change)));
-            self.changes += 1;
-            if self.backlog.len() >= BACKLOG_BYTES {
-                self.close_piece();
-            }
+        if !is_walked {
+            return;
+        }
+        if let Fate::Copied(account) = self.deferral.as_mut().map_or(Fate::Copied(None), |it| it.observe(change)) {
+            account.into_iter().for_each(|account| self.push(Change::Account(account)));
+            self.push(repeats.shorten(change));
+        }
+    }
+
+    #[inline(always)]
+    fn push(&mut self, change: Change) {
+        self.write(&Piece::Change(change));
+        self.changes += 1;
+        if self.backlog.len() >= BACKLOG_BYTES {
+            self.close_piece();
         }
     }
 

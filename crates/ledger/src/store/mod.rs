@@ -15,6 +15,7 @@ mod chunks;
 mod copier;
 mod counts;
 mod dates;
+mod deferral;
 mod editor;
 mod fingerprints;
 mod footprint;
@@ -47,6 +48,7 @@ pub(crate) use self::{
     caps::Caps,
     copier::{Batch, Copier},
     counts::Counts,
+    deferral::Deferral,
     labels::StoredLabels,
     pockets::Pockets,
     prefetch::{PREFETCHED, PREFETCHED_BUCKETS},

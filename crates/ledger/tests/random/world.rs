@@ -245,6 +245,9 @@ impl<'a> World<'a> {
         match parcel.filter(|_| self.rng.random_bool(0.8)) {
             Some(parcel) => self.import(handoff, parcel),
             None if is_ready && self.rng.random() => _ = self.step(giver, Step::Seal(handoff)),
+            None if self.rng.random_bool(0.3) => {
+                _ = self.step(giver, Step::PackTersely { handoff, imported: next, records })
+            }
             None => _ = self.step(giver, Step::Pack { handoff, imported: next, records }),
         }
     }

@@ -223,3 +223,31 @@ fn parcels_stay_small_however_big_the_bucket_or_the_backlog() {
     assert!(low.parcels().len() > 3 && low.parcels().iter().all(|parcel| parcel.contents.len() < 3 << 20));
     assert_eq!(high.import(handoff, low.parcels()), Ok(Applied::Done));
 }
+
+#[test]
+fn a_busy_payers_merge_carries_only_its_records_and_its_open_receipts_whichever_replica_packs() {
+    let (payer, payee) = (under("1", 0), under("0", 0));
+    let mut low = funded(&[payer, payee]);
+    let mut high = split(&mut low, 2);
+    let (handoff, stream) = (begin_merge(&mut high, &mut low), Stream(prefix("1").first()));
+    high.step(Step::PackTersely { handoff, imported: 0, records: u32::MAX }).unwrap();
+    let pay = |shard: &mut Shard, numbers: std::ops::RangeInclusive<u64>| {
+        numbers.clone().for_each(|number| _ = shard.pay(transfer(100 + number, payer, payee, 1)).unwrap());
+        shard.run(Command::Acknowledge { stream, numbers: numbers.filter(|it| it % 10 > 0).collect() }).unwrap();
+    };
+    pay(&mut high, 1..=50);
+    let mut restored = high.duplicate();
+    for replica in [&mut high, &mut restored] {
+        pay(replica, 51..=100);
+        assert_eq!(
+            replica.giving().unwrap().unpacked_changes(),
+            100 + 10 + 2,
+            "with the payer's and the stream's first"
+        );
+        replica.pack(0);
+        replica.run(Command::Acknowledge { stream, numbers: vec![10, 100] }).unwrap();
+    }
+    assert_eq!((high.digest(), high.parcels()), (restored.digest(), restored.parcels()));
+    finish(&mut restored, &mut low);
+    assert_eq!((low.balance(payer), low.receipts()), (0, 8));
+}

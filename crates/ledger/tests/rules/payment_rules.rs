@@ -182,7 +182,7 @@ fn an_account_has_few_names_of_caps_which_count_as_memory_until_it_is_closed() {
     (0..names).for_each(|id| assert_eq!(pay(shard, fare(id, 1, capped(&id.to_string(), 1, 9))), Ok(1)));
     assert_eq!(pay(shard, fare(100, 1, capped("another", 1, 9))), Err(TooManyCaps));
     assert_eq!(pay(shard, fare(101, 1, capped("0", 2, 9))), Ok(1));
-    assert_eq!(shard.size(), size + 47, "they take 1,488 bytes, and the reserve's id another 16");
+    assert_eq!(shard.size(), size + 51, "they take 1,616 bytes, and the reserve's id another 16");
     pay(shard, closing(102)).unwrap();
     assert_eq!(shard.size(), size + 5, "a closed account takes 144 bytes more");
 }

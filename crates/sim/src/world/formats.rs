@@ -24,7 +24,8 @@ fn since(message: &PeerMessage) -> Format {
 fn since_command(command: &Command) -> Format {
     let row = postcard::to_stdvec(command).and_then(|bytes| postcard::from_bytes::<u32>(&bytes));
     let is_new_row = row.expect("a command could not be encoded") >= FIRST_NEW_COMMAND;
-    if is_new_row || matches!(command, Command::Pay(it) if is_new_manner(it.manner())) {
+    let is_new_step = matches!(command, Command::Handoff(step) if matches!(**step, ledger::Step::PackTersely { .. }));
+    if is_new_row || is_new_step || matches!(command, Command::Pay(it) if is_new_manner(it.manner())) {
         Format::V7
     } else {
         Format::V6
