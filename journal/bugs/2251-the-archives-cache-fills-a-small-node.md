@@ -10,6 +10,9 @@
 
 **Cost.** A node with under 1 GiB fetches more from the archive.
 
-**What is left.** A node that is pressed frees nothing, and refuses even first freezes. After a load beyond its size, one did so for over 20 s.
+**Freezes and pages.** A node that was pressed refused even first freezes, and all pages of lists and of the feed. It now takes freezes, and reads one page after each measure of its memory, which is 20 a second. Both stop at fifteen sixteenths of `--memory`.
+A node that is full and has no room for records either now ends a handoff on its own machines, as a pressed one does.
 
-**Test.** The project has none.
+**What is left.** A node that is pressed frees only history, so it can stay pressed for a minute, and opens no account meanwhile.
+
+**Test.** `a_node_that_is_pressed_for_memory_takes_freezes_and_reads_a_page_after_each_measure`. The cache's size has none.

@@ -2457,3 +2457,8 @@ Nobody else has read these yet.
 | The drill's `reboot`, and so every scenario and test that has one | It stops the process when the fault lands, and kills it only when the machine returns or the load ends. It used to kill it at once. No limit has changed. | A kill closes the sockets, which tells the other nodes at once. A power cut tells nobody, so this is **stricter.** The kernel still acknowledges packets, so no connection times out meanwhile. |
 
 Figures for a zone's loss of power from before this are those of a kill, and too good: in [zones](../decisions/zones.md), [scribes](../decisions/scribes.md#the-rival-four-of-six) and [faults at full size](../measurements/faults-at-full-size.md). No second reader has checked this change yet.
+
+## Freezes on a node that is pressed for memory
+
+`a_node_that_is_pressed_for_memory_gets_nothing_that_lasts_*` demanded that a first freeze be refused at seven eighths of `--memory`, which was bug 2251. It now demands that at fifteen sixteenths.
+`an_account_has_few_names_of_caps_*` expects 8 bytes more for each name. A third of the packs in the ledger's random histories are terse ones, which deals their seeds afresh.

@@ -36,6 +36,7 @@ pub(crate) struct Bucket {
     pub(super) reserves: Vec<u32>,
     /// Its parts of the store's [counts](super::Counts) of these names.
     pub(super) long_ids: u64,
+    pub(super) more_sums: u64,
     pub(super) receipt_terms: u64,
 }
 

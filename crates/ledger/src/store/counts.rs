@@ -2,7 +2,9 @@
 
 use super::{
     Bucket,
-    footprint::{ACCOUNT_BYTES, COPIED_ACCOUNT_BYTES, COPIED_FINGERPRINT_BYTES, LONG_ID_BYTES, RECORD_BYTES},
+    footprint::{
+        ACCOUNT_BYTES, COPIED_ACCOUNT_BYTES, COPIED_FINGERPRINT_BYTES, LONG_ID_BYTES, RECORD_BYTES, SUM_BYTES,
+    },
 };
 
 /// A parcel's records take no more than this, which is half of the longest frame.
@@ -13,6 +15,8 @@ pub(crate) struct Counts {
     pub accounts: u64,
     /// Those of them whose ids have over 64 bits.
     pub long_ids: u64,
+    /// The currencies that each bucket has beyond its first.
+    pub more_sums: u64,
     /// The memory of their holds, freezes, caps and pockets, in bytes.
     pub restrictions: u64,
     /// Likewise of their labels.
@@ -35,7 +39,8 @@ pub(crate) struct Counts {
 
 impl Counts {
     pub fn size(&self) -> u64 {
-        self.accounts + (LONG_ID_BYTES * self.long_ids + self.restrictions + self.labels) / ACCOUNT_BYTES
+        let more = LONG_ID_BYTES * self.long_ids + SUM_BYTES * self.more_sums + self.restrictions + self.labels;
+        self.accounts + more / ACCOUNT_BYTES
     }
 
     pub fn weighed_receipts(&self) -> u64 {
@@ -77,6 +82,7 @@ impl Counts {
     pub(super) fn subtract(&mut self, bucket: &Bucket) {
         self.accounts -= bucket.accounts.len() as u64;
         self.long_ids -= bucket.long_ids;
+        self.more_sums -= bucket.more_sums;
         self.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();
         self.receipt_terms -= bucket.receipt_terms;
         self.restrictions -= bucket.restricted.bytes;

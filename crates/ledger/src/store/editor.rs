@@ -181,6 +181,8 @@ impl Editor<'_> {
         self.bucket.reserves.extend(account.id.serves_reserve().then_some(slot));
         self.counts.accounts += 1;
         *self.totals.entry(account.currency).or_default() += u128::from(account.balance);
+        let more_sums = self.bucket.accounts.balances.len() as u64 - 1;
+        self.counts.more_sums += more_sums - std::mem::replace(&mut self.bucket.more_sums, more_sums);
         if u128::from(account.id) > u64::MAX.into() {
             self.bucket.long_ids += 1;
             self.counts.long_ids += 1;

@@ -7,6 +7,8 @@
 pub const ACCOUNT_BYTES: u64 = 32;
 /// What a longer id adds, in memory and in a copy.
 pub(super) const LONG_ID_BYTES: u64 = 16;
+/// What a bucket's sum for one more currency takes.
+pub(super) const SUM_BYTES: u64 = 40;
 /// What an account with a short id takes in a copy.
 pub(super) const COPIED_ACCOUNT_BYTES: u64 = 24;
 

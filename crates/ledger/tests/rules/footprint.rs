@@ -205,6 +205,20 @@ fn a_shard_counts_the_memory_and_the_snapshot_that_it_takes() {
 }
 
 #[test]
+fn it_counts_each_buckets_sums_of_many_currencies() {
+    let mut shard = Shard::root(GroupId(1), 6, SECRET);
+    for id in 1..20_000u32 {
+        let code = String::from_iter([1, 26, 676].map(|place| char::from(b'A' + (id % 1000 / place % 26) as u8)));
+        shard.run(Command::Open { account: u128::from(id).into(), currency: code.parse().unwrap() }).unwrap();
+    }
+    retire(&mut shard, &mut Vec::new());
+    while shard.sweep() {}
+    let counted = ACCOUNT_BYTES * shard.size() + RECORD_BYTES * shard.records();
+    let memory = freed_with(shard) as f64 / counted as f64;
+    assert!((0.6..=1.1).contains(&memory), "{memory}");
+}
+
+#[test]
 fn a_step_of_a_copy_is_about_as_long_whatever_the_shard_holds() {
     const RECORDS: u32 = 1000;
     for (name, mut shard) in all_filled() {
