@@ -64,13 +64,13 @@ impl Giving {
     }
 
     pub(crate) fn deferral(&self) -> Option<&Deferral> {
-        self.copier.as_ref()?.deferral.as_ref()
+        self.copier.as_ref()?.deferral.as_deref()
     }
 
     /// From now on its backlog leaves out what later changes undo, unless it does so already.
     pub(crate) fn defer(&mut self, deferral: Deferral) {
         if let Some(copier) = &mut self.copier {
-            copier.deferral.get_or_insert(deferral);
+            copier.deferral.get_or_insert_with(|| deferral.into());
         }
     }
 

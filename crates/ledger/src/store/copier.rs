@@ -36,7 +36,7 @@ pub(crate) struct Copier {
     changes: usize,
     /// Format 6 has none, so a snapshot carries it beside the rest.
     #[serde(skip)]
-    pub deferral: Option<Deferral>,
+    pub deferral: Option<Box<Deferral>>,
 }
 
 /// What is left of one step.
@@ -132,13 +132,13 @@ impl Copier {
 
     /// Changes in the backlog.
     pub fn changes(&self) -> usize {
-        let deferred = self.deferral.as_ref().map_or(0, Deferral::changes);
+        let deferred = self.deferral.as_deref().map_or(0, Deferral::changes);
         self.changes + deferred + self.overflow.iter().map(|(_, changes)| changes).sum::<usize>()
     }
 
     /// Adds what has been deferred to the backlog. It must come before each step.
     pub fn catch_up(&mut self, store: &Store) {
-        if let Some(deferral) = self.deferral.as_mut().map(std::mem::take) {
+        if let Some(deferral) = self.deferral.as_deref_mut().map(std::mem::take) {
             deferral.catch_up(store).for_each(|change| self.push(change));
         }
     }
@@ -177,7 +177,7 @@ impl Copier {
     }
 
     fn take_step(&mut self, store: &Store, mut room: Room, sound: Option<&BTreeSet<u32>>) -> Batch {
-        assert!(self.deferral.iter().all(|it| *it == Deferral::default()), "a copier steps before it has caught up");
+        assert!(self.deferral.iter().all(|it| **it == Deferral::default()), "a copier steps before it has caught up");
         if let Some((changes, _)) = self.overflow.pop_front() {
             return Batch { changes, check: None };
         }
