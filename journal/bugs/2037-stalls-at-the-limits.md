@@ -4,5 +4,4 @@
 
 | bug | how it shows | cause |
 | --- | --- | --- |
-| 2038 | When 600,000 holds expire together, their payers wait up to 20 s. | One command of 1,024 holds is in flight at a time, and a waiting payer's hold is not closed first. |
 | 2043 | Recovery from a power cut takes 7 to 14 s with 44 to 128 shards, on full cores or beside a store that throttles. | Not traced. |

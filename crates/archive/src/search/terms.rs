@@ -92,6 +92,16 @@ impl Terms {
         (!terms.is_empty()).then(|| Terms { times: Seconds(earliest / 1000, latest / 1000 - earliest / 1000), terms })
     }
 
+    /// Those of a file, given those of its parts.
+    pub fn join(parts: Vec<Terms>) -> Option<Terms> {
+        let first = parts.iter().map(|it| it.times.0).min()?;
+        let last = parts.iter().map(|it| it.times.0 + it.times.1).max()?;
+        let mut terms = Vec::from_iter(parts.into_iter().flat_map(|it| it.terms));
+        terms.sort_unstable();
+        terms.dedup();
+        Some(Terms { times: Seconds(first, last - first), terms })
+    }
+
     pub fn has(&self, term: Term) -> bool {
         self.terms.binary_search(&term).is_ok()
     }
@@ -124,7 +134,7 @@ impl Archive {
         let store = async || {
             let path = path_of_new(file);
             tokio::try_join!(self.store.create(&path, sealed.clone()), self.add_witness(&path))?;
-            let is_listed = self.list_witnessed(NEW).await?.has_both(file.0.get());
+            let is_listed = self.lists_both(NEW, file.0.get()).await?;
             is_listed.then_some(()).ok_or_else(|| Error::Unreachable(format!("`{path}` is not listed")))
         };
         await_listing(store, |stored| matches!(stored, Err(Error::Unreachable(_)))).await

@@ -208,7 +208,9 @@ impl Shard {
             return certainty.conclude(known.as_of(Absence::as_of(&self.store, key)));
         }
         let bucket = self.store.prefix_of(key).first();
-        pursue(query, bucket, Goal::Outcome(LookUp::new(&self.store, key, id, known), certainty))
+        let look_up = LookUp::new(&self.store, key, id, known);
+        let look_up = if let Query::RefundMark { .. } = query { look_up.widened() } else { look_up };
+        pursue(query, bucket, Goal::Outcome(look_up, certainty))
     }
 }
 
@@ -236,6 +238,15 @@ impl Search {
         }
     }
 
+    /// Has a page end with its next file of rows, unless that is its first, which may give it no entry. A look-up must go on.
+    pub fn hurry(&mut self) {
+        if let Goal::Entries(draft, _) | Goal::Period(draft, _) = &mut self.goal
+            && draft.reads > 0
+        {
+            draft.reads = MAX_READS - 1;
+        }
+    }
+
     /// What it needs next. The parts may be read in any order, or all at once.
     pub fn wants(&self) -> Vec<(FileId, Wanted)> {
         let (rows, fork) = (|which| Wanted::Rows(self.query.account(), which), Wanted::Fork(self.bucket));
@@ -245,7 +256,14 @@ impl Search {
                     Query::RefundMark { payer, .. } => Rows::RefundMark(payer, look_up.id),
                     _ => Rows::Outcome(look_up.id),
                 });
-                look_up.round().map(|link| (link.file, if link.level == 0 { outcome } else { fork })).collect()
+                let part = |level| match (level, self.query) {
+                    (0, _) => outcome,
+                    (catalogue::MIN_LISTED_LEVEL.., Query::RefundMark { refunder, .. }) => {
+                        Wanted::ForkFor(self.bucket, refunder, look_up.id)
+                    }
+                    _ => fork,
+                };
+                look_up.round().map(|link| (link.file, part(link.level))).collect()
             }
             Goal::Period(Draft { sequence, .. }, seek) | Goal::CursorsEntry(_, sequence, seek) => {
                 let part = |level| match level {

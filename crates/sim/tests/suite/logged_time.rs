@@ -155,14 +155,15 @@ fn a_power_cut_makes_late_only_the_holds_of_its_last_moments() {
 }
 
 #[test]
-fn it_makes_none_late_among_seven_nodes_or_fewer() {
-    [3, 7].into_iter().for_each(assert_no_hold_is_late);
+fn it_makes_none_late_among_a_hundred_nodes_or_fewer() {
+    [3, 7, 12, 40].into_iter().for_each(assert_no_hold_is_late);
 }
 
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "a hold is late")]
 fn known_bug_1321_nor_does_it_among_more() {
-    assert_no_hold_is_late(12);
+    assert_no_hold_is_late(101);
 }
 
 fn assert_no_hold_is_late(nodes: usize) {
@@ -321,6 +322,68 @@ fn so_is_it_if_that_node_is_down_when_the_others_return() {
         };
         assert_lasted(time_a_hold(&mut cluster(watcher as u64, nodes), Duration::ZERO, story), 60..=63);
     }
+}
+
+fn leap_all(world: &mut World, span: Duration) {
+    let leap = Fault::Leap { first: Parties::NODES, span, store: true };
+    world.inject(leap).and_then(|it| world.heal(it)).unwrap();
+}
+
+/// Bug 2330. Among twelve, the second watcher has had no quorum since its start.
+#[test]
+fn so_is_it_if_another_node_watches_a_second_leap() {
+    for nodes in [3, 12] {
+        let story = |world: &mut World| {
+            let mut outages = Vec::from_iter((1..nodes).map(|node| world.inject(kill(node)).unwrap()));
+            leap_all(world, 20 * SECOND);
+            world.run_for(2 * SECOND).and_then(|()| world.heal(outages.remove(0))).unwrap();
+            world.run_for(2 * SECOND).unwrap();
+            outages.push(world.inject(kill(0)).unwrap());
+            leap_all(world, 20 * SECOND);
+            world.run_for(2 * SECOND).unwrap();
+            outages.into_iter().for_each(|it| world.heal(it).unwrap());
+        };
+        assert_lasted(time_a_hold(&mut cluster(0, nodes), Duration::ZERO, story), 60..=67);
+    }
+}
+
+/// The same with steps and power cuts. The first watcher may still lead, and log an anchor. The two may be up together for a moment.
+#[test]
+fn so_is_it_if_another_node_watches_a_second_step() {
+    let spans = [0, 100, 1000].into_iter().flat_map(|alone| [0, 150, 1200].map(|together| (alone * MS, together * MS)));
+    for (place, (alone, together)) in spans.flat_map(|spans| [(0, spans), (1, spans)]) {
+        let story = |world: &mut World| {
+            let mut nodes = roles(world);
+            nodes.rotate_left(place);
+            let outages = [nodes[1], nodes[2]].map(|node| unplug(world, node));
+            world.run_for(alone).unwrap();
+            set_clocks(world, &nodes, 100_000);
+            world.run_for(3 * SECOND).and_then(|()| world.heal(outages[0])).unwrap();
+            world.run_for(together).unwrap();
+            let outage = unplug(world, nodes[0]);
+            world.run_for(3 * SECOND).unwrap();
+            set_clocks(world, &nodes, 200_000);
+            world.run_for(3 * SECOND).unwrap();
+            [outage, outages[1]].into_iter().for_each(|it| world.heal(it).unwrap());
+        };
+        println!("node {place} is alone after {alone:?}, and with the next for {together:?}");
+        assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=70);
+    }
+}
+
+/// Bug 2333. Two machines have booted, and read the fence, before the note is there. The third boots once its watcher is gone.
+#[test]
+fn so_is_it_if_the_note_is_stored_just_after_the_others_have_started() {
+    let story = |world: &mut World| {
+        let holders = holders(world);
+        let watcher = (0..4).find(|node| !holders.contains(node)).unwrap();
+        let outages = Vec::from_iter(holders.iter().map(|&node| unplug(world, node)));
+        leap_all(world, 40 * SECOND);
+        outages[..2].iter().for_each(|&it| world.heal(it).unwrap());
+        world.run_for(4 * SECOND).and_then(|()| world.inject(kill(watcher))).unwrap();
+        world.heal(outages[2]).unwrap();
+    };
+    assert_lasted(time_a_hold(&mut cluster(0, 4), Duration::ZERO, story), 60..=66);
 }
 
 #[test]
