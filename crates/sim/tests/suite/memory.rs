@@ -173,7 +173,7 @@ fn a_backlog_of_payments_with_fees_is_written_in_parts_that_a_node_has_memory_fo
     let outage = world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
     for number in 100..150 {
         let fees = Vec::from_iter((2..5).map(|to| Fee { to: to.into(), amount: 1.try_into().unwrap() }));
-        let payment = pay(&world, number, Terms { fees: fees.into(), ..Terms::default() });
+        let payment = pay(&world, number, Terms { fees, ..Terms::default() });
         assert!(succeeds(&mut world, payment));
     }
     world.heal(outage).and_then(|()| world.run_for(30_000 * MS)).unwrap();
