@@ -2457,3 +2457,27 @@ Nobody else has read these yet.
 | The drill's `reboot`, and so every scenario and test that has one | It stops the process when the fault lands, and kills it only when the machine returns or the load ends. It used to kill it at once. No limit has changed. | A kill closes the sockets, which tells the other nodes at once. A power cut tells nobody, so this is **stricter.** The kernel still acknowledges packets, so no connection times out meanwhile. |
 
 Figures for a zone's loss of power from before this are those of a kill, and too good: in [zones](../decisions/zones.md), [scribes](../decisions/scribes.md#the-rival-four-of-six) and [faults at full size](../measurements/faults-at-full-size.md). No second reader has checked this change yet.
+
+## With the fixes of look-ups and holds
+
+Nobody else has read these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| The seeds `slow-store` and `single-slow-store` | A round of a look-up reads eight parts at once, and waits for the slowest. It read them in turn. That is **easier**: with the same nodes, 20 seeds of 100 were late before, and 11 of 300 after. | `Reader::read_all` has eight under way, so the seeds timed a reader that does not exist. They still lack its cache. |
+| The judge of `single` and `single-slow-store` | A call that is answered within its usual limit passes, however long ago the power came back. That is slightly **easier**. | A call of 0.5 s that began 4.9 s after the power's return was failed for taking 5.4. |
+| `known_bug_1321_*` | Its story among 12 nodes, and among 40, is an ordinary test. It now has 101, and is a long one. | The bug is fixed up to 100. |
+| `holds/measure/tests.rs` | A restart changes a stopwatch's stretch by more than a gap does. | So does a real one, and the fix of bug 2330 goes by that. |
+| The simulator's clocks | They have [chimes](../decisions/chimes.md). | They are new. |
+| The bucket in `crates/archive/tests/stores/memory.rs` | It deletes every key of a request. | It took only the first. |
+
+## Freezes on a node that is pressed for memory
+
+`a_node_that_is_pressed_for_memory_gets_nothing_that_lasts_*` demanded that a first freeze be refused at seven eighths of `--memory`, which was bug 2251. It now demands that at fifteen sixteenths.
+`an_account_has_few_names_of_caps_*` expects 8 bytes more for each name. A third of the packs in the ledger's random histories are terse ones, which deals their seeds afresh.
+## Versions after a restore, and known bugs that are fixed
+
+- `no_row_undoes_a_change_of_the_restored_ledger_*` no longer compares the versions of the account that the list brings back, and the list's rows have no `--times`. The version's leap has taken that column's place, and `nor_does_a_callers_duplicate_of_a_lost_thaw` checks what it was for.
+- The known bugs' tests of 113, 2050, 2053, 2101, 2171 and 2242 are ordinary ones. That of 2050 waits for the usual minute instead of 20 s, since the fix waits for 20. That of 2101 makes 5 attempts that must all hold, instead of 30 of which one could show the bug. That of 2053 has a second node, a store with a limit, and a check of each sign.
+- The planted bugs `delayed-thaw-is-applied` and `restored-shard-grows-by-one` follow their lines.
+- `waybills_are_dated_like_their_entries_though_clocks_are_behind` demanded that a cut's beginning keep the true time after all clocks and the store's had stepped back. That is the very history of bug 2378, in which the earlier time is the true one. It now demands the earlier time, within the same 5 s. The waybill's own time is judged as before.

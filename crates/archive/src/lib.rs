@@ -28,6 +28,7 @@ mod late_revocations;
 mod leaps;
 mod lineage;
 mod listings;
+mod live_admins;
 mod location;
 mod lookout;
 mod lost_fence;
@@ -43,6 +44,7 @@ mod packs;
 mod pages;
 mod reader;
 mod rebuilds;
+mod reel;
 mod remade;
 mod revocations;
 mod rules;
@@ -81,6 +83,7 @@ use crate::{
     reader::Reader,
     store::Store,
 };
+pub use completeness::KnownFiles;
 pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
 pub use listings::LISTING_TIMEOUT;
@@ -285,6 +288,16 @@ impl Archive {
     /// Reads several parts at once, and gives them in the same order. It fails if any of them does.
     pub async fn read_all(&self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Error> {
         self.reader.read_all(parts).await
+    }
+
+    /// Whether look-ups of refunds have gone through forks that have no summary yet.
+    pub fn lacks_summaries(&self) -> bool {
+        self.reader.lacks_summaries()
+    }
+
+    /// Stores those summaries, so that later look-ups need not.
+    pub async fn summarise(&self) -> Result<(), Error> {
+        self.reader.summarise().await
     }
 }
 

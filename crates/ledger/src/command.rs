@@ -81,6 +81,8 @@ pub enum Command {
     SetLabels(Box<crate::SetLabels>),
     /// Each of these keys' buckets keeps a fingerprint of the ids after this date that it forgets, or of none. Since format 6.
     KeepFingerprints(Vec<(Key, Option<Timestamp>)>),
+    /// `Order`, but the subjects that have no text are withdrawn. Since format 7.
+    Supersede(BTreeMap<Bytes, Option<Bytes>>),
 }
 
 /// What a leader has found out about the time of one hold.
@@ -247,6 +249,8 @@ pub enum Step {
     PackPatch { handoff: Handoff, imported: u64, records: u32, sound: BTreeSet<u32> },
     /// Receiver: `Import`, but a parcel that opens a copy leaves the staged records in place. Since format 5.
     Patch { handoff: Handoff, parcel: Parcel },
+    /// Giver: `Pack`, and from now on its parcels leave out the changes that later ones undo. Since format 7.
+    PackTersely { handoff: Handoff, imported: u64, records: u32 },
 }
 
 impl From<Step> for Command {

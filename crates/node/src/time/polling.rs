@@ -67,14 +67,18 @@ impl Clock {
     /// Likewise, and has it come soon.
     pub fn want_poll(&mut self, nodes: impl IntoIterator<Item = Addr>) {
         self.include_in_polls(nodes);
+        // The first poll after a restart may show an outage.
+        if std::mem::take(&mut self.leaps.has_restarted) {
+            self.want_leaps();
+        }
         if self.polls.open.is_none() {
             self.want_urgent_check();
         }
     }
 
-    /// Has the next look at the fence read the [leaps](super::leaps) there, unless this run has.
+    /// Has the next look at the fence read the [leaps](super::leaps) there, and come soon.
     pub fn want_leaps(&mut self) {
-        self.leaps.are_wanted = true;
+        self.leaps.want(self.read_at);
     }
 
     /// What the next look must do besides.
@@ -83,7 +87,7 @@ impl Clock {
     }
 
     pub fn hear_leaps(&mut self, kept: Vec<Leap>) {
-        self.leaps.hear(kept);
+        self.leaps.hear(kept, self.seen());
     }
 
     /// Has the next poll stand for the whole cluster.
@@ -117,6 +121,6 @@ impl Clock {
             let [low, high] = [store.time.low, store.time.high].map(|origin| then(origin.plus(self.read_at)));
             Interval { low, high }
         });
-        Poll { store, date: self.date(self.read_at).map(then), leaps: self.leaps.kept.clone(), ..poll }
+        Poll { store, date: self.date(self.read_at).map(then), leaps: self.leaps.read_since(poll.at), ..poll }
     }
 }

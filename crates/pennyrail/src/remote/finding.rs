@@ -125,13 +125,11 @@ pub struct SetLabels {
     /// Only if its labels are at this version [default: the one that a read finds]
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
-    #[command(flatten)]
-    times: super::freezing::Times,
 }
 
 impl Action for SetLabels {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let SetLabels { account, labels, clear, if_version, times } = self;
+        let SetLabels { account, labels, clear, if_version } = self;
         let missing = || Problem::no_such_account(account);
         let labelling = if labels.is_empty() && !clear {
             if if_version.is_some() {
@@ -144,11 +142,10 @@ impl Action for SetLabels {
                 Some(version) => version,
                 None => client.labels_version(account).await?.ok_or_else(missing)?,
             };
-            let (earlier, last) = times.from(version);
-            for version in earlier {
-                client.set_labels(account, labels.clone(), version).await?.ok_or_else(missing)?;
+            Labelling {
+                version: client.set_labels(account, labels.clone(), version).await?.ok_or_else(missing)?,
+                labels,
             }
-            Labelling { version: client.set_labels(account, labels.clone(), last).await?.ok_or_else(missing)?, labels }
         };
         let labels = Some(quoted(&labelling.labels)).filter(|it| !it.is_empty()).unwrap_or("no labels".into());
         let text = format!("account {account} has {labels}, at version {}", labelling.version);
@@ -191,8 +188,14 @@ impl Action for Find {
         let period = parse::period(self.since.as_deref(), self.until.as_deref())?;
         let term =
             term.or(self.rejected.map(SearchTerm::Rejected)).expect("a search has no term, though one is required");
-        let search = PaymentSearch { term, accounts: self.among, period, before: self.cursor, limit: self.limit };
-        let view = view::FoundTransfers::from(client.find_payments(&search).await?);
+        let mut search = PaymentSearch { term, accounts: self.among, period, before: self.cursor, limit: self.limit };
+        let view = loop {
+            match client.find_payments(&search).await? {
+                // It has run out of time.
+                page if page.payments.is_empty() && page.next.is_some() => search.before = page.next,
+                page => break view::FoundTransfers::from(page),
+            }
+        };
         let mut lines = Vec::from_iter(view.transfers.iter().map(|it| {
             let view::FoundTransfer { id, status, code, from, to, amount, terms, time, .. } = it;
             let reason = code.map_or(String::new(), |code| format!(" ({code})"));

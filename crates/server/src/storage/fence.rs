@@ -20,7 +20,7 @@ use tokio::{
     task::JoinHandle,
     time::{sleep, timeout},
 };
-use wire::{ClusterId, Rebuilt};
+use wire::{ClusterId, Format, Rebuilt};
 
 use super::{revocations::RevocationKeeper, unfenced::Unfenced};
 use crate::{
@@ -40,7 +40,10 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// See [`node::ArchiveTask::LookAtFence`].
 pub struct Look {
     pub cluster: ClusterId,
+    pub format: Format,
     pub since: Now,
+    /// See [`node::Node::date`].
+    pub date: Option<Timestamp>,
     pub leaps: Option<LeapErrand>,
     /// What the node's clocks are [read](crate::clock::read) with.
     pub clocks: (Instant, i64),
@@ -104,7 +107,7 @@ pub fn spawn(
     let (sender, looks) = channel();
     thread::Builder::new().name("fence".into()).spawn(move || {
         // One that hangs is not joined by another.
-        let mut sharing = None::<JoinHandle<()>>;
+        let mut sharing = None::<(Option<ledger::Leap>, JoinHandle<()>)>;
         for look in looks {
             let Look { since, clocks, cut, .. } = look;
             let (found, bearings) = (watch.lookout.fence().map(Fence::for_task), watch.bearings(&look).ok());
@@ -132,19 +135,25 @@ pub fn spawn(
             let link = watch.lookout.fence().filter(|_| has_read).map(Fence::state).or(watch.lookout.last_read());
             let found = link.filter(|_| has_lease).map(FenceState::rebuilds);
             tell(ArchiveResult::Rebuilds { since: since.elapsed, found });
-            let errand = look.leaps.filter(|_| verdict.is_ok() && sharing.as_ref().is_none_or(JoinHandle::is_finished));
-            if let Some(shared) = errand.and_then(|it| watch.lookout.share_leaps(it.new)) {
+            // A new note must not wait behind a read of a place that hangs.
+            let is_due = |new: &_| sharing.as_ref().is_none_or(|(old, task)| task.is_finished() || old != new);
+            if let Some(new) = look.leaps.map(|it| it.new).filter(|new| verdict.is_ok() && is_due(new))
+                && let Some(shared) = watch.lookout.share_leaps(new)
+            {
                 let tell = tell.clone();
-                sharing = Some(runtime.spawn(async move { _ = shared.await.map(ArchiveResult::Leaps).map(tell) }));
+                let task = runtime.spawn(async move { _ = shared.await.map(ArchiveResult::Leaps).map(tell) });
+                sharing = Some((new, task));
             }
             let shown = runtime.block_on(watch.read_clock(since, has_read));
-            // One node's wrong clock must not vouch for the future.
-            let at = shown.as_ref().map_or(since.wall, |it| *it.start());
+            // A standby compares it with the log's dates. One node's wrong clock must not vouch for the future.
+            let at = look.date.or(shown.as_ref().map(|it| *it.start())).unwrap_or(since.wall);
             tell(ArchiveResult::StoreTime { since, shown });
             if has_lease {
                 let cover = cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
                 verdict = runtime
-                    .block_on(watch.lookout.leave_sign(SignOfLife { at, cover, secrets: Some(secrets_tag) }))
+                    .block_on(
+                        watch.lookout.leave_sign(SignOfLife { at, cover, secrets: Some(secrets_tag) }, look.format),
+                    )
                     .and(verdict);
             }
             let revoked = watch.lookout.take_revoked();
