@@ -275,3 +275,27 @@ impl ConnectionPermit {
         &self.token
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Credentials;
+
+    #[test]
+    fn a_pass_stands_for_the_first_token_until_either_ends() {
+        let (pass, grant) = (Secret::from("pass"), Grant::unlimited("first"));
+        let first = Token { fingerprint: fingerprint(&"first".into()), grant, revoked: false };
+        let (credentials, first_token) = (Credentials::new("nodes"), Some(first.clone()));
+        let membership = Membership { credentials, first_token, pass: Some(pass.clone()), ..Membership::default() };
+        let admit_after = |change: &dyn Fn(&Keyring)| {
+            let keyring = Keyring::new(&membership);
+            keyring.learn([&first].into_iter(), true);
+            change(&keyring);
+            keyring.admit(&pass, 100).map(|permit| permit.token().id)
+        };
+        let revoked = Token { revoked: true, ..first.clone() };
+        assert_eq!(admit_after(&|_| ()), Ok(first.fingerprint.into()));
+        assert_eq!(admit_after(&Keyring::end_pass), Err(Refusal::Denied(Denial::UnknownToken)));
+        assert_eq!(admit_after(&|it| it.learn([&revoked].into_iter(), true)), Err(Refusal::Denied(Denial::Revoked)));
+    }
+}

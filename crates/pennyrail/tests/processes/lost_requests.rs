@@ -302,6 +302,11 @@ fn the_lost_key_of_a_caller_with_a_fast_clock_is_held_back() {
     bench.cluster.nodes[0].start().unwrap();
     eventually(|| bench.run(["audit"]).status.success().then_some(()));
     assert!(!bench.run(pay.split(' ').chain(["--timeout=1s"])).status.success(), "a lost key was judged afresh");
+
+    let is_shown = || String::from_utf8(bench.run(["status", "--json"]).stdout).unwrap().contains("keys_held_back");
+    eventually(|| (is_shown() && crate::status::total(&bench, "held_back_shards") == 1.0).then_some(()));
+    said(bench.run(["resume", "--timeout=60s"]));
+    assert!(!is_shown());
 }
 
 /// Bug 2242. A program sends every row, and does not stop at the first that is refused. Only account 11 has changed since the restore.

@@ -373,6 +373,10 @@ impl World {
         self.hosts[node].process.as_ref().map(|process| process.node.status())
     }
 
+    pub fn backlogs(&self, node: usize) -> Option<wire::Backlogs> {
+        self.hosts[node].process.as_ref().map(|process| process.node.backlogs())
+    }
+
     pub fn scribing(&self, node: usize) -> Option<wire::Scribing> {
         self.hosts[node].process.as_ref().map(|process| process.node.scribing())
     }

@@ -1220,6 +1220,20 @@ fn a_hold_is_whole_though_every_clock_jumps_ahead_for_good() {
 }
 
 #[test]
+fn a_hold_that_outlasts_its_date_is_shown_as_overdue_until_it_ends() {
+    let overdue = |world: &World| world.nodes().map(|node| world.backlogs(node).unwrap().overdue_holds).sum::<u64>();
+    let story = |world: &mut World| {
+        assert_eq!(overdue(world), 0);
+        leap_all(world, HOUR_MS);
+        world.run_for(Duration::from_secs(10)).unwrap();
+        assert_eq!(overdue(world), 1);
+    };
+    let mut world = cluster(0, 3);
+    assert_lasted(time_a_hold(&mut world, Duration::ZERO, story), 60..=63);
+    assert_eq!(overdue(&world), 0);
+}
+
+#[test]
 fn a_hold_is_on_time_after_an_outage_of_every_node() {
     for nodes in [3, 40] {
         let story = |world: &mut World| restart_all(world, |_| ());
