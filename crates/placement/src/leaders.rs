@@ -137,7 +137,7 @@ pub fn balance(
 /// Hands over to the fittest follower, and then the one that is furthest on, for a leader that must go whether or not one is ready.
 pub fn abdicate(reason: &str, group: &GroupView, view: &View) -> Option<Handover> {
     let unfitness = |voter: &VoterView| match view.peers.report(&voter.member.addr) {
-        Some(peer) => Unfitness::new(peer.condition, !peer.reaches_archive),
+        Some(report) => Unfitness::new(report.condition, !report.reaches_archive),
         None => Unfitness::new(Condition::Fit, false),
     };
     let successor = group.successors().min_by_key(|voter| (unfitness(voter), voter.entries_behind))?;
