@@ -2,10 +2,13 @@
 //! founder's folder would found the cluster again, with other groups for the same keys.
 //!
 //! **Invariant:** a node runs on a founded folder only once `leases/founded` names that founding. The note is created once.
+//!
+//! **Invariant:** if there is such a note, no node joins before `leases/joined` exists. A founder that has rebooted goes on by that.
 
 use crate::{Archive, Error};
 
 const FOUNDED: &str = "leases/founded";
+const JOINED: &str = "leases/joined";
 /// What only nodes write. These show a cluster that an earlier version has founded, which left no note.
 const TRACES: [&str; 4] = ["backups", "history", "log", "marks"];
 
@@ -15,6 +18,22 @@ impl Archive {
         self.check_owner().await?;
         let is_ours = self.store.create(&FOUNDED.into(), format!("{founding:016x}\n").into()).await?;
         is_ours.then_some(()).ok_or_else(|| Error::Founded(self.location.clone()))
+    }
+
+    /// Whether no node but its founder has ever been in this cluster. That is unknown of one that an earlier version has founded.
+    pub async fn is_unjoined(&self) -> Result<bool, Error> {
+        let (founded, joined) = (FOUNDED.into(), JOINED.into());
+        let (founded, joined) = tokio::try_join!(self.store.get(&founded), self.store.get(&joined))?;
+        Ok(founded.is_some() && joined.is_none())
+    }
+
+    /// Says whose this archive is, to a node that is about to join this cluster if it is its own.
+    pub async fn admit(&self) -> Result<u64, Error> {
+        let (owner, is_first) = tokio::try_join!(self.owner(), self.is_unjoined())?;
+        if is_first && owner == self.cluster() {
+            self.store.create(&JOINED.into(), "A second node may have joined.\n".into()).await?;
+        }
+        Ok(owner)
     }
 
     /// Fails with [`Error::Founded`] if this is the cluster's archive, and a node may have run.

@@ -146,8 +146,10 @@ pub enum ArchiveTask {
     /// Checks that the archive is the one that the cluster was founded with, and that it would take a log mark.
     Check,
     /// Asks which cluster the archive belongs to, for a node that has joined none. The effect names the cluster that has
-    /// welcomed the node.
+    /// welcomed the node. If it is that one's, it is first told that a node may join.
     FindOwner,
+    /// Asks whether any node may have joined the cluster's founder.
+    FindJoiner,
     /// Asks the fence for a lease that begins at `since`.
     LookAtFence {
         since: Now,
@@ -249,6 +251,8 @@ pub enum ArchiveResult {
     FirstStart(Lease),
     /// None if the archive could not be read, or belongs to nobody.
     Owner(Option<ClusterId>),
+    /// None if the archive could not be read.
+    Joiner(Option<bool>),
     /// It names the write's first file, and is `Ok` only once all are durable. After an error any of them may exist.
     Written(FileId, Result<(), String>),
     MarkWritten(ArchiveMark, Result<(), String>),

@@ -103,6 +103,13 @@ impl Consensus {
         self.leads() && (wait.as_secs() >= 1 || voter != self.id() && is_behind())
     }
 
+    /// The fewest voters whose election can be unanimous. Most of a full roster will do, unless it may have grown since.
+    pub(super) fn least_unanimous_size(&self, env: &Env) -> usize {
+        let (full, size) = (usize::from(env.min_voters()), self.roster.voters.len());
+        let is_most = size < full && 2 * size > full && self.last_roster().voters.len() == size;
+        if is_most { size } else { full }
+    }
+
     pub fn can_change_roster(&self) -> bool {
         self.can_propose() && !self.raw.raft.has_pending_conf()
     }

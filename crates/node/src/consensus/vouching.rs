@@ -10,8 +10,8 @@
 //! A voter that stays away may be [exempted](super::exemption).
 //!
 //! That argument needs a full roster. The first group grows from one voter, and an old copy of a short roster may
-//! hold nobody who remembers what a longer one committed. So a short roster is never unanimous: after a power cut
-//! in those first moments, the operator must say whom to trust.
+//! hold nobody who remembers what a longer one committed. So a short roster is unanimous only if it is most of a full
+//! one, and the candidate's log has no longer one. `replica::set::refounding` sees to a founder that is still alone.
 //!
 //! It also needs every voter to have been there all along. A node that has slept through a merge or a move keeps a
 //! roster that its group has left behind, and the fault model no longer bounds the harm to those disks. So **a replica

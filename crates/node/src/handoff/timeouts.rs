@@ -19,3 +19,6 @@ const _: () = {
     // One lost call does not end the wait for a small seal.
     assert!(RPC_TIMEOUT.as_millis() + IDLE_INTERVAL.as_millis() < CONVERGE_TIMEOUT.as_millis());
 };
+
+/// A split's new group that has been silent for this long since the seal is sought on other nodes too. It is two failovers.
+pub(super) const SEARCH_AFTER: Duration = Duration::from_secs(2);

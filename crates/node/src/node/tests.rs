@@ -4,10 +4,13 @@
 use std::time::Duration;
 
 use ledger::{Epoch, GroupId, Handoff, Key, Marker, Prefix, Receiver};
-use wire::{Birth, Boot, ClusterConfig, ClusterId, Create, Member, RaftEntry, ReplicaId, Roster, Trust};
+use wire::{
+    BackupName, Birth, Boot, ClusterConfig, ClusterId, Create, Member, Origin, Packet, PeerMessage, RaftEntry,
+    ReplicaId, Roster, TokensVersion, Trust,
+};
 
 use crate::{
-    Node, Recovery,
+    ArchiveResult, Effect, Event, Lease, Node, Now, Recovery,
     env::wal::{HardState, Record, encode},
     testing,
 };
@@ -113,4 +116,38 @@ fn a_node_that_is_restored_with_its_memory_draws_other_ids() {
         std::collections::BTreeSet::from_iter((0..100).map(|_| rand::RngCore::next_u64(&mut node.cx.env.rng)))
     };
     assert!(ids(5) == ids(5) && ids(5).is_disjoint(&ids(6)));
+}
+
+/// Bug 1040. The lease of its last run, or a peer's, may come before the last revocations of the cluster that it replaces.
+#[test]
+fn a_replacements_first_lease_comes_only_with_the_revocations() {
+    let is_leased_by = |origin, offer: &dyn Fn(&mut Node, u64)| {
+        let mut recovery = Recovery::default();
+        recovery.replay(&encode(&Record::Joined(ClusterConfig { origin, ..testing::CLUSTER }))).unwrap();
+        let mut node = testing::start(testing::config("n1"), recovery).unwrap();
+        node.handle(Now::default(), Event::Packet("n2".into(), testing::packet(Vec::new())));
+        let sent = node.turn(Now { elapsed: Duration::from_millis(10), ..Now::default() }).flat_map(|it| match it {
+            Effect::Send(_, packet) => packet.messages,
+            _ => Vec::new(),
+        });
+        let mut questions = sent.filter_map(|it| if let PeerMessage::WhatLease(it) = it { Some(it) } else { None });
+        let question = questions.next().expect("it has asked for no lease");
+        drop(questions);
+        offer(&mut node, question);
+        node.handle(Now::default(), Event::Archive(ArchiveResult::Lease(Err(String::new()))));
+        node.turn(Now { elapsed: Duration::from_millis(50), ..Now::default() }).for_each(drop);
+        node.cx.lease.is_held()
+    };
+    let recall = |node: &mut Node, _| {
+        let kept = Lease::new(Now::default(), wire::DEFAULT_LEASE);
+        node.handle(Now::default(), Event::Archive(ArchiveResult::KeptLease(kept)))
+    };
+    let lend = |node: &mut Node, question| {
+        let loan = PeerMessage::ThisLease { question, left: wire::DEFAULT_LEASE, length: wire::DEFAULT_LEASE };
+        let tokens = TokensVersion { changes: 1, digest: 1 };
+        node.handle(Now::default(), Event::Packet("n2".into(), Packet { tokens, ..testing::packet(vec![loan]) }))
+    };
+    let replacement = Origin::Replacement(BackupName(ledger::Timestamp(1)));
+    assert_eq!([Origin::Empty, replacement].map(|origin| is_leased_by(origin, &recall)), [true, false]);
+    assert_eq!([Origin::Empty, replacement].map(|origin| is_leased_by(origin, &lend)), [true, false]);
 }

@@ -84,6 +84,7 @@ impl Node {
                 replica.group.consensus.join_heartbeat();
             }
         }
+        self.refounding.tick(&self.replicas, &mut cx.env);
         load::probe_links(cx);
         self.other_zones.tick(self.http.connections > 0, &self.replicas, cx);
         cx.lease.leap_errand = cx.clock.leap_errand();

@@ -321,8 +321,8 @@ fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_a
     });
 }
 
-#[test]
-fn it_asks_for_trust_when_the_founder_has_rebooted_before_others_joined() {
+/// Founds a cluster of three, whose founder reboots before any other node has started.
+fn reboot_a_founder(has_had_joiner: bool) -> (Bench, Running) {
     let mut bench = Bench::start(1);
     let node = &mut bench.cluster.nodes[0];
     node.wipe().unwrap();
@@ -331,8 +331,24 @@ fn it_asks_for_trust_when_the_founder_has_rebooted_before_others_joined() {
     fs::remove_dir_all(bench.dir.path().join("archive")).unwrap();
     assert!(run(["init", "--data", &data, "--listen", &addr]).status.success());
     node.lose_power().unwrap();
+    if has_had_joiner {
+        fs::write(bench.dir.path().join("archive/leases/joined"), "").unwrap();
+    }
     let command = ["node", "--data", &data, "--listen", &addr, "--http", &http];
-    let _founder = Running::spawn(Command::new(PROGRAM).args(command).stderr(Stdio::null()));
+    (bench, Running::spawn(Command::new(PROGRAM).args(command).stderr(Stdio::null())))
+}
+
+#[test]
+fn a_founder_that_has_rebooted_before_others_joined_needs_no_trust() {
+    let (bench, _founder) = reboot_a_founder(false);
+    expect(&bench, &["too_few_nodes"]);
+}
+
+#[test]
+fn it_asks_for_trust_when_a_founder_is_alone_though_another_node_may_have_joined() {
+    let joined = |nodes| Bench::start(nodes).dir.path().join("archive/leases/joined").exists();
+    assert_eq!([1, 2].map(joined), [false, true]);
+    let (bench, _founder) = reboot_a_founder(true);
     expect(&bench, &["needs_trust"]);
     eventually(|| String::from_utf8(bench.run(["trust"]).stdout).ok().filter(|said| said.contains("1 replica may")));
     expect(&bench, &["too_few_nodes"]);

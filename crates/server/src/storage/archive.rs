@@ -495,8 +495,16 @@ impl Store {
                 let find = async { self.archive(cluster)?.rebuilds().await };
                 ArchiveResult::Rebuilds { since, found: self.within(TASK_TIMEOUT, find).await.ok() }
             }
+            ArchiveTask::FindJoiner => {
+                let find = async {
+                    let archive = self.archive(cluster)?;
+                    archive.verify().await?;
+                    archive.is_unjoined().await.map(|is_unjoined| !is_unjoined)
+                };
+                ArchiveResult::Joiner(self.within(TASK_TIMEOUT, find).await.ok())
+            }
             ArchiveTask::FindOwner => {
-                let find = async { self.welcoming(cluster)?.owner().await };
+                let find = async { self.welcoming(cluster)?.admit().await };
                 ArchiveResult::Owner(self.report(find.await).ok().map(ClusterId))
             }
             ArchiveTask::Write { files, mark, .. } => {

@@ -183,7 +183,11 @@ impl World {
             ArchiveTask::FindRebuilds { since } => {
                 ArchiveResult::Rebuilds { since, found: result.is_ok().then(|| self.leases.rebuilds()) }
             }
-            ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
+            ArchiveTask::FindOwner => {
+                self.may_be_joined |= result.is_ok();
+                ArchiveResult::Owner(result.is_ok().then_some(self.cluster))
+            }
+            ArchiveTask::FindJoiner => ArchiveResult::Joiner(result.is_ok().then_some(self.may_be_joined)),
             // A reverted machine draws the same names again. The real store refuses one that is taken by other contents.
             ArchiveTask::Write { files, .. }
                 if (self.invariants.are_void || self.harm.was_reverted(node))
@@ -346,6 +350,7 @@ impl World {
         match task {
             ArchiveTask::Check
             | ArchiveTask::FindOwner
+            | ArchiveTask::FindJoiner
             | ArchiveTask::LookAtFence { .. }
             | ArchiveTask::WriteMark { .. }
             | ArchiveTask::ReadMarks(..)
@@ -376,7 +381,10 @@ impl World {
     fn rng_for(&mut self, task: &ArchiveTask) -> &mut SmallRng {
         if matches!(
             task,
-            ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) | ArchiveTask::FindRebuilds { .. }
+            ArchiveTask::LookAtFence { .. }
+                | ArchiveTask::KeepAtFence(_)
+                | ArchiveTask::FindRebuilds { .. }
+                | ArchiveTask::FindJoiner
         ) {
             &mut self.leases.rng
         } else if matches!(
@@ -421,6 +429,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
         ArchiveTask::RecordRebuilds(_) => ArchiveResult::RebuildsRecorded(Err(fenced())),
         ArchiveTask::FindOwner
+        | ArchiveTask::FindJoiner
         | ArchiveTask::FindRebuilds { .. }
         | ArchiveTask::ReadMarks(..)
         | ArchiveTask::ReadLogMark(_)

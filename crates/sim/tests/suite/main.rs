@@ -22,6 +22,7 @@ mod feed;
 mod fees;
 mod fixtures;
 mod forks;
+mod founding;
 mod growth;
 mod head_starts;
 mod heavy_handoffs;

@@ -130,3 +130,15 @@ fn known_bug_621_a_shard_serves_after_a_machine_returns_empty_though_the_archive
     world.inject(wipe).and_then(|it| world.heal(it)).unwrap();
     assert!(pays_within(30 * SECOND, &mut world), "the shard waits beside an empty disk");
 }
+
+/// A mark is two requests in turn. The first is under way before the voter counts as out.
+#[test]
+#[should_panic(expected = "payments have stopped")]
+fn known_bug_931_a_reboot_beside_a_very_slow_archive_stops_payments_for_five_seconds_at_most() {
+    for seed in 0..10 {
+        let (mut world, [.., node]) = cluster(seed);
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: 6 * SECOND, failing: 0.0 }).unwrap();
+        world.inject(Fault::Crash { node, loses_power: true, damage: None }).and_then(|it| world.heal(it)).unwrap();
+        assert!((0..3).all(|_| pays_within(5 * SECOND, &mut world)), "payments have stopped");
+    }
+}

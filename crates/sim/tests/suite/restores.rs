@@ -245,3 +245,14 @@ fn a_restored_shard_delivers_receipts_of_both_streams_though_it_led_while_they_w
     let (_, delivered) = await_leader("delivered all", &|it| it.replica == loading.replica && it.receipts == 0);
     assert!(delivered - loaded < SECOND);
 }
+
+#[test]
+fn the_first_machine_may_reboot_before_the_others_start() {
+    let old = backed_up();
+    let backup = old.backups().next().unwrap();
+    let mut world = World::restore(&old, backup, Shape::plain(NODES), &mut SmallRng::seed_from_u64(0)).unwrap();
+    let unplug = |node| Fault::Crash { node, loses_power: true, damage: None };
+    let cuts = Vec::from_iter((0..NODES).map(|node| world.inject(unplug(node)).unwrap()));
+    cuts.into_iter().try_for_each(|cut| world.heal(cut)).and_then(|()| world.run_for(20 * SECOND)).unwrap();
+    assert_loaded(&mut world);
+}

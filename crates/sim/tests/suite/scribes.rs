@@ -8,7 +8,7 @@ use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use rayon::prelude::*;
 use sim::{Damage, Failure, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Incomplete, Intent, RebuildProgress, Role};
+use wire::{Incomplete, Intent, Note, RebuildProgress, Role};
 
 use crate::{
     archive_access::{cut, leader, open_account, pay},
@@ -336,6 +336,24 @@ fn nor_does_its_crew_commit_their_dismissal() {
         world.allow_forks();
         world.revert_machine(follower, cluster(seed)?.0).and_then(|()| world.heal(lag))?;
         pays(&mut world).map(|_| world)
+    });
+}
+
+/// The rest of bug 1500. The winner may be an old copy, and so commits its first entry on a mere reading of the newest mark.
+#[test]
+fn nor_does_a_winner_in_doubt() {
+    assert_spends_once(|seed| {
+        let (mut world, voters, scribes) = cluster(seed)?;
+        scribes.into_iter().try_for_each(|node| crash(&mut world, node).map(drop))?;
+        world.run_for(950 * MS).and_then(|()| world.inject(Fault::Lag(voters[2])))?;
+        let is_dismissal = |note: &Note| matches!(note, Note::Decided { reason, .. } if reason.starts_with("dismiss"));
+        while !world.take_notes().iter().any(|(_, note)| is_dismissal(note)) && world.step(Duration::MAX)? {}
+        world.run_for(20 * MS)?;
+        let cuts = voters.map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap());
+        heal(&mut world, cuts).and_then(|()| world.run_for(3 * SECOND))?;
+        let are_bound = voters.iter().all(|&node| scribes_at(&world, node).len() == 3);
+        assert!(are_bound, "with seed {seed} a bare majority has dismissed the scribes");
+        Ok(world)
     });
 }
 

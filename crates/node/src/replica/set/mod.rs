@@ -4,6 +4,7 @@ mod creation;
 mod gc;
 mod head_starts;
 pub(crate) mod overruling;
+pub(crate) mod refounding;
 mod reservations;
 mod trust;
 

@@ -143,10 +143,9 @@ impl goldenscript::Runner for Runner {
     }
 }
 
-/// The giver can send to it, but does not know where it is.
+/// Bug 122. The giver can send to it, but does not know where it is.
 #[test]
-#[should_panic(expected = "the split waits")]
-fn known_bug_122_a_repaired_new_group_is_found_though_it_can_send_to_none_of_the_givers() {
+fn a_repaired_new_group_is_found_though_it_can_send_to_none_of_the_givers() {
     let script = include_str!("../../../scripts/many-seeds/repaired-receiver-is-found-by-the-givers-followers");
     let script = script.replace("cut spares head\ncut spares deputy\n", "cut spares givers\n");
     let output = goldenscript::generate(&mut Runner::new(0), &script).unwrap();

@@ -126,3 +126,11 @@ fn out_of_reach_of_every_store_the_old_roster_pays_for_one_lease_at_most() {
 fn the_shard_is_repaired_once_such_a_roster_is_back_in_touch() {
     assert_pays_once(&return_after_a_lease(COPIES[0]));
 }
+
+/// The rest of bug 1210. This copy still leads, and so holds no election.
+#[test]
+fn so_it_is_if_the_copy_was_restored_with_its_memory() {
+    for role in ["survivor follower", "survivor leader"] {
+        assert_pays_once(&return_after_a_lease(COPIES[1]).replace("survivor follower", role));
+    }
+}

@@ -1,0 +1,64 @@
+//! Lets a founder that has rebooted go on with no operator, if no other node has ever joined it.
+//!
+//! **Invariant:** a sole voter is vouched for only if the archive has let no node join. Its group has then confirmed nothing.
+//!
+//! Its folder alone cannot show that, since a copy from that moment is the same a year later. It welcomes nobody until it knows, or
+//! the nodes that start beside it would spoil the answer.
+
+use std::time::Duration;
+
+use wire::Birth;
+
+use super::Replicas;
+use crate::{
+    ArchiveTask,
+    env::Env,
+    replica::{Replica, timeouts::SELF_CHECK_INTERVAL},
+};
+
+pub(crate) enum Refounding {
+    /// It may ask the archive from this time on.
+    Due(Duration),
+    Asking,
+    Ended,
+}
+
+impl Default for Refounding {
+    fn default() -> Refounding {
+        Refounding::Due(Duration::ZERO)
+    }
+}
+
+impl Replica {
+    fn is_rebooted_founder(&self, env: &Env) -> bool {
+        let consensus = &self.group.consensus;
+        !consensus.is_vouched()
+            && self.origin.birth == Birth::Root
+            && env.min_voters() > 1
+            && consensus.last_roster().members().count() == 1
+    }
+}
+
+impl Refounding {
+    pub fn may_welcome(&self, replicas: &Replicas, env: &Env) -> bool {
+        matches!(self, Refounding::Ended) || !replicas.values().any(|it| it.is_rebooted_founder(env))
+    }
+
+    pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
+        match *self {
+            Refounding::Due(_) if self.may_welcome(replicas, env) => *self = Refounding::Ended,
+            Refounding::Due(at) if env.now >= at => {
+                env.use_archive(ArchiveTask::FindJoiner);
+                *self = Refounding::Asking;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn answered(&mut self, may_be_joined: Option<bool>, replicas: &mut Replicas, env: &Env) {
+        *self = may_be_joined.map_or(Refounding::Due(env.now + SELF_CHECK_INTERVAL), |_| Refounding::Ended);
+        if may_be_joined == Some(false) {
+            replicas.values_mut().filter(|it| it.is_rebooted_founder(env)).for_each(|it| it.group.consensus.vouch());
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Machines reboot before the first shard has all its replicas.
+
+use std::time::Duration;
+
+use sim::{Damage, Failure, Fault, FaultId, Parties, Shape, World};
+
+use crate::{
+    archive_access::open_account,
+    reverted_machines::{assert_spends_once, crash, pays},
+    scribes::heal,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn unplug(world: &mut World, node: usize, damage: Option<Damage>) -> Result<FaultId, Failure> {
+    world.inject(Fault::Crash { node, loses_power: true, damage })
+}
+
+/// So many nodes run for a while, and then lose power. All are then switched on together.
+fn assert_serves_after_a_power_cut_of(running: usize, replicas: u8) {
+    assert_spends_once(|seed| {
+        let shape = Shape { replicas, ..Shape::plain(replicas.into()) };
+        let mut world = World::new(shape, seed, crate::fixtures::trace_level())?;
+        let mut faults = Vec::from_iter((running..replicas.into()).map(|node| crash(&mut world, node).unwrap()));
+        world.run_for(2 * SECOND)?;
+        faults.extend((0..running).map(|node| unplug(&mut world, node, None).unwrap()));
+        heal(&mut world, faults).and_then(|()| world.run_for(5 * SECOND))?;
+        let is_whole = world.nodes().all(|node| world.replicas(node).iter().any(|it| it.vouched));
+        assert!(is_whole, "with seed {seed} the shard waits for an operator");
+        world = open_account(world);
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve");
+        Ok(world)
+    });
+}
+
+#[test]
+fn a_founder_that_has_rebooted_alone_needs_no_operator() {
+    assert_serves_after_a_power_cut_of(1, 3);
+}
+
+#[test]
+fn nor_does_most_of_a_full_roster() {
+    assert_serves_after_a_power_cut_of(2, 3);
+    assert_serves_after_a_power_cut_of(3, 5);
+}
+
+/// Both may be old copies.
+#[test]
+#[should_panic(expected = "the shard waits for an operator")]
+fn known_bug_2421_nor_do_two_of_five() {
+    assert_serves_after_a_power_cut_of(2, 5);
+}
+
+/// It hears from no node that knows better.
+#[test]
+fn a_copy_of_the_founders_folder_from_before_anybody_joined_founds_nothing_again() {
+    assert_spends_once(|seed| {
+        let mut world = World::new(Shape::plain(5), seed, crate::fixtures::trace_level())?;
+        world.back_up(0);
+        world = open_account(world);
+        let holders = Vec::from_iter((1..5).filter(|&node| !world.replicas(node).is_empty()));
+        holders.into_iter().try_for_each(|node| crash(&mut world, node).map(drop))?;
+        let restore = unplug(&mut world, 0, Some(Damage::Rollback))?;
+        world.inject(Fault::Cut { from: Parties::NODES, to: Parties::node(0), both_ways: false })?;
+        world.heal(restore).and_then(|()| world.run_for(5 * SECOND))?;
+        let copy = &world.replicas(0)[0];
+        assert_eq!((copy.roster.voters.len(), copy.term), (1, 1), "with seed {seed} the copy has been elected");
+        Ok(world)
+    });
+}
