@@ -10,4 +10,4 @@
 
 **What lost.** To wait until the date itself had advanced. A date from a store that tells whole seconds goes back at each look, so an opening took over 3 s and a test failed.
 
-**Test.** Seed 4421 of `one_wrong_clock_dates_nothing_early_among_pauses_and_stalls` failed without the first fix. The second has no test of its own.
+**Test.** Seed 4421 of `one_wrong_clock_dates_nothing_early_among_pauses_and_stalls` failed without the first fix. `a_command_waits_out_an_uncertain_date_on_both_clocks` has the second.

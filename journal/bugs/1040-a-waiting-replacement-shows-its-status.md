@@ -11,7 +11,7 @@
 **Cause.** Status needs no lease, and a replacement may learn of such a revocation only at the end of its wait. Promise 19 says that a node which may have missed one takes no token.
 
 **The fix.** A node of a restored cluster takes no token until its first lease, which comes with the last revocations. It logs that it has had one, so a later run takes tokens though the fence is away.
-Two ways round were found by reading, and closed without a test of their own. A lease was borrowed a round trip before its lender's revocations came. And one was recalled from the witness after a crash that had lost them from the log.
+Two ways round were found by reading, and closed (`a_replacements_first_lease_comes_only_with_the_revocations`). A lease was borrowed a round trip before its lender's revocations came. And one was recalled from the witness after a crash that had lost them from the log.
 
 **What it cost.** During the wait, status needs the nodes' secret. A cluster that an earlier version restored logs nothing until its upgrade, so there a restarted node needs a lease first.
 

@@ -1,6 +1,6 @@
 # 122. A sealed split's new group was not repaired while it waited for its giver
 
-**Found by** a tester, on real processes, from a lead of a tester of the core. **Part of it is open.**
+**Found by** a tester, on real processes, from a lead of a tester of the core.
 
 **How it showed.** The giver lost its majority between its seal and the closing parcel, and stayed away for a minute. The new group lost two machines, 30 s apart, while three spares were idle.
 The giver came back with three whole copies of the frozen half, and could never hand them to anybody (G11, and so B18). An ordinary shard survives the same faults.
@@ -136,3 +136,8 @@ now drops such a doubt. One that was still owed would have come with that entry,
 
 **The attack on the last mend.** Another tester cut the power of a new group in 20 runs with 3 or 5 replicas, and activated it with the archive away among crashes and pauses. No read was served until the archive was back.
 In 4 runs on old copies of every folder nothing was served. An abort of a split whose doubt is deferred was not tried on real processes.
+
+## The rest is fixed
+
+A sealed giver that has not heard from its new group for 2 s now adds one other node, chosen at random, to each detour of the closing parcel. Among many nodes that takes about as many detours as there are nodes for each replica.
+The expected failure is now an ordinary test. It costs up to a third more of the detours' paced traffic, while a new group is silent.

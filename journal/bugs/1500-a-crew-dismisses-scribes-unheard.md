@@ -7,6 +7,6 @@
 **Cause.** Raft raises its commit index on a bare majority, and `within_backing` then takes back what lacks backing. It asked which scribes bind the log in between, when the dismissal seemed committed.
 The search missed it since a dismissal that the scribes can hear of also deletes their posts.
 
-**Fixed.** The index is put back first. A winner that commits its first entry on a mere reading of the mark could have committed a dismissal in the same way, and now needs two scribes for that. That part has no test.
+**Fixed.** The index is put back first. A winner that commits its first entry on a mere reading of the mark could have committed a dismissal in the same way, and now needs two scribes for that. `scribes::nor_does_a_winner_in_doubt` has that part.
 
 **Test.** `scribes::nor_does_its_crew_commit_their_dismissal`, and the planted `dismissal-counts-on-a-majority`.

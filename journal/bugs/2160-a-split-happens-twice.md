@@ -13,3 +13,13 @@
 **Cost.** One call and one entry of the giver's, while that packs its first parcel. The seal is no longer.
 
 At first the new group also withheld its consent until it had the answer. On starved machines that made each split 100 ms longer, and the longest wait of the steep dusk rose from 4.9 s to 5.6, over its test's limit. Putting the question ahead of the giver's payments changed nothing there, but is kept.
+
+## Before the upgrade
+
+Three ways to ask in format 6 were weighed, and none was built.
+
+| design | why not |
+| --- | --- |
+| `Cut`, which goes through the giver's log | Its answer has the prefix and no epoch. A shard that has been split and merged again passes, which is this very story. |
+| `Cut`, and then `Load` for the marker | `Load` needs no commit, so a sleeping leader of the giver answers it. It would add two round trips to each split, for half of the gap. |
+| The new question, once every node's record supports format 7 | A node may go back until the upgrade, and its record trails. No build may meet what it cannot read. |

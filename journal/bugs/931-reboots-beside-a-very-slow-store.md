@@ -7,6 +7,8 @@
 **Traced** on six real nodes, with crews. A mark is two requests in turn, so 6 s. A commit's mark was under way before the voter counted as out, and each step of its replacement then took another, since a crew was recorded only under a settled roster.
 Payments waited 14 s, and once over 30. A crew may now be recorded during a replacement, and with the first mark that is due.
 
-**Open,** with no test. A first mark that is too early still makes it 12 s.
+**Open.** A first mark that is too early still makes it 12 s.
 
 A shard with [scribes](../decisions/scribes.md) needs no mark for one reboot.
+
+`known_bug_931_*` now shows it in the simulator. To hold out for the rebooted voter would not end it: that winner waits for a reading, which is as slow, and which guards against a rebuild.

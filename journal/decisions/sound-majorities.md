@@ -44,5 +44,4 @@ A failover would then need both, so the fence's outage would stop shards that it
 
 ## A reboot while founding
 
-A short roster has confirmed nothing, so it could found again. But the founder's folder from that moment, put back a year later, is the same to the last byte (`disks/founder-founds-once`). Only a mark that is stored before the first payment could tell them apart,
-and no cluster that exists has one. So it needs a flag in each new cluster's configuration, and a mark in each founding. That was not built.
+[Bug 2421](../bugs/2421-a-reboot-while-founding-needs-trust.md) has that.

@@ -2457,3 +2457,12 @@ Nobody else has read these yet.
 | The drill's `reboot`, and so every scenario and test that has one | It stops the process when the fault lands, and kills it only when the machine returns or the load ends. It used to kill it at once. No limit has changed. | A kill closes the sockets, which tells the other nodes at once. A power cut tells nobody, so this is **stricter.** The kernel still acknowledges packets, so no connection times out meanwhile. |
 
 Figures for a zone's loss of power from before this are those of a kill, and too good: in [zones](../decisions/zones.md), [scribes](../decisions/scribes.md#the-rival-four-of-six) and [faults at full size](../measurements/faults-at-full-size.md). No second reader has checked this change yet.
+
+## With the fixes of bugs 122 and 2421
+
+| test | change | why |
+| --- | --- | --- |
+| `status::it_asks_for_trust_when_the_founder_has_rebooted_before_others_joined` | It is two tests. With no joiner the founder must need no `trust`. With the note of one, the old assertions are kept. | It asserted the wait that is now fixed. |
+| `known_bug_122_*` | It is an ordinary test, with the same story. | Fixed. |
+
+No second reader has checked these yet.

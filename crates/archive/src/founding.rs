@@ -29,8 +29,8 @@ impl Archive {
 
     /// Says whose this archive is, to a node that is about to join this cluster if it is its own.
     pub async fn admit(&self) -> Result<u64, Error> {
-        let (owner, is_first) = tokio::try_join!(self.owner(), self.is_unjoined())?;
-        if is_first && owner == self.cluster() {
+        let owner = self.owner().await?;
+        if owner == self.cluster() && self.is_unjoined().await? {
             self.store.create(&JOINED.into(), "A second node may have joined.\n".into()).await?;
         }
         Ok(owner)

@@ -126,16 +126,16 @@ fn a_replacements_first_lease_comes_only_with_the_revocations() {
         recovery.replay(&encode(&Record::Joined(ClusterConfig { origin, ..testing::CLUSTER }))).unwrap();
         let mut node = testing::start(testing::config("n1"), recovery).unwrap();
         node.handle(Now::default(), Event::Packet("n2".into(), testing::packet(Vec::new())));
-        let sent = node.turn(Now { elapsed: Duration::from_millis(10), ..Now::default() }).flat_map(|it| match it {
-            Effect::Send(_, packet) => packet.messages,
-            _ => Vec::new(),
-        });
-        let mut questions = sent.filter_map(|it| if let PeerMessage::WhatLease(it) = it { Some(it) } else { None });
-        let question = questions.next().expect("it has asked for no lease");
-        drop(questions);
+        let at = |ms| Now { elapsed: Duration::from_millis(ms), ..Now::default() };
+        let effects = (0..20).flat_map(|tick| Vec::from_iter(node.turn(at(10 * tick))));
+        let mut sent =
+            effects.flat_map(|it| if let Effect::Send(_, packet) = it { packet.messages } else { Vec::new() });
+        let question = sent.find_map(|it| if let PeerMessage::WhatLease(it) = it { Some(it) } else { None });
+        let question = question.expect("it has asked for no lease");
+        drop(sent);
         offer(&mut node, question);
         node.handle(Now::default(), Event::Archive(ArchiveResult::Lease(Err(String::new()))));
-        node.turn(Now { elapsed: Duration::from_millis(50), ..Now::default() }).for_each(drop);
+        node.turn(at(300)).for_each(drop);
         node.cx.lease.is_held()
     };
     let recall = |node: &mut Node, _| {

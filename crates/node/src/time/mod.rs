@@ -694,7 +694,7 @@ impl Clock {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::time::Duration;
 
     use wire::{Packet, PeerMessage};
@@ -725,7 +725,7 @@ mod tests {
     }
 
     /// A node whose only peer is heard at these times. Each packet answers the first question since the one before, by its clock then.
-    fn after_packets_at(times_ms: &[u64]) -> Node {
+    pub fn after_packets_at(times_ms: &[u64]) -> Node {
         let mut joined = Recovery { cluster_config: Some(testing::CLUSTER), ..Recovery::default() };
         joined.nodes.extend(["n2".into()]);
         let mut node = testing::start(testing::config("n1"), joined).unwrap();

@@ -328,13 +328,14 @@ fn reboot_a_founder(has_had_joiner: bool) -> (Bench, Running) {
     node.wipe().unwrap();
     let (addr, data) = (node.addr.to_string(), node.data.to_str().unwrap().to_owned());
     let http = node.http.trim_start_matches("http://").to_owned();
-    fs::remove_dir_all(bench.dir.path().join("archive")).unwrap();
-    assert!(run(["init", "--data", &data, "--listen", &addr]).status.success());
+    let archive = bench.dir.path().join("archive").to_str().unwrap().to_owned();
+    fs::remove_dir_all(&archive).unwrap();
+    assert!(run(["init", "--data", &data, "--listen", &addr, "--archive", &archive]).status.success());
     node.lose_power().unwrap();
     if has_had_joiner {
-        fs::write(bench.dir.path().join("archive/leases/joined"), "").unwrap();
+        fs::write(format!("{archive}/leases/joined"), "").unwrap();
     }
-    let command = ["node", "--data", &data, "--listen", &addr, "--http", &http];
+    let command = ["node", "--data", &data, "--listen", &addr, "--http", &http, "--archive", &archive];
     (bench, Running::spawn(Command::new(PROGRAM).args(command).stderr(Stdio::null())))
 }
 

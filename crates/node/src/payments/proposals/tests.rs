@@ -188,3 +188,14 @@ fn a_copys_steps_wait_for_the_beat_and_follow_its_payments_unless_an_urgent_step
     proposals.push(Step::Seal(handoff).into(), Waiter::Step);
     assert_eq!([101_100, 101_200].map(|now| propose_at(now, &mut proposals)), [["pack"], ["seal"]]);
 }
+
+/// Bug 1000. Only the monotonic clock has gone on, as it would if it were fast.
+#[test]
+fn a_command_waits_out_an_uncertain_date_on_both_clocks() {
+    let (mut node, mut proposals) = (crate::time::tests::after_packets_at(&[0, 300, 1080]), Proposals::default());
+    let (clock, env) = (&node.cx.clock, &mut node.cx.env);
+    proposals.push(Command::Cut(0), Waiter::Nobody);
+    assert_eq!(proposals.count_datable(clock, env), 0, "the date is certain");
+    env.now += 3 * clock.wait();
+    assert_eq!(proposals.count_datable(clock, env), 0, "a fast clock has ended the wait");
+}
