@@ -19,6 +19,8 @@ use crate::{FileId, Key, Mark, Record, TransferId, store::Store};
 
 /// The most links that a look-up follows at once.
 const MAX_ROUND_LINKS: usize = 64;
+/// Once it has read a fork it follows so many, which take no longer to read than one.
+const FORK_ROUND_LINKS: usize = 8;
 
 /// Proof that one payer's id has no outcome before some position in the history of the payer's bucket. It is good for
 /// that payer and id only, or for one mark. The default proves nothing, and only a look-up makes any other.
@@ -71,6 +73,11 @@ impl LookUp {
         look_up
     }
 
+    /// For a mark, which is no likelier in the oldest file than in any other.
+    pub fn widened(self) -> LookUp {
+        LookUp { width: MAX_ROUND_LINKS, ..self }
+    }
+
     /// Takes the links of a catalogue or a fork. This is the only place that decides which files are read: a filter
     /// added here may pass any link, but must never drop one that leads to the id.
     fn descend(&mut self, links: &[Link]) {
@@ -107,7 +114,11 @@ impl LookUp {
                         self.proof = self.proof.max(Mark::of(&record, self.proof.absence()));
                     }
                 }
-                (1.., Excerpt::Fork(fork)) if !fork.is_empty() => self.descend(&fork),
+                (1.., Excerpt::Fork(fork)) if !fork.is_empty() => {
+                    self.width = self.width.max(FORK_ROUND_LINKS);
+                    self.descend(&fork)
+                }
+                (1.., Excerpt::Inactive) => {}
                 (_, Excerpt::GivenUp) => self.has_gap = true,
                 _ => return Err(BrokenLink),
             }

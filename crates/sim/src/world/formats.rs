@@ -26,7 +26,8 @@ fn since(message: &PeerMessage) -> Format {
 fn since_command(command: &Command) -> Format {
     let row = postcard::to_stdvec(command).and_then(|bytes| postcard::from_bytes::<u32>(&bytes));
     let is_new_row = row.expect("a command could not be encoded") >= FIRST_NEW_COMMAND;
-    if is_new_row || matches!(command, Command::Pay(it) if is_new_manner(it.manner())) {
+    let is_new_step = matches!(command, Command::Handoff(step) if matches!(**step, ledger::Step::PackTersely { .. }));
+    if is_new_row || is_new_step || matches!(command, Command::Pay(it) if is_new_manner(it.manner())) {
         Format::V7
     } else {
         Format::V6
@@ -34,7 +35,7 @@ fn since_command(command: &Command) -> Format {
 }
 
 fn is_new_manner(manner: Manner) -> bool {
-    manner.is_claim || manner.takes_back_shares || manner.keeps_expiry || manner.traces_all
+    manner.is_claim || manner.takes_back_shares || manner.keeps_expiry || manner.traces_all || manner.owns_new_caps
 }
 
 pub fn check(packet: &Packet) -> Result<(), Failure> {

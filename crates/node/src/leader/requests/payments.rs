@@ -142,6 +142,7 @@ impl Leader {
                 has_found_hold,
                 traces_hold,
                 traces_all,
+                owns_new_caps: traces_all && !terms.caps().is_empty(),
                 ..manner
             };
             let (shard, proposals) = (&group.shard, &mut self.proposals);
@@ -214,6 +215,7 @@ impl Leader {
         } else if !shard.reinstates(transfer.from, manner)
             && awaits_expiry(transfer, terms, &mut self.proposals, shard, &cx.clock)
         {
+            self.counting.hurry(transfer.from);
             Unavailable::Crowded
         } else if let Err(reason) = admit_lasting(cost, group, cx)
             .and_then(|()| self.receipts.admit(others, outboxes(group, cx), env))
