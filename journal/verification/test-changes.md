@@ -2484,3 +2484,9 @@ Nobody else has read these yet.
 
 `a_node_that_is_pressed_for_memory_gets_nothing_that_lasts_*` demanded that a first freeze be refused at seven eighths of `--memory`, which was bug 2251. It now demands that at fifteen sixteenths.
 `an_account_has_few_names_of_caps_*` expects 8 bytes more for each name. A third of the packs in the ledger's random histories are terse ones, which deals their seeds afresh.
+## Versions after a restore, and known bugs that are fixed
+
+- `no_row_undoes_a_change_of_the_restored_ledger_*` no longer compares the versions of the account that the list brings back, and the list's rows have no `--times`. The version's leap has taken that column's place, and `nor_does_a_callers_duplicate_of_a_lost_thaw` checks what it was for.
+- The known bugs' tests of 113, 2050, 2053, 2101, 2171 and 2242 are ordinary ones. That of 2050 waits for the usual minute instead of 20 s, since the fix waits for 20. That of 2101 makes 5 attempts that must all hold, instead of 30 of which one could show the bug. That of 2053 has a second node, a store with a limit, and a check of each sign.
+- The planted bugs `delayed-thaw-is-applied` and `restored-shard-grows-by-one` follow their lines.
+- `waybills_are_dated_like_their_entries_though_clocks_are_behind` demanded that a cut's beginning keep the true time after all clocks and the store's had stepped back. That is the very history of bug 2378, in which the earlier time is the true one. It now demands the earlier time, within the same 5 s. The waybill's own time is judged as before.

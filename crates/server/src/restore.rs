@@ -4,25 +4,18 @@
 //! can start only once the cluster that it replaces has been fenced. The replacement's own fence then names every lease
 //! that it must wait for. A rehearsal only reads the archive that it comes from.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, Fence, Succession};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{AccountId, GroupId, Key, Link, Outline, Provenance, Restored, Shard, Timestamp, Total};
+use ledger::{AccountId, GroupId, Key, Link, Outline, Restored, Shard, Timestamp, Total};
 use node::Config;
 use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, Scope, Token};
 
 use crate::{
     ArchivePlace, DataFolder, FencePlan,
-    copies::{damaged, read_copy},
+    copies::{damaged, read_shards},
+    siblings::Siblings,
 };
 
 /// A backup that has been read into memory, and whose money adds up.
@@ -107,23 +100,10 @@ pub async fn sequences(source: &Archive, name: BackupName) -> Result<Vec<(Accoun
     Ok(sequences)
 }
 
-/// Gives what `keep` makes of each shard, in the manifest's order. They are decoded side by side, one for each core.
-async fn read_shards<T: Send + 'static>(
-    source: &Archive,
-    manifest: &Manifest,
-    keep: fn(Shard) -> T,
-    progress: Progress<'_>,
-) -> Result<Vec<T>, Error> {
-    let (total, done) = (source.size_of_parts(manifest).await?, AtomicU64::new(0));
-    let count = |bytes| progress("bytes read", done.fetch_add(bytes, Relaxed) + bytes, total);
-    let (cut, depth) = (manifest.cut, manifest.cluster_config.max_depth);
-    let read = async |(place, shard)| {
-        let copy = read_copy(source, manifest.copy(shard), Provenance::Past, cut, depth, &count).await?;
-        let kept = tokio::task::spawn_blocking(move || keep(copy.shard)).await.expect("auditing a shard has panicked");
-        Ok::<_, Error>((place, kept))
-    };
-    let kept = stream::iter(manifest.shards.iter().enumerate()).map(&read).buffer_unordered(crate::cores());
-    Ok(kept.try_collect::<BTreeMap<usize, T>>().await?.into_values().collect())
+/// What a backup's shards lead to in the archive, for the keys that they serve.
+pub(crate) async fn links_of(source: &Archive, manifest: &Manifest) -> Result<Vec<(Key, Link)>, Error> {
+    let keep = |shard: Shard| Vec::from_iter(shard.links().filter(|(bucket, _)| shard.serves(*bucket)));
+    Ok(read_shards(source, manifest, keep, &|_, _, _| ()).await?.concat())
 }
 
 impl Successor<'_> {
@@ -154,6 +134,9 @@ impl Successor<'_> {
         let archive = self.archive.location(cluster).map_err(Error::from)?;
         let succession =
             Succession { archive, fence, cluster, replaces, stopped, without_fence, longest_lease, drained_link };
+        let may_lose = replaces.is_some() && drained_link.is_none() && self.config.formats.newest >= Format::V7;
+        // Afterwards the source's fence leads straight to the new cluster.
+        let siblings = Siblings::find(source, &manifest, replaces.filter(|_| may_lose)).await;
         let (wait, mut revoked) =
             succession.take_over(source, (manifest.name, manifest.format, manifest.cluster_config.origin)).await?;
         let origin =
@@ -165,16 +148,25 @@ impl Successor<'_> {
             // An application that reaches a rehearsal by mistake must not be told that it has paid. The nodes let other tokens only read.
             let admins = manifest.tokens.iter().filter(|it| replaces.is_none() && it.grant.has(Scope::Admin));
             revoked.extend(admins.map(|it| it.fingerprint));
+            if replaces.is_none() {
+                revoked.extend(source.live_admins().await?);
+            }
             revoke(&mut manifest.tokens, revoked);
             let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
             let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
             let Successor { config, nodes, opening, .. } = *self;
             let holds_back = opening == Opening::ToNewKeys && config.formats.newest >= Format::V7;
             let until = if holds_back { Some(self.time().await?.plus(wait)) } else { None };
-            let prepare = |shard: &mut Shard| match until {
-                Some(until) => shard.begin_holding_back(until),
-                None if opening == Opening::ToNone => shard.begin_paused(),
-                None => {}
+            let prepare = |shard: &mut Shard| {
+                match until {
+                    Some(until) => shard.begin_holding_back(until),
+                    None if opening == Opening::ToNone => shard.begin_paused(),
+                    None => {}
+                }
+                if may_lose {
+                    shard.begin_above_lost_versions(cluster.0);
+                    siblings.prepare(shard);
+                }
             };
             let found = || startup::found_restored(disk, config, cluster_config, &manifest, outlines, nodes, prepare);
             self.folder.write_founding(cluster, found)

@@ -20,7 +20,7 @@ use tokio::{
     task::JoinHandle,
     time::{sleep, timeout},
 };
-use wire::{ClusterId, Rebuilt};
+use wire::{ClusterId, Format, Rebuilt};
 
 use super::{revocations::RevocationKeeper, unfenced::Unfenced};
 use crate::{
@@ -40,7 +40,10 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// See [`node::ArchiveTask::LookAtFence`].
 pub struct Look {
     pub cluster: ClusterId,
+    pub format: Format,
     pub since: Now,
+    /// See [`node::Node::date`].
+    pub date: Option<Timestamp>,
     pub leaps: Option<LeapErrand>,
     /// What the node's clocks are [read](crate::clock::read) with.
     pub clocks: (Instant, i64),
@@ -142,13 +145,15 @@ pub fn spawn(
                 sharing = Some((new, task));
             }
             let shown = runtime.block_on(watch.read_clock(since, has_read));
-            // One node's wrong clock must not vouch for the future.
-            let at = shown.as_ref().map_or(since.wall, |it| *it.start());
+            // A standby compares it with the log's dates. One node's wrong clock must not vouch for the future.
+            let at = look.date.or(shown.as_ref().map(|it| *it.start())).unwrap_or(since.wall);
             tell(ArchiveResult::StoreTime { since, shown });
             if has_lease {
                 let cover = cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
                 verdict = runtime
-                    .block_on(watch.lookout.leave_sign(SignOfLife { at, cover, secrets: Some(secrets_tag) }))
+                    .block_on(
+                        watch.lookout.leave_sign(SignOfLife { at, cover, secrets: Some(secrets_tag) }, look.format),
+                    )
                     .and(verdict);
             }
             let revoked = watch.lookout.take_revoked();
