@@ -13,7 +13,6 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
-	"net"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -23,11 +22,7 @@ import (
 	"unicode"
 )
 
-const (
-	never       = time.Duration(math.MaxInt64)
-	idleTimeout = 30 * time.Second
-	dialTimeout = 10 * time.Second
-)
+const never = time.Duration(math.MaxInt64)
 
 var isNodeURL = regexp.MustCompile(`^https?://[^\s,?#]+$`).MatchString
 
@@ -61,18 +56,18 @@ func New(urls []string, token string, options Options) (*Client, error) {
 	}
 	header := http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}, "User-Agent": {"pennyrail"}, "Prefer": {"routing"}}
 	c := &Client{
-		nodes:          &nodes{zone: strings.TrimSpace(options.Zone), header: header, leaders: leaders{}, quickest: never},
+		nodes:          &nodes{zone: strings.TrimSpace(options.Zone), header: header, leaders: leaders{}},
 		timeout:        cmp.Or(options.Timeout, 10*time.Second),
-		attemptTimeout: cmp.Or(options.AttemptTimeout, 2*time.Second),
+		attemptTimeout: min(cmp.Or(options.AttemptTimeout, 2*time.Second), maxAttempt),
 	}
 	for lane := range c.gatherers {
 		c.gatherers[lane].filling = map[bool]*batch{}
 	}
 	for _, it := range urls {
-		n := &node{url: strings.TrimRight(strings.TrimSpace(it), "/"), connections: &http.Transport{
-			DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSClientConfig: options.TLS, TLSHandshakeTimeout: dialTimeout,
-			MaxIdleConnsPerHost: maxRequests, IdleConnTimeout: idleTimeout, DisableCompression: true,
-		}}
+		n := &node{url: strings.TrimRight(strings.TrimSpace(it), "/"), quickest: never}
+		for lane := range lanes {
+			n.connections[lane], n.gates[lane].limit = newConnections(options.TLS), maxRequests[lane]
+		}
 		n.trust, n.giveUp = context.WithCancel(context.Background())
 		c.nodes.order = append(c.nodes.order, n)
 	}
@@ -84,14 +79,14 @@ func (c *Client) Close() {
 	c.nodes.Lock()
 	defer c.nodes.Unlock()
 	for _, n := range c.nodes.order {
-		n.connections.CloseIdleConnections()
+		n.closeIdle()
 	}
 }
 
 // send makes one call, with this body unless that is nil.
 func (c *Client) send(ctx context.Context, asked call, body any) (answer, error) {
-	if asked.key = strings.TrimSpace(asked.key); strings.ContainsFunc(asked.key, unicode.IsControl) {
-		return answer{}, invalid("the key has a line break or a control character in it")
+	if asked.key = strings.TrimSpace(asked.key); strings.ContainsFunc(asked.key, isUnprintable) {
+		return answer{}, invalid("the key has a character that is not printable ASCII")
 	}
 	if body != nil {
 		var err error
@@ -111,6 +106,8 @@ func (c *Client) send(ctx context.Context, asked call, body any) (answer, error)
 	transfer, isTransfer := body.(NewTransfer)
 	return c.gather(ctx, &asked, isTransfer && (transfer.Wait == nil || *transfer.Wait != WaitCommitted))
 }
+
+func isUnprintable(it rune) bool { return it < ' ' || it > '~' }
 
 func path(segments ...string) string {
 	for place, segment := range segments {

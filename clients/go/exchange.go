@@ -35,7 +35,7 @@ type call struct {
 	// The account whose leader it goes to.
 	account string
 	lane    lane
-	// Whether a sound node may hold it back, and for how much longer than any other call.
+	// Whether a sound node may hold it back, and how much longer it may take than any other call.
 	isPatient bool
 	nodeWait  time.Duration
 }
@@ -54,19 +54,32 @@ func (ns *nodes) exchange(caller context.Context, n *node, asked *call, timeout 
 		return &failure{reason: err.Error(), wasNotSent: true}
 	}
 
+	// A token may have only so many connections, so a lane with no other request under way borrows those of payments.
+	connections := n.connections[asked.lane]
+	if n.gates[asked.lane].hasOne() {
+		connections = n.connections[transfers]
+	}
+
 	// The request has a context of its own, since it may outlive its call.
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(caller), timeout)
 	end := func() { cancel(); n.gates[asked.lane].leave() }
-	var wasConnected atomic.Bool
+	var wasConnected, wasHeard atomic.Bool
+	// Whatever broke one connection, or kept it silent, has probably done so to the idle ones.
+	loseConnection := func() {
+		if wasConnected.Load() && (ctx.Err() == nil || ctx.Err() == context.DeadlineExceeded && !wasHeard.Load()) {
+			connections.CloseIdleConnections()
+		}
+	}
 	watched, endWatch := context.WithCancel(wanted)
 	defer endWatch()
 	if hasOthers && !asked.isPatient {
 		hasArrived := func() bool { return wasConnected.Load() && len(asked.body) <= maxQuickBytes }
-		defer time.AfterFunc(ns.patience(), func() { ns.watch(watched, n, began, hasArrived) }).Stop()
+		defer time.AfterFunc(ns.patience(n), func() { ns.watch(watched, n, began, hasArrived) }).Stop()
 	}
 	trace := &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) },
+		GotConn:              func(httptrace.GotConnInfo) { wasConnected.Store(true) },
+		GotFirstResponseByte: func() { wasHeard.Store(true) },
 		Got1xxResponse: func(int, textproto.MIMEHeader) error {
 			ns.with(func(n *node) { n.heard = time.Now() }, n)
 			endWatch()
@@ -78,7 +91,7 @@ func (ns *nodes) exchange(caller context.Context, n *node, asked *call, timeout 
 	hasHead := make(chan struct{})
 	go func() {
 		defer close(hasHead)
-		if response, err = ns.send(httptrace.WithClientTrace(ctx, trace), n, asked); err == nil {
+		if response, err = ns.send(httptrace.WithClientTrace(ctx, trace), n, connections, asked); err == nil {
 			ns.hear(n, response, time.Since(began))
 		}
 	}()
@@ -92,6 +105,8 @@ func (ns *nodes) exchange(caller context.Context, n *node, asked *call, timeout 
 				if <-hasHead; err == nil {
 					discard(response)
 					response.Body.Close()
+				} else {
+					loseConnection()
 				}
 			}()
 			return &failure{reason: errSilent.Error()}
@@ -110,15 +125,12 @@ func (ns *nodes) exchange(caller context.Context, n *node, asked *call, timeout 
 	if err == nil {
 		return nil
 	}
-	// Whatever broke one connection has probably broken the idle ones.
-	if wasConnected.Load() && ctx.Err() == nil {
-		n.connections.CloseIdleConnections()
-	}
+	loseConnection()
 	return &failure{reason: cmp.Or(context.Cause(wanted), err).Error(), wasNotSent: !wasConnected.Load()}
 }
 
 // send returns once the head of the response has come.
-func (ns *nodes) send(ctx context.Context, n *node, asked *call) (*http.Response, error) {
+func (ns *nodes) send(ctx context.Context, n *node, connections *http.Transport, asked *call) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, asked.method, n.url+asked.path, bytes.NewReader(asked.body))
 	if err != nil {
 		return nil, err
@@ -132,7 +144,7 @@ func (ns *nodes) send(ctx context.Context, n *node, asked *call) (*http.Response
 	if asked.path == batchPath {
 		request.Header.Set("Accept", "application/x-ndjson, application/json, application/problem+json")
 	}
-	return n.connections.RoundTrip(request)
+	return connections.RoundTrip(request)
 }
 
 func discard(response *http.Response) error {

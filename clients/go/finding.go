@@ -11,6 +11,9 @@ import (
 	"time"
 )
 
+// A call that goes through many shards or files is given this much longer, which outlasts a node's own wait for one shard.
+const surveyWait = 4 * time.Second
+
 // Span narrows a statement or a search. A zero time sets no bound.
 type Span struct {
 	// Since is inclusive, and Until exclusive.
@@ -41,25 +44,25 @@ type Search struct {
 // Entries gives an account's entries, newest first. It reads pages as needed, by default of 100. An error comes last.
 func (c *Client) Entries(ctx context.Context, account string, span Span, pageSize int) iter.Seq2[Entry, error] {
 	asked := query("limit", count(cmp.Or(pageSize, 100)), "since", date(span.Since), "until", date(span.Until))
-	return pages[Entry](ctx, c, path("accounts", account, "entries"), "entries", asked)
+	return pages[Entry](ctx, c, path("accounts", account, "entries"), "entries", asked, 0)
 }
 
 // Accounts gives the accounts that the token may read, in the order of their keys.
 func (c *Client) Accounts(ctx context.Context, only Listing) iter.Seq2[ListedAccount, error] {
 	asked := query("limit", count(cmp.Or(only.PageSize, 1000)), "currency", only.Currency, "label", only.Label, "prefix", only.Prefix)
-	return pages[ListedAccount](ctx, c, "/v1/accounts", "accounts", asked)
+	return pages[ListedAccount](ctx, c, "/v1/accounts", "accounts", asked, surveyWait)
 }
 
 // Balances gives the balance at a past time of each of those accounts that had an entry by then.
 func (c *Client) Balances(ctx context.Context, at time.Time, only Listing) iter.Seq2[PastBalance, error] {
 	asked := query("at", date(at), "limit", count(only.PageSize), "currency", only.Currency, "label", only.Label, "prefix", only.Prefix)
-	return pages[PastBalance](ctx, c, "/v1/balances", "balances", asked)
+	return pages[PastBalance](ctx, c, "/v1/balances", "balances", asked, surveyWait)
 }
 
 // FindTransfers gives the matching transfers, newest first. It ends with [*Incomplete] if some history could not be searched.
 func (c *Client) FindTransfers(ctx context.Context, by Search) iter.Seq2[FoundTransfer, error] {
 	asked := query("key", by.Key, "reference", by.Reference, "rejected", by.Rejected, "account", by.Account, "since", date(by.Since), "until", date(by.Until))
-	return pages[FoundTransfer](ctx, c, "/v1/transfers/search", "transfers", asked)
+	return pages[FoundTransfer](ctx, c, "/v1/transfers/search", "transfers", asked, surveyWait)
 }
 
 // BalanceAt gives the balance after the account's newest entry before a past time, or nil if there is no such account.
@@ -95,11 +98,11 @@ func (c *Client) SetLabels(ctx context.Context, id string, labels map[string]str
 
 // Audit gives each currency's totals at one moment, with how much of it customers hold.
 func (c *Client) Audit(ctx context.Context) (*Audit, error) {
-	return find[Audit](ctx, c, call{path: "/v1/audit", form: []string{"currencies"}, lane: history}, "")
+	return find[Audit](ctx, c, call{path: "/v1/audit", form: []string{"currencies"}, lane: history, nodeWait: surveyWait}, "")
 }
 
 // pages gives the items under this field of every page.
-func pages[T any](ctx context.Context, c *Client, path, field, asked string) iter.Seq2[T, error] {
+func pages[T any](ctx context.Context, c *Client, path, field, asked string, nodeWait time.Duration) iter.Seq2[T, error] {
 	type ends struct {
 		Next       string
 		Unsearched *Unsearched
@@ -109,7 +112,7 @@ func pages[T any](ctx context.Context, c *Client, path, field, asked string) ite
 		if cursor != "" {
 			whole += "&" + query("cursor", cursor)
 		}
-		got, err := c.send(ctx, call{method: http.MethodGet, path: whole, form: []string{field}, lane: history}, nil)
+		got, err := c.send(ctx, call{method: http.MethodGet, path: whole, form: []string{field}, lane: history, nodeWait: nodeWait}, nil)
 		fields, err := decode[map[string]json.RawMessage](got, err)
 		if err != nil {
 			return nil, nil, err

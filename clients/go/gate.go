@@ -10,7 +10,6 @@ import (
 
 const (
 	minRequests = 2
-	maxRequests = 1024
 	// The usual demand is a mean over about this long.
 	demandSpan = time.Second
 	// A request that has waited this long gets a connection anyway.
@@ -18,9 +17,13 @@ const (
 	gateTick = 10 * time.Millisecond
 )
 
+// Stuck reads leave the payments some of the 1,000 connections that a token has at a node by default.
+var maxRequests = [lanes]int{others: 256, transfers: 1024, history: 512, greetings: 1}
+
 // gate limits one kind of request to one node, and so its connections, to twice the usual demand.
 // A short stall then brings few handshakes, and calls that are stuck hold the others up only briefly.
 type gate struct {
+	limit     int
 	mutex     sync.Mutex
 	open      int
 	waiting   list.List
@@ -32,6 +35,12 @@ type gate struct {
 type waiter struct {
 	admitted chan struct{}
 	since    time.Time
+}
+
+func (g *gate) hasOne() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.open == 1
 }
 
 // enter waits for a place. If it gives no error, leave must follow.
@@ -64,7 +73,7 @@ func (g *gate) change(apply func()) {
 	g.usual = demand + (g.usual-demand)*math.Exp(-now.Sub(g.updated).Seconds()/demandSpan.Seconds())
 	g.updated = now
 	apply()
-	for g.waiting.Len() > 0 && g.open < maxRequests {
+	for g.waiting.Len() > 0 && g.open < g.limit {
 		oldest := g.waiting.Front().Value.(waiter)
 		if g.open >= max(minRequests, int(2*g.usual)) && now.Sub(oldest.since) < maxWait {
 			break

@@ -125,7 +125,12 @@ func (c *Client) dispatch(g *gatherer, b *batch, settles bool) {
 		defer cancel()
 		all := &attempts{chosen: c.nodes.forBatch()}
 		all.ask = func(n *node, timeout time.Duration) (answer, error) {
-			return answer{}, b.attempt(ctx, c.nodes, n, timeout, all.isRetry)
+			before := len(b.open)
+			err := b.attempt(ctx, c.nodes, n, timeout, all.isRetry)
+			if err != nil && len(b.open) == before {
+				c.nodes.with(func(n *node) { n.batchesRestUntil = time.Now().Add(restTime) }, n)
+			}
+			return answer{}, err
 		}
 		_, err := c.retry(ctx, all)
 		refused := refusal(err)

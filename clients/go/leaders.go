@@ -14,6 +14,7 @@ const plainAccount = `(?:[0-9]{1,39}|[0-9a-fA-F]{8}(?:-[0-9a-fA-F]{4}){3}-[0-9a-
 var isPlainAccount = regexp.MustCompile("^" + plainAccount + "$").MatchString
 
 // leaders has a node's id for each prefix of bits, as far as answers have said. A wrong one costs a relayed call, whose answer mends it.
+// A leader that fails a call is forgotten, since its successor's own answers name no leader.
 type leaders map[string]string
 
 func (l leaders) learn(prefix, id string) {
@@ -21,17 +22,17 @@ func (l leaders) learn(prefix, id string) {
 	l[prefix] = id
 }
 
-func (l leaders) of(account string) string {
+func (l leaders) prefixOf(account string) (string, bool) {
 	if len(l) == 0 || !isPlainAccount(account) {
-		return ""
+		return "", false
 	}
 	bits := fmt.Sprintf("%064b", keyOf(account))
 	for depth := len(bits); depth >= 0; depth-- {
-		if id, isKnown := l[bits[:depth]]; isKnown {
-			return id
+		if _, isKnown := l[bits[:depth]]; isKnown {
+			return bits[:depth], true
 		}
 	}
-	return ""
+	return "", false
 }
 
 func keyOf(account string) uint64 {

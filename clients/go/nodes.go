@@ -27,7 +27,7 @@ const (
 // node's fields below gates belong to the mutex of its [nodes].
 type node struct {
 	url         string
-	connections *http.Transport
+	connections [lanes]*http.Transport
 	gates       [lanes]gate
 
 	// As it has said. Both are empty until it has.
@@ -35,12 +35,22 @@ type node struct {
 	// When it last said anything, and last gave a success.
 	heard, served time.Time
 	restsUntil    time.Time
-	isGreeted     bool
-	isDoubted     bool
-	givesPulses   bool
+	// It gets no batch until then, since it may answer a greeting and still reach no shard.
+	batchesRestUntil time.Time
+	// The least time that an answer of its has taken.
+	quickest    time.Duration
+	isGreeted   bool
+	isDoubted   bool
+	givesPulses bool
 	// It ends when the node is given up, and its callers' waits with it.
 	trust  context.Context
 	giveUp context.CancelFunc
+}
+
+func (n *node) closeIdle() {
+	for _, connections := range n.connections {
+		connections.CloseIdleConnections()
+	}
 }
 
 // isResting says whether it has failed lately, and not served since.
@@ -57,7 +67,6 @@ type nodes struct {
 	// The node that last answered, and then the others. It keeps its place when a call times out, since the call may be what is slow.
 	order      []*node
 	leaders    leaders
-	quickest   time.Duration
 	nextSearch time.Time
 	// No node is given up until then.
 	calmUntil time.Time
@@ -96,15 +105,23 @@ func (ns *nodes) next(chosen *node, passesFirst bool, asked []*node) *node {
 func (ns *nodes) leader(account string) *node {
 	ns.Lock()
 	defer ns.Unlock()
-	id := ns.leaders.of(account)
-	return anyOf(ns.those(func(n *node) bool { return n.id == id && n.isWarm() }))
+	prefix, isKnown := ns.leaders.prefixOf(account)
+	return anyOf(ns.those(func(n *node) bool { return isKnown && n.id == ns.leaders[prefix] && n.isWarm() }))
+}
+
+func (ns *nodes) forgetLeader(account string) {
+	ns.Lock()
+	defer ns.Unlock()
+	if prefix, isKnown := ns.leaders.prefixOf(account); isKnown {
+		delete(ns.leaders, prefix)
+	}
 }
 
 // forBatch gives a node of the caller's zone, if it knows one, and looks for more.
 func (ns *nodes) forBatch() *node {
 	ns.Lock()
 	defer ns.Unlock()
-	warm := ns.those(func(n *node) bool { return n.isWarm() && ns.isNear(n) })
+	warm := ns.those(func(n *node) bool { return n.isWarm() && ns.isNear(n) && time.Now().After(n.batchesRestUntil) })
 	if len(warm) < maxSpread {
 		ns.lookFor(ns.isNear)
 	}
@@ -134,7 +151,7 @@ func (ns *nodes) with(change func(*node), n *node) {
 func (ns *nodes) hear(n *node, response *http.Response, took time.Duration) {
 	ns.Lock()
 	defer ns.Unlock()
-	n.heard, ns.quickest = time.Now(), min(ns.quickest, took)
+	n.heard, n.quickest = time.Now(), min(n.quickest, took)
 	n.givesPulses = response.Header.Get("Connection") == pulse
 	if id, zone, isNode := strings.Cut(response.Header.Get("Pennyrail-Node"), ";"); isNode {
 		n.id, n.zone = id, zone

@@ -16,6 +16,9 @@ const (
 	maxBackoff = 2 * time.Second
 )
 
+// No attempt is given longer, so that no sum or double of its time overflows.
+const maxAttempt = 24 * time.Hour
+
 type attempts struct {
 	// Gives a success, a [*Refused] or a [*failure].
 	ask func(n *node, timeout time.Duration) (answer, error)
@@ -27,23 +30,27 @@ type attempts struct {
 }
 
 func (c *Client) sendAlone(ctx context.Context, asked *call, isRetry bool) (answer, error) {
-	ask := func(n *node, timeout time.Duration) (answer, error) {
+	leader := c.nodes.leader(asked.account)
+	ask := func(n *node, timeout time.Duration) (success answer, err error) {
 		var got reply
-		err := c.nodes.exchange(ctx, n, asked, timeout, func(response *http.Response) (err error) {
+		err = c.nodes.exchange(ctx, n, asked, timeout, func(response *http.Response) (err error) {
 			got, err = readReply(response)
 			return err
 		})
-		if err != nil {
-			return answer{}, err
+		if err == nil {
+			success, err = got.judge(asked)
 		}
-		return got.judge(asked)
+		if _, hasFailed := err.(*failure); hasFailed && n == leader {
+			c.nodes.forgetLeader(asked.account)
+		}
+		return success, err
 	}
-	return c.retry(ctx, &attempts{ask: ask, chosen: c.nodes.leader(asked.account), nodeWait: asked.nodeWait, isRetry: isRetry})
+	return c.retry(ctx, &attempts{ask: ask, chosen: leader, nodeWait: asked.nodeWait, isRetry: isRetry})
 }
 
 // retry asks one node after another, until one answers or the context ends.
 func (c *Client) retry(ctx context.Context, all *attempts) (answer, error) {
-	ns, timeout, backoff := c.nodes, c.attemptTimeout+all.nodeWait, minBackoff
+	ns, timeout, backoff := c.nodes, c.attemptTimeout+min(all.nodeWait, maxAttempt), minBackoff
 	deadline, _ := ctx.Deadline()
 	isBrief := time.Until(deadline) < 2*timeout
 	ns.Lock()
@@ -87,7 +94,7 @@ func (c *Client) retry(ctx context.Context, all *attempts) (answer, error) {
 		}
 		sleep(ctx, retryAfter+rand.N(backoff))
 		// If every node was too slow, the request itself may need longer.
-		backoff, timeout = min(2*backoff, maxBackoff), min(2*timeout, c.timeout)
+		backoff, timeout = min(2*backoff, maxBackoff), min(2*timeout, c.timeout, maxAttempt)
 	}
 	ns.Lock()
 	ns.suspectsFirst = ns.suspectsFirst || isBrief

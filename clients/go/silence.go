@@ -30,14 +30,17 @@ const (
 
 var greeting = &call{method: http.MethodPost, path: batchPath, body: []byte(`{"requests":[]}`), lane: greetings, isPatient: true}
 
-// For a distant cluster it is twice the quickest answer.
-func (ns *nodes) patience() time.Duration {
+// For a distant node it is twice its quickest answer, or until it has given one, that of any node.
+func (ns *nodes) patience(n *node) time.Duration {
 	ns.Lock()
 	defer ns.Unlock()
-	if ns.quickest == never {
+	if n.quickest == never {
+		n = slices.MinFunc(ns.order, func(one, other *node) int { return cmp.Compare(one.quickest, other.quickest) })
+	}
+	if n.quickest == never {
 		return minPatience
 	}
-	return max(minPatience, 2*ns.quickest)
+	return max(minPatience, 2*n.quickest)
 }
 
 // greet is called under the mutex, and does not wait.
@@ -47,7 +50,7 @@ func (ns *nodes) greet(n *node) {
 	}
 	n.isGreeted = true
 	go func() {
-		began, patience := time.Now(), ns.patience()
+		began, patience := time.Now(), ns.patience(n)
 		ns.exchange(context.Background(), n, greeting, greetingTimeout, discard)
 		ns.Lock()
 		defer ns.Unlock()
@@ -66,7 +69,7 @@ func (ns *nodes) greet(n *node) {
 
 // watch lasts as long as one request. The longer the node goes on answering others, the more seldom it is doubted.
 func (ns *nodes) watch(request context.Context, n *node, since time.Time, hasArrived func() bool) {
-	for pause := ns.patience(); request.Err() == nil; pause *= 2 {
+	for pause := ns.patience(n); request.Err() == nil; pause *= 2 {
 		ns.callTheRoll(n, since, hasArrived)
 		since = time.Now()
 		sleep(request, pause)
@@ -83,14 +86,22 @@ func (ns *nodes) callTheRoll(n *node, since time.Time, hasArrived func() bool) {
 	began, others := time.Now(), ns.others(n)
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	slices.SortStableFunc(others, func(one, other *node) int { return cmp.Compare(one.cost(n), other.cost(n)) })
-	for _, other := range others[:min(witnesses, len(others))] {
+	others = others[:min(witnesses, len(others))]
+	for _, other := range others {
 		ns.greet(other)
 	}
 	ns.Unlock()
 
+	// A witness may be further away than the node in doubt.
+	patience := ns.patience(n)
+	forWitness := patience
+	for _, other := range others {
+		forWitness = max(forWitness, ns.patience(other))
+	}
+
 	var witness *node
 	isCleared := func() bool { return n.heard.After(began) || ns.calmUntil.After(began) }
-	ns.await(func() bool {
+	ns.await(forWitness, func() bool {
 		witness = anyOf(ns.those(func(other *node) bool { return other != n && other.served.After(began) }))
 		return witness != nil || isCleared()
 	})
@@ -99,7 +110,7 @@ func (ns *nodes) callTheRoll(n *node, since time.Time, hasArrived func() bool) {
 		ns.greet(n)
 	}
 	ns.Unlock()
-	ns.await(isCleared)
+	ns.await(patience, isCleared)
 
 	ns.Lock()
 	defer ns.Unlock()
@@ -123,10 +134,10 @@ func (n *node) cost(doubted *node) int {
 	return cost
 }
 
-// await asks under the mutex, for as long as its patience lasts.
-func (ns *nodes) await(isOver func() bool) {
+// await asks under the mutex, for as long as this patience lasts.
+func (ns *nodes) await(patience time.Duration, isOver func() bool) {
 	for range steps {
-		time.Sleep(ns.patience() / steps)
+		time.Sleep(patience / steps)
 		ns.Lock()
 		over := isOver()
 		ns.Unlock()

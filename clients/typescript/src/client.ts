@@ -14,6 +14,9 @@ import { type Call, type Options, RefusedRetry, Transport } from "./transport.js
 /** A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is. */
 const TOKEN_WAIT_MS = 4_000;
 
+/** A call that goes through many shards or files is given this much longer, which outlasts a node's own wait for one shard. */
+const SURVEY_WAIT_MS = 4_000;
+
 /** How long each request of a follower waits for an event. */
 const FOLLOWER_WAIT_MS = 2_000;
 
@@ -158,7 +161,7 @@ export class Client {
 
   /** An account's entries, newest first. It reads pages as needed. */
   entries(account: string, { since, until, pageSize = 100 }: EntriesOptions = {}): AsyncGenerator<models.Entry> {
-    return this.#pages(path("accounts", account, "entries"), "entries", queryOf({ limit: pageSize, since, until }));
+    return this.#pages(path("accounts", account, "entries"), "entries", queryOf({ limit: pageSize, since, until }), 0);
   }
 
   /** The accounts that the token may read, in the order of their keys. */
@@ -198,15 +201,15 @@ export class Client {
 
   /** Each currency's totals at one moment, with how much of it customers hold. */
   audit(): Promise<models.Audit> {
-    return this.#read("/v1/audit", AUDIT, "history");
+    return this.#read("/v1/audit", AUDIT, "history", SURVEY_WAIT_MS);
   }
 
   /** The items under this field of every page. */
-  async *#pages<Field extends string, T>(path: string, field: Field, query: URLSearchParams): AsyncGenerator<T> {
+  async *#pages<Field extends string, T>(path: string, field: Field, query: URLSearchParams, nodeWaitMs = SURVEY_WAIT_MS): AsyncGenerator<T> {
     type Page = Record<Field, T[]> & { next?: string | null; unsearched?: models.Unsearched | null };
     let unsearched: models.Unsearched | null | undefined;
     for (;;) {
-      const page = await this.#read<Page>(`${path}?${query}`, [field], "history");
+      const page = await this.#read<Page>(`${path}?${query}`, [field], "history", nodeWaitMs);
       yield* page[field];
       unsearched ??= page.unsearched;
       if (!page.next) break;
@@ -220,7 +223,7 @@ export class Client {
     const nodeWaitMs = Math.floor(Math.min(waitMs, this.#transport.timeoutMs / 2));
     const query = new URLSearchParams({ prefix, cursor, limit: String(limit), wait_ms: String(nodeWaitMs) });
     if (rehearsal) query.set("rehearsal", String(rehearsal));
-    return this.#read(`/v1/changes?${query}`, CHANGES, "history", nodeWaitMs);
+    return this.#read(`/v1/changes?${query}`, CHANGES, "history", nodeWaitMs, nodeWaitMs > 0);
   }
 
   /** Every page of the change feed from there on, through any outage. After 2 s with no event, a page is empty. */
@@ -256,7 +259,7 @@ export class Client {
   }
 
   #changeToken(method: string, path: string, body?: object): Promise<models.TokenChange> {
-    return change(this.#send({ method, path, form: TOKEN_CHANGE, nodeWaitMs: TOKEN_WAIT_MS }, body));
+    return change(this.#send({ method, path, form: TOKEN_CHANGE, nodeWaitMs: TOKEN_WAIT_MS, isPatient: true }, body));
   }
 
   #create<T>(path: string, form: Form, body: object, account?: string): Promise<T> {
@@ -264,8 +267,8 @@ export class Client {
     return change(this.#gather<T>({ method: "PUT", path, form, account }, body), "conflict");
   }
 
-  async #read<T>(path: string, form: Form, lane?: Lane, nodeWaitMs?: number): Promise<T> {
-    return (await this.#send<T>({ method: "GET", path, form, lane, nodeWaitMs })).body;
+  async #read<T>(path: string, form: Form, lane?: Lane, nodeWaitMs?: number, isPatient?: boolean): Promise<T> {
+    return (await this.#send<T>({ method: "GET", path, form, lane, nodeWaitMs, isPatient })).body;
   }
 
   #find<T>(path: string, form: Form, missing: models.Code, lane?: Lane): Promise<T | null> {

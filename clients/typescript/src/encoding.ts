@@ -40,8 +40,11 @@ export function encode(body: object): string {
 function check(this: Record<string, unknown>, field: string, value: unknown): unknown {
   const isEmpty = value === null || (value === undefined && !Array.isArray(this));
   if (isEmpty ? value === this[field] : isJson(value)) return value;
-  const detail = `${field}: JSON cannot carry ${String(this[field])}`;
-  throw new Refused({ type: "about:blank", status: 400, code: "invalid_request", title: "Bad Request", detail });
+  throw invalid(`${field}: JSON cannot carry ${String(this[field])}`);
+}
+
+export function invalid(detail: string): Refused {
+  return new Refused({ type: "about:blank", status: 400, code: "invalid_request", title: "Bad Request", detail });
 }
 
 function isJson(value: unknown): boolean {

@@ -1,4 +1,7 @@
-/** Which node leads each account, as far as answers have said. A wrong entry costs only a relayed call, whose answer mends it. */
+/**
+ * Which node leads each account, as far as answers have said. A wrong entry costs only a relayed call, whose answer mends it.
+ * A leader that fails a call is forgotten, since its successor's own answers name no leader.
+ */
 
 /** The ids whose keys are plain to see. A reserve's and a cashier's are not, so their calls are relayed. */
 export const ACCOUNT = "(?:[0-9]{1,39}|[0-9a-fA-F]{8}(?:-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12})";
@@ -31,12 +34,22 @@ export class Leaders {
     this.#depth = Math.max(this.#depth, Math.min(prefix.length, 64));
   }
 
+  forget(account: unknown): void {
+    const prefix = this.#prefixOf(account);
+    if (prefix !== undefined) this.#ids.delete(prefix);
+  }
+
   of(account: unknown): string | undefined {
+    const prefix = this.#prefixOf(account);
+    return prefix === undefined ? undefined : this.#ids.get(prefix);
+  }
+
+  #prefixOf(account: unknown): string | undefined {
     if (this.#ids.size === 0 || typeof account !== "string" || !WHOLE_ACCOUNT.test(account)) return;
     const bits = keyOf(account).toString(2).padStart(64, "0");
     for (let depth = this.#depth; depth >= 0; depth--) {
-      const id = this.#ids.get(bits.slice(0, depth));
-      if (id) return id;
+      const prefix = bits.slice(0, depth);
+      if (this.#ids.has(prefix)) return prefix;
     }
   }
 }

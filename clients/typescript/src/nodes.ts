@@ -33,6 +33,8 @@ interface Node {
   /** As it has said. It is empty if it has none. */
   zone?: string;
   restsUntil: number;
+  /** The least time that an answer of its has taken. */
+  quickestMs?: number;
 }
 
 export class Nodes implements Roll {
@@ -50,6 +52,7 @@ export class Nodes implements Roll {
   /** As a header has it. */
   readonly #zone?: string;
   #lastMiss = -Infinity;
+  /** Of any node. */
   #quickestMs?: number;
 
   constructor(urls: readonly string[], zone: string | undefined, headers: Record<string, string>) {
@@ -62,8 +65,9 @@ export class Nodes implements Roll {
     }
   }
 
-  get patienceMs(): number {
-    return Math.max(MIN_PATIENCE_MS, 2 * (this.#quickestMs ?? 0));
+  /** A node that has never answered is taken to be as near as the nearest. */
+  patienceMs(node: string): number {
+    return Math.max(MIN_PATIENCE_MS, 2 * (this.#of(node).quickestMs ?? this.#quickestMs ?? 0));
   }
 
   /** Gives the whole answer, or throws. A request that `isPrompt` is not one that a sound node holds back. */
@@ -71,7 +75,10 @@ export class Nodes implements Roll {
     const [began, known] = [performance.now(), this.#of(node)];
     const sending = exchange(node + path, request, limits, known.contact);
     const response = await (isPrompt && this.order.length > 1 ? known.watch.over(sending) : sending);
-    if (isPrompt || request === this.#greeting) this.#quickestMs = Math.min(this.#quickestMs ?? Infinity, performance.now() - began);
+    if (isPrompt || request === this.#greeting) {
+      known.quickestMs = Math.min(known.quickestMs ?? Infinity, performance.now() - began);
+      this.#quickestMs = Math.min(this.#quickestMs ?? Infinity, known.quickestMs);
+    }
     const [id, zone] = split(response.headers["pennyrail-node"]);
     if (id && this.#byId.get(id) !== node) {
       for (const [other, url] of this.#byId) if (url === node) this.#byId.delete(other);
@@ -90,6 +97,10 @@ export class Nodes implements Roll {
   leader(account: unknown, lane: Lane): string | undefined {
     const node = this.#byId.get(this.#leaders.of(account) ?? "");
     return node && !this.isResting(node) && poolOf(node, lane).isReady() ? node : undefined;
+  }
+
+  forgetLeader(account: unknown): void {
+    this.#leaders.forget(account);
   }
 
   /** Those that may be of this client's zone, or all if none of them is left. */
@@ -119,7 +130,7 @@ export class Nodes implements Roll {
   async greet(node: string): Promise<boolean> {
     if (this.#greeted.has(node)) return false;
     this.#greeted.add(node);
-    const [began, { patienceMs }] = [performance.now(), this];
+    const [began, patienceMs] = [performance.now(), this.patienceMs(node)];
     const response = await this.request(node, BATCH, this.#greeting, GREETING_LIMITS, false).catch(() => undefined);
     this.#greeted.delete(node);
     const tookMs = performance.now() - began;

@@ -11,7 +11,7 @@ import { setTimeout } from "node:timers/promises";
 
 import type { Contact } from "./connections.js";
 
-/** For how long a node may be quiet before it is doubted, and then again before it is given up. For a distant cluster it is twice the quickest answer. */
+/** For how long a node may be quiet before it is doubted, and then again before it is given up. For a distant node it is twice its quickest answer. */
 export const MIN_PATIENCE_MS = 60;
 
 /** A node gives a request its pulse after this long. */
@@ -23,7 +23,7 @@ const STEPS = 8;
 const sleep = (ms: number): Promise<void> => setTimeout(ms, undefined, { ref: false });
 
 export interface Roll {
-  readonly patienceMs: number;
+  patienceMs(node: string): number;
   /** No node is doubted until then. */
   readonly calmUntil: number;
   greet(node: string): void;
@@ -66,7 +66,8 @@ export class Watch {
 
   /** When the node will have been quiet for too long. */
   #due(): number {
-    const [{ heard }, { patienceMs, calmUntil }, sent] = [this.contact, this.roll, this.#timesForPulses()];
+    const [{ heard }, { calmUntil }, sent] = [this.contact, this.roll, this.#timesForPulses()];
+    const patienceMs = this.roll.patienceMs(this.node);
     if (sent?.length) return Math.max(calmUntil, Math.max(heard, sent.find((time) => heard < time + PULSE_DELAY_MS) ?? Infinity) + patienceMs);
     // While only old requests wait, it is asked ever more seldom.
     return Math.max(calmUntil, this.#owedSince > heard ? this.#owedSince + patienceMs : heard + Math.max(patienceMs, heard - this.#asked));
@@ -76,23 +77,24 @@ export class Watch {
     this.#isRunning = true;
     while (this.#requests > 0) {
       const leftMs = this.#due() - performance.now();
-      await (leftMs > 0 ? sleep(Math.min(leftMs, this.roll.patienceMs)) : this.#callTheRoll());
+      await (leftMs > 0 ? sleep(Math.min(leftMs, this.roll.patienceMs(this.node))) : this.#callTheRoll());
     }
     this.#isRunning = false;
   }
 
   async #callTheRoll(): Promise<void> {
     const [began, roll, node] = [performance.now(), this.roll, this.node];
+    const patienceMs = roll.patienceMs(node);
     const isCleared = (): boolean => this.#due() > began || this.#requests === 0;
     roll.greetWitnesses(node);
-    await wait(roll.patienceMs, () => isCleared() || roll.witness(node, began) !== undefined);
+    await wait(patienceMs, () => isCleared() || roll.witness(node, began) !== undefined);
     const witness = roll.witness(node, began);
     if (isCleared() || !witness) return;
     if (!this.#timesForPulses()) roll.greet(node);
-    await wait(roll.patienceMs, isCleared);
+    await wait(patienceMs, isCleared);
     if (isCleared()) return;
     roll.giveUp(node, witness);
-    await sleep(roll.patienceMs / STEPS);
+    await sleep(patienceMs / STEPS);
   }
 }
 

@@ -10,6 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Admission } from "./admission.js";
 import type { Lane, Limits } from "./connections.js";
+import { invalid } from "./encoding.js";
 import { NoAnswer, Refused } from "./errors.js";
 import { type Answer, failureOf, type Form, judge, type Result } from "./judging.js";
 import { Nodes } from "./nodes.js";
@@ -45,8 +46,9 @@ export interface Call {
   /** The account whose leader it goes to. */
   account?: unknown;
   lane?: Lane;
-  /** How long a sound node may itself wait. */
+  /** How much longer it may take than any other call, and whether a sound node may hold it back that long. */
   nodeWaitMs?: number;
+  isPatient?: boolean;
 }
 
 interface Expectations {
@@ -99,15 +101,18 @@ export class Transport {
 
   /** Makes one call, as `retry` does. */
   async send<T>(call: Call, began = performance.now(), isRetry = false): Promise<Answer<T>> {
-    const { method, path, form, text, key, about, account, lane = "others", nodeWaitMs } = call;
+    const { method, path, form, text, key, about, account, lane = "others", nodeWaitMs, isPatient } = call;
+    if (key !== undefined && /[^ -~]/.test(key.trim())) throw invalid("the key has a character that is not printable ASCII");
     const headers = key === undefined ? this.headers : { ...this.headers, "Idempotency-Key": key.trim() };
     for (const [name, value] of Object.entries(headers)) validateHeaderValue(name, value);
-    const attempt = (node: string, limits: Limits): Promise<Result<T>> =>
-      this.nodes
-        .request(node, path, { lane, method, headers, body: text }, limits, !nodeWaitMs)
-        .then((response) => judge<T>(response, form, about))
-        .catch(failureOf);
-    return this.retry(attempt, { lane, nodeWaitMs, began, isRetry, chosen: this.nodes.leader(account, lane) });
+    const leader = this.nodes.leader(account, lane);
+    const attempt = async (node: string, limits: Limits): Promise<Result<T>> => {
+      const sending = this.nodes.request(node, path, { lane, method, headers, body: text }, limits, !isPatient);
+      const result = await sending.then((response) => judge<T>(response, form, about)).catch(failureOf);
+      if (node === leader && "reason" in result) this.nodes.forgetLeader(account);
+      return result;
+    };
+    return this.retry(attempt, { lane, nodeWaitMs, began, isRetry, chosen: leader });
   }
 
   /** Makes attempts until one is a success, or throws `Refused` or `NoAnswer`. */

@@ -23,7 +23,10 @@ use rustls::pki_types::ServerName;
 use crate::{
     Credentials,
     files::{make_private_folder, write},
-    fingerprint, new_secret, read_text,
+    fingerprint,
+    pin::Pin,
+    read_text,
+    text::certificates,
     tls::NODE_NAME,
 };
 
@@ -55,7 +58,8 @@ impl Authority {
         Ok(folder)
     }
 
-    /// Makes the nodes' secret and the first token, unless they have been made.
+    /// Makes the nodes' secret and the first token, unless they have been made. They name the certificate of [the links](Self::certify_links),
+    /// if that was made before.
     pub fn make_secrets(&self) -> Result<()> {
         let node = self.node();
         // Made again, they would shut out every node and overwrite what the operator cannot get back.
@@ -65,10 +69,14 @@ impl Authority {
         }
         make_private_folder(&node)?;
         if !node.join(SECRET).exists() {
-            let token = new_secret();
+            let (links, mut pin) = (Authority::of_links(&node).node().join(CERTIFICATE), None);
+            if links.exists() {
+                pin = certificates(&read_text(&links)?)?.first().map(Pin::of);
+            }
+            let token = Pin::new_secret(pin);
             write(&self.admin_token(), token.reveal())?;
             write(&node.join(ADMIN_FINGERPRINT), &hex::encode(fingerprint(&token).0))?;
-            write(&node.join(SECRET), new_secret().reveal())?;
+            write(&node.join(SECRET), Pin::new_secret(pin).reveal())?;
         }
         Ok(())
     }

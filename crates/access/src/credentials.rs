@@ -13,14 +13,16 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 use wire::Secret;
 
-use crate::{membership::Identity, read_text, tls};
+use crate::{membership::Identity, pin::Pin, read_text, tls};
 
 /// The default has no token, and speaks in the clear.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(try_from = "Written", into = "Written")]
 pub struct Credentials {
     secret: Secret,
-    ca: Option<(Arc<str>, Arc<ClientConfig>)>,
+    /// The text of a `ca.pem`.
+    ca: Option<Arc<str>>,
+    tls: Option<Arc<ClientConfig>>,
 }
 
 /// A blocking connection, with or without TLS.
@@ -29,8 +31,14 @@ pub trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
 
 impl Credentials {
+    /// With a token of `pennyrail up` it speaks TLS, and only to the nodes that the token names. With any other it speaks in the clear.
     pub fn new(token: &str) -> Credentials {
-        Credentials { secret: token.into(), ca: None }
+        let secret = token.into();
+        Credentials { tls: Pin::within(&secret).map(Pin::client), ..Credentials::in_the_clear(secret) }
+    }
+
+    pub(crate) fn in_the_clear(secret: Secret) -> Credentials {
+        Credentials { secret, ca: None, tls: None }
     }
 
     /// The token in `PENNYRAIL_TOKEN`, and TLS if `PENNYRAIL_CA` names a `ca.pem`.
@@ -46,16 +54,21 @@ impl Credentials {
     pub fn trusting(self, pem: &str) -> Result<Credentials> {
         let mut config = tls::client(tls::roots(pem)?).with_no_client_auth();
         config.enable_secret_extraction = true;
-        Ok(Credentials { ca: Some((pem.into(), Arc::new(config))), ..self })
+        Ok(Credentials { ca: Some(pem.into()), tls: Some(Arc::new(config)), ..self })
     }
 
     /// Like [`trusting`](Self::trusting), and shows the certificate in this `node` folder.
     pub(crate) fn certified(self, pem: &str, dir: &Path) -> Result<Credentials> {
-        Ok(Credentials { ca: Some((pem.into(), Identity::read(dir)?.client(tls::roots(pem)?)?)), ..self })
+        Ok(Credentials { ca: Some(pem.into()), tls: Some(Identity::read(dir)?.client(tls::roots(pem)?)?), ..self })
     }
 
     pub fn with_token(&self, token: &str) -> Credentials {
-        Credentials { secret: token.into(), ca: self.ca.clone() }
+        if self.tls.is_some() { Credentials { secret: token.into(), ..self.clone() } } else { Credentials::new(token) }
+    }
+
+    /// The secret of another token for the same cluster. It names the nodes' certificate, if this one does.
+    pub fn new_secret(&self) -> Secret {
+        Pin::new_secret(Pin::within(&self.secret))
     }
 
     pub fn secret(&self) -> &Secret {
@@ -63,7 +76,7 @@ impl Credentials {
     }
 
     pub fn tls(&self) -> Option<&Arc<ClientConfig>> {
-        self.ca.as_ref().map(|(_, config)| config)
+        self.tls.as_ref()
     }
 
     /// The handshake happens with the first read or write.
@@ -80,7 +93,7 @@ struct Written(Secret, Option<Arc<str>>);
 
 impl From<Credentials> for Written {
     fn from(credentials: Credentials) -> Written {
-        Written(credentials.secret, credentials.ca.map(|(pem, _)| pem))
+        Written(credentials.secret, credentials.ca)
     }
 }
 
@@ -88,6 +101,6 @@ impl TryFrom<Written> for Credentials {
     type Error = anyhow::Error;
 
     fn try_from(Written(secret, pem): Written) -> Result<Credentials> {
-        pem.iter().try_fold(Credentials { secret, ca: None }, |credentials, pem| credentials.trusting(pem))
+        pem.iter().try_fold(Credentials::new(secret.reveal()), |credentials, pem| credentials.trusting(pem))
     }
 }

@@ -216,11 +216,11 @@ impl TokenState {
         }
     }
 
-    /// Counts a request that has found its shard out among the refusals instead, if they have room. Such a request is sent
+    /// Counts a request that has found its shard or the archive out among the refusals instead, if they have room. Such a request is sent
     /// again and again, to every node, and would use up the rate that requests for other shards need.
-    pub fn refund(&self) {
-        if let Some(cost) = self.cost(1)
-            && self.refusals.try_charge(REFUSED_REQUEST_COST)
+    pub fn refund(&self, weight: u32) {
+        if let Some(cost) = self.cost(weight)
+            && self.refusals.try_charge(REFUSED_REQUEST_COST * weight)
         {
             self.requests.refund(cost);
         }

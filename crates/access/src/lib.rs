@@ -8,6 +8,7 @@
 //! | `hosts` | reads the hosts that a certificate names |
 //! | `membership`, `credentials` | what a node shows, and what a client shows |
 //! | `keyring` | checks a token, and holds its caller to its grant |
+//! | `pin` | lets a token name its nodes' certificate |
 //! | `rate` | a rate limit |
 //! | `secret` | makes one secret, and its fingerprint |
 //! | `text` | reads files as editors save them |
@@ -19,6 +20,7 @@ mod files;
 mod hosts;
 mod keyring;
 mod membership;
+mod pin;
 mod rate;
 mod rotation;
 mod secret;

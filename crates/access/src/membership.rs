@@ -52,7 +52,7 @@ impl Membership {
     pub fn read(dir: &Path) -> Result<Membership> {
         let (own, other) = (dir.join(SECRET), dir.join(OTHER_SECRET));
         let secret = read_secret(&own)?.with_context(|| format!("{} is empty", own.display()))?;
-        let credentials = Credentials::new(secret.reveal());
+        let credentials = Credentials::in_the_clear(secret);
         let other_secret = if other.exists() { read_secret(&other)? } else { None };
         let fingerprint = FromHex::from_hex(read_text(&dir.join(ADMIN_FINGERPRINT))?.trim()).map(Fingerprint);
         let fingerprint = fingerprint.with_context(|| format!("{ADMIN_FINGERPRINT} is damaged"))?;

@@ -6,11 +6,14 @@ use aws_lc_rs::{
 };
 use wire::{Fingerprint, Secret};
 
+pub(crate) const PREFIX: &str = "pny_";
+pub(crate) const DIGITS: usize = 64;
+
 /// 256 random bits, behind a prefix that a scanner for leaked secrets can look for.
 pub fn new_secret() -> Secret {
-    let mut bits = [0; 32];
+    let mut bits = [0; DIGITS / 2];
     aws_lc_rs::rand::fill(&mut bits).expect("the system gave no random numbers");
-    format!("pny_{}", hex::encode(bits)).as_str().into()
+    format!("{PREFIX}{}", hex::encode(bits)).as_str().into()
 }
 
 /// A secret is too long to guess, so the hash need be neither slow nor salted. And since a token is looked up

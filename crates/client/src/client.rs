@@ -135,6 +135,8 @@ impl Client {
         let attempt = |node: Addr| async {
             match link::dial(&node, &client.credentials).await {
                 Ok(_) => Ok(node),
+                // It may only be busy, and has the time of the call below, as it would without TLS.
+                Err(reason) if reason.get_ref().is_some_and(|it| it.is::<link::SlowHandshake>()) => Ok(node),
                 Err(reason) => Err(ConnectError::Unreachable { node, reason }),
             }
         };

@@ -27,7 +27,8 @@ use crate::{
 /// The length of the driver's two queues. Their senders wait when they are full.
 const QUEUE_LENGTH: usize = 1024;
 
-/// A node that has refused the token is not asked again for this long. Its refusal answers every call to it.
+/// A node that has refused the token is not asked again for this long. Its refusal answers every call to it, unless it is for want
+/// of a connection.
 const REFUSAL_LASTS: Duration = Duration::from_secs(1);
 
 /// A job that has started ends at its deadline, with the replies that it has. Its caller allows this long for that.
@@ -220,6 +221,10 @@ impl Driver {
     fn send_requests(&mut self) {
         for (node, requests) in self.session.frames(self.now()) {
             if let Some(&(denial, _)) = self.refusals.get(&node).filter(|(_, until)| self.now() < *until) {
+                if denial == Denial::TooManyConnections {
+                    self.session.crowded_out(self.now(), &node);
+                    continue;
+                }
                 let refuse = |Request { id, .. }| Response::new(id, Answer::Denied(denial));
                 self.hear(&node, Heard::Responses(requests.into_iter().map(refuse).collect()));
                 continue;

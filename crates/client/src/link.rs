@@ -49,6 +49,10 @@ pub(crate) enum Heard {
     OtherCluster,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the TLS handshake timed out")]
+pub(crate) struct SlowHandshake;
+
 /// Dropping it closes the connection.
 pub(crate) struct NodeConnection(mpsc::Sender<Outgoing>);
 
@@ -102,7 +106,8 @@ pub(crate) async fn dial(node: &Addr, credentials: &Credentials) -> io::Result<(
         let (reader, writer) = stream.into_split();
         return Ok((Box::new(reader), Box::new(writer)));
     };
-    let stream = timeout(STALL_TIMEOUT, TlsConnector::from(tls.clone()).connect(access::node_name(), stream)).await??;
+    let stream = timeout(STALL_TIMEOUT, TlsConnector::from(tls.clone()).connect(access::node_name(), stream)).await;
+    let stream = stream.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, SlowHandshake))??;
     let (reader, writer) = tokio::io::split(stream);
     Ok((Box::new(reader), Box::new(writer)))
 }

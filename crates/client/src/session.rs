@@ -316,7 +316,7 @@ pub struct Session<T> {
     replies: Vec<(T, Reply)>,
     /// That of the latest [`Opener`]. The first is random.
     nonce: u64,
-    /// The nodes of another cluster, or of another version of the wire format: which of those, and when it last showed.
+    /// The nodes of another cluster, of another version of the wire format, or with no room for the token: which of those, and when it last showed.
     incompatible: BTreeMap<Addr, (Unknown, Duration)>,
     /// When any other node last answered.
     last_answered: Duration,
@@ -574,6 +574,13 @@ impl<T: Clone> Session<T> {
         self.unreachable(now, node);
     }
 
+    /// `node` has as many connections of this token as it takes. That passes by itself, since some may be this client's own dead
+    /// ones. Calls that meanwhile end in silence say so.
+    pub(crate) fn crowded_out(&mut self, now: Duration, node: &Addr) {
+        self.incompatible.insert(node.clone(), (Unknown::Denied(Denial::TooManyConnections), now));
+        self.unreachable(now, node);
+    }
+
     /// Ends the call that this request is for at the next tick, as its deadline would have.
     pub fn give_up(&mut self, now: Duration, request: u64) {
         self.calls.give_up(now, request);
@@ -586,7 +593,8 @@ impl<T: Clone> Session<T> {
 
     /// Retries the calls that are due, and ends those that are past their deadlines.
     pub fn tick(&mut self, now: Duration) {
-        for (Pending { tag, kind, started, node, .. }, reason) in self.calls.tick(now, &self.routes) {
+        for (pending, reason) in self.calls.tick(now, &self.routes) {
+            let (is_change, Pending { tag, kind, started, node, .. }) = (pending.is_change(), pending);
             let incompatibility = self.incompatible.iter().find_map(|(addr, &(why, at))| {
                 (at >= started && node.as_ref().is_none_or(|node| node == addr)).then_some(why)
             });
@@ -599,7 +607,11 @@ impl<T: Clone> Session<T> {
                 }
                 _ => reason.map(Unknown::Unavailable).or(incompatibility).unwrap_or(Unknown::Silence),
             };
-            self.replies.push((tag, kind.failed(why.into())));
+            let error = match why {
+                Unknown::Denied(denial @ Denial::TooManyConnections) if !is_change => Error::Denied(denial),
+                _ => why.into(),
+            };
+            self.replies.push((tag, kind.failed(error)));
         }
     }
 

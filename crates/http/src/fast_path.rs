@@ -9,9 +9,9 @@
 use std::{sync::Arc, time::Duration};
 
 use access::TokenState;
-use client::{Ask, Concealment, Error, PastTransfer, PayError, Release, Reply, Unknown};
+use client::{Ask, Concealment, Error, PastTransfer, PayError, Release, Reply};
 use types::{AccountId, TransferId, UsedKey};
-use wire::TokenId;
+use wire::{Op, TokenId};
 
 use crate::{
     BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, MIXED, OPENINGS, Problem, TRANSFERS,
@@ -28,6 +28,7 @@ use crate::{
     openings::{self, Openings},
     output::{Answer, Calls},
     parse,
+    problem::is_outage,
     timeouts::{CALL_TIMEOUT, SETTLE_TIMEOUT},
 };
 
@@ -207,6 +208,10 @@ fn start_mixed(
     load: &mut Load,
     call: &mut dyn Calls,
 ) -> Result<Mixed<Job>, Problem> {
+    // Callers take a batch's success, even an empty one's, for a sign that the node serves.
+    if load.is_cut_off {
+        return Err(Problem::cut_off());
+    }
     let prepayment = Prepayment::make(caller, &body, load)?.map_err(Error::Unknown)?;
     let requests = mixed::post_requests(body?)?;
     if !prepayment.settle(caller, requests.len()) {
@@ -247,6 +252,24 @@ enum Work {
     Statement(Listing),
 }
 
+/// Whether this reply ends a request, or one item of a batch, because of an outage.
+fn ends_in_outage(reply: &Reply) -> bool {
+    let of_payment = |error: Option<&PayError>| matches!(error, Some(&PayError::Unknown(why)) if is_outage(why));
+    let of_other = |error: Option<&Error>| matches!(error, Some(&Error::Unknown(why)) if is_outage(why));
+    match reply {
+        Reply::Paid(it) => of_payment(it.as_ref().err()),
+        Reply::Held(it) => of_payment(it.as_ref().err()),
+        Reply::Released(it) => of_other(it.as_ref().err()),
+        Reply::Wallet(it) => of_other(it.as_ref().err()),
+        Reply::Opened(it) => of_other(it.as_ref().err()),
+        Reply::LookedUp(it) => of_other(it.as_ref().err()),
+        Reply::Statement(it) => of_other(it.as_ref().err()),
+        // The request has been served, though its credit is late.
+        Reply::Settled(_) => false,
+        other => unreachable!("no job makes a call that ends in {other:?}"),
+    }
+}
+
 impl Job {
     pub fn hear(&mut self, place: u16, mut reply: Reply, mut call: impl Calls) {
         if let Work::Mixed(mixed) = &mut self.work {
@@ -257,12 +280,8 @@ impl Job {
             };
         }
         reply.conceal(self.concealment);
-        if let Reply::Paid(Err(PayError::Unknown(why)))
-        | Reply::Held(Err(PayError::Unknown(why)))
-        | Reply::Wallet(Err(Error::Unknown(why))) = reply
-            && matches!(why, Unknown::Unavailable(reason) if reason.is_outage())
-        {
-            self.caller.refund();
+        if ends_in_outage(&reply) {
+            self.caller.refund(if matches!(self.work, Work::Statement(_)) { Op::HEAVY } else { 1 });
         }
         match (&mut self.work, reply) {
             (Work::Pay(payment), reply) => payment.hear(place, reply, call),

@@ -35,7 +35,7 @@ use crate::{
     Arrival, Problem, bearer,
     framing::Head,
     input::{self, operations},
-    problem::MEDIA_TYPE,
+    problem::{MEDIA_TYPE, Outage},
     timeouts::{TOKENS_POLL, TOKENS_TIMEOUT, answer_in_time},
 };
 
@@ -185,12 +185,18 @@ async fn guard(mut request: Request, next: Next) -> Response {
             if let Some(caller) = caller {
                 request.extensions_mut().insert(caller);
             }
-            let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
+            let method = request.method().clone();
+            let is_read = matches!(method, Method::GET | Method::HEAD);
             let response = match understood(request, route).await {
                 Ok(request) => answer_in_time(arrival, next.run(request)).await.into_response(),
                 Err(problem) => problem.into_response(),
             };
             connection.is_revoking_itself.store(false, SeqCst);
+            if let Some((token, route)) = connection.caller().zip(route)
+                && response.extensions().get::<Outage>().is_some()
+            {
+                token.refund(weight(&need(method.as_str(), route), route));
+            }
             if let Some(token) = connection.caller().filter(|_| is_read) {
                 charge_for_answer(&token, response.body().size_hint().lower());
             }

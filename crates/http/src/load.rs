@@ -40,6 +40,8 @@ pub struct Load {
     pub room: usize,
     /// How long this request's connection has waited for its turn.
     pub waited: Duration,
+    /// Whether the node reaches no majority of any shard.
+    pub is_cut_off: bool,
     renewed: Instant,
     bytes_left: usize,
     refusals: u64,
@@ -55,6 +57,7 @@ impl Load {
             room: MAX_BATCHED_CALLS,
             unanswered: 0,
             waited: Duration::ZERO,
+            is_cut_off: false,
             renewed: now,
             bytes_left: VALIDATION_BUDGET,
             refusals: 0,

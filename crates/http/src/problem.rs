@@ -4,7 +4,7 @@
 //! error says anything about earlier attempts, so none of them advises another key.
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::rejection::{BytesRejection, PathRejection},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
@@ -54,6 +54,19 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false, value_type = Option<String>)]
     cursor: Option<Box<Text<client::FeedCursor>>>,
+    /// Whether it is due to [an outage](is_outage), so that the request is [not charged](access::TokenState::refund).
+    #[serde(skip)]
+    is_outage: bool,
+}
+
+/// Marks the response of a request that has met [an outage](is_outage).
+#[derive(Clone)]
+pub(crate) struct Outage;
+
+/// Whether the call's shard is out, or the archive that it needs.
+pub(crate) fn is_outage(why: Unknown) -> bool {
+    use Unavailable::{ArchiveUnreadable, SearchesFull, Searching};
+    matches!(why, Unknown::Unavailable(it) if it.is_outage() || matches!(it, ArchiveUnreadable | Searching | SearchesFull))
 }
 
 /// What a consumer of the change feed must undo after a restore, and where it goes on.
@@ -131,6 +144,7 @@ impl Problem {
             places: None,
             rewind: None,
             cursor: None,
+            is_outage: false,
         }
     }
 
@@ -205,6 +219,12 @@ impl Problem {
         Problem::new(Code::Unavailable, detail)
     }
 
+    pub fn cut_off() -> Problem {
+        Problem::unavailable(
+            "this node reaches no majority of any shard, so the outcome is unknown; send the same request to another node",
+        )
+    }
+
     pub(crate) fn not_enrolled() -> Problem {
         Problem::unavailable(
             "this node has not heard from the others, and cannot tell which tokens are valid. It needs a majority of some \
@@ -256,7 +276,9 @@ impl From<PayError> for Problem {
                 let detail = format!("{denial}; once that is put right, send the transfer again with the same key");
                 return Problem { detail, ..denial.into() };
             }
-            PayError::Unknown(_) => return Problem::new(Code::OutcomeUnknown, error),
+            PayError::Unknown(why) => {
+                return Problem { is_outage: is_outage(why), ..Problem::new(Code::OutcomeUnknown, error) };
+            }
             PayError::Conflict => Rejection::IdempotencyConflict,
             PayError::Rejected { reason, .. } => reason,
         };
@@ -318,7 +340,8 @@ impl From<Error> for Problem {
             Error::Unknown(Unknown::Unavailable(reason @ Unavailable::OutOfMemory)) => {
                 Problem::new(Code::OutOfMemory, reason)
             }
-            Error::Unknown(_) | Error::Unaudited(_) | Error::Unconfirmed(_) => Problem::unavailable(error),
+            Error::Unknown(why) => Problem { is_outage: is_outage(why), ..Problem::unavailable(error) },
+            Error::Unaudited(_) | Error::Unconfirmed(_) => Problem::unavailable(error),
         }
     }
 }
@@ -370,7 +393,8 @@ pub(crate) fn advice(status: StatusCode) -> Option<(&'static str, &'static str)>
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = self.code.status();
-        (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], advice(status).map(|header| [header]), Json(self))
+        let outage = self.is_outage.then_some(Extension(Outage));
+        (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], advice(status).map(|header| [header]), outage, Json(self))
             .into_response()
     }
 }

@@ -25,6 +25,9 @@ from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
 # A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is.
 _TOKEN_WAIT = 4.0
 
+# A call that goes through many shards or files is given this much longer, which outlasts a node's own wait for one shard.
+_SURVEY_WAIT = 4.0
+
 # How many milliseconds each request of a follower waits for an event.
 _FOLLOWER_WAIT_MS = 2000
 
@@ -162,7 +165,7 @@ class Calls:
     ) -> AsyncGenerator[models.Entry, None]:
         """An account's entries, newest first, from `since` up to but not including `until`. It pages as needed."""
         query = {"limit": page_size, "since": since, "until": until}
-        async for entry in self._pages(_path("accounts", account, "entries"), "entries", query):
+        async for entry in self._pages(_path("accounts", account, "entries"), "entries", query, node_wait=0):
             yield entry
 
     async def accounts(
@@ -223,14 +226,16 @@ class Calls:
 
     async def audit(self) -> models.Audit:
         """Each currency's totals at one moment, with how much of it customers hold."""
-        return cast(models.Audit, (await self._send(Call("GET", "/v1/audit", _AUDIT, lane="history"))).body)
+        return cast(models.Audit, (await self._send(Call("GET", "/v1/audit", _AUDIT, lane="history", node_wait=_SURVEY_WAIT))).body)
 
-    async def _pages(self, path: str, field: str, parameters: Mapping[str, object]) -> AsyncGenerator[Any, None]:
+    async def _pages(
+        self, path: str, field: str, parameters: Mapping[str, object], node_wait: float = _SURVEY_WAIT
+    ) -> AsyncGenerator[Any, None]:
         """The items under this field of every page."""
         query = {name: _rfc3339(it) if isinstance(it, datetime) else it for name, it in parameters.items() if it is not None}
         unsearched = None
         while True:
-            page = (await self._send(Call("GET", f"{path}?{urlencode(query)}", {field}, lane="history"))).body
+            page = (await self._send(Call("GET", f"{path}?{urlencode(query)}", {field}, lane="history", node_wait=node_wait))).body
             for item in page[field]:
                 yield item
             unsearched = unsearched or page.get("unsearched")
@@ -257,8 +262,8 @@ class Calls:
         wait_ms = int(min(wait_ms, 1000 * self._transport.timeout / 2))
         query = urlencode({"prefix": prefix, "cursor": cursor or "", "limit": limit, "wait_ms": wait_ms})
         query += "&rehearsal=true" if rehearsal else ""
-        answer = await self._send(Call("GET", f"/v1/changes?{query}", _CHANGES, lane="history", node_wait=wait_ms / 1000))
-        return cast(models.Changes, answer.body)
+        call = Call("GET", f"/v1/changes?{query}", _CHANGES, lane="history", node_wait=wait_ms / 1000, is_patient=wait_ms > 0)
+        return cast(models.Changes, (await self._send(call)).body)
 
     async def follow(
         self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000, rehearsal: bool = False
@@ -285,7 +290,7 @@ class Calls:
         return self._change_token("POST", "/v1/tokens", encode(token))
 
     async def _change_token(self, method: str, path: str, text: str | None = None) -> models.TokenChange:
-        sending = self._send(Call(method, path, _TOKEN_CHANGE, text, node_wait=_TOKEN_WAIT))
+        sending = self._send(Call(method, path, _TOKEN_CHANGE, text, node_wait=_TOKEN_WAIT, is_patient=True))
         return cast(models.TokenChange, await _change(sending))
 
     async def revoke_token(self, id: str) -> models.TokenChange:

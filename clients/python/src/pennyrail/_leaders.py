@@ -1,4 +1,7 @@
-"""Which node leads each account, as far as answers have said. A wrong entry costs only a relayed call, whose answer mends it."""
+"""Which node leads each account, as far as answers have said. A wrong entry costs only a relayed call, whose answer mends it.
+
+A leader that fails a call is forgotten, since its successor's own answers name no leader.
+"""
 
 import re
 
@@ -33,10 +36,18 @@ class Leaders:
             ids = {other: its for other, its in self._ids.items() if not other.startswith(prefix)} | {prefix: id}
             self._depths, self._ids = sorted({len(prefix) for prefix in ids}, reverse=True), ids
 
+    def forget(self, account: object) -> None:
+        if (prefix := self._prefix_of(account)) is not None:
+            self._ids = {other: id for other, id in self._ids.items() if other != prefix}
+
     def of(self, account: object) -> str | None:
+        prefix = self._prefix_of(account)
+        return None if prefix is None else self._ids.get(prefix)
+
+    def _prefix_of(self, account: object) -> str | None:
         if self._ids and isinstance(account, str) and ACCOUNT.fullmatch(account):
             bits = f"{key_of(account):064b}"
             for depth in self._depths:
-                if id := self._ids.get(bits[:depth]):
-                    return id
+                if bits[:depth] in self._ids:
+                    return bits[:depth]
         return None

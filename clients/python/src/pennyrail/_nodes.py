@@ -52,12 +52,14 @@ class Nodes:
         self._greeted = set[str]()
         self._rests_until = dict[str, float]()
         self._last_miss = -math.inf
-        self._quickest = math.inf
+        # The least time that an answer of each has taken.
+        self._quickest = dict.fromkeys(self.order, math.inf)
         self.calm_until = -math.inf
 
-    @property
-    def patience(self) -> float:
-        return MIN_PATIENCE if self._quickest == math.inf else max(MIN_PATIENCE, 2 * self._quickest)
+    def patience(self, node: str) -> float:
+        """A node that has never answered is taken to be as near as the nearest."""
+        quickest = self._quickest[node] if self._quickest[node] < math.inf else min(self._quickest.values())
+        return MIN_PATIENCE if quickest == math.inf else max(MIN_PATIENCE, 2 * quickest)
 
     async def request(self, node: str, request: Request, timeout: float, *, is_prompt: bool = True) -> Response:
         """Returns the whole answer, or raises one of `ERRORS`. A request that `is_prompt` is not one that a sound node holds back."""
@@ -69,7 +71,7 @@ class Nodes:
         finally:
             watch.end(token)
         if is_prompt or request is self._greeting:
-            self._quickest = min(self._quickest, time.monotonic() - began)
+            self._quickest[node] = min(self._quickest[node], time.monotonic() - began)
         id, _, zone = response.headers.get("pennyrail-node", "").partition(";")
         if id and self._by_id.get(id) != node:
             self._by_id = {other: url for other, url in self._by_id.items() if url != node} | {id: node}
@@ -83,6 +85,9 @@ class Nodes:
     def leader(self, account: object, lane: Lane) -> str | None:
         node = self._by_id.get(self._leaders.of(account) or "")
         return node if node and not self.is_resting(node) and self.connections.is_ready(node, lane) else None
+
+    def forget_leader(self, account: object) -> None:
+        self._leaders.forget(account)
 
     def nearby(self) -> list[str]:
         """Those that may be of this client's zone, or all if none of them is left."""
@@ -133,7 +138,7 @@ class Nodes:
 
     async def _greet(self, node: str, then: Callable[[], None] | None) -> None:
         with suppress(*ERRORS):
-            began, patience = time.monotonic(), self.patience
+            began, patience = time.monotonic(), self.patience(node)
             response = await self.request(node, self._greeting, _GREETING_TIMEOUT, is_prompt=False)
             # A slow success shows a stall that is not one node's. The backlog may last as long again.
             if response.status == 200 and (took := time.monotonic() - began) > patience:

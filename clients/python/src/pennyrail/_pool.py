@@ -10,6 +10,7 @@ A token may have only so many connections, so a lane borrows those that another 
 other request under way it borrows any. So a crowd of stuck requests, each of which loses its connection, takes none in use.
 
 Invariant: while any request is overdue, a dial is under way, so none depends on a slow request's end.
+No socket is touched under the lock: a thread would give up the interpreter there, and hold up every lane until it had it back.
 """
 
 import math
@@ -17,8 +18,9 @@ import threading
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any, Generic, Protocol, TypeVar
+from typing import Any, Generic, Protocol, TypeVar, cast
 
 from ._runtime import Runtime, Stream
 
@@ -84,6 +86,8 @@ class Pool(Generic[C]):
         # It takes no connection that has been idle since this time.
         self._doubts_until = 0.0
         self._is_closed = False
+        # They are closed once the lock is free.
+        self._unwanted = deque[C]()
 
     async def take(self, deadline: float) -> C:
         """`give_back` must follow, even if this raises."""
@@ -92,14 +96,31 @@ class Pool(Generic[C]):
             self._users += 1
             self._is_closed = False
             self._arrivals, self._last_arrival = self._recent_arrivals(now) + 1, now
-            for lane in self, *self._lanes:
-                if connection := lane._take_idle(self._doubts_until, only_if_free=lane is not self and self._users > 1):
-                    self._in_use[connection] = now
-                    return connection
-            wake, woken = self._runtime.promise(deadline)
-            waiter: _Waiter[C] = _Waiter(now, deadline, wake, TimeoutError())
-            self._waiters.append(waiter)
-        return await self._wait(waiter, woken)
+            connection, waiting = self._take_or_queue(now, deadline)
+        while connection and connection.stream.has_ended():
+            with self._lock:
+                del self._in_use[connection]
+                self._unwanted.append(connection)
+                connection, waiting = self._take_or_queue(now, deadline)
+        if waiting:
+            return await self._wait(*waiting)
+        self._close_unwanted()
+        return cast(C, connection)
+
+    def _take_or_queue(self, now: float, deadline: float) -> tuple[C, None] | tuple[None, tuple[_Waiter[C], Awaitable[None]]]:
+        for lane in self, *self._lanes:
+            if connection := self._take_idle(lane, only_if_free=lane is not self and self._users > 1):
+                self._in_use[connection] = now
+                return connection, None
+        wake, woken = self._runtime.promise(deadline)
+        self._waiters.append(_Waiter(now, deadline, wake, TimeoutError()))
+        return None, (self._waiters[-1], woken)
+
+    def _close_unwanted(self) -> None:
+        # Another thread may take the last.
+        while self._unwanted:
+            with suppress(IndexError):
+                self._unwanted.pop().stream.close()
 
     def give_back(self, connection: C | None, can_go_on: Callable[[C], bool]) -> None:
         """Ends a request."""
@@ -108,12 +129,15 @@ class Pool(Generic[C]):
             if connection is None:
                 return
             took = time.monotonic() - self._in_use.pop(connection)
-            if can_go_on(connection):
+            if is_kept := can_go_on(connection):
                 # One slow answer moves it by a sixteenth at most.
                 self._usual = took if self._usual == math.inf else self._usual + (min(took, 2 * self._usual) - self._usual) / 16
-                return self._offer(connection, _KEEP_ALIVE)
-            connection.stream.close()
-        self._dial_if_short()
+                self._offer(connection, _KEEP_ALIVE)
+            else:
+                self._unwanted.append(connection)
+        self._close_unwanted()
+        if not is_kept:
+            self._dial_if_short()
 
     def is_ready(self) -> bool:
         """Whether a request would find an idle connection, or the pool is so busy that it should have another."""
@@ -139,16 +163,19 @@ class Pool(Generic[C]):
         with self._lock:
             self._doubts_until = max(self._doubts_until, began)
             while self._idle and self._idle[0][1] <= began:
-                self._idle.popleft()[0].stream.close()
+                self._unwanted.append(self._idle.popleft()[0])
+        self._close_unwanted()
 
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
             while self._idle:
-                self._idle.pop()[0].stream.close()
+                self._unwanted.append(self._idle.pop()[0])
+        self._close_unwanted()
 
     async def _wait(self, waiter: _Waiter[C], woken: Awaitable[None]) -> C:
         try:
+            self._close_unwanted()
             self._dial_if_short()
             await woken
         except BaseException:
@@ -158,6 +185,7 @@ class Pool(Generic[C]):
                 elif not isinstance(waiter.result, Exception):
                     del self._in_use[waiter.result]
                     self._offer(waiter.result)
+            self._close_unwanted()
             raise
         if isinstance(waiter.result, Exception):
             raise waiter.result
@@ -206,6 +234,7 @@ class Pool(Generic[C]):
             result = error
         with self._lock:
             self._offer(result)
+        self._close_unwanted()
 
     def _end_dial(self) -> None:
         with self._lock:
@@ -222,19 +251,19 @@ class Pool(Generic[C]):
         elif isinstance(result, Exception):
             return
         elif self._is_closed:
-            result.stream.close()
+            self._unwanted.append(result)
         else:
             self._idle.append((result, now := time.monotonic(), now + keep_alive))
 
-    def _take_idle(self, used_after: float, *, only_if_free: bool) -> C | None:
-        now = time.monotonic()
-        while self._idle and self._idle[0][2] <= now:
-            self._idle.popleft()[0].stream.close()
+    def _take_idle(self, lane: "Pool[C]", *, only_if_free: bool) -> C | None:
+        now, idle = time.monotonic(), lane._idle
+        while idle and idle[0][2] <= now:
+            self._unwanted.append(idle.popleft()[0])
         end, used_by = (0, now - _RESERVED_FOR) if only_if_free else (-1, now)
-        while self._idle and used_after < self._idle[end][1] <= used_by:
-            connection, _, until = self._idle[end]
-            del self._idle[end]
-            if now < until and not connection.stream.has_ended():
+        while idle and self._doubts_until < idle[end][1] <= used_by:
+            connection, _, until = idle[end]
+            del idle[end]
+            if now < until:
                 return connection
-            connection.stream.close()
+            self._unwanted.append(connection)
         return None

@@ -12,8 +12,9 @@ import ssl
 import sys
 import threading
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager
 from queue import Empty, SimpleQueue
 from typing import Any, Protocol, TypeVar, cast
 
@@ -154,6 +155,23 @@ class Threads:
         return box.put, wait()
 
 
+@asynccontextmanager
+async def _timeout_after_cancellations(seconds: float) -> AsyncIterator[None]:
+    """Before Python 3.11.3, a timeout raises `CancelledError` in a task that was cancelled earlier, and is now cleaning up."""
+    task = cast("asyncio.Task[Any]", asyncio.current_task())
+    earlier, limit = task.cancelling(), asyncio.timeout(seconds)
+    try:
+        async with limit:
+            yield
+    except asyncio.CancelledError:
+        if limit.expired() and task.cancelling() <= earlier:
+            raise TimeoutError("timed out") from None
+        raise
+
+
+_within = asyncio.timeout if sys.version_info >= (3, 11, 3) else _timeout_after_cancellations
+
+
 class _AsyncioStream:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
@@ -167,7 +185,7 @@ class _AsyncioStream:
             return await self._read_within(0)
 
     async def _read_within(self, seconds: float) -> bytes:
-        async with asyncio.timeout(seconds):
+        async with _within(seconds):
             return await self._reader.read(1 << 20)
 
     async def write(self, data: bytes, deadline: float) -> None:
@@ -210,7 +228,7 @@ class Asyncio:
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def connect(self, host: str, port: int, tls: ssl.SSLContext | None, deadline: float) -> Stream:
-        async with asyncio.timeout(_time_left(deadline)):
+        async with _within(_time_left(deadline)):
             dialled = self._dialling.submit(self._dialler.connect, host, port, lambda: _time_left(deadline))
             connection, name = await asyncio.wrap_future(dialled), host if tls else None
             return _AsyncioStream(*await asyncio.open_connection(sock=connection, ssl=tls, server_hostname=name))

@@ -16,7 +16,7 @@ from ._connections import Contact
 from ._runtime import Runtime
 
 # The seconds for which a node may be quiet before it is doubted, and then again before it is given up. For a distant
-# cluster it is twice the quickest answer.
+# node it is twice its quickest answer.
 MIN_PATIENCE = 0.06
 
 # A node gives a request its pulse after this many seconds.
@@ -30,8 +30,7 @@ class Roll(Protocol):
     # No node is doubted until then.
     calm_until: float
 
-    @property
-    def patience(self) -> float: ...
+    def patience(self, node: str) -> float: ...
 
     def greet(self, node: str) -> None: ...
 
@@ -88,7 +87,7 @@ class Watch:
 
     def _due(self) -> float:
         """When the node will have been quiet for too long."""
-        heard, patience = self._contact.heard, self._roll.patience
+        heard, patience = self._contact.heard, self._roll.patience(self._node)
         if sent := self._times_for_pulses():
             due = max(heard, min((time for time in sent if heard < time + _PULSE_DELAY), default=math.inf)) + patience
         else:
@@ -99,25 +98,26 @@ class Watch:
     async def _run(self) -> None:
         while self._goes_on():
             if (left := self._due() - time.monotonic()) > 0:
-                await self._runtime.sleep(min(left, self._roll.patience))
+                await self._runtime.sleep(min(left, self._roll.patience(self._node)))
             else:
                 await self._call_the_roll()
 
     async def _call_the_roll(self) -> None:
         began, roll, node = time.monotonic(), self._roll, self._node
+        patience = roll.patience(node)
 
         def is_cleared() -> bool:
             return self._due() > began or not self._requests
 
         roll.greet_witnesses(node)
-        await self._wait(roll.patience, lambda: is_cleared() or roll.witness(node, began) is not None)
+        await self._wait(patience, lambda: is_cleared() or roll.witness(node, began) is not None)
         if not is_cleared() and (witness := roll.witness(node, began)):
             if self._times_for_pulses() is None:
                 roll.greet(node)
-            await self._wait(roll.patience, is_cleared)
+            await self._wait(patience, is_cleared)
             if not is_cleared():
                 roll.give_up(node, witness)
-                await self._runtime.sleep(roll.patience)
+                await self._runtime.sleep(patience)
 
     async def _wait(self, seconds: float, is_over: Callable[[], bool]) -> None:
         for _ in range(_STEPS):

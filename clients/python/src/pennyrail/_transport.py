@@ -43,8 +43,13 @@ class Call:
     # The account whose leader it goes to.
     account: object = None
     lane: Lane = "others"
-    # How many seconds a sound node may itself wait.
+    # How many seconds longer it may take than any other call, and whether a sound node may hold it back that long.
     node_wait: float = 0
+    is_patient: bool = False
+
+    def __post_init__(self) -> None:
+        if self.key is not None:
+            self.key = self.key.strip()
 
 
 class Transport:
@@ -67,6 +72,8 @@ class Transport:
         self.timeout = timeout
         self._attempt_timeout = attempt_timeout
         token = token.removeprefix("\ufeff").strip()
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("the token has a character that is not printable ASCII")
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Prefer": "routing"}
         self.runtime = runtime
         self._lanes = {lane: Admission(runtime) for lane in get_args(Lane)}
@@ -74,14 +81,20 @@ class Transport:
 
     async def send(self, call: Call, began: float | None = None, *, is_retry: bool = False) -> Answer:
         """Makes one call, as `retry` does."""
+        if call.key is not None and not (call.key.isascii() and call.key.isprintable()):
+            detail = "the key has a character that is not printable ASCII"
+            raise Refused({"type": "about:blank", "status": 400, "code": "invalid_request", "title": "Bad Request", "detail": detail})
         headers = self.headers if call.key is None else self.headers | {"Idempotency-Key": call.key}
         request = Request(call.lane, call.method, call.path, headers, None if call.text is None else call.text.encode())
 
         async def attempt(node: str, timeout: float) -> Result:
             try:
-                return judge(await self.nodes.request(node, request, timeout, is_prompt=not call.node_wait), call.form, call.about)
+                result = judge(await self.nodes.request(node, request, timeout, is_prompt=not call.is_patient), call.form, call.about)
             except (*ERRORS, ValueError) as error:
-                return Failure.of(error)
+                result = Failure.of(error)
+            if node == leader and isinstance(result, Failure):
+                self.nodes.forget_leader(call.account)
+            return result
 
         began, leader = began or time.monotonic(), self.nodes.leader(call.account, call.lane)
         return await self.retry(attempt, began, chosen=leader, lane=call.lane, node_wait=call.node_wait, is_retry=is_retry)
@@ -98,8 +111,8 @@ class Transport:
     ) -> Answer:
         """Calls `attempt` with a node and its seconds until there is a success, or raises `Refused` or `NoAnswer`.
 
-        A `chosen` node is asked first, and its answer does not draw other calls to it. `node_wait` is how long a sound
-        node may itself wait.
+        A `chosen` node is asked first, and its answer does not draw other calls to it. Each attempt has `node_wait` seconds
+        more than usual.
         """
         deadline = began + self.timeout
         attempt_timeout, backoff = self._attempt_timeout + node_wait, _MIN_BACKOFF

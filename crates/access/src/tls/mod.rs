@@ -52,8 +52,12 @@ pub(crate) fn roots(pem: &str) -> Result<Arc<RootCertStore>> {
 }
 
 pub(crate) fn client(roots: Arc<RootCertStore>) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    any_client().with_root_certificates(roots)
+}
+
+pub(crate) fn any_client() -> ConfigBuilder<ClientConfig, WantsVerifier> {
     let builder = ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
-    builder.expect("the crypto provider lacks TLS 1.3").with_root_certificates(roots)
+    builder.expect("the crypto provider lacks TLS 1.3")
 }
 
 pub(crate) fn server() -> ConfigBuilder<ServerConfig, WantsVerifier> {

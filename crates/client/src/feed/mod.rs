@@ -107,9 +107,10 @@ impl Client {
         let wait = if cursor.source == cursor::Source::Now { Duration::ZERO } else { self.timeout };
         loop {
             match self.changes(&cursor, limit, wait).await {
-                Err(FeedError::Failed(Error::Unknown(Unknown::Silence | Unknown::Unavailable(_)))) => {
-                    sleep(RETRY_INTERVAL).await
-                }
+                Err(FeedError::Failed(
+                    Error::Unknown(Unknown::Silence | Unknown::Unavailable(_))
+                    | Error::Denied(wire::Denial::TooManyConnections),
+                )) => sleep(RETRY_INTERVAL).await,
                 page => return page,
             }
         }

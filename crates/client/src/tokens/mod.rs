@@ -76,7 +76,7 @@ impl Client {
     /// Creates a token. Its secret is generated here, and the cluster is told only the secret's fingerprint.
     pub async fn make_token(&self, grant: Grant) -> Result<(Secret, Spread), Error> {
         grant.validate_new().map_err(|problem| Error::Invalid(problem.into()))?;
-        let secret = access::new_secret();
+        let secret = self.credentials.new_secret();
         let mut audience = self.audience().await?;
         let token = Arc::new(Token { fingerprint: access::fingerprint(&secret), grant, revoked: false });
         let failures = self.spread(&token, &mut audience).await;

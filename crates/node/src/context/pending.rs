@@ -180,6 +180,8 @@ pub(crate) enum RpcTag {
     Poll(u64, Box<Addr>),
     /// A call that times the way to another zone, begun at this moment.
     RoundTrip(std::time::Duration),
+    /// A call whose answer shows only that its node is reached.
+    SignOfLife,
     /// The answer does not matter.
     Nobody,
     /// It has a caller's change of a token confirmed.

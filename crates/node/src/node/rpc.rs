@@ -67,6 +67,7 @@ impl Node {
                 };
                 self.rounds.answered(poll, *node, answer, around, network!(self.cx))
             }
+            RpcTag::SignOfLife => {}
             RpcTag::RoundTrip(began) => self.other_zones.note_round_trip(began, answer, &mut self.cx),
             RpcTag::Nobody => {}
             RpcTag::Reserve(reserve) => self.payees.heard_of_reserve(reserve, answer),

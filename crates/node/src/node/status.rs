@@ -87,9 +87,9 @@ impl Node {
         }
     }
 
-    /// Whether it has lately heard no node of another zone, and so reaches no majority.
-    pub fn has_lost_other_zones(&self) -> bool {
-        self.other_zones.are_lost()
+    /// Whether it knows that it reaches no majority of any shard.
+    pub fn is_cut_off(&self) -> bool {
+        self.other_zones.are_lost() || self.majorities.are_lost()
     }
 
     pub fn status(&self) -> NodeStatus {

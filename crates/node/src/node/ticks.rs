@@ -86,6 +86,7 @@ impl Node {
         }
         load::probe_links(cx);
         self.other_zones.tick(self.http.connections > 0, &self.replicas, cx);
+        self.majorities.tick(self.http.connections > 0, cx);
         cx.lease.leap_errand = cx.clock.leap_errand();
         cx.lease.look_after(cx.clock.wanted_look());
         cx.lease.share_looks(cx.clock.standing() == Standing::Confirmed, &cx.hints, &mut cx.env);

@@ -3,6 +3,7 @@
 use std::{io::Read, net::TcpListener, time::Duration};
 
 use rustix::process::Signal;
+use serde_json::json;
 
 use crate::{
     examples::{first_payment, run_commands},
@@ -50,9 +51,35 @@ fn the_readmes_commands_tell_the_squatter_no_token() {
     assert_tells_no_token(&first_payment());
 }
 
+/// Bug 2220.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "a caller has told its token")]
-fn known_bug_2220_a_caller_that_is_given_no_authority_tells_the_squatter_no_token() {
+fn a_caller_that_is_given_no_authority_tells_the_squatter_no_token() {
     assert_tells_no_token("export PENNYRAIL_TOKEN=$(cat data/credentials/admin.token); pennyrail balance 1");
+}
+
+/// Bug 2220. The squatter is another cluster, so it speaks TLS, and would say if it had been shown a token.
+#[test]
+#[ignore = "long"]
+fn every_secret_of_up_is_shown_only_to_its_own_nodes() {
+    let [up, squatter] = [(); 2].map(|()| Up::with_accounts(1, 1));
+    let by_http = up.send("POST", "/v1/tokens", json!({ "name": "web", "scopes": ["read"] })).body;
+    let nodes_own = std::fs::read_to_string(up.path("credentials/node/secret")).unwrap();
+    for secret in
+        [&up.token, &nodes_own, &up.says("token create till --scopes read"), by_http["token"].as_str().unwrap()]
+    {
+        let read = |at: &Up| at.command("balance 1").env("PENNYRAIL_TOKEN", secret).output().unwrap();
+        assert!(read(&up).status.success());
+        let said = String::from_utf8(read(&squatter).stderr).unwrap();
+        assert!(said.contains("invalid peer certificate"), "{said}");
+    }
+}
+
+#[test]
+#[ignore = "needs curl"]
+#[should_panic(expected = "a caller has told its token")]
+fn known_bug_2220_a_caller_that_is_given_a_plain_url_tells_the_squatter_no_token() {
+    assert_tells_no_token(
+        r#"curl http://127.0.0.1:7101/v1/audit -H "Authorization: Bearer $(cat data/credentials/admin.token)""#,
+    );
 }

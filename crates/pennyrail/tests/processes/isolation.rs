@@ -126,6 +126,70 @@ fn transfers_that_are_refused_for_a_dead_shard_leave_the_tokens_rate_to_others()
     });
 }
 
+/// Bug 2071. The token may make one request of each kind in a second, and makes ten at once. Another keeps the shard known to be down.
+#[test]
+#[ignore = "long"]
+fn no_kind_of_request_for_a_dead_shard_uses_up_the_tokens_rate() {
+    let mut pair = Pair::start();
+    let (account, key) = (format!("/v1/accounts/{}", pair.stranger), top_up().id);
+    let currency = format!(r#"{{"currency": "{}"}}"#, currency());
+    let openings = format!(r#"{{"ids": ["{}"], {}"#, pair.stranger, &currency[1..]);
+    let requests = [
+        (1, format!("GET {account}"), ""),
+        (1, format!("PUT {account}"), &currency[..]),
+        (1, format!("DELETE {account}/holds/{key}"), ""),
+        (1, format!("GET {account}/transfers/{key}"), ""),
+        (1, "POST /v1/accounts/batch".into(), &openings[..]),
+        (20, format!("GET {account}/entries"), ""),
+        (1, format!("GET {account}/caps"), ""),
+        (1, format!("PUT {account}/pockets/promo"), "{}"),
+        (20, format!("GET {account}/holds"), ""),
+    ];
+    let tokens = requests
+        .each_ref()
+        .map(|(rate, ..)| pair.bench.token(Grant { rate: Some(*rate), ..Grant::unlimited("app") }).0);
+    pair.kill(pair.doomed.clone());
+    for ((_, request, body), token) in requests.iter().zip(tokens) {
+        let (is_over, began) = (AtomicBool::new(false), Instant::now());
+        let send = |token| pair.bench.http(pair.healthy[0], token, request, body).0;
+        thread::scope(|scope| {
+            for _ in 0..3 {
+                scope.spawn(|| {
+                    while !is_over.load(Relaxed) && began.elapsed() < TEST_TIMEOUT {
+                        send(&pair.bench.cluster.admin);
+                        thread::sleep(Duration::from_millis(20));
+                    }
+                });
+            }
+            let is_free = || (0..10).all(|_| [200, 503].contains(&send(&token)));
+            while !is_free() {
+                assert!(began.elapsed() < TEST_TIMEOUT, "{request} uses up the rate");
+                thread::sleep(Duration::from_secs(1));
+            }
+            is_over.store(true, Relaxed);
+        });
+    }
+}
+
+/// Bug 2074. Its nodes have no zones. One that holds only the dead shard still reaches the other's majority.
+#[test]
+#[ignore = "long"]
+fn a_node_refuses_greetings_only_while_it_reaches_no_majority_of_any_shard() {
+    let mut pair = Pair::start();
+    let (node, [first, second]) = (pair.doomed[0], [pair.healthy[0], pair.healthy[1]]);
+    let greet =
+        |pair: &Pair| pair.bench.http(node, &pair.bench.cluster.admin, "POST /v1/batch", r#"{"requests": []}"#).0;
+    let mut caller = pair.bench.web(node, &pair.bench.cluster.admin);
+    caller.send("GET /v1/shards", "");
+    pair.kill(pair.doomed[1..].to_vec());
+    thread::sleep(Duration::from_secs(5));
+    eventually(|| (greet(&pair) == 200).then_some(()));
+    pair.kill([first, second]);
+    eventually(|| (greet(&pair) == 503).then_some(()));
+    pair.start_again([first]);
+    eventually(|| (greet(&pair) == 200).then_some(()));
+}
+
 #[test]
 #[ignore = "long"]
 fn changes_prints_the_healthy_shards_events_before_it_fails() {

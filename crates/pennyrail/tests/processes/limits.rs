@@ -113,6 +113,24 @@ fn a_token_has_only_so_many_connections_over_both_ports() {
     eventually(|| bench.runtime.block_on(bench.client_with(&credentials).routes(None)).ok());
 }
 
+/// Bug 2124. The connection that is in the way may be the caller's own dead one.
+#[test]
+#[ignore = "long"]
+fn a_call_and_a_follower_wait_until_their_token_has_a_connection_to_spare() {
+    let bench = Bench::start(1);
+    let (credentials, _) = bench.token(Grant { connections: 1, ..Grant::unlimited("feed") });
+    let mut web = bench.web(0, &credentials);
+    assert_eq!(web.send("GET /v1/accounts/1001", "").unwrap().0, 200);
+    let client = bench.client_with(&credentials);
+    let beginning = client::FeedCursor::beginning(ledger::Prefix::ROOT);
+    let mut follower = client.with_timeout(Duration::from_millis(500)).follow(beginning, 1);
+    let page = bench.runtime.spawn(async move { follower.next().await });
+    let read = bench.runtime.spawn(async move { client.with_timeout(Duration::MAX).account(1001.into()).await });
+    std::thread::sleep(Duration::from_secs(3));
+    drop(web);
+    assert!(bench.runtime.block_on(page).unwrap().is_ok() && bench.runtime.block_on(read).unwrap().is_ok());
+}
+
 #[test]
 fn a_greedy_token_gets_its_rate_and_no_more_while_others_are_served() {
     const RATE: u32 = 50;

@@ -104,7 +104,7 @@ impl Desk {
         body: Result<&[u8], Problem>,
     ) -> Result<Option<Job>, Problem> {
         (self.load.now, self.load.unanswered) = (self.now, self.edge.calls_that_take_room() + self.calls.len());
-        self.load.room = self.edge.room.load(Relaxed);
+        (self.load.room, self.load.is_cut_off) = (self.edge.room.load(Relaxed), self.edge.is_cut_off.load(Relaxed));
         let (worker, job, token) = (self.worker, self.jobs.vacant_key() as u32, request.token());
         let (tag, made) = (Tag { worker, job, place: 0 }, self.calls.len());
         let job = request.start(body, &mut self.load, add_to(&mut self.calls, tag, token))?;

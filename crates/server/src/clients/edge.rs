@@ -119,7 +119,7 @@ pub struct Edge {
     /// How many of the others there may be, for batches to be let in. The relay sets it.
     pub room: AtomicUsize,
     pub pressure: Pressure,
-    /// Whether the node hears no other zone. The relay then waits for nothing, so that callers soon try another.
+    /// Whether the node reaches no majority. The relay then waits for nothing, so that callers soon try another.
     pub is_cut_off: AtomicBool,
     pub stopping_since: OnceLock<Instant>,
 }

@@ -61,6 +61,7 @@ pub struct Frames {
     /// The requests since the last review, and between the two before.
     request_counts: [usize; 2],
     has_asked_cluster: bool,
+    has_asked_routes: bool,
     /// It asked before the node had joined one. It is closed once the node has, so that its client asks again.
     was_told_no_cluster: bool,
     /// Read and not yet decoded, and the reviews that have found a frame in it unfinished.
@@ -164,10 +165,15 @@ impl Frames {
         let mut allowed = Vec::with_capacity(requests.len());
         for (request, bytes) in requests {
             decoded += bytes;
-            // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
-            let is_free = matches!(request.op, Op::Data(DataOp::Cluster))
-                && !std::mem::replace(&mut self.has_asked_cluster, true);
-            self.was_told_no_cluster |= is_free && auth.cluster.get().is_none();
+            // Connecting must not depend on the token's rate, nor use it up. So the first of each of its questions is free.
+            let is_free = match request.op {
+                Op::Data(DataOp::Cluster) if !std::mem::replace(&mut self.has_asked_cluster, true) => {
+                    self.was_told_no_cluster |= auth.cluster.get().is_none();
+                    true
+                }
+                Op::Data(DataOp::Routes) => !std::mem::replace(&mut self.has_asked_routes, true),
+                _ => false,
+            };
             let excess = bytes.saturating_sub(usual_bytes(&request.op)) / EXCESS_BYTES_PER_REQUEST;
             let weight = request.op.weight() + excess as u32;
             let answer =
@@ -195,7 +201,7 @@ impl Frames {
     pub fn hold(&mut self, mut responses: Vec<Response>) -> bool {
         if let Some(token) = self.token() {
             // As over HTTP, or calls for paused payers would use up the rate that the others need.
-            responses.iter().filter(|response| response.is_paused()).for_each(|_| token.refund());
+            responses.iter().filter(|response| response.is_paused()).for_each(|_| token.refund(1));
         }
         let is_first = self.responses.is_empty();
         if is_first {

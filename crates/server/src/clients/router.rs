@@ -37,16 +37,14 @@ use wire::Addr;
 /// A node that is stopping gives a page of the feed this long. One that waits for no event takes far less.
 const LAST_PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// While the node is cut off from the other zones, a handler has this long for an answer that needs no shard, such as a 400.
+/// While the node is cut off, a handler has this long for an answer that needs no shard, such as a 400.
 const CUT_OFF_GRACE: Duration = Duration::from_millis(250);
-
-const CUT_OFF: &str = "this node hears no other zone, so the outcome is unknown; send the same request to another node";
 
 pub struct Router {
     pub general: Lane,
     feed: Lane,
     is_stopping: watch::Sender<bool>,
-    /// Whether the node hears no other zone.
+    /// Whether the node reaches no majority of any shard.
     pub is_cut_off: watch::Sender<bool>,
 }
 
@@ -62,6 +60,8 @@ pub struct Piece {
     pub head: Option<(StatusCode, Option<usize>, Box<HeaderMap>)>,
     pub body: Bytes,
     pub is_last: bool,
+    /// The body has failed before its end. The connection must close, or the caller would take it for whole.
+    pub is_broken: bool,
 }
 
 impl Router {
@@ -113,7 +113,12 @@ pub fn request(head: &Head, auth: &Arc<ConnectionAuth>, arrived: Instant) -> Opt
 ///
 /// A request runs to its end even if its caller hangs up or is sent away. Its calls to the cluster go on in any case, and must count against
 /// the token's share for as long as they do.
-pub fn serve(router: &Router, head: Parts, body: Option<&[u8]>, send: impl Fn(Piece) + Send + 'static) -> AbortHandle {
+pub fn serve(
+    router: &Router,
+    head: Parts,
+    body: Option<&[u8]>,
+    send: impl Fn(Piece) + Send + Sync + 'static,
+) -> AbortHandle {
     let (is_feed, mut is_stopping) = (http::is_long_read(head.uri.path()), router.is_stopping.subscribe());
     let stopped = async move {
         _ = is_stopping.wait_for(|&is_stopping| is_stopping).await;
@@ -128,7 +133,8 @@ pub fn serve(router: &Router, head: Parts, body: Option<&[u8]>, send: impl Fn(Pi
     let request = Request::from_parts(head, body.map_or_else(broken, |body| Bytes::copy_from_slice(body).into()));
     let mut routes = routes.clone();
     let task = runtime.spawn(async move {
-        let send = move |head, body, is_last| send(Piece { head, body, is_last });
+        let break_off = || send(Piece { head: None, body: Bytes::new(), is_last: true, is_broken: true });
+        let send = |head, body, is_last| send(Piece { head, body, is_last, is_broken: false });
         let Ok(()) = poll_fn(|context| Service::<Request<Body>>::poll_ready(&mut routes, context)).await;
         let mut handler = pin!(routes.call(request));
         let cut_off = async {
@@ -138,7 +144,7 @@ pub fn serve(router: &Router, head: Parts, body: Option<&[u8]>, send: impl Fn(Pi
         let (response, unfinished) = tokio::select! {
             biased;
             Ok(response) = &mut handler => (response, None),
-            true = cut_off, if needs_a_shard => (Problem::unavailable(CUT_OFF).into_response(), Some(handler)),
+            true = cut_off, if needs_a_shard => (Problem::cut_off().into_response(), Some(handler)),
             response = stopped, if is_feed => (response, None),
         };
         let (mut head, body) = response.into_parts();
@@ -157,12 +163,37 @@ pub fn serve(router: &Router, head: Parts, body: Option<&[u8]>, send: impl Fn(Pi
         }
         send(Some((head.status, None, head.headers.into())), Bytes::new(), false);
         let mut chunks = body.into_data_stream();
-        while let Some(Ok(chunk)) = chunks.next().await
+        while let Some(chunk) = chunks.next().await
             && connection.strong_count() > 0
         {
+            let Ok(chunk) = chunk else { return break_off() };
             send(None, chunk, false);
         }
         send(None, Bytes::new(), true);
     });
     task.abort_handle()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use access::{Keyring, Membership};
+    use http::framing::HeaderRoom;
+
+    use super::*;
+
+    #[test]
+    fn a_stream_that_fails_does_not_end_as_if_it_were_whole() {
+        let chunks = || [Ok(Bytes::from("begun")), Err(io::Error::other("failed"))];
+        let stream = axum::routing::get(move || async move { Body::from_stream(tokio_stream::iter(chunks())) });
+        let controls = axum::Router::new().route("/stream", stream);
+        let router = Router::spawn(&"127.0.0.1:1".into(), &Credentials::default(), controls).unwrap();
+        let auth = Arc::new(ConnectionAuth::new(Keyring::new(&Membership::default()).into(), 1));
+        let (mut room, (sender, pieces)) = (HeaderRoom::default(), mpsc::channel());
+        let head = Head::parse(b"GET /stream HTTP/1.1\r\n\r\n", &mut room).unwrap().unwrap();
+        serve(&router, request(&head, &auth, Instant::now()).unwrap(), Some(&[]), move |it| _ = sender.send(it));
+        let pieces = Vec::from_iter(pieces.iter().map(|piece| (piece.body, piece.is_broken)));
+        assert_eq!(pieces, [(Bytes::new(), false), ("begun".into(), false), (Bytes::new(), true)]);
+    }
 }

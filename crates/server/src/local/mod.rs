@@ -140,11 +140,13 @@ impl Cluster {
         let (layout, ports) =
             earlier.clone().map_or_else(|| Layout::choose(plan), |layout| Ok((layout, Reservation::default())))?;
         let authority = authority(&dir);
-        authority.make_secrets()?;
-        if plan.tls && earlier.is_none() {
-            authority.certify(&[])?;
-        } else if plan.tls_among_nodes {
+        let is_to_certify = plan.tls && earlier.is_none();
+        if plan.tls_among_nodes && !is_to_certify {
             authority.certify_links()?;
+        }
+        authority.make_secrets()?;
+        if is_to_certify {
+            authority.certify(&[])?;
         }
         let (admin, membership) = (authority.admin()?, Membership::read(&authority.node())?);
         let (mut nodes, own) = (layout.processes(plan, &dir, &membership), membership.credentials);

@@ -33,7 +33,7 @@ pub enum Language {
 /// Python, with the wheel installed, about to run this file of the repository.
 pub fn python(script: &str) -> Command {
     let mut python = Command::new(format!("{}/python/bin/python", *INSTALLED));
-    python.arg("-u").arg(format!("{ROOT}/{script}"));
+    python.args(["-u", "-B"]).arg(format!("{ROOT}/{script}"));
     python
 }
 

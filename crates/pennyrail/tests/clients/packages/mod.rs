@@ -78,9 +78,12 @@ mod connections;
 mod contents;
 mod finding;
 mod gathering;
+mod kinds;
 mod refusals;
 mod routing;
 mod rules;
+mod stage;
+mod table;
 mod tap;
 
 in_each_language![
@@ -120,6 +123,37 @@ fn a_cancelled_task_stops_and_closing_leaves_no_call_hanging() {
     let up = Up::with_accounts(1, 2);
     let mut cancellation = driver::python("clients/python/tests/cancellation.py");
     assert!(cancellation.args([up.url(0), &up.token]).status().unwrap().success());
+}
+
+/// Bug 2077. It shows only before Python 3.11.3, as in Debian 12's own.
+#[test]
+#[ignore = "needs Python and Node.js"]
+fn a_cancelled_task_may_make_calls_while_it_cleans_up() {
+    let mut installed = driver::python("clients/python/tests/cleanup.py");
+    assert!(installed.status().unwrap().success());
+    let libraries = std::fs::read_dir(format!("{}/python/lib", driver::installed())).unwrap();
+    let packages = libraries.flatten().next().unwrap().path().join("site-packages");
+    if let Ok(status) =
+        Command::new("/usr/bin/python3.11").args(installed.get_args()).env("PYTHONPATH", packages).status()
+    {
+        assert!(status.success());
+    }
+}
+
+/// Bug 2129.
+#[test]
+#[ignore = "needs Python and Node.js"]
+fn no_python_thread_touches_a_socket_under_the_lock_of_its_node() {
+    assert!(driver::python("clients/python/tests/locks.py").status().unwrap().success());
+}
+
+#[test]
+#[ignore = "needs Python, Node.js and Go"]
+fn the_go_package_passes_its_own_tests() {
+    let path = format!("{}:{}/../tools/bin", std::env::var("PATH").unwrap(), driver::installed());
+    let mut go = Command::new("go");
+    go.args(["test", "-count=1", "."]).env("PATH", path).env("CGO_ENABLED", "0");
+    assert!(go.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/go")).status().unwrap().success());
 }
 
 #[test]

@@ -1,0 +1,91 @@
+package pennyrail
+
+// What only this package can get wrong. The rest is tested through every client alike, in crates/pennyrail/tests/clients/packages.
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func forbid(response http.ResponseWriter, _ *http.Request) {
+	response.WriteHeader(http.StatusForbidden)
+	io.WriteString(response, `{"status": 403, "code": "forbidden", "detail": ""}`)
+}
+
+func clientOf(t *testing.T, server *httptest.Server, options Options) *Client {
+	t.Cleanup(server.Close)
+	client, err := New([]string{server.URL}, "token", options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client
+}
+
+func requireAnswer(t *testing.T, client *Client) {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if outcome := client.Transfer(ctx, NewKey(), NewTransfer{From: "1", To: "2", Amount: 1}); refusal(outcome.Cause) == nil {
+		t.Fatal(outcome.Cause)
+	}
+}
+
+// Bug 2073.
+func TestStuckStatementsLeaveTheTokenConnectionsForPayments(t *testing.T) {
+	var stuck atomic.Int32
+	client := clientOf(t, httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if !strings.HasSuffix(request.URL.Path, "/entries") {
+			forbid(response, request)
+			return
+		}
+		stuck.Add(1)
+		<-request.Context().Done()
+	})), Options{Timeout: time.Minute, AttemptTimeout: time.Minute})
+	ctx, cancel := context.WithCancel(t.Context())
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer cancel()
+	for range 1100 {
+		all.Add(1)
+		go func() {
+			defer all.Done()
+			for range client.Entries(ctx, "1", Span{}, 0) {
+			}
+		}()
+	}
+	for before := int32(-1); stuck.Load() > before || before < 100; time.Sleep(time.Second) {
+		before = stuck.Load()
+	}
+	if requireAnswer(t, client); stuck.Load() > 750 {
+		t.Fatalf("they have %d connections", stuck.Load())
+	}
+}
+
+// Bug 2076. Twice this time is negative, and four times is 0.
+func TestAnEndlessAttemptDoesNotOverflow(t *testing.T) {
+	var requests atomic.Int32
+	requireAnswer(t, clientOf(t, httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if requests.Add(1) > 3 {
+			forbid(response, request)
+		}
+	})), Options{Timeout: never, AttemptTimeout: 1 << 62}))
+}
+
+// Bug 2079.
+func TestAConfigurationThatOffersHTTP2IsNotTakenAtItsWord(t *testing.T) {
+	balancer := httptest.NewUnstartedServer(http.HandlerFunc(forbid))
+	balancer.EnableHTTP2 = true
+	balancer.StartTLS()
+	shared := balancer.Client().Transport.(*http.Transport).TLSClientConfig
+	shared.NextProtos = []string{"h2", "http/1.1"}
+	requireAnswer(t, clientOf(t, balancer, Options{TLS: shared}))
+	if len(shared.NextProtos) != 2 {
+		t.Fatal("the caller's configuration has been changed")
+	}
+}
