@@ -4,15 +4,23 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"iter"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 )
 
 // A call that goes through many shards or files is given this much longer, which outlasts a node's own wait for one shard.
 const surveyWait = 4 * time.Second
+
+// A node says this of a page whose work goes on at its shard. Such a page is given so many timeouts.
+const (
+	stillSearching = "the archive is still being searched"
+	maxSearches    = 30
+)
 
 // Span narrows a statement or a search. A zero time sets no bound.
 type Span struct {
@@ -112,7 +120,11 @@ func pages[T any](ctx context.Context, c *Client, path, field, asked string, nod
 		if cursor != "" {
 			whole += "&" + query("cursor", cursor)
 		}
-		got, err := c.send(ctx, call{method: http.MethodGet, path: whole, form: []string{field}, lane: history, nodeWait: nodeWait}, nil)
+		page := call{method: http.MethodGet, path: whole, form: []string{field}, lane: history, nodeWait: nodeWait}
+		got, err := c.send(ctx, page, nil)
+		for searches := 1; field == "balances" && searches < maxSearches && isSearching(err) && ctx.Err() == nil; searches++ {
+			got, err = c.send(ctx, page, nil)
+		}
 		fields, err := decode[map[string]json.RawMessage](got, err)
 		if err != nil {
 			return nil, nil, err
@@ -141,6 +153,10 @@ func pages[T any](ctx context.Context, c *Client, path, field, asked string, nod
 			yield(none, &Incomplete{*unsearched})
 		}
 	}
+}
+
+func isSearching(err error) bool {
+	return errors.Is(err, ErrNoAnswer) && strings.Contains(err.Error(), stillSearching)
 }
 
 // query takes names and values in turn, and leaves out the empty values.

@@ -152,6 +152,20 @@ async def stuck_calls_share_connections(read: Callable[[AsyncClient, str], Corou
                 call.cancel()
 
 
+async def a_fresh_statement_waits_for_none_that_has_failed_before() -> None:
+    requests = list[bytes]()
+    async with slow_node(600, requests) as url, AsyncClient([url], "token", timeout=600, attempt_timeout=1) as client:
+        calls = [asyncio.create_task(first_entry(client, str(account))) for account in range(1000)]
+        await until(lambda: len(requests) > 1100)
+        before = len(requests)
+        calls.append(asyncio.create_task(first_entry(client, "fresh")))
+        await until(lambda: any(b"fresh" in request for request in requests))
+        ahead = next(place for place, request in enumerate(requests) if b"fresh" in request) - before
+        assert ahead < 300, f"{ahead} were sent ahead of it"
+        for call in calls:
+            call.cancel()
+
+
 async def first_entry(client: AsyncClient, account: str) -> object:
     return await anext(client.entries(account))
 
@@ -160,6 +174,7 @@ if __name__ == "__main__" and "--gathered" in sys.argv:
     resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
     asyncio.run(stuck_calls_share_connections(lambda client, payer: client.look_up(payer, new_key()), "transfer_not_found"))
     asyncio.run(stuck_calls_share_connections(AsyncClient.account, "account_not_found"))
+    asyncio.run(a_fresh_statement_waits_for_none_that_has_failed_before())
 elif __name__ == "__main__" and "--few-files" in sys.argv:
     resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
     asyncio.run(a_read_is_sent_while_others_are_stuck(first_entry))

@@ -17,6 +17,10 @@ const TOKEN_WAIT_MS = 4_000;
 /** A call that goes through many shards or files is given this much longer, which outlasts a node's own wait for one shard. */
 const SURVEY_WAIT_MS = 4_000;
 
+/** A node says this of a page whose work goes on at its shard. Such a page is given so many timeouts. */
+const STILL_SEARCHING = "the archive is still being searched";
+const MAX_SEARCHES = 30;
+
 /** How long each request of a follower waits for an event. */
 const FOLLOWER_WAIT_MS = 2_000;
 
@@ -209,7 +213,8 @@ export class Client {
     type Page = Record<Field, T[]> & { next?: string | null; unsearched?: models.Unsearched | null };
     let unsearched: models.Unsearched | null | undefined;
     for (;;) {
-      const page = await this.#read<Page>(`${path}?${query}`, [field], "history", nodeWaitMs);
+      const read = () => this.#read<Page>(`${path}?${query}`, [field], "history", nodeWaitMs);
+      const page = await (field === "balances" ? awaitSearch(read) : read());
       yield* page[field];
       unsearched ??= page.unsearched;
       if (!page.next) break;
@@ -297,6 +302,16 @@ export class Client {
       if (code === "idempotency_conflict") return { kind: "conflict", problem };
       const rejection = models.REJECTIONS.find((known) => known === code);
       return rejection ? { kind: "rejected", code: rejection, problem, replayed } : { kind: "unknown", cause: error };
+    }
+  }
+}
+
+async function awaitSearch<T>(read: () => Promise<T>): Promise<T> {
+  for (let searches = 1; ; searches++) {
+    try {
+      return await read();
+    } catch (error) {
+      if (!(error instanceof NoAnswer && error.message.includes(STILL_SEARCHING)) || searches === MAX_SEARCHES) throw error;
     }
   }
 }

@@ -11,6 +11,10 @@ impl Client {
     /// Gives an account an empty pocket, unless it has one of that name. None if there is no such account. Otherwise it says
     /// whether the last attempt made it, which is false after a retry. A closed account, or a ninth pocket, is a conflict.
     pub async fn make_pocket(&self, account: AccountId, name: PocketName) -> Result<Option<bool>, Error> {
+        // Were it sent to an account that is missing, a late copy could make the pocket after this call had said None.
+        if !account.serves_reserve() && self.labels_version(account).await?.is_none() {
+            return Ok(None);
+        }
         ask!(self, Ask::MakePocket(account, name), Reply::PocketMade)
     }
 

@@ -57,7 +57,7 @@ pub enum Ask {
     ReadWallet(AccountId),
     /// Ends in [`Reply::Caps`].
     ReadCaps(AccountId),
-    /// Ends in [`Reply::PocketMade`].
+    /// Ends in [`Reply::PocketMade`]. Send it only once the account is known to exist, or a late copy may outlast a refusal.
     MakePocket(AccountId, types::PocketName),
     /// Ends in [`Reply::Released`]. The hold is read first, and released only if it is open. So however late a copy of either request
     /// arrives, it cannot close a hold that is opened after the reply.

@@ -80,6 +80,23 @@ async fn a_broken_connection_is_opened_again_for_the_same_transfer() {
     assert_eq!((commit.balance, commit.settled), (Some(3), true));
 }
 
+/// Bug 2331. A copy that arrived after the account's opening would make the pocket, though the call had been refused.
+#[tokio::test]
+async fn no_pocket_is_asked_of_an_account_that_is_missing() {
+    let was_asked = Arc::new(AtomicBool::new(false));
+    let shared = was_asked.clone();
+    let node = node(move |op| match op {
+        Op::Data(DataOp::Find(_)) => Some(Answer::Find(types::FindAnswer::LabelsVersion(None).into())),
+        op => {
+            shared.fetch_or(matches!(op, Op::Data(DataOp::MakePocket { .. })), Relaxed);
+            Some(Answer::Account(None))
+        }
+    });
+    let made =
+        Client::new(vec![node.await], Credentials::default()).make_pocket(1.into(), "promo".parse().unwrap()).await;
+    assert_eq!((made, was_asked.load(Relaxed)), (Ok(None), false));
+}
+
 #[tokio::test]
 async fn a_batch_too_big_for_one_frame_keeps_its_order() {
     let node = node(|op| match op {

@@ -27,8 +27,10 @@ class Place:
 class Admission:
     """Threads have no limit and never wait, so it needs no lock."""
 
-    def __init__(self, runtime: Runtime) -> None:
+    def __init__(self, runtime: Runtime, share: float = 1) -> None:
+        """It has this share of a lane's limits."""
         self._runtime = runtime
+        self._max_calls, self._max_stuck = share * (runtime.max_calls or math.inf), int(share * runtime.max_stuck_calls)
         self._places = set[Place]()
         self._stuck = set[Place]()
         # What wakes each call that waits, and when half of its time is up.
@@ -39,7 +41,7 @@ class Admission:
     async def enter(self, deadline: float) -> Place:
         """`leave` must follow, unless this raises, as it does a `TimeoutError` at the deadline."""
         place = Place()
-        if len(self._places) < (self._runtime.max_calls or math.inf):
+        if len(self._places) < self._max_calls:
             self._admit(place)
             return place
         wake, woken = self._runtime.promise(deadline)
@@ -87,7 +89,7 @@ class Admission:
         await self._runtime.sleep(_MIN_PATIENCE / 2)
         before = _idle_time() - self._patience
         stuck = [place for place in self._places if place.since <= before]
-        for place in stuck[: self._runtime.max_stuck_calls - len(self._stuck)]:
+        for place in stuck[: self._max_stuck - len(self._stuck)]:
             self._stuck.add(place)
             self._pass_on(place)
 

@@ -28,6 +28,10 @@ _TOKEN_WAIT = 4.0
 # A call that goes through many shards or files is given this much longer, which outlasts a node's own wait for one shard.
 _SURVEY_WAIT = 4.0
 
+# A node says this of a page whose work goes on at its shard. Such a page is given so many timeouts.
+_STILL_SEARCHING = "the archive is still being searched"
+_MAX_SEARCHES = 30
+
 # How many milliseconds each request of a follower waits for an event.
 _FOLLOWER_WAIT_MS = 2000
 
@@ -235,7 +239,8 @@ class Calls:
         query = {name: _rfc3339(it) if isinstance(it, datetime) else it for name, it in parameters.items() if it is not None}
         unsearched = None
         while True:
-            page = (await self._send(Call("GET", f"{path}?{urlencode(query)}", {field}, lane="history", node_wait=node_wait))).body
+            call = Call("GET", f"{path}?{urlencode(query)}", {field}, lane="history", node_wait=node_wait)
+            page = (await (self._await_search(call) if field == "balances" else self._send(call))).body
             for item in page[field]:
                 yield item
             unsearched = unsearched or page.get("unsearched")
@@ -244,6 +249,15 @@ class Calls:
             query["cursor"] = cursor
         if unsearched:
             raise Incomplete(unsearched)
+
+    async def _await_search(self, call: Call) -> Answer:
+        for _ in range(_MAX_SEARCHES - 1):
+            try:
+                return await self._send(call)
+            except NoAnswer as silence:
+                if _STILL_SEARCHING not in str(silence):
+                    raise
+        return await self._send(call)
 
     async def changes(
         self,

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import get_args
 
-from ._admission import Admission
+from ._admission import Admission, Place
 from ._connections import ERRORS, Lane, Request
 from ._judging import Answer, Failure, Form, RefusedRetry, Result, judge, with_excuse
 from ._nodes import Nodes
@@ -77,6 +77,8 @@ class Transport:
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Prefer": "routing"}
         self.runtime = runtime
         self._lanes = {lane: Admission(runtime) for lane in get_args(Lane)}
+        # Reads of history that have failed once. While the archive is away they would take all the files that fresh ones need.
+        self._repeats = Admission(runtime, 1 / 4)
         self.nodes = Nodes(runtime, [node.rstrip("/") for node in nodes], zone, self.headers, tls)
 
     async def send(self, call: Call, began: float | None = None, *, is_retry: bool = False) -> Answer:
@@ -120,15 +122,21 @@ class Transport:
         reason = "no node was asked"
         # The last reason that a node itself gave for waiting. It says more than a later silence, or refusal of the token.
         excuse: str | None = None
+        admission = self._lanes[lane]
+
+        async def enter() -> Place:
+            try:
+                return await admission.enter(deadline)
+            except TimeoutError:
+                raise NoAnswer(f"no answer in {self.timeout} s, behind this client's other calls; {with_excuse(reason, excuse)}") from None
+
         while True:
             retry_after, unauthorized, is_unsure, is_answered = 0.0, None, False, False
             # A call keeps its place for a whole round, so it does not queue again behind those that wait for a silent node.
-            try:
-                place = await self._lanes[lane].enter(deadline)
-            except TimeoutError:
-                raise NoAnswer(f"no answer in {self.timeout} s, behind this client's other calls; {with_excuse(reason, excuse)}") from None
+            place: Place | None = None
             try:
                 for node in self._round(chosen, passes_first):
+                    place = place or await enter()
                     left = deadline - time.monotonic()
                     if left <= 0:
                         self._suspects_first |= is_brief
@@ -142,6 +150,9 @@ class Transport:
                         retry_after = max(retry_after, result.retry_after)
                         is_unsure |= result.may_have_arrived
                         is_retry |= is_unsure
+                        if admission is self._lanes["history"] and not node_wait:
+                            admission.leave(place, is_typical=False)
+                            admission, place = self._repeats, None
                     elif isinstance(result, Refused) and result.code == "unauthorized":
                         # A node that is cut off may not have heard of a new token.
                         unauthorized, reason = result, f"{node}: {result}"
@@ -154,7 +165,8 @@ class Transport:
                             raise RefusedRetry(result.problem, result.replayed, excuse) if is_retry else result
                         return result
             finally:
-                self._lanes[lane].leave(place, is_typical=is_answered and lane != "history")
+                if place:
+                    admission.leave(place, is_typical=is_answered and lane != "history")
             if unauthorized is not None and not is_unsure:
                 raise RefusedRetry(unauthorized.problem, excuse=excuse) if is_retry else unauthorized
             pause = retry_after + random.uniform(0, backoff)

@@ -33,7 +33,7 @@ impl Majorities {
 
     pub fn tick(&mut self, has_http_callers: bool, cx: &mut Context) {
         let now = cx.env.now;
-        // A node that is cut off closes its callers' connections, and must stay so without them.
+        // Callers leave a node that is cut off, and it must still know that when they return.
         if now < self.next_round || !has_http_callers && self.silent_rounds == 0 {
             return;
         }

@@ -87,9 +87,14 @@ impl Node {
         }
     }
 
-    /// Whether it knows that it reaches no majority of any shard.
-    pub fn is_cut_off(&self) -> bool {
-        self.other_zones.are_lost() || self.majorities.are_lost()
+    /// Whether it has lately heard no node of another zone, and so reaches no majority.
+    pub fn has_lost_other_zones(&self) -> bool {
+        self.other_zones.are_lost()
+    }
+
+    /// Whether it has for seconds reached no majority of any shard, where zones cannot tell.
+    pub fn has_lost_majorities(&self) -> bool {
+        self.majorities.are_lost()
     }
 
     pub fn status(&self) -> NodeStatus {

@@ -124,6 +124,24 @@ fn a_key_older_than_its_payers_forgotten_payments_is_applied_exactly_once() {
     assert_eq!(up.balance(1), 118);
 }
 
+/// Bug 2073. The batch would use up the token's rate for two minutes.
+#[test]
+#[ignore = "long"]
+fn requests_that_wait_for_the_archive_in_vain_leave_the_tokens_rate_to_others() {
+    let (mut up, key) = (forgetful(Vec::new()), new_key());
+    assert_eq!(up.pay(&key, 1, 2, 1).status, 201);
+    let token = up.send("POST", "/v1/tokens", json!({ "name": "app", "scopes": ["read", "pay"], "rate": 1 })).body;
+    wait_until_forgotten(&up);
+    fs::rename(up.path("archive"), up.path("away")).unwrap();
+    up.token = token["token"].as_str().unwrap().into();
+    let look_up = json!({ "method": "GET", "path": format!("/v1/accounts/1/transfers/{key}") });
+    let batch = up.request(0, "POST", "/v1/batch", None, &json!({ "requests": vec![look_up; 120] }).to_string());
+    assert_eq!(batch.body["outcomes"][0]["status"], 503, "{batch:?}");
+    eventually("the token is served", || {
+        (up.request(0, "GET", "/v1/accounts/1", None, "").status == 200).then_some(())
+    });
+}
+
 #[test]
 #[ignore = "long"]
 fn without_its_folder_the_ledger_serves_to_its_budget_and_then_catches_up() {

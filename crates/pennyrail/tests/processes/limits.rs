@@ -105,7 +105,11 @@ fn a_token_has_only_so_many_connections_over_both_ports() {
     let (client, mut web) = (bench.client_with(&credentials), bench.web(0, &credentials));
     assert!(bench.runtime.block_on(client.routes(None)).is_ok() && web.send("GET /metrics", "").unwrap().0 == 200);
 
-    let third = bench.runtime.block_on(bench.client_with(&credentials).routes(None));
+    // A call waits for room until its deadline. On a busy machine that may come before any refusal.
+    let third = eventually(|| {
+        let hasty = bench.client_with(&credentials).with_timeout(Duration::from_secs(1));
+        Some(bench.runtime.block_on(hasty.routes(None))).filter(|it| *it != Err(client::Unknown::Silence.into()))
+    });
     assert_eq!(third, Err(Error::Denied(Denial::TooManyConnections)));
     assert_eq!(bench.http(0, &credentials, "GET /metrics", "").0, 429);
     bench.pay(1);

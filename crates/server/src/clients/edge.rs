@@ -121,6 +121,8 @@ pub struct Edge {
     pub pressure: Pressure,
     /// Whether the node reaches no majority. The relay then waits for nothing, so that callers soon try another.
     pub is_cut_off: AtomicBool,
+    /// Whether that is because it hears no other zone. It then closes connections too, so that a balancer picks another node.
+    pub has_lost_zones: AtomicBool,
     pub stopping_since: OnceLock<Instant>,
 }
 

@@ -37,14 +37,14 @@ use wire::Addr;
 /// A node that is stopping gives a page of the feed this long. One that waits for no event takes far less.
 const LAST_PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// While the node is cut off, a handler has this long for an answer that needs no shard, such as a 400.
+/// While the node is cut off from the other zones, a handler has this long for an answer that needs no shard, such as a 400.
 const CUT_OFF_GRACE: Duration = Duration::from_millis(250);
 
 pub struct Router {
     pub general: Lane,
     feed: Lane,
     is_stopping: watch::Sender<bool>,
-    /// Whether the node reaches no majority of any shard.
+    /// Whether the node hears no other zone.
     pub is_cut_off: watch::Sender<bool>,
 }
 

@@ -23,6 +23,8 @@ pub enum Act {
     NameLeader(&'static str),
     /// As a node that reaches no majority.
     Refuse,
+    /// As a node whose search of the archive goes on.
+    Search,
     Ignore,
 }
 
@@ -53,10 +55,16 @@ fn serve(mut caller: &TcpStream, id: &str, script: impl Fn(bool) -> Act) -> io::
         let length = head.iter().find_map(|line| line.to_lowercase().strip_prefix("content-length: ")?.parse().ok());
         let is_greeting = io::read_to_string((&mut input).take(length.unwrap_or(0)))? == r#"{"requests":[]}"#;
         let act = script(is_greeting);
-        let problem = |status: u16, code: &str| (status, json!({ "status": status, "code": code, "detail": "staged" }));
+        let detail = match act {
+            Act::Search => {
+                client::Error::Unknown(client::Unknown::Unavailable(wire::Unavailable::Searching)).to_string()
+            }
+            _ => "staged".into(),
+        };
+        let problem = |status: u16, code: &str| (status, json!({ "status": status, "code": code, "detail": detail }));
         let (status, body) = match act {
             Act::Ignore => continue,
-            Act::Refuse => problem(503, "unavailable"),
+            Act::Refuse | Act::Search => problem(503, "unavailable"),
             _ if is_greeting => (200, json!({ "outcomes": [] })),
             _ => problem(403, "forbidden"),
         };

@@ -52,6 +52,7 @@ in_each_language![
     a_near_node_that_falls_silent_is_left_on_the_word_of_a_far_one,
     no_call_returns_to_a_leader_that_is_cut_off,
     a_call_that_goes_through_many_shards_is_given_longer,
+    an_export_outlasts_its_timeout_only_while_its_search_goes_on,
     a_lone_key_is_trimmed_or_refused_at_once,
 ];
 
@@ -182,6 +183,23 @@ fn a_call_that_goes_through_many_shards_is_given_longer(language: Language) {
     calls.retain(|call| ["accounts", "balances", "find_transfers", "audit"].map(Value::from).contains(&call[0]));
     // On a busy machine a node may be too slow to a greeting, so this need only hold once.
     eventually("each is answered", || at_once(&mut package, &calls).iter().all(stage::is_forbidden).then_some(()));
+}
+
+/// Bug 2122.
+fn an_export_outlasts_its_timeout_only_while_its_search_goes_on(language: Language) {
+    let (export, timeout) = (json!(["balances", "2026-01-01T00:00:00Z"]), Duration::from_secs(2));
+    // On a busy machine a whole timeout may pass with no word, so this need only hold once.
+    eventually("the export is answered", || {
+        let began = OnceLock::new();
+        let is_ready = move || began.get_or_init(Instant::now).elapsed() > 2 * timeout;
+        let searching = stage::node("a", move |_| if is_ready() { Act::Answer } else { Act::Search });
+        stage::is_forbidden(&Driver::start(language, &[&searching], "token", timeout).call(export.clone()))
+            .then_some(())
+    });
+    let began = OnceLock::new();
+    let is_back = move || began.get_or_init(Instant::now).elapsed() > 10 * timeout;
+    let refusing = stage::node("a", move |_| if is_back() { Act::Answer } else { Act::Refuse });
+    assert_eq!(Driver::start(language, &[&refusing], "token", timeout).call(export), json!({ "error": "no_answer" }));
 }
 
 /// Bug 2078.
