@@ -2436,3 +2436,10 @@ A second reader has since compared this, the section before it, and the changes 
 - The helper `command` of `lost_requests.rs` bears a missing column.
 - The histories of `holds/measure/tests.rs` never have a note of a leap.
 - Format 7's samples were written again.
+
+## With the callers' fixes
+
+| test | change | why |
+| --- | --- | --- |
+| `a_token_has_only_so_many_connections_over_both_ports` | Its third client has a timeout of 1 s, and tries again if it has heard nothing by then. It asserts the same refusal. | A call now waits for a connection until its deadline (bug 2124), which was 60 s. |
+| `known_bug_2220_a_caller_that_is_given_no_authority_*` | It is an ordinary test. A new `known_bug_2220_*` has the rest. | That part is fixed. |
