@@ -7,6 +7,7 @@
 //! a vote (the candidate's own included) must be **unanimous**. Every committed entry is on a majority of disks, so
 //! on at least one that has forgotten nothing, and that voter refuses a candidate who lacks it: the winner has
 //! everything. Its voters follow it, and each is vouched for again once it holds the winner's first entry.
+//! A voter that stays away may be [exempted](super::exemption).
 //!
 //! That argument needs a full roster. The first group grows from one voter, and an old copy of a short roster may
 //! hold nobody who remembers what a longer one committed. So a short roster is never unanimous: after a power cut
@@ -43,7 +44,7 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 use rand::Rng;
-use wire::RaftMessage;
+use wire::{RaftMessage, ReplicaId};
 
 use super::{assurance::Assurance, tail::Raft};
 use crate::env::{Env, wal::Caveat};
@@ -78,6 +79,8 @@ pub(super) struct Vouching {
     pub full_size: usize,
     /// Whether it takes only a unanimous election, though it may be vouched for. `holdout` says when.
     pub holds_out: bool,
+    /// The voter without which an election still counts as unanimous.
+    pub exempt: Option<ReplicaId>,
     /// The last request for a vote that Raft was given.
     last_request: Option<VoteRequest>,
     poll: Poll,
@@ -101,6 +104,8 @@ struct Poll {
     round: Option<(u64, MessageType)>,
     grants: Vec<(Message, Option<u64>)>,
     unanimous: bool,
+    /// Whether it lacks a voter, who is exempt if it is unanimous.
+    lacks_voter: bool,
 }
 
 impl Poll {
@@ -127,6 +132,7 @@ impl Vouching {
             run,
             full_size,
             holds_out: false,
+            exempt: None,
             last_request: None,
             poll: Poll::default(),
         }
@@ -213,6 +219,10 @@ impl Vouching {
         self.poll.unanimous && self.poll.round == Some((term, MessageType::MsgRequestVoteResponse))
     }
 
+    pub fn has_won_by_exemption(&self, term: u64) -> bool {
+        self.won_unanimously(term) && self.poll.lacks_voter
+    }
+
     /// Decides what Raft may see of a message.
     pub fn admit(&mut self, raft: &Raft, envelope: &RaftMessage, message: Message, assurance: Assurance) -> Verdict {
         use MessageType::*;
@@ -265,7 +275,10 @@ impl Vouching {
         grants.push((grant.clone(), envelope.run));
 
         let agrees = |voter| voter == raft.id || grants.iter().any(|(grant, _)| grant.from == voter);
-        self.poll.unanimous = raft.prs().conf().voters().ids().iter().all(agrees) && self.has_full_roster(raft);
+        let voters = raft.prs().conf().voters().ids();
+        let is_exempt = |voter| self.exempt == Some(ReplicaId(voter));
+        self.poll.lacks_voter = !voters.iter().all(agrees);
+        self.poll.unanimous = voters.iter().all(|it| agrees(it) || is_exempt(it)) && self.has_full_roster(raft);
         if self.poll.unanimous {
             Verdict::StepAll(self.poll.grants.iter().map(|(grant, _)| grant.clone()).collect())
         } else if self.is_vouched() && envelope.vouched && !self.holds_out {
