@@ -154,16 +154,24 @@ async def stuck_calls_share_connections(read: Callable[[AsyncClient, str], Corou
 
 async def a_fresh_statement_waits_for_none_that_has_failed_before() -> None:
     requests = list[bytes]()
-    async with slow_node(600, requests) as url, AsyncClient([url], "token", timeout=600, attempt_timeout=1) as client:
-        calls = [asyncio.create_task(first_entry(client, str(account))) for account in range(1000)]
-        await until(lambda: len(requests) > 1100)
-        before = len(requests)
-        calls.append(asyncio.create_task(first_entry(client, "fresh")))
-        await until(lambda: any(b"fresh" in request for request in requests))
-        ahead = next(place for place, request in enumerate(requests) if b"fresh" in request) - before
-        assert ahead < 300, f"{ahead} were sent ahead of it"
-        for call in calls:
-            call.cancel()
+
+    async def stall(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError, EOFError, asyncio.CancelledError):
+            requests.append(await reader.readuntil(b"\r\n\r\n"))
+            await reader.read()
+
+    with closing(await asyncio.start_server(stall, "127.0.0.1", 0, backlog=1024)) as server:
+        async with AsyncClient([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token", timeout=600, attempt_timeout=1) as client:
+            calls = [asyncio.create_task(first_entry(client, str(account))) for account in range(1000)]
+            await until(lambda: any(b"/999/" in request for request in requests) or len(requests) > len(set(requests)) + 200)
+            await asyncio.sleep(2)
+            before = len(requests)
+            calls.append(asyncio.create_task(first_entry(client, "fresh")))
+            await until(lambda: any(b"fresh" in request for request in requests))
+            ahead = next(place for place, request in enumerate(requests) if b"fresh" in request) - before
+            assert ahead < 300, f"{ahead} were sent ahead of it"
+            for call in calls:
+                call.cancel()
 
 
 async def first_entry(client: AsyncClient, account: str) -> object:

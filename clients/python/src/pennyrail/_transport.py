@@ -133,10 +133,9 @@ class Transport:
         while True:
             retry_after, unauthorized, is_unsure, is_answered = 0.0, None, False, False
             # A call keeps its place for a whole round, so it does not queue again behind those that wait for a silent node.
-            place: Place | None = None
+            place: Place | None = await enter()
             try:
                 for node in self._round(chosen, passes_first):
-                    place = place or await enter()
                     left = deadline - time.monotonic()
                     if left <= 0:
                         self._suspects_first |= is_brief
@@ -150,9 +149,10 @@ class Transport:
                         retry_after = max(retry_after, result.retry_after)
                         is_unsure |= result.may_have_arrived
                         is_retry |= is_unsure
-                        if admission is self._lanes["history"] and not node_wait:
+                        if admission is self._lanes["history"] and place and not node_wait:
                             admission.leave(place, is_typical=False)
                             admission, place = self._repeats, None
+                            place = await enter()
                     elif isinstance(result, Refused) and result.code == "unauthorized":
                         # A node that is cut off may not have heard of a new token.
                         unauthorized, reason = result, f"{node}: {result}"

@@ -165,17 +165,15 @@ impl Frames {
         let mut allowed = Vec::with_capacity(requests.len());
         for (request, bytes) in requests {
             decoded += bytes;
-            // Connecting must not depend on the token's rate, nor use it up. So the first of each of its questions is free.
-            let is_free = match request.op {
-                Op::Data(DataOp::Cluster) if !std::mem::replace(&mut self.has_asked_cluster, true) => {
-                    self.was_told_no_cluster |= auth.cluster.get().is_none();
-                    true
-                }
-                Op::Data(DataOp::Routes) => !std::mem::replace(&mut self.has_asked_routes, true),
-                _ => false,
-            };
+            // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
+            let is_free = matches!(request.op, Op::Data(DataOp::Cluster))
+                && !std::mem::replace(&mut self.has_asked_cluster, true);
+            self.was_told_no_cluster |= is_free && auth.cluster.get().is_none();
+            // It then asks for the routes, which must leave a small rate to its first calls.
+            let is_connecting =
+                matches!(request.op, Op::Data(DataOp::Routes)) && !std::mem::replace(&mut self.has_asked_routes, true);
             let excess = bytes.saturating_sub(usual_bytes(&request.op)) / EXCESS_BYTES_PER_REQUEST;
-            let weight = request.op.weight() + excess as u32;
+            let weight = if is_connecting { 1 } else { request.op.weight() } + excess as u32;
             let answer =
                 match token.permit(&request.op).and_then(|()| if is_free { Ok(()) } else { token.spend(weight) }) {
                     Ok(()) if is_unjudged && !request.op.is_for_recovery() => Answer::Retry(Unavailable::NoOwner),
