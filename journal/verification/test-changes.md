@@ -2464,3 +2464,16 @@ Figures for a zone's loss of power from before this are those of a kill, and too
 | --- | --- | --- |
 | `a_token_has_only_so_many_connections_over_both_ports` | Its third client has a timeout of 1 s, and tries again if it has heard nothing by then. It asserts the same refusal. | A call now waits for a connection until its deadline (bug 2124), which was 60 s. |
 | `known_bug_2220_a_caller_that_is_given_no_authority_*` | It is an ordinary test. A new `known_bug_2220_*` has the rest. | That part is fixed. |
+
+## With the fixes of look-ups and holds
+
+Nobody else has read these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| The seeds `slow-store` and `single-slow-store` | A round of a look-up reads eight parts at once, and waits for the slowest. It read them in turn. That is **easier**: with the same nodes, 20 seeds of 100 were late before, and 11 of 300 after. | `Reader::read_all` has eight under way, so the seeds timed a reader that does not exist. They still lack its cache. |
+| The judge of `single` and `single-slow-store` | A call that is answered within its usual limit passes, however long ago the power came back. That is slightly **easier**. | A call of 0.5 s that began 4.9 s after the power's return was failed for taking 5.4. |
+| `known_bug_1321_*` | Its story among 12 nodes, and among 40, is an ordinary test. It now has 101, and is a long one. | The bug is fixed up to 100. |
+| `holds/measure/tests.rs` | A restart changes a stopwatch's stretch by more than a gap does. | So does a real one, and the fix of bug 2330 goes by that. |
+| The simulator's clocks | They have [chimes](../decisions/chimes.md). | They are new. |
+| The bucket in `crates/archive/tests/stores/memory.rs` | It deletes every key of a request. | It took only the first. |

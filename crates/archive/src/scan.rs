@@ -130,12 +130,15 @@ impl Archive {
 async fn decode(file: FileId, bytes: Bytes) -> Result<WholeFile, Error> {
     let decode = move || {
         let (Index { groups, era, mark, .. }, mut all) = (Index::parse(file, &bytes)?, Vec::new());
-        for Group { rows, layout, .. } in groups {
-            let part = bytes.get(rows.span.start as usize..rows.span.end as usize).unwrap_or_default();
-            rows.check(part)?;
-            all.extend(columns::read_all(&RowGroup::open(part, &layout)?)?);
+        for group in &groups {
+            all.extend(rows_of(group, &bytes)?);
         }
         Ok(WholeFile { era, mark, rows: all })
     };
     compute(decode).await.map_err(|error: parquet::errors::ParquetError| Error::Damaged(file, error.to_string()))
+}
+
+/// One group's, out of the bytes of its whole file.
+pub(crate) fn rows_of(Group { rows, layout, .. }: &Group, file: &[u8]) -> parquet::errors::Result<Vec<ledger::Row>> {
+    columns::read_all(&RowGroup::open(rows.checked_in(file)?, layout)?)
 }
