@@ -28,6 +28,7 @@ mod late_revocations;
 mod leaps;
 mod lineage;
 mod listings;
+mod live_admins;
 mod location;
 mod lookout;
 mod lost_fence;
@@ -43,6 +44,7 @@ mod packs;
 mod pages;
 mod reader;
 mod rebuilds;
+mod reel;
 mod remade;
 mod revocations;
 mod rules;
@@ -81,6 +83,7 @@ use crate::{
     reader::Reader,
     store::Store,
 };
+pub use completeness::KnownFiles;
 pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
 pub use listings::LISTING_TIMEOUT;

@@ -133,7 +133,7 @@ fn an_order_that_arrives_late_does_not_stand() {
             for look in 0.. {
                 if look % 4 == 0 {
                     let report = orders.borrow_mut().stamp(StandbyReport::default());
-                    copy.write_report(&report).await.unwrap();
+                    copy.write_report(&report, Some(wire::Format::V7)).await.unwrap();
                 }
                 let order = copy.order().await.unwrap();
                 orders.borrow_mut().take(order);
@@ -259,5 +259,40 @@ fn an_order_of_the_last_release_stands_only_while_its_count_keeps_rising() {
             fresh.push(if read(beat).await { 'y' } else { '-' });
         }
         assert_eq!(fresh, "---yyyyy---------");
+    });
+}
+
+/// Bugs 1158 and 2144. The time is simulated, so this counts the requests that go in turn. Each takes 40 ms on average.
+#[test]
+fn thousands_of_revocations_add_few_requests_in_turn_to_a_switch_over() {
+    simulate(0, async {
+        World::default().start_primary(false).await;
+        let token = |number: u32| Fingerprint(std::array::from_fn(|place| number.to_be_bytes()[place % 4]));
+        let revoked = Vec::from_iter((0..3000).map(token));
+        let began = Instant::now();
+        old_fence().await.unwrap().keep_revocations(&revoked).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(20), "revoking them took {:?}", began.elapsed());
+        let began = Instant::now();
+        take_over(None).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(10), "it took {:?}", began.elapsed());
+        let new = Fence::find(&Archive::open(at(&archive_of(SUCCESSOR))).await.unwrap()).await.unwrap();
+        assert!(new.place().own_revocations().await.unwrap().is_superset(&revoked.into_iter().collect()));
+    });
+}
+
+/// Bug 2431. The copy must stop at the cut before, and not go on to one that lacks the file.
+#[test]
+fn a_file_that_goes_a_moment_before_the_rest_of_its_archive_is_not_passed_over() {
+    simulate(0, async {
+        let last = begin_copy().await;
+        let open = async |place| Archive::open(at(place)).await.unwrap();
+        let mut mirror = Mirror::resume(open("primary").await, open("copy").await, |_, _| Ok(())).await.unwrap();
+        let primary = open("primary").await.store;
+        primary.delete(&crate::path(last.file)).await.unwrap();
+        let delete_the_rest = async {
+            sleep(Duration::from_secs(1)).await;
+            primary.delete(&crate::OWNER.into()).await.unwrap()
+        };
+        assert!(tokio::join!(mirror.copy_history([last.file].into()), delete_the_rest).0.is_err());
     });
 }

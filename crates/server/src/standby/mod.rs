@@ -16,11 +16,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use access::Membership;
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error, FenceState, HeldCut, Location, Orders, SignOfLife, StandbyReport};
+use archive::{Archive, Error, FenceState, HeldCut, Location, LogCover, Orders, SignOfLife, StandbyReport};
 use ledger::{FileId, Key, Link, Timestamp};
 use tokio::time::{sleep, timeout};
-use wire::{Addr, ClusterId, Origin, Waybill, WholeCut};
+use wire::{Addr, ClusterId, Format, Origin, Waybill, WholeCut};
 
 use crate::{restore::Successor, roll::Replay};
 
@@ -53,8 +54,8 @@ pub struct Standby<'a> {
     copy: Archive,
     /// The cluster that a promotion founds.
     successor: Successor<'a>,
-    /// That of the credentials with which its node would run.
-    secrets_tag: u32,
+    /// The credentials with which its node would run.
+    membership: Membership,
     /// The machines that its node would join.
     seeds: Vec<Addr>,
     found: RefCell<Findings>,
@@ -85,6 +86,8 @@ struct Findings {
     attempts: u64,
     /// How many copies of each shard the primary has.
     replicas: Option<u8>,
+    /// The primary's.
+    format: Option<Format>,
     /// Those of a held cut, until a check of the history takes them.
     links: Option<Vec<(Key, Link)>>,
     wants_links: bool,
@@ -112,6 +115,12 @@ fn wait_for_leases(link: &FenceState) -> Duration {
     wire::time_to_outlast(link.leases(0).into_values().max().unwrap_or_default())
 }
 
+/// About how long the log has gone on beyond this waybill, by no clock: all of them may have stepped back. A busy ledger writes one each
+/// second, and more only while no cut is whole.
+fn time_beyond(waybill: u64, cover: Option<LogCover>) -> Duration {
+    Duration::from_secs(cover.map_or(0, |it| it.next_waybill.saturating_sub(waybill + 1)))
+}
+
 async fn soon<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     timeout(PLACE_TIMEOUT, work).await.unwrap_or(Err(Error::TimedOut(PLACE_TIMEOUT)))
 }
@@ -122,21 +131,22 @@ impl<'a> Standby<'a> {
         primary: Location,
         copy: Location,
         successor: Successor<'a>,
-        secrets_tag: u32,
+        membership: Membership,
         seeds: Vec<Addr>,
     ) -> Result<Option<Standby<'a>>> {
         let copy = Archive::open_or_begin_copy(copy, &primary).await?;
         let newest = copy.newest_waybill().await?.1;
         let log_end = newest.as_ref().map(|it| (it.number, it.time));
+        let format = newest.as_ref().map(|it| it.format);
         let loose_end = match copy.report().await {
             Err(Error::DamagedNote(..)) => Some(Default::default()),
             last => last?.loose_end,
         };
         let (newest_cut, report) =
             (newest.and_then(|it| it.newest_cut), StandbyReport { loose_end, ..Default::default() });
-        let found = Findings { log_end, newest_cut, report, ..Findings::default() }.into();
+        let found = Findings { log_end, newest_cut, report, format, ..Findings::default() }.into();
         let successor = Successor { replaces: Some(ClusterId(copy.cluster())), ..successor };
-        let standby = Standby { primary, copy, successor, secrets_tag, seeds, found };
+        let standby = Standby { primary, copy, successor, membership, seeds, found };
         match soon(standby.check_new_places()).await {
             Err(error) if standby.is_founded_elsewhere(&error).await => Ok(None),
             Err(error @ (Error::Foreign(_) | Error::Fenced(_) | Error::UnfitPlace(..))) => Err(error)
@@ -203,6 +213,7 @@ impl<'a> Standby<'a> {
             let (accounts, shards) = replay.size();
             let shown = HeldCut { waybill: target.number, began: cut.began, ended: target.time, accounts, shards };
             self.found.borrow_mut().replicas = Some(target.cluster_config.replicas);
+            self.found.borrow_mut().format = Some(target.format);
             *held = Held { replay, at: Some(target) };
             Ok::<_, Error>(shown)
         };
@@ -246,7 +257,8 @@ impl<'a> Standby<'a> {
         let said = cover.filter(|it| it.next_waybill <= held.waybill + 1).map(|it| it.until);
         found.covered = said.unwrap_or(found.covered);
         let covered = found.covered.max(held.began);
-        (at > covered.plus(MAX_UNCOVERED)).then_some((covered, at))
+        let served_until = at.max(covered.plus(time_beyond(held.waybill, cover)));
+        (served_until > covered.plus(MAX_UNCOVERED)).then_some((covered, served_until))
     }
 
     /// It counts from the first waybill after the cut, since an idle ledger writes none.
@@ -273,6 +285,7 @@ impl<'a> Standby<'a> {
             let (successor, troubles) = (self.successor.cluster.0, troubles.values().flatten().cloned().collect());
             orders.stamp(StandbyReport { written: now(), successor, troubles, obstacles, gap, ..report.clone() })
         };
-        self.copy.write_report(&report).await
+        let format = self.found.borrow().format;
+        self.copy.write_report(&report, format).await
     }
 }

@@ -15,6 +15,9 @@ fn since(message: &PeerMessage) -> Format {
     {
         return Format::V7;
     }
+    if let PeerMessage::Lapsed(_) = message {
+        return Format::V7;
+    }
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
     let batches = entries.filter(|it| !it.changes_roster && !it.data.is_empty() && !node::is_about_backing(&it.data));
     let commands = batches.flat_map(|entry| {
@@ -26,7 +29,8 @@ fn since(message: &PeerMessage) -> Format {
 fn since_command(command: &Command) -> Format {
     let row = postcard::to_stdvec(command).and_then(|bytes| postcard::from_bytes::<u32>(&bytes));
     let is_new_row = row.expect("a command could not be encoded") >= FIRST_NEW_COMMAND;
-    if is_new_row || matches!(command, Command::Pay(it) if is_new_manner(it.manner())) {
+    let is_new_step = matches!(command, Command::Handoff(step) if matches!(**step, ledger::Step::PackTersely { .. }));
+    if is_new_row || is_new_step || matches!(command, Command::Pay(it) if is_new_manner(it.manner())) {
         Format::V7
     } else {
         Format::V6
@@ -34,7 +38,7 @@ fn since_command(command: &Command) -> Format {
 }
 
 fn is_new_manner(manner: Manner) -> bool {
-    manner.is_claim || manner.takes_back_shares || manner.keeps_expiry || manner.traces_all
+    manner.is_claim || manner.takes_back_shares || manner.keeps_expiry || manner.traces_all || manner.owns_new_caps
 }
 
 pub fn check(packet: &Packet) -> Result<(), Failure> {

@@ -169,6 +169,8 @@ pub enum PeerMessage {
     Looked(Box<ScoutsReport>),
     /// It comes last in its packet, if the packet's `condition` does not say as much. Since [`Format::V7`].
     Unfit(crate::Unfit),
+    /// It comes before `Tokens`: see [`StandingOrder::Lapsed`](crate::StandingOrder::Lapsed). Since [`Format::V7`].
+    Lapsed(Timestamp),
 }
 
 types::extensible! {
