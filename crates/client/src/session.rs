@@ -57,7 +57,7 @@ pub enum Ask {
     ReadWallet(AccountId),
     /// Ends in [`Reply::Caps`].
     ReadCaps(AccountId),
-    /// Ends in [`Reply::PocketMade`].
+    /// Ends in [`Reply::PocketMade`]. Send it only once the account is known to exist, or a late copy may outlast a refusal.
     MakePocket(AccountId, types::PocketName),
     /// Ends in [`Reply::Released`]. The hold is read first, and released only if it is open. So however late a copy of either request
     /// arrives, it cannot close a hold that is opened after the reply.
@@ -320,7 +320,7 @@ pub struct Session<T> {
     replies: Vec<(T, Reply)>,
     /// That of the latest [`Opener`]. The first is random.
     nonce: u64,
-    /// The nodes of another cluster, or of another version of the wire format: which of those, and when it last showed.
+    /// The nodes of another cluster, of another version of the wire format, or with no room for the token: which of those, and when it last showed.
     incompatible: BTreeMap<Addr, (Unknown, Duration)>,
     /// When any other node last answered.
     last_answered: Duration,
@@ -578,6 +578,13 @@ impl<T: Clone> Session<T> {
         self.unreachable(now, node);
     }
 
+    /// `node` has as many connections of this token as it takes. That passes by itself, since some may be this client's own dead
+    /// ones. Calls that meanwhile end in silence say so.
+    pub(crate) fn crowded_out(&mut self, now: Duration, node: &Addr) {
+        self.incompatible.insert(node.clone(), (Unknown::Denied(Denial::TooManyConnections), now));
+        self.unreachable(now, node);
+    }
+
     /// Ends the call that this request is for at the next tick, as its deadline would have.
     pub fn give_up(&mut self, now: Duration, request: u64) {
         self.calls.give_up(now, request);
@@ -590,7 +597,8 @@ impl<T: Clone> Session<T> {
 
     /// Retries the calls that are due, and ends those that are past their deadlines.
     pub fn tick(&mut self, now: Duration) {
-        for (Pending { tag, kind, started, node, .. }, reason) in self.calls.tick(now, &self.routes) {
+        for (pending, reason) in self.calls.tick(now, &self.routes) {
+            let (is_change, Pending { tag, kind, started, node, .. }) = (pending.is_change(), pending);
             let incompatibility = self.incompatible.iter().find_map(|(addr, &(why, at))| {
                 (at >= started && node.as_ref().is_none_or(|node| node == addr)).then_some(why)
             });
@@ -603,7 +611,11 @@ impl<T: Clone> Session<T> {
                 }
                 _ => reason.map(Unknown::Unavailable).or(incompatibility).unwrap_or(Unknown::Silence),
             };
-            self.replies.push((tag, kind.failed(why.into())));
+            let error = match why {
+                Unknown::Denied(denial @ Denial::TooManyConnections) if !is_change => Error::Denied(denial),
+                _ => why.into(),
+            };
+            self.replies.push((tag, kind.failed(error)));
         }
     }
 

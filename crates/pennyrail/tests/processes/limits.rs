@@ -105,12 +105,34 @@ fn a_token_has_only_so_many_connections_over_both_ports() {
     let (client, mut web) = (bench.client_with(&credentials), bench.web(0, &credentials));
     assert!(bench.runtime.block_on(client.routes(None)).is_ok() && web.send("GET /metrics", "").unwrap().0 == 200);
 
-    let third = bench.runtime.block_on(bench.client_with(&credentials).routes(None));
+    // A call waits for room until its deadline. On a busy machine that may come before any refusal.
+    let third = eventually(|| {
+        let hasty = bench.client_with(&credentials).with_timeout(Duration::from_secs(1));
+        Some(bench.runtime.block_on(hasty.routes(None))).filter(|it| *it != Err(client::Unknown::Silence.into()))
+    });
     assert_eq!(third, Err(Error::Denied(Denial::TooManyConnections)));
     assert_eq!(bench.http(0, &credentials, "GET /metrics", "").0, 429);
     bench.pay(1);
     drop(web);
     eventually(|| bench.runtime.block_on(bench.client_with(&credentials).routes(None)).ok());
+}
+
+/// Bug 2124. The connection that is in the way may be the caller's own dead one.
+#[test]
+#[ignore = "long"]
+fn a_call_and_a_follower_wait_until_their_token_has_a_connection_to_spare() {
+    let bench = Bench::start(1);
+    let (credentials, _) = bench.token(Grant { connections: 1, ..Grant::unlimited("feed") });
+    let mut web = bench.web(0, &credentials);
+    assert_eq!(web.send("GET /v1/accounts/1001", "").unwrap().0, 200);
+    let client = bench.client_with(&credentials);
+    let beginning = client::FeedCursor::beginning(ledger::Prefix::ROOT);
+    let mut follower = client.with_timeout(Duration::from_millis(500)).follow(beginning, 1);
+    let page = bench.runtime.spawn(async move { follower.next().await });
+    let read = bench.runtime.spawn(async move { client.with_timeout(Duration::MAX).account(1001.into()).await });
+    std::thread::sleep(Duration::from_secs(3));
+    drop(web);
+    assert!(bench.runtime.block_on(page).unwrap().is_ok() && bench.runtime.block_on(read).unwrap().is_ok());
 }
 
 #[test]
