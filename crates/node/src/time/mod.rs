@@ -694,12 +694,15 @@ impl Clock {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use std::time::Duration;
 
-    use wire::{Packet, PeerMessage};
+    use wire::PeerMessage;
 
-    use crate::{Effect, Event, Node, Now, Recovery, testing};
+    use crate::{
+        Effect, Event, Now, Recovery,
+        testing::{self, after_packets_at, at},
+    };
 
     #[test]
     fn a_node_that_is_sent_its_own_packet_does_not_count_its_clock_twice() {
@@ -717,33 +720,6 @@ pub(crate) mod tests {
             assert_eq!(node.cx.clock.check.as_ref().is_none_or(|check| !check.answers.is_empty()), has_quorum);
             assert_eq!(node.cx.clock.date(now.elapsed).is_some(), has_quorum);
         }
-    }
-
-    fn at(ms: u64) -> Now {
-        let elapsed = Duration::from_millis(ms);
-        Now { elapsed, uptime: elapsed, wall: ledger::Timestamp(1 << 40).plus(elapsed), ..Now::default() }
-    }
-
-    /// A node whose only peer is heard at these times. Each packet answers the first question since the one before, by its clock then.
-    pub fn after_packets_at(times_ms: &[u64]) -> Node {
-        let mut joined = Recovery { cluster_config: Some(testing::CLUSTER), ..Recovery::default() };
-        joined.nodes.extend(["n2".into()]);
-        let mut node = testing::start(testing::config("n1"), joined).unwrap();
-        let sent = |effect| if let Effect::Send(_, packet) = effect { packet.messages } else { Vec::new() };
-        let answer = |it| if let PeerMessage::WhatTime(asked) = it { Some(PeerMessage::ThisTime(asked)) } else { None };
-        let (mut answers, mut clock) = (Vec::new(), at(0).wall);
-        for ms in (0..=times_ms[times_ms.len() - 1]).step_by(20) {
-            node.handle(at(ms), testing::store_shows(at(ms)));
-            if times_ms.contains(&ms) {
-                let packet =
-                    Packet { clock, trusted_time: Some(clock), ..testing::packet(std::mem::take(&mut answers)) };
-                node.handle(at(ms), Event::Packet("n2".into(), packet));
-                clock = at(ms).wall;
-            }
-            answers.extend(node.turn(at(ms)).flat_map(sent).filter_map(answer));
-            answers.truncate(1);
-        }
-        node
     }
 
     /// It would match a count that has lost a whole gap.

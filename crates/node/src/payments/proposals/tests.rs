@@ -192,7 +192,7 @@ fn a_copys_steps_wait_for_the_beat_and_follow_its_payments_unless_an_urgent_step
 /// Bug 1000. Only the monotonic clock has gone on, as it would if it were fast.
 #[test]
 fn a_command_waits_out_an_uncertain_date_on_both_clocks() {
-    let (mut node, mut proposals) = (crate::time::tests::after_packets_at(&[0, 300, 1080]), Proposals::default());
+    let (mut node, mut proposals) = (testing::after_packets_at(&[0, 300, 1080]), Proposals::default());
     let (clock, env) = (&node.cx.clock, &mut node.cx.env);
     proposals.push(Command::Cut(0), Waiter::Nobody);
     assert_eq!(proposals.count_datable(clock, env), 0, "the date is certain");
