@@ -2458,6 +2458,22 @@ Nobody else has read these yet.
 
 Figures for a zone's loss of power from before this are those of a kill, and too good: in [zones](../decisions/zones.md), [scribes](../decisions/scribes.md#the-rival-four-of-six) and [faults at full size](../measurements/faults-at-full-size.md). No second reader has checked this change yet.
 
+## With the fixes of bugs 122 and 2421
+
+| test | change | why |
+| --- | --- | --- |
+| `status::it_asks_for_trust_when_the_founder_has_rebooted_before_others_joined` | It is two tests. With no joiner the founder must need no `trust`. With the note of one, the old assertions are kept. | It asserted the wait that is now fixed. |
+| `known_bug_122_*` | It is an ordinary test, with the same story. | Fixed. |
+
+No second reader has checked these yet.
+
+## With the callers' fixes
+
+| test | change | why |
+| --- | --- | --- |
+| `a_token_has_only_so_many_connections_over_both_ports` | Its third client has a timeout of 1 s, and tries again if it has heard nothing by then. It asserts the same refusal. | A call now waits for a connection until its deadline (bug 2124), which was 60 s. |
+| `known_bug_2220_a_caller_that_is_given_no_authority_*` | It is an ordinary test. A new `known_bug_2220_*` has the rest. | That part is fixed. |
+
 ## With the fixes of look-ups and holds
 
 Nobody else has read these yet.

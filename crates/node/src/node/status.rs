@@ -95,6 +95,11 @@ impl Node {
         self.other_zones.are_lost()
     }
 
+    /// Whether it has for seconds reached no majority of any shard, where zones cannot tell.
+    pub fn has_lost_majorities(&self) -> bool {
+        self.majorities.are_lost()
+    }
+
     pub fn status(&self) -> NodeStatus {
         let (archive_budget, counters) = (self.archive_budget(), self.cx.env.metrics.counters(self.cx.env.now));
         let known_nodes = self.cx.hints.current_node_records().count() as u32;
