@@ -2497,3 +2497,5 @@ Nobody else has read these yet.
 - The known bugs' tests of 113, 2050, 2053, 2101, 2171 and 2242 are ordinary ones. That of 2050 waits for the usual minute instead of 20 s, since the fix waits for 20. That of 2101 makes 5 attempts that must all hold, instead of 30 of which one could show the bug. That of 2053 has a second node, a store with a limit, and a check of each sign.
 - The planted bugs `delayed-thaw-is-applied` and `restored-shard-grows-by-one` follow their lines.
 - `waybills_are_dated_like_their_entries_though_clocks_are_behind` demanded that a cut's beginning keep the true time after all clocks and the store's had stepped back. That is the very history of bug 2378, in which the earlier time is the true one. It now demands the earlier time, within the same 5 s. The waybill's own time is judged as before.
+
+The bucket of `slow_archive.rs` now also lists by a prefix that is a whole name, as S3 does. It panicked at one, which nodes send since the fix of bug 113.

@@ -182,6 +182,11 @@ pub struct Find {
     cursor: Option<PaymentCursor>,
 }
 
+/// Whether the page has only run out of time. A file that it could not read is named by no later page.
+fn says_nothing(page: &client::PaymentPage) -> bool {
+    page.payments.is_empty() && page.next.is_some() && page.unsearched.is_none()
+}
+
 impl Action for Find {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let term = self.key.map(|key| SearchTerm::Key(key.0)).or(self.reference.map(SearchTerm::Reference));
@@ -191,8 +196,7 @@ impl Action for Find {
         let mut search = PaymentSearch { term, accounts: self.among, period, before: self.cursor, limit: self.limit };
         let view = loop {
             match client.find_payments(&search).await? {
-                // It has run out of time.
-                page if page.payments.is_empty() && page.next.is_some() => search.before = page.next,
+                page if says_nothing(&page) => search.before = page.next,
                 page => break view::FoundTransfers::from(page),
             }
         };
@@ -206,5 +210,21 @@ impl Action for Find {
         let text = if lines.is_empty() { "there is none".into() } else { lines.join("\n") };
         let failure = view.unsearched.is_some().then_some("the search is not complete");
         Ok(Report { failure, ..Report::new(text, view) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use client::{PaymentPage, Unsearched};
+
+    use super::*;
+
+    /// Bug 2480.
+    #[test]
+    fn an_empty_page_is_passed_over_only_if_it_has_searched_every_file() {
+        let empty = PaymentPage { next: Some(PaymentCursor::before(ledger::Timestamp(1))), ..PaymentPage::default() };
+        assert!(says_nothing(&empty));
+        let unsearched = Some(Unsearched { lost_files: 1, ..Unsearched::default() });
+        assert!(!says_nothing(&PaymentPage { unsearched, ..empty }));
     }
 }

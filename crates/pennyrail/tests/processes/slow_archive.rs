@@ -52,7 +52,10 @@ fn answer(mut stream: TcpStream, folder: &Path, delay: Delay) -> io::Result<()> 
 }
 
 fn list(folder: &Path, prefix: &str) -> String {
-    let files = if folder.join(prefix).exists() { contents(&folder.join(prefix)) } else { Vec::new() };
+    let files = match folder.join(prefix) {
+        path if path.is_dir() => contents(&path),
+        path => Vec::from_iter(fs::read(&path).ok().map(|bytes| (path, bytes))),
+    };
     let rows = files.iter().map(|(path, bytes)| {
         let (key, size) = (path.strip_prefix(folder).unwrap().display(), bytes.len());
         format!(
