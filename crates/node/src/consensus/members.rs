@@ -105,9 +105,9 @@ impl Consensus {
 
     /// The fewest voters whose election can be unanimous. Most of a full roster will do, unless it may have grown since.
     pub(super) fn least_unanimous_size(&self, env: &Env) -> usize {
-        let (full, size) = (usize::from(env.min_voters()), self.roster.voters.len());
+        let (full, size) = (usize::from(env.full_voters()), self.roster.voters.len());
         let is_most = size < full && 2 * size > full && self.last_roster().voters.len() == size;
-        if is_most { size } else { full }
+        if is_most { size } else { env.min_voters().into() }
     }
 
     pub fn can_change_roster(&self) -> bool {

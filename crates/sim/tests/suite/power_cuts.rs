@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use client::Ask;
 use ledger::Prefix;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rayon::prelude::*;
 use sim::{Damage, Failure, Fault, FaultId, Parties, Shape, World};
 use wire::Role;
 
@@ -11,8 +13,9 @@ use crate::{
     archive_access::{cut, leader, open_account},
     crews::{is_ready, pay_for, records},
     forks::{isolate, pays_within},
+    placement::{Cluster, shape},
     reverted_machines::{self, assert_spends_once, crash, pays, waive},
-    scribes::{cluster, heal},
+    scribes::{cluster, heal, stir},
 };
 
 const MS: Duration = Duration::from_millis(1);
@@ -172,6 +175,76 @@ fn a_rival_log_gives_way_to_two_that_agree_though_all_three_have_rebooted() {
         assert!(is_ready(&mut world)?, "with seed {seed} the shard is short of a replica");
         Ok(world)
     });
+}
+
+/// Gives 16 shards that have just got their power back, beside a store that takes up to 100 ms and fails this share of its tasks.
+fn after_a_power_cut_beside_a_store(failing: f64, seed: u64) -> Cluster {
+    let mut cluster = Cluster::of(shape(3), 16, seed).with_accounts();
+    cluster.world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing }).unwrap();
+    let cuts = unplug_all(&mut cluster.world, 0, None).unwrap();
+    cluster.heal(&cuts);
+    cluster
+}
+
+/// Bug 2043. A winner needs both of its readings, and whichever ends first, nothing after them.
+#[test]
+fn recovery_with_every_voter_stores_no_log_mark() {
+    let mut cluster = after_a_power_cut_beside_a_store(0.0, 0);
+    let marks = cluster.world.log_marks_written();
+    cluster.run(2 * SECOND);
+    assert!(cluster.p99(SECOND / 5) < 20 * MS, "a shard does not serve");
+    assert_eq!(cluster.world.log_marks_written(), marks);
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "a shard does not serve")]
+fn known_bug_2043_it_takes_five_seconds_at_most_beside_a_store_that_throttles() {
+    for seed in 0..10 {
+        let mut cluster = after_a_power_cut_beside_a_store(0.7, seed);
+        cluster.run(5 * SECOND);
+        assert!(cluster.p99(SECOND / 5) < SECOND, "a shard does not serve");
+    }
+}
+
+/// Among other faults, the shard may be overruled. The power then goes, one zone's folders are put back, and another node stays away.
+/// Gives whether the shard has served without that node's voter.
+fn cut_the_power_at_random(seed: u64) -> Result<bool, Failure> {
+    let (mut world, mut faults, mut rng) = (cluster(seed)?.0, Vec::new(), SmallRng::seed_from_u64(seed));
+    let zone = rng.random_range(0..3);
+    [zone, zone + 3].into_iter().for_each(|node| world.back_up(node));
+    stir(&mut world, &mut faults, &mut rng)?;
+    if rng.random() {
+        world.may_failed_marks_land = false;
+        faults.extend([world.inject(cut(Parties::NODES))?, isolate(&mut world, rng.random_range(0..6))]);
+        faults.push(isolate(&mut world, rng.random_range(0..6)));
+        world.run_for(3 * SECOND).and_then(|()| waive(&mut world))?;
+        pays_within(SECOND, &mut world);
+        stir(&mut world, &mut faults, &mut rng)?;
+    }
+    let (absent, is_put_back) = ((zone + [1, 2, 4, 5][rng.random_range(0..4)]) % 6, [rng.random(), rng.random()]);
+    let is_voter = !world.replicas(absent).is_empty();
+    let absence = world.inject(Fault::Crash { node: absent, loses_power: true, damage: None })?;
+    for node in 0..6 {
+        let damage = (node % 3 == zone && is_put_back[node / 3]).then_some(Damage::Rollback);
+        faults.push(world.inject(Fault::Crash { node, loses_power: true, damage })?);
+    }
+    heal(&mut world, faults)?;
+    let serves = pays_within(REPAIR_TIME, &mut world);
+    world.heal(absence).and_then(|()| pays(&mut world)).and_then(|_| world.run_for(3 * SECOND))?;
+    assert!(!reverted_machines::has_spent_twice(&world), "seed {seed}: a balance was spent twice");
+    Ok(serves && is_voter)
+}
+
+#[test]
+#[ignore = "long"]
+fn no_exemption_undoes_a_payment_whatever_came_before_the_power_cut() {
+    let play = |seed| cut_the_power_at_random(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    let ends: Vec<_> = crate::fixtures::chosen_seeds().unwrap_or(0..200).into_par_iter().map(play).collect();
+    assert!(
+        ends.iter().filter(|&&has_served| has_served).count() >= ends.len() / 10,
+        "few seeds have exempted a voter"
+    );
 }
 
 /// Bug 2420. Nothing but n1 and n3 knows of the payment. n1 is then restored with its memory, to before the overruling.

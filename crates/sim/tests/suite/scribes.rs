@@ -635,7 +635,7 @@ fn a_checkpoint_keeps_the_posts() {
 }
 
 /// Pays among faults of nodes, zones, links and the archive. They last long enough for scribes and crews to come and go.
-fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Result<(), Failure> {
+pub fn stir(world: &mut World, faults: &mut Vec<FaultId>, rng: &mut SmallRng) -> Result<(), Failure> {
     for _ in 0..rng.random_range(1..8) {
         let voters = Vec::from_iter(world.nodes().filter(|&node| !world.replicas(node).is_empty()));
         let node = if rng.random() { *voters.choose(rng).unwrap() } else { rng.random_range(0..6) };

@@ -261,6 +261,13 @@ impl StandIn {
         let consensus = &mut group.consensus;
         let is_outranked = |mark: &LogMark| mark.outranks(office.term, office.leader);
         let is_plain = may_store && !consensus.is_in_doubt() && !consensus.is_overruled();
+        // So it would have been, had it ended before the comparison.
+        let is_reading_enough = consensus.is_in_doubt()
+            && consensus.may_be_all_old()
+            && !consensus.leads_alone()
+            && !consensus.has_archives_vote()
+            && group.applied.term == office.term
+            && !consensus.awaits_backing();
         let may_follow = |mark: &LogMark| !is_outranked(mark) && consensus.holds(mark.tip);
         match (&self.state, self.newest()) {
             (State::Heard, heard) if is_plain && !owes_check && !lacks_crew && heard.is_none_or(may_follow) => {
@@ -291,7 +298,7 @@ impl StandIn {
                     self.begin_reading(office, env);
                 }
             }
-            (State::Known, _) if !may_store && !consensus.has_counted_reading() => {
+            (State::Known, _) if (!may_store || is_reading_enough) && !consensus.has_counted_reading() => {
                 consensus.count_reading();
                 env.wake_by(env.now);
             }
