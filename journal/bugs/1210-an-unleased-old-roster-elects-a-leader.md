@@ -9,6 +9,6 @@ Once they are back in touch, the simulator ends with `stuck`, since the shard la
 
 **Fixed.** A winner whose node is denied a lease reads the newest log mark before it takes office, however long the archive is away. It could serve nobody meanwhile.
 
-A copy that is restored with its memory while it leads holds no election. `old_rosters::so_it_is_if_the_copy_*` has that.
+A copy that is restored with its memory while it leads holds no election. `old_rosters::so_it_is_if_the_copy_*` has that, and passes without this fix too.
 
 **Test.** `old_rosters::the_shard_is_repaired_once_such_a_roster_is_back_in_touch` was the expected failure.

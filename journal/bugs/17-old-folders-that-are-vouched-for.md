@@ -192,3 +192,8 @@ Nothing there knows a kind of record. A snapshot that can be neither checked nor
 A snapshot must now also have the replica's standing orders (`forks::a_replica_with_a_lost_token_*`). A replica that was replaced is still deleted, since no look-up asks for orders: `known_bug_17_*` shows that.
 
 **Tests.** The two that were `known_bug_17_*`, which failed before. No test has a fork within one millisecond.
+
+## A replaced replica's last order
+
+A fix is left for `known_bug_17_*`, and has not been built. Before it is deleted, a replica that was away could ask the first key's leader, through its log, whether that has its last order, as a snapshot must. It needs a new question in format 7.
+A wrong "no" would stop that shard for good, and every such deletion would wait for its leader, to notice harm that is beyond the fault model.

@@ -11,6 +11,6 @@ The drill's `reboot` now stops the process, and kills it only when the machine r
 
 **What is left.** Without scribes a second of silence is still needed. A shorter one would turn each stall into the first of two outages in turn.
 
-**Test.** `scribes::a_zone_that_falls_silent_*` failed without it.
+**Test.** `scribes::a_zone_that_falls_silent_*` failed without it. On a busy host the case that first showed it now makes 0.19, 0.23 and 0.42 seconds' worth late. So a silent zone still costs the time that it takes to notice.
 
 **Cost.** Two more marks whenever a voter stalls for 120 ms while a scribe is late.

@@ -4,4 +4,3 @@
 
 | bug | how it shows | cause |
 | --- | --- | --- |
-| 2043 | Recovery from a power cut takes 7 to 14 s with 44 to 128 shards, on full cores or beside a store that throttles. | Not traced. |

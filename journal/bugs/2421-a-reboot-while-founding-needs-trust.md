@@ -15,6 +15,6 @@ A short roster is also unanimous if it is most of a full one, and its candidate'
 
 **What is left.** From the first join until a majority has been promoted: well under a second with three replicas, and with five until a third node starts. `known_bug_2421_*` is expected to fail.
 
-**Tests.** `founding::*` and `restores::the_first_machine_may_reboot_*`, and on real processes `status::a_founder_that_has_rebooted_*`.
+**Tests.** `founding::*` and `restores::the_first_machine_may_reboot_*`, and on real processes `status::a_founder_that_has_rebooted_*`. Those in the simulator failed without it.
 
 **Cost.** Two more readings when a node joins, and one write for the first.

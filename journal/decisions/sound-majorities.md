@@ -12,7 +12,7 @@ A rebooted voter is no worse than one that is restored with its memory, and mark
 | Any two rebooted voters elect beside the archive | **Refuted** by the model, in a history of 12 steps. It is that of `disks/late-mount-hides-an-overruled-payment`. |
 | The same beside two scribes, with an overruled leader that needs two | **Refuted.** The one scribe that both share may be harmed. So a zone that never returns still needs `trust`. |
 | The same beside all three, with overrulings as they were | **Refuted.** The pair may have been cut off from every scribe. |
-| **All three scribes and the archive, and an overruled leader needs two scribes** | **Built.** It held in 20,000 histories of each of three worlds, one of which replaces voters and scribes. |
+| **All three scribes and the archive, and an overruled leader needs two scribes** | **Built.** It held in 20,000 histories of each of three worlds, one of which replaces voters and scribes. `power_cuts::no_exemption_*` searches the code likewise. |
 | Do without a voter whose node shows the same disk with neither the replica nor its tombstone | The model found nothing against it, with three or five voters. **Built** as `ee269fd6`, and **taken out.** A roster that was left behind looks the same, and three `left-behind-*` scripts then had two winners of one term. They discard the marks, which is beyond the fault model, but no other defence was left. |
 | An overruling must be recorded at the fence | On paper. By default the fence is in the archive, so the command would be refused just when it is needed. With a fence apart it could work, but the same scripts would refute it, since an empty folder is one more thing that a roster which was left behind sees. |
 

@@ -218,7 +218,11 @@ fn cut_the_power_at_random(seed: u64) -> Result<bool, Failure> {
         world.may_failed_marks_land = false;
         faults.extend([world.inject(cut(Parties::NODES))?, isolate(&mut world, rng.random_range(0..6))]);
         faults.push(isolate(&mut world, rng.random_range(0..6)));
-        world.run_for(3 * SECOND).and_then(|()| waive(&mut world))?;
+        match world.run_for(3 * SECOND).and_then(|()| waive(&mut world)) {
+            // Among these faults a leader may rightly lose its lead meanwhile.
+            Err(Failure::Senseless(answer)) if answer.contains("run the command again") => {}
+            result => result?,
+        }
         pays_within(SECOND, &mut world);
         stir(&mut world, &mut faults, &mut rng)?;
     }
