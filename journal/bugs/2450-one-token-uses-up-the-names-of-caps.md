@@ -12,3 +12,10 @@ A smaller share of the same 16 would have broken a program that uses them all.
 **Cost.** A name takes 8 bytes more, and an account can hold four times as many. A salvage does not know who paid a debit that it rebuilds, so such names count against no token. Four tokens together can still use them up, and one can still spoil a shared name's periods.
 
 **Test.** `one_token_cannot_use_up_an_accounts_names_of_caps`, through two splits and two merges.
+
+## 2470 and 2472. What that broke
+
+**Found by** independent testing of this fix. No release had them. **Fixed.**
+
+Two tokens had brought 18 names. A salvage rebuilt their payments, or an operator sent them again after a restore, and only 16 names were kept. So two caps paid twice.
+Such payments are not judged, and their counts were silently dropped past one token's share. They are now bound only by the 64, at no cost. The test is `payments_that_are_not_judged_keep_as_many_names_as_all_tokens_may_bring`.

@@ -2499,3 +2499,8 @@ Nobody else has read these yet.
 - `waybills_are_dated_like_their_entries_though_clocks_are_behind` demanded that a cut's beginning keep the true time after all clocks and the store's had stepped back. That is the very history of bug 2378, in which the earlier time is the true one. It now demands the earlier time, within the same 5 s. The waybill's own time is judged as before.
 
 The bucket of `slow_archive.rs` now also lists by a prefix that is a whole name, as S3 does. It panicked at one, which nodes send since the fix of bug 113.
+
+## The quiet node among 256
+
+With the fix of bug 1321, a node among 32 sends 49,147 bytes a second, and sent 56,116. One among 256 sends 66,879, as it did before to within a byte. So the test failed because the small cluster had become cheaper, by a rule that the large one does not follow.
+The limit on the large one's bytes is now what it was in the last passing run, 70,145, and the small one may not pass its old figure. Turns and packets are compared as before, which is now stricter.

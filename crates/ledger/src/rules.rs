@@ -119,7 +119,7 @@ impl Books<'_> {
             Err(rejection @ (Rejection::AccountFrozen | Rejection::HoldNotOpen)) => return Err(rejection),
             funds => funds,
         };
-        let room = restrictions.caps.least_room(terms.caps(), self.maker_of_caps())?;
+        let room = restrictions.caps.least_room(terms.caps(), self.maker_of_caps().unwrap_or_default())?;
         if room < least {
             return Err(Rejection::CapExceeded);
         }
@@ -173,8 +173,8 @@ impl Books<'_> {
     }
 
     /// The token that a new name counts against.
-    fn maker_of_caps(&self) -> crate::TokenId {
-        if self.manner.owns_new_caps { self.token } else { crate::TokenId::NONE }
+    fn maker_of_caps(&self) -> Option<crate::TokenId> {
+        self.manner.owns_new_caps.then_some(self.token)
     }
 
     fn change_caps(&mut self, payer: &Found, change: impl FnOnce(&mut Caps)) {
@@ -186,7 +186,8 @@ impl Books<'_> {
     /// Counts the rebuilt debit with this sequence number, unless the salvage or a retry has.
     pub(crate) fn count_rebuilt(&mut self, payer: &Found, caps: &[crate::Cap], paid: u64, sequence: u64) {
         if !caps.is_empty() && !self.store.restrictions(payer).closed {
-            self.change_caps(payer, |counts| counts.add_once(caps, paid, sequence));
+            let maker = self.maker_of_caps();
+            self.change_caps(payer, |counts| counts.add_once(caps, paid, sequence, maker));
         }
     }
 

@@ -68,7 +68,10 @@ pub(super) fn book<E: Evidence>(
         losses.pieces.debit(instruction, Some(&mark), currency, now)?;
         let payer = losses.pieces.open(instruction.transfer.from, currency, now)?;
         let (caps, sequence) = (&orphan.traces.caps, payer.account.sequence);
-        losses.pieces.books(payer.key, now).count_rebuilt(&payer, caps, total(instruction), sequence);
+        let mut books = losses.pieces.books(payer.key, now);
+        // Only credits of format 7 name caps. They do not say which token paid.
+        books.manner.owns_new_caps = true;
+        books.count_rebuilt(&payer, caps, total(instruction), sequence);
         losses.pieces.release_if_extra(instruction, now);
         losses.report.rebuilt.push(instruction.clone());
     }

@@ -91,19 +91,28 @@ impl Caps {
         Cap::MAX_NAMES.saturating_sub(own).min(Cap::MAX_NAMES_OF_ALL_TOKENS.saturating_sub(self.of_caps().count()))
     }
 
+    /// How many more it can keep for payments that are not judged. Without a `maker`, it goes by the rule of format 6.
+    fn storable_names(&self, maker: Option<TokenId>) -> usize {
+        match maker {
+            Some(_) => Cap::MAX_NAMES_OF_ALL_TOKENS.saturating_sub(self.of_caps().count()),
+            None => self.free_names(TokenId::NONE),
+        }
+    }
+
     /// How much more all of these caps allow, each of which has a name of its own.
     pub fn least_room(&self, caps: &[Cap], token: TokenId) -> Result<u64, Rejection> {
-        if caps.iter().filter(|cap| !self.has(&cap.name)).count() > self.free_names(token) {
+        let free_names = self.free_names(token);
+        if caps.iter().filter(|cap| !self.has(&cap.name)).count() > free_names {
             return Err(Rejection::TooManyCaps);
         }
-        caps.iter().try_fold(u64::MAX, |least, cap| Ok(least.min(self.room(cap, token)?)))
+        caps.iter().try_fold(u64::MAX, |least, cap| Ok(least.min(self.room(cap, free_names)?)))
     }
 
     /// How much more the cap allows.
-    fn room(&self, cap: &Cap, token: TokenId) -> Result<u64, Rejection> {
+    fn room(&self, cap: &Cap, free_names: usize) -> Result<u64, Rejection> {
         let periods = match self.of_caps().find(|counts| counts.name == cap.name) {
             Some(counts) => counts.periods,
-            None if self.free_names(token) == 0 => return Err(Rejection::TooManyCaps),
+            None if free_names == 0 => return Err(Rejection::TooManyCaps),
             None => Default::default(),
         };
         if cap.period < periods[0].period {
@@ -114,14 +123,19 @@ impl Caps {
     }
 
     /// Counts a payment, unless no count can be kept for its name and period.
-    pub fn add(&mut self, cap: &Cap, paid: u64, token: TokenId) {
-        let Ok(storable) = self.room(&Cap { max: Amount::MAX, ..cap.clone() }, token) else { return };
+    pub fn add(&mut self, cap: &Cap, paid: u64, maker: Option<TokenId>) {
+        let Ok(storable) = self.room(&Cap { max: Amount::MAX, ..cap.clone() }, self.storable_names(maker)) else {
+            return;
+        };
         let paid = paid.min(storable);
         let (known, end) = (self.of_caps().position(|counts| counts.name == cap.name), self.of_caps().count());
         let all = self.0.get_or_insert_default();
         let place = known.unwrap_or_else(|| {
             all.reserve_exact(1);
-            all.insert(end, Counts { name: cap.name.clone(), periods: Default::default(), maker: token });
+            all.insert(
+                end,
+                Counts { name: cap.name.clone(), periods: Default::default(), maker: maker.unwrap_or_default() },
+            );
             end
         });
         let periods = &mut all[place].periods;
@@ -137,9 +151,9 @@ impl Caps {
         self.0.take_if(|all| all.is_empty());
     }
 
-    /// Counts the rebuilt debit with this sequence number, unless it has been counted. History does not say which token paid it.
-    pub fn add_once(&mut self, caps: &[Cap], paid: u64, sequence: u64) {
-        let Some(cap) = caps.iter().find(|cap| self.room(cap, TokenId::NONE).is_ok()) else { return };
+    /// Counts the rebuilt debit with this sequence number, unless it has been counted.
+    pub fn add_once(&mut self, caps: &[Cap], paid: u64, sequence: u64, maker: Option<TokenId>) {
+        let Some(cap) = caps.iter().find(|cap| self.room(cap, self.storable_names(maker)).is_ok()) else { return };
         let (period, bit) = (FIRST_BIT_SET + sequence / MARKS, 1 << (sequence % MARKS));
         let all = self.0.get_or_insert_default();
         match all.iter_mut().map(|counts| &mut counts.periods[1]).find(|set| set.period == period) {
@@ -150,12 +164,30 @@ impl Caps {
                 all.push(Counts { name: cap.name.clone(), periods, maker: TokenId::NONE })
             }
         }
-        caps.iter().for_each(|cap| self.add(cap, paid, TokenId::NONE));
+        caps.iter().for_each(|cap| self.add(cap, paid, maker));
     }
 
     /// Whether a ledger could have made it.
     pub(super) fn is_possible(&self) -> bool {
         let mut counts = self.all().iter().flat_map(|counts| counts.periods);
         self.of_caps().count() <= Cap::MAX_NAMES_OF_ALL_TOKENS && counts.all(|count| count.paid <= Amount::MAX.get())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn payments_that_are_not_judged_keep_as_many_names_as_all_tokens_may_bring() {
+        let cap = |name: u64| Cap { name: name.to_string().parse().unwrap(), period: 1, max: Amount::MAX };
+        for (maker, most) in [(Some(TokenId::NONE), 64), (Some(TokenId(1)), 64), (None, 16)] {
+            let (mut reinstated, mut rebuilt) = (Caps::NONE, Caps::NONE);
+            for name in 0..100 {
+                reinstated.add(&cap(name), 1, maker);
+                rebuilt.add_once(&[cap(name)], 1, name, maker);
+            }
+            assert_eq!([reinstated.totals().count(), rebuilt.totals().count()], [most; 2]);
+        }
     }
 }
