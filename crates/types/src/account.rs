@@ -28,12 +28,13 @@ const DISTRIBUTOR_SALT: u64 = mix(mix(0) ^ 1);
 const COURIERS: u64 = 0x434f_5552_4945_0052;
 /// Likewise for every register: "REGISTER".
 const REGISTERS: u64 = 0x5245_4749_5354_4552;
-/// The length of the prefix that one cashier pays. It can never change, or a retried top-up would reach another payer.
-const CASHIER_DEPTH: u8 = 10;
 
 impl AccountId {
+    /// The length of the prefix that one cashier pays. It can never change, or a retried top-up would reach another payer.
+    pub const CASHIER_DEPTH: u8 = 10;
+
     /// How many cashiers a currency has.
-    pub const CASHIERS: u32 = 1 << CASHIER_DEPTH;
+    pub const CASHIERS: u32 = 1 << AccountId::CASHIER_DEPTH;
 
     /// The length of the prefix that one courier pays. No shard has a longer one.
     pub const COURIER_DEPTH: u8 = 14;
@@ -58,12 +59,12 @@ impl AccountId {
     /// It depends on nothing but its arguments, so every retry of a top-up reaches the same payer. Its key starts like the
     /// payee's, so with up to 1,024 even shards the two share one.
     pub fn cashier(currency: Currency, payee: AccountId) -> AccountId {
-        AccountId::under(CASHIERS, Prefix::of(payee.key(), CASHIER_DEPTH).first(), currency)
+        AccountId::under(CASHIERS, Prefix::of(payee.key(), AccountId::CASHIER_DEPTH).first(), currency)
     }
 
     /// All of a currency's cashiers, in order of key.
     pub fn cashiers(currency: Currency) -> impl Iterator<Item = AccountId> {
-        AccountId::under_each(CASHIERS, CASHIER_DEPTH, currency)
+        AccountId::under_each(CASHIERS, AccountId::CASHIER_DEPTH, currency)
     }
 
     /// Some id that has this key. It is among those that are kept for cashiers.
@@ -88,7 +89,7 @@ impl AccountId {
     /// The id under which this key is claimed for one of the cashiers. It depends on their currency and the key alone, and that can
     /// never change. No account has it.
     pub fn register(cashier: AccountId, id: crate::TransferId) -> AccountId {
-        let (id, rest) = (u128::from(id), u64::MAX >> CASHIER_DEPTH);
+        let (id, rest) = (u128::from(id), u64::MAX >> AccountId::CASHIER_DEPTH);
         let key = mix(mix((id >> 64) as u64) ^ id as u64) & !rest | cashier.key().0 & rest;
         AccountId(REGISTERS, unmix(key) ^ mix(REGISTERS))
     }

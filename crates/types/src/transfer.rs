@@ -171,12 +171,13 @@ impl Transfer {
     }
 
     /// The claim of its key at that key's [register](AccountId::register), if it is a cashier's top-up. A refill's payments name their
-    /// cashiers, and may share a key.
+    /// cashiers, and may share a key. So only the payee's own cashier claims for those, since `cashier:CODE` leads there too.
     #[inline]
     pub fn claim(&self) -> Option<Transfer> {
         let Transfer { id, from: cashier, to, .. } = *self;
         let claim = || Transfer { id, from: AccountId::register(cashier, id), to: cashier, amount: Amount::MIN };
-        (cashier.is_cashier() && !to.serves_reserve()).then(claim)
+        let is_payees_own = || crate::Prefix::of(to.key(), AccountId::CASHIER_DEPTH).contains(cashier.key());
+        (cashier.is_cashier() && (!to.serves_reserve() || is_payees_own())).then(claim)
     }
 
     /// Why a request about a key that a salvage has left undecided can never be answered.

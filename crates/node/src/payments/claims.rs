@@ -7,7 +7,7 @@
 //! A restore loses it with its top-up. So the operator's list lets both through a pause, and the top-up claims its key again.
 
 use ledger::{Amount, Outcome, Rejection, Shard, Terms, Transfer};
-use wire::{Answer, DataOp, Format, TokenId, Unavailable};
+use wire::{Answer, DataOp, Format, Unavailable};
 
 use super::refunds::Refunds;
 use crate::{
@@ -36,10 +36,11 @@ pub(crate) fn is_claim(transfer: Transfer, terms: &Terms, env: &Env) -> bool {
 }
 
 impl Refunds {
+    /// It is made in the name of the caller's token, since this leader may be deposed, and not know of that token's revocation.
     pub fn claim(&mut self, top_up: Transfer, request: PendingRequest, waits: &mut Waits, net: &mut Network) {
         let claim = top_up.claim().expect("a key is claimed for a payment that is no top-up");
         let tag = |request, wait| RpcTag::Claim(Box::new(request), wait);
-        self.ask(DataOp::Pay(claim), TokenId::NONE, request, tag, waits, net)
+        self.ask(DataOp::Pay(claim), request.token, request, tag, waits, net)
     }
 
     /// Returns the request, to be dispatched again, unless its caller has been answered.

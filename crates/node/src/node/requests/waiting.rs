@@ -45,8 +45,8 @@ impl Waiting {
 
     /// Finds room for a request among `limit` open ones. What shards ask of each other belongs to no token's share.
     ///
-    /// A refund holds a place while its payment is looked up. So a node's look-up has room beyond the limit, or refunds
-    /// that had filled it would wait for each other.
+    /// A refund holds a place while its payment is looked up, and a top-up while its key is claimed. So a node's look-up or claim has
+    /// room beyond the limit, or requests that had filled it would wait for each other.
     pub fn take_place(
         &mut self,
         caller: &Caller,
@@ -54,8 +54,10 @@ impl Waiting {
         op: &Op,
         limit: usize,
     ) -> Result<Option<Claim>, Unavailable> {
+        let is_for_another = matches!(op, Op::Data(DataOp::Search(Query::Outcome { .. })))
+            || matches!(op, Op::Data(DataOp::Pay(claim)) if claim.from.is_register());
         match op {
-            Op::Data(DataOp::Search(Query::Outcome { .. })) if !matches!(caller, Caller::Client(..)) => {
+            _ if is_for_another && !matches!(caller, Caller::Client(..)) => {
                 self.look_ups.claim(token, self.open, 2 * limit).map(Some).ok_or(Unavailable::Overloaded)
             }
             // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
