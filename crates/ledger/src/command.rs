@@ -83,6 +83,8 @@ pub enum Command {
     KeepFingerprints(Vec<(Key, Option<Timestamp>)>),
     /// `Order`, but the subjects that have no text are withdrawn. Since format 7.
     Supersede(BTreeMap<Bytes, Option<Bytes>>),
+    /// Every key that a cashier has used without a claim is dated before this. Since format 7.
+    SetHorizon(Timestamp),
 }
 
 /// What a leader has found out about the time of one hold.

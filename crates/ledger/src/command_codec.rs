@@ -69,6 +69,7 @@ types::table! {
         38 KeepFingerprints(buckets: Vec<(Key, Option<crate::Timestamp>)>) in Command,
         39 FundBy { transfer: Transfer, payee: Payee, token: [u8; 4] },
         40 Supersede(texts: BTreeMap<Bytes, Option<Bytes>>) in Command,
+        41 SetHorizon(horizon: crate::Timestamp) in Command,
     }
     write {
         Command::Pay(Payment { transfer, rest: Rest::Funding(payee, token @ TokenId(1..)) }) =>

@@ -75,6 +75,7 @@ impl Shard {
             | Command::Resume(_)
             | Command::CompleteRebuilt { .. }
             | Command::Supersede(_)
+            | Command::SetHorizon(_)
             | Command::Order(_) => Cost::NONE,
         }
     }

@@ -40,6 +40,7 @@ mod supply;
 mod timeline;
 mod timers;
 mod traces;
+mod unclaimed;
 mod undecided;
 mod versions;
 

@@ -67,6 +67,14 @@ impl AccountId {
         AccountId::under_each(CASHIERS, AccountId::CASHIER_DEPTH, currency)
     }
 
+    /// The cashiers of this one's currency whose keys are under the prefix.
+    pub fn fellow_cashiers(self, under: Prefix) -> impl Iterator<Item = AccountId> {
+        let shift = 64 - AccountId::CASHIER_DEPTH;
+        let rest = self.key().0 & u64::MAX >> AccountId::CASHIER_DEPTH;
+        let keys = (under.first().0 >> shift..=under.last().0 >> shift).map(move |number| Key(number << shift | rest));
+        keys.filter(move |&key| under.contains(key)).map(AccountId::with_key)
+    }
+
     /// Some id that has this key. It is among those that are kept for cashiers.
     pub fn with_key(key: Key) -> AccountId {
         AccountId(CASHIERS, unmix(key.0) ^ mix(CASHIERS))

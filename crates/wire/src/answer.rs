@@ -178,6 +178,8 @@ pub enum Answer {
     Scribing(Box<crate::Scribing>),
     /// Since format 7.
     Backlogs(Box<crate::Backlogs>),
+    /// Since format 7.
+    Cashiers(Box<crate::CashiersKeys>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -163,6 +163,7 @@ table! {
         19 Poll(poll: Arc<crate::Poll>) in PeerOp,
         20 IsUnsealed { key: Key, handoff: Box<Handoff> } in PeerOp,
         21 GroupStatus(group: types::GroupId) in PeerOp,
+        22 Cashiers { under: Prefix, top_up: Option<Box<(AccountId, types::TransferId)>> } in PeerOp,
     }
     write {}
     read {}

@@ -43,7 +43,7 @@ pub use frame::{
 };
 pub use peer::health::{Health, PacketCounts};
 pub use peer::mail::{DeliveryId, Letter, NodeTag, ShortEnvelope};
-pub use peer::op::{NodeCapacity, Order, PeerOp};
+pub use peer::op::{CashiersKeys, NodeCapacity, Order, PeerOp};
 pub use peer::packet::{
     Birth, Create, Envelope, Gossip, Jumps, LatestBoot, MemoryQuota, Packet, Payload, PeerMessage, RaftEntry,
     RaftMessage, ScoutsReport, SnapshotEnd, SnapshotSlice,

@@ -27,7 +27,7 @@ use wire::{Addr, Condition, TokenId};
 use self::archive::Archive;
 pub(crate) use self::{
     network::{Network, NetworkMut, network},
-    pending::{Check, LeaderRpc, LongRead, PendingRequest, RpcTag, Ticket, TokenPut, View},
+    pending::{Check, LeaderRpc, LongRead, PendingRequest, Question, RpcTag, Ticket, TokenPut, Topic, View},
     placing::Placing,
     timeouts::{PENDING_TIMEOUT, RESULT_TTL, RPC_TIMEOUT},
 };

@@ -166,6 +166,18 @@ impl TokenPut {
 /// A request, and the account that must be looked up before it can be proposed.
 pub(crate) type Check = (AccountId, PendingRequest);
 
+/// The top-up, by its cashier and key, about which the other cashiers are asked. With none, they are asked for the horizon.
+pub(crate) type Topic = Option<(AccountId, TransferId)>;
+
+/// Which cashiers are asked.
+#[derive(Clone, Copy)]
+pub(crate) enum Question {
+    /// All under this prefix, as far as their shard's memory shows.
+    Range(ledger::Prefix),
+    /// This one, whose history may have to be searched.
+    Suspect(AccountId),
+}
+
 /// Says which part of the node made a call, and so gets its answer.
 pub(crate) enum RpcTag {
     /// A request that was forwarded for this caller.
@@ -226,6 +238,8 @@ pub(crate) enum RpcTag {
     Pockets(Box<Check>, Wait),
     /// The claim of this top-up's key.
     Claim(Box<PendingRequest>, Wait),
+    /// A question about the keys that cashiers have used without a claim.
+    Unclaimed(Box<(Topic, Question)>),
     /// The answer is dropped unless the replica still leads in this term.
     Leader {
         replica: ReplicaId,

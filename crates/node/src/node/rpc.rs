@@ -101,6 +101,11 @@ impl Node {
                     self.dispatch(request)
                 }
             }
+            RpcTag::Unclaimed(asked) => {
+                for request in self.unclaimed.heard(*asked, answer, network!(self.cx)) {
+                    self.dispatch(request)
+                }
+            }
             RpcTag::Pockets(check, wait) => {
                 drop(wait);
                 if let Some(request) = self.refunds.heard_of_pockets(check.1, answer, &mut self.cx.env) {

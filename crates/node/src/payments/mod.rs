@@ -6,3 +6,4 @@ pub(crate) mod payees;
 pub(crate) mod proposals;
 pub(crate) mod refunds;
 pub(crate) mod timeouts;
+pub(crate) mod unclaimed;

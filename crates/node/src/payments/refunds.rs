@@ -44,7 +44,7 @@ fn search_for(refund: Transfer, payment: TransferId) -> DataOp {
     DataOp::Search(Query::Outcome { payer: refund.to, id: payment })
 }
 
-fn call_owner(op: DataOp, token: TokenId, tag: RpcTag, net: &mut Network) {
+pub(super) fn call_owner(op: DataOp, token: TokenId, tag: RpcTag, net: &mut Network) {
     let (work, now) = (Work { op: Op::Data(op), token }, net.env.now);
     let call = net.calls.start(now, net.hints.routes(), work, Target::Owner, now + RPC_TIMEOUT, tag);
     net.overlay.hurry(call);

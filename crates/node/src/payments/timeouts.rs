@@ -10,3 +10,5 @@ pub(super) const UNDATED_READ_TIMEOUT: Duration = Duration::from_millis(600);
 pub(super) const NEARBY_TIMEOUT: Duration = Duration::from_millis(30);
 /// One that has failed to is not asked for so long.
 pub(super) const NEARBY_PAUSE: Duration = Duration::from_secs(1);
+/// An unfinished inquiry about a top-up's key may give way to another once nobody has wanted it for so long. Callers retry sooner.
+pub(super) const IDLE_INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);

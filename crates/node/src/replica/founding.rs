@@ -3,7 +3,7 @@
 
 use ledger::GroupId;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{Birth, ClusterConfig, Create, Manifest, Member, Policy, ReplicaId, Roster, SnapshotEnd};
+use wire::{Birth, ClusterConfig, Create, Format, Manifest, Member, Policy, ReplicaId, Roster, SnapshotEnd};
 
 use crate::{
     Config, Identity, SnapshotId,
@@ -15,7 +15,8 @@ use crate::{
 pub fn found(config: &Config, identity: Identity, cluster_config: ClusterConfig, policy: Policy) -> Vec<u8> {
     let mut rng = rng(config);
     let member = founder(config, identity, &mut rng);
-    let root = first_replica(member, GroupId(rng.random()));
+    let birth = if config.formats.newest >= Format::V7 { Birth::Founded } else { Birth::Root };
+    let root = Create { birth, ..first_replica(member, GroupId(rng.random())) };
     let format = Record::Format(config.formats.newest);
     [format, Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root)]
         .iter()

@@ -166,6 +166,7 @@ impl Replay {
 fn empty_shard(origin: &Create, max_depth: u8, secret: HashSecret) -> Shard {
     match origin.birth {
         Birth::Root => Shard::root(origin.group, max_depth, secret),
+        Birth::Founded => Shard::root(origin.group, max_depth, secret).without_unclaimed_keys(),
         Birth::Split(handoff) => Shard::waiting(handoff, max_depth, secret),
         Birth::Blank { anchor, epoch } => Shard::blank(origin.group, anchor, epoch, max_depth, secret),
     }

@@ -396,8 +396,7 @@ fn a_reinstated_top_ups_key_pays_no_other_payee() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "has paid a second payee")]
-fn known_bug_2013_nor_does_a_key_from_before_the_upgrade() {
+fn a_top_ups_key_from_before_the_upgrade_pays_no_other_payee() {
     let (bench, key) = (Bench::start_before_the_upgrade(1), new_transfer_id());
     let top_up = |payee| format!("pay cashier:PNY {payee} 5 --key {key}");
     for line in ["open 11 PNY", "open 12 PNY", "cashiers PNY 10", &top_up(11), "upgrade"] {

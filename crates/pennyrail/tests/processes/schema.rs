@@ -54,6 +54,7 @@ pub fn schema() -> BTreeSet<String> {
     trace_fields!(ledger::Reading, ledger::Timekeeper, ledger::Anchor, ledger::Timeline, ledger::HoldLimit);
     trace_fields!(wire::Rebuilt, wire::ScoutsReport);
     trace_fields!(wire::LogMark, wire::Crew);
+    trace_fields!(wire::CashiersKeys);
     trace_fields!(wire::Scribe, wire::Post, wire::Page, wire::Scribing);
     trace_fields!(wire::Backlogs, wire::Unfit);
     trace_fields!(

@@ -10,7 +10,10 @@ const FIRST_NEW_COMMAND: u32 = 40;
 
 /// The oldest format in service that has a message, and all that it carries.
 fn since(message: &PeerMessage) -> Format {
-    if let PeerMessage::Request(Request { op: Op::Peer(PeerOp::IsUnsealed { .. } | PeerOp::GroupStatus(_)), .. })
+    if let PeerMessage::Request(Request {
+        op: Op::Peer(PeerOp::IsUnsealed { .. } | PeerOp::GroupStatus(_) | PeerOp::Cashiers { .. }),
+        ..
+    })
     | PeerMessage::Unfit(_) = message
     {
         return Format::V7;

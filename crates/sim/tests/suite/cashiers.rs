@@ -4,11 +4,18 @@ use std::time::Duration;
 
 use client::{Ask, PayError, Reply, Wait};
 use ledger::{AccountId, Prefix, Transfer, TransferId};
-use sim::{Shape, World};
+use sim::{Fault, Parties, Party, Shape, World};
+use wire::{Formats, Role};
 
-use crate::fixtures::crowd::shards;
+use crate::{
+    fixtures::{crowd::shards, trace_level},
+    hold_clocks::{OLDER_BUILD, SECOND, kill, upgrade},
+    orders::reply,
+};
 
 const PAYEES: [u128; 4] = [1001, 1002, 1003, 1004];
+/// The number of a token.
+const STOLEN: u8 = 1;
 
 fn ask(world: &mut World, ask: Ask) -> usize {
     world.ask(0, ask).and_then(|call| world.settle().map(|()| call)).unwrap()
@@ -21,32 +28,54 @@ fn top_up(id: TransferId, payee: u128) -> Ask {
 
 /// Two shards that forget keys after a second. Each payee's cashier is in funds.
 fn cluster(seed: u64) -> World {
+    with_cashiers(World::new(shape(), seed, 0).unwrap())
+}
+
+fn shape() -> Shape {
     let mut shape = Shape::plain(6);
     shape.limits.retry_window = Duration::from_secs(1);
-    let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
+    shape
+}
+
+fn with_cashiers(mut world: World) -> World {
+    let currency = "PNY".parse().unwrap();
     ask(&mut world, Ask::Issue(currency, 1_000_000.try_into().unwrap()));
     world.run_for(Duration::from_secs(5)).unwrap();
     ask(&mut world, Ask::Split(Prefix::ROOT));
     for payee in PAYEES {
-        let (from, to) = (AccountId::reserve(currency), AccountId::cashier(currency, payee.into()));
-        let refill = Transfer { id: TransferId::new(world.date(), payee), from, to, amount: 1000.try_into().unwrap() };
-        for step in [Ask::Open(payee.into(), currency), Ask::Open(to, currency), Ask::Pay(refill, Wait::Settled)] {
-            ask(&mut world, step);
-        }
+        ask(&mut world, Ask::Open(payee.into(), currency));
+        fund_cashier_of(&mut world, payee.into());
     }
     world
+}
+
+fn fund_cashier_of(world: &mut World, payee: AccountId) {
+    let currency = "PNY".parse().unwrap();
+    let (from, to) = (AccountId::reserve(currency), AccountId::cashier(currency, payee));
+    let id = TransferId::new(world.date(), payee.into());
+    ask(world, Ask::Open(to, currency));
+    ask(world, Ask::Pay(Transfer { id, from, to, amount: 1000.try_into().unwrap() }, Wait::Settled));
+}
+
+/// Whether the top-up is paid, and gets no conflict.
+fn pays(world: &mut World, id: TransferId, payee: u128) -> bool {
+    let call = ask(world, top_up(id, payee));
+    is_paid(world, call)
+}
+
+fn is_paid(world: &World, call: usize) -> bool {
+    match &world.calls()[call].reply {
+        Some((_, Reply::Paid(Ok(_)))) => true,
+        Some((_, Reply::Paid(Err(PayError::Conflict)))) => false,
+        other => panic!("a top-up got {other:?}"),
+    }
 }
 
 /// Sends the key with every payee at once, and gives the one that is paid.
 fn race(world: &mut World, id: TransferId) -> u128 {
     let calls = PAYEES.map(|payee| (payee, world.ask(0, top_up(id, payee)).unwrap()));
     world.run_for(Duration::from_secs(3)).unwrap();
-    let is_paid = |&(_, call): &(u128, usize)| match &world.calls()[call].reply {
-        Some((_, Reply::Paid(Ok(_)))) => true,
-        Some((_, Reply::Paid(Err(PayError::Conflict)))) => false,
-        other => panic!("a top-up got {other:?}"),
-    };
-    let paid = Vec::from_iter(calls.into_iter().filter(is_paid));
+    let paid = Vec::from_iter(calls.into_iter().filter(|&(_, call)| is_paid(world, call)));
     assert_eq!(paid.len(), 1, "one key has paid {paid:?}");
     paid[0].0
 }
@@ -102,6 +131,113 @@ fn no_caller_pays_from_a_register() {
     race(&mut world, id);
 }
 
+/// Bug 2332.
+#[test]
+fn a_top_ups_key_does_not_pay_the_reserve_too_whichever_comes_first() {
+    let (mut world, currency) = (cluster(0), "PNY".parse().unwrap());
+    let reserve = AccountId::reserve(currency);
+    fund_cashier_of(&mut world, reserve);
+    for payees in [[PAYEES[0], reserve.into()], [reserve.into(), PAYEES[0]]] {
+        let id = TransferId::new(world.date(), 1);
+        assert_eq!(payees.map(|payee| pays(&mut world, id, payee)), [true, false]);
+    }
+}
+
+/// Bug 2460. The cashier's leader can still reach the other shard, but has not heard of the revocation.
+#[test]
+fn a_deposed_leader_claims_no_key_for_a_revoked_token() {
+    let mut world = World::new(Shape { clients: 2, ..shape() }, 0, 0).unwrap();
+    world.require_tokens();
+    let mut world = with_cashiers(world);
+    let put = |world: &mut World, node, revoked| {
+        let put = reply(world, 0, World::put_token(node, World::token(STOLEN, revoked)));
+        assert!(matches!(put, Reply::TokenPut(Ok(_))), "{put:?}");
+    };
+    put(&mut world, 0, false);
+    world.run_for(Duration::from_secs(3)).unwrap();
+    let (_, nodes) = shards(&world).into_iter().find(|it| it.0.contains(AccountId::from(PAYEES[0]).key())).unwrap();
+    let leads = |node: &usize| world.replicas(*node).iter().any(|it| it.role == Role::Leader);
+    let (leader, follower): (Vec<_>, Vec<_>) = nodes.into_iter().partition(leads);
+    let (leader, others) = (leader[0], Parties::NODES.without(Parties::node(leader[0])));
+    let thief = Parties::from(Party::Client(1));
+    world.ask_with_token(STOLEN, 1, top_up(TransferId::new(world.date(), 1), PAYEES[0]), SECOND).unwrap();
+    world.run_for(SECOND).unwrap();
+
+    let deaf = world.inject(Fault::Cut { from: others, to: Parties::node(leader), both_ways: false }).unwrap();
+    let pause = world.inject(Fault::Pause { node: leader, suspended: true }).unwrap();
+    world.inject(Fault::Cut { from: thief, to: others, both_ways: true }).unwrap();
+    put(&mut world, follower[0], true);
+    let ids = Vec::from_iter((0..16).map(|key| TransferId::new(world.date(), key)));
+    for &id in &ids {
+        world.ask_with_token(STOLEN, 1, top_up(id, PAYEES[0]), SECOND).unwrap();
+    }
+    world.heal(pause).and_then(|()| world.run_for(2 * SECOND)).unwrap();
+    assert_eq!(world.is_revoked_at(leader, STOLEN), Some(false));
+    world.heal(deaf).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+    assert!(ids.iter().all(|&id| pays(&mut world, id, PAYEES[1])), "a revoked token has used up a key");
+}
+
+/// Before `upgrade`, and with the given retry window.
+fn old_cluster(seed: u64, retry_window: Duration) -> World {
+    let mut shape = shape();
+    shape.limits.retry_window = retry_window;
+    with_cashiers(World::of_build(OLDER_BUILD, shape, seed, trace_level()).unwrap())
+}
+
+/// Bug 2013. The keys are remembered or forgotten, and one is dated after the upgrade.
+#[test]
+fn a_key_from_before_the_upgrade_pays_no_other_payee_and_an_unused_one_pays_once() {
+    for (seed, window) in (0..4).zip([SECOND, 600 * SECOND].repeat(2)) {
+        let mut world = old_cluster(seed, window);
+        let used = PAYEES.map(|payee| (TransferId::new(world.date(), payee), payee));
+        let unused = TransferId::new(world.date(), 1);
+        assert!(used.iter().all(|&(id, payee)| pays(&mut world, id, payee)));
+        for node in Vec::from_iter(world.nodes()) {
+            world.install(node, Formats::OF_THIS_BUILD);
+            let outage = world.inject(kill(node)).unwrap();
+            world.heal(outage).and_then(|()| world.run_for(4 * SECOND)).unwrap();
+        }
+        let ahead = (TransferId::new(world.date().plus(8 * SECOND), 2), PAYEES[0]);
+        assert!(pays(&mut world, ahead.0, ahead.1));
+        ask(&mut world, Ask::Upgrade(Formats::OF_THIS_BUILD.newest));
+        for (id, payee) in [ahead].into_iter().chain(used) {
+            assert_eq!(race(&mut world, id), payee);
+        }
+        ask(&mut world, Ask::Merge("0".parse().unwrap()));
+        world.run_for(30 * SECOND).unwrap();
+        assert_eq!(race(&mut world, used[3].0), used[3].1);
+        race(&mut world, unused);
+    }
+}
+
+/// Once the shards have been asked, a fresh key needs only its register's, also at a new leader. It is then as in a cluster that
+/// was founded in format 7.
+#[test]
+fn fresh_keys_after_the_upgrade_wait_for_no_third_shard() {
+    let mut world = old_cluster(0, SECOND);
+    let (old, fresh) = (TransferId::new(world.date(), 0), |world: &World, key| TransferId::new(world.date(), key));
+    assert!(pays(&mut world, old, PAYEES[1]));
+    upgrade(&mut world);
+    world.run_for(SECOND).unwrap();
+    let id = fresh(&world, 0);
+    assert!(pays(&mut world, id, PAYEES[0]));
+    let (healthy, dead): (Vec<_>, Vec<_>) =
+        shards(&world).into_iter().partition(|it| it.0.contains(AccountId::from(PAYEES[0]).key()));
+    for &node in &healthy[0].1 {
+        let outage = world.inject(kill(node)).unwrap();
+        world.heal(outage).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+    }
+    for &node in &dead[0].1 {
+        world.inject(kill(node)).unwrap();
+    }
+    let cashier = AccountId::cashier("PNY".parse().unwrap(), PAYEES[0].into());
+    let is_near = |id: &TransferId| healthy[0].0.contains(AccountId::register(cashier, *id).key());
+    let id = (0..).map(|key| fresh(&world, key)).find(is_near).unwrap();
+    let call = world.ask(0, top_up(id, PAYEES[0])).unwrap();
+    world.run_for(SECOND).unwrap();
+    assert!(is_paid(&world, call));
+}
+
 #[test]
 #[should_panic(expected = "a top-up waits for another shard")]
 fn known_bug_2230_a_top_up_within_a_healthy_shard_is_paid_while_another_is_down() {
@@ -110,7 +246,7 @@ fn known_bug_2230_a_top_up_within_a_healthy_shard_is_paid_while_another_is_down(
         shards(&world).into_iter().partition(|it| it.0.contains(AccountId::from(PAYEES[0]).key()));
     assert!(dead[0].1.iter().all(|node| !healthy[0].1.contains(node)), "the shards share a node");
     for &node in &dead[0].1 {
-        world.inject(crate::hold_clocks::kill(node)).unwrap();
+        world.inject(kill(node)).unwrap();
     }
     let calls = Vec::from_iter((0..16).map(|key| top_up(TransferId::new(world.date(), key), PAYEES[0])));
     let calls = Vec::from_iter(calls.into_iter().map(|ask| world.ask(0, ask).unwrap()));

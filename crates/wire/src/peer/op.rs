@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use types::{AccountId, Cursors, Delivery, Handoff, Key, Parcel, Prefix, Stream};
+use types::{AccountId, Cursors, Delivery, Handoff, Key, Parcel, Prefix, Stream, Timestamp, TransferId};
 
 use crate::{Addr, BackupName, Boot, Condition, DiskId, NodeRecord, Policy, Token};
 
@@ -61,6 +61,9 @@ pub enum PeerOp {
     IsUnsealed { key: Key, handoff: Box<Handoff> },
     /// `StatusAndFacts`, with no counters, and only the replicas of this group. Since format 7.
     GroupStatus(types::GroupId),
+    /// `Cashiers`, from the shard that owns the prefix's first key, once it has applied all that it had taken before. It is about a
+    /// top-up's cashier and key, or else about the dates of all keys. Since format 7.
+    Cashiers { under: Prefix, top_up: Option<Box<(AccountId, TransferId)>> },
 }
 
 impl PeerOp {
@@ -73,6 +76,7 @@ impl PeerOp {
             Deliver(delivery) => Some(delivery.prefix.first()),
             Load(key) | Lull(key) | Cut { key, .. } | Cursors { key, .. } | InFlight { key, .. } => Some(*key),
             Copy { key, .. } | EndCopy { key, .. } | LogToken { key, .. } | IsUnsealed { key, .. } => Some(*key),
+            Cashiers { under, .. } => Some(under.first()),
             Release { .. } | ConfirmRevocation(_) => Some(Key(0)),
             Expect(_) | Import { .. } | CheckedImport { .. } => None,
             Capacity | Keep(_) | Census(_) | Poll(_) | GroupStatus(_) => None,
@@ -87,6 +91,19 @@ impl PeerOp {
             }
             op => op,
         }
+    }
+}
+
+types::extensible! {
+    /// What a shard knows of its cashiers' keys.
+    #[derive(Clone, Debug, Default, PartialEq)]
+    pub struct CashiersKeys {
+        /// It speaks for the cashiers under this prefix.
+        pub under: Option<Prefix>,
+        /// If it was asked about a top-up: the other cashiers that have used that key, or may have.
+        pub suspects: Vec<AccountId>,
+        /// If it was not: none of them has used a key with a later date.
+        pub latest: Timestamp,
     }
 }
 

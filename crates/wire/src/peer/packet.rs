@@ -362,6 +362,8 @@ pub enum Birth {
     Split(Handoff),
     /// It waits for a snapshot of a group whose lowest key is `anchor`, in `epoch` or later.
     Blank { anchor: Key, epoch: Epoch },
+    /// `Root`, of an empty ledger in which every top-up will have claimed its key. Since format 7.
+    Founded,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

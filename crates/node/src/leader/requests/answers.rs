@@ -13,6 +13,7 @@ use crate::{
     payments::{
         bundle::{Bundle, Read, Write},
         proposals::Waiter,
+        unclaimed,
     },
 };
 
@@ -180,6 +181,12 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             if !group.shard.giving().is_some_and(|it| it.handoff() == **handoff && !it.is_sealed()) =>
         {
             Answer::Conflict("the split has been sealed, or has ended".into())
+        }
+        (Ok(Applied::Done), Op::Peer(PeerOp::Cashiers { under, top_up })) => {
+            match unclaimed::report(*under, top_up.as_deref(), &group.shard) {
+                Some(keys) => Answer::Cashiers(keys.into()),
+                None => return cx.returned.push(request),
+            }
         }
         (Ok(Applied::Done), Op::Peer(PeerOp::Copy { .. })) => return cx.returned.push(request),
         (Ok(Applied::Done), _) => Answer::Done,

@@ -19,6 +19,7 @@ use crate::{
     leader::Leader,
     payments::{
         claims::{is_claim, lacks_claim},
+        proposals::Waiter,
         timeouts::FUTURE_TOLERANCE,
     },
     time::Members,
@@ -70,6 +71,10 @@ impl Leader {
     /// Such a top-up claims no key, since its key may be a lost one that belongs to another payee.
     pub fn awaits_operator(&self, transfer: Transfer, shard: &Shard) -> bool {
         awaits_operator(transfer, Manner { told: self.told(transfer), ..Manner::default() }, shard)
+    }
+
+    pub fn log_horizon(&mut self, horizon: ledger::Timestamp) {
+        self.proposals.push(Command::SetHorizon(horizon), Waiter::Nobody);
     }
 
     #[inline]

@@ -31,7 +31,7 @@ impl Leader {
                 return self.awaiting_members.push(request);
             }
             // Any entry will do, and there is no cut 0.
-            PeerOp::IsUnsealed { .. } => Ok(Command::Cut(0)),
+            PeerOp::IsUnsealed { .. } | PeerOp::Cashiers { .. } => Ok(Command::Cut(0)),
             PeerOp::Expect(handoff) => {
                 // The answer comes while the giver packs its first parcel.
                 self.birthright.ask(group, network!(cx));

@@ -83,6 +83,7 @@ fn need_of_peer(op: &PeerOp) -> Need {
     use PeerOp::*;
     match op {
         Capacity | GroupStatus(_) => Need::Nothing,
+        Cashiers { .. } => Need::Lease,
         CurrencyOf(_) | CurrenciesOf(_) | Deliver(_) | Load(_) | Census(_) | Lull(_) => Need::Membership,
         Expect(_) | Import { .. } | CheckedImport { .. } | IsUnsealed { .. } => Need::Membership,
         Cut { .. } | Cursors { .. } | InFlight { .. } | Copy { .. } | EndCopy { .. } | Poll(_) => Need::Membership,
@@ -106,7 +107,7 @@ fn speaks_for_ledger(answer: &Answer) -> bool {
         Trusted(_) | Rebuild(_) | Backup(_) | Shipped(_) | Scribing(_) | Salvage(_) | Policy(..) => false,
         // Only nodes get these, and what they conclude passes their own gates.
         Holds(_) | Currencies { .. } | Delivered(_) | Load { .. } | Logged(_) => false,
-        FullCut(_) => false,
+        FullCut(_) | Cashiers(_) => false,
         Staged { .. } | Spoiled { .. } | SpoiledInPart { .. } => false,
         Cut { .. } | Copy { .. } | Cursors(_) | Backlog { .. } | InFlight(_) | Logs(_) => false,
     }

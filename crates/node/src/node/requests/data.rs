@@ -1,6 +1,6 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{AccountId, Currency, Payee, Query, Shard, Transfer, TransferId};
+use ledger::{AccountId, Currency, GroupId, Payee, Query, Shard, Timestamp, Transfer, TransferId};
 use wire::{Answer, DataOp, Denial, Op};
 
 use super::{admission::Sender, dispatch::local_owner};
@@ -76,9 +76,22 @@ impl Node {
                 && let Some(leader) = self.replicas.of(group.id).and_then(|it| it.leader.as_ref())
                 && !leader.awaits_operator(transfer, &group.shard) =>
             {
-                self.refunds.claim(transfer, request, &mut self.cx.waits, network!(self.cx))
+                self.claim_key(transfer, request, group.id, group.shard.horizon(transfer.from))
             }
             None => self.hand_to_leader(group.id, request),
+        }
+    }
+
+    /// Claims a top-up's key, once no other cashier can have used it without a claim. `logged` is the horizon that its shard has.
+    fn claim_key(&mut self, top_up: Transfer, request: PendingRequest, group: GroupId, logged: Option<Timestamp>) {
+        let horizon = logged.or(self.unclaimed.horizon());
+        if let (None, Some(horizon)) = (logged, horizon) {
+            self.replicas.leading(group).0.log_horizon(horizon);
+        }
+        match self.unclaimed.clear(top_up, request, horizon, &mut self.cx.waits, network!(self.cx)) {
+            Some(request) if request.unlogged_answer.is_some() => self.answer_once_checked(request),
+            Some(request) => self.refunds.claim(top_up, request, &mut self.cx.waits, network!(self.cx)),
+            None => {}
         }
     }
 }

@@ -128,7 +128,7 @@ impl Node {
         }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         let with_leaders: usize = leaders.map(|leader| leader.open_requests()).sum();
-        let with_payees = self.payees.open_requests() + self.refunds.open_requests();
+        let with_payees = self.payees.open_requests() + self.refunds.open_requests() + self.unclaimed.open_requests();
         self.waiting.open =
             with_leaders + self.cx.readers.len() + with_payees + self.waiting.requests.len() + self.waiting.relayed;
     }

@@ -91,7 +91,7 @@ impl Replicas {
             }
             return;
         }
-        if self.contains_key(&id) || create.birth == Birth::Root {
+        if self.contains_key(&id) || matches!(create.birth, Birth::Root | Birth::Founded) {
             return;
         }
         // It is invited again. A placeholder is a voter already, without which its shard needs the archive.
