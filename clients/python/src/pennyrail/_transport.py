@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import get_args
 
-from ._admission import Admission
+from ._admission import Admission, Place
 from ._connections import ERRORS, Lane, Request
 from ._judging import Answer, Failure, Form, RefusedRetry, Result, judge, with_excuse
 from ._nodes import Nodes
@@ -43,8 +43,13 @@ class Call:
     # The account whose leader it goes to.
     account: object = None
     lane: Lane = "others"
-    # How many seconds a sound node may itself wait.
+    # How many seconds longer it may take than any other call, and whether a sound node may hold it back that long.
     node_wait: float = 0
+    is_patient: bool = False
+
+    def __post_init__(self) -> None:
+        if self.key is not None:
+            self.key = self.key.strip()
 
 
 class Transport:
@@ -67,21 +72,31 @@ class Transport:
         self.timeout = timeout
         self._attempt_timeout = attempt_timeout
         token = token.removeprefix("\ufeff").strip()
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("the token has a character that is not printable ASCII")
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Prefer": "routing"}
         self.runtime = runtime
         self._lanes = {lane: Admission(runtime) for lane in get_args(Lane)}
+        # Reads of history that have failed once. While the archive is away they would take all the files that fresh ones need.
+        self._repeats = Admission(runtime, 1 / 4)
         self.nodes = Nodes(runtime, [node.rstrip("/") for node in nodes], zone, self.headers, tls)
 
     async def send(self, call: Call, began: float | None = None, *, is_retry: bool = False) -> Answer:
         """Makes one call, as `retry` does."""
+        if call.key is not None and not (call.key.isascii() and call.key.isprintable()):
+            detail = "the key has a character that is not printable ASCII"
+            raise Refused({"type": "about:blank", "status": 400, "code": "invalid_request", "title": "Bad Request", "detail": detail})
         headers = self.headers if call.key is None else self.headers | {"Idempotency-Key": call.key}
         request = Request(call.lane, call.method, call.path, headers, None if call.text is None else call.text.encode())
 
         async def attempt(node: str, timeout: float) -> Result:
             try:
-                return judge(await self.nodes.request(node, request, timeout, is_prompt=not call.node_wait), call.form, call.about)
+                result = judge(await self.nodes.request(node, request, timeout, is_prompt=not call.is_patient), call.form, call.about)
             except (*ERRORS, ValueError) as error:
-                return Failure.of(error)
+                result = Failure.of(error)
+            if node == leader and isinstance(result, Failure):
+                self.nodes.forget_leader(call.account)
+            return result
 
         began, leader = began or time.monotonic(), self.nodes.leader(call.account, call.lane)
         return await self.retry(attempt, began, chosen=leader, lane=call.lane, node_wait=call.node_wait, is_retry=is_retry)
@@ -98,8 +113,8 @@ class Transport:
     ) -> Answer:
         """Calls `attempt` with a node and its seconds until there is a success, or raises `Refused` or `NoAnswer`.
 
-        A `chosen` node is asked first, and its answer does not draw other calls to it. `node_wait` is how long a sound
-        node may itself wait.
+        A `chosen` node is asked first, and its answer does not draw other calls to it. Each attempt has `node_wait` seconds
+        more than usual.
         """
         deadline = began + self.timeout
         attempt_timeout, backoff = self._attempt_timeout + node_wait, _MIN_BACKOFF
@@ -107,13 +122,18 @@ class Transport:
         reason = "no node was asked"
         # The last reason that a node itself gave for waiting. It says more than a later silence, or refusal of the token.
         excuse: str | None = None
+        admission = self._lanes[lane]
+
+        async def enter() -> Place:
+            try:
+                return await admission.enter(deadline)
+            except TimeoutError:
+                raise NoAnswer(f"no answer in {self.timeout} s, behind this client's other calls; {with_excuse(reason, excuse)}") from None
+
         while True:
             retry_after, unauthorized, is_unsure, is_answered = 0.0, None, False, False
             # A call keeps its place for a whole round, so it does not queue again behind those that wait for a silent node.
-            try:
-                place = await self._lanes[lane].enter(deadline)
-            except TimeoutError:
-                raise NoAnswer(f"no answer in {self.timeout} s, behind this client's other calls; {with_excuse(reason, excuse)}") from None
+            place: Place | None = await enter()
             try:
                 for node in self._round(chosen, passes_first):
                     left = deadline - time.monotonic()
@@ -129,6 +149,10 @@ class Transport:
                         retry_after = max(retry_after, result.retry_after)
                         is_unsure |= result.may_have_arrived
                         is_retry |= is_unsure
+                        if admission is self._lanes["history"] and place and not node_wait:
+                            admission.leave(place, is_typical=False)
+                            admission, place = self._repeats, None
+                            place = await enter()
                     elif isinstance(result, Refused) and result.code == "unauthorized":
                         # A node that is cut off may not have heard of a new token.
                         unauthorized, reason = result, f"{node}: {result}"
@@ -141,7 +165,8 @@ class Transport:
                             raise RefusedRetry(result.problem, result.replayed, excuse) if is_retry else result
                         return result
             finally:
-                self._lanes[lane].leave(place, is_typical=is_answered and lane != "history")
+                if place:
+                    admission.leave(place, is_typical=is_answered and lane != "history")
             if unauthorized is not None and not is_unsure:
                 raise RefusedRetry(unauthorized.problem, excuse=excuse) if is_retry else unauthorized
             pause = retry_after + random.uniform(0, backoff)

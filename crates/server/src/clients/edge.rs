@@ -119,8 +119,10 @@ pub struct Edge {
     /// How many of the others there may be, for batches to be let in. The relay sets it.
     pub room: AtomicUsize,
     pub pressure: Pressure,
-    /// Whether the node hears no other zone. The relay then waits for nothing, so that callers soon try another.
+    /// Whether the node reaches no majority. The relay then waits for nothing, so that callers soon try another.
     pub is_cut_off: AtomicBool,
+    /// Whether that is because it hears no other zone. It then closes connections too, so that a balancer picks another node.
+    pub has_lost_zones: AtomicBool,
     pub stopping_since: OnceLock<Instant>,
 }
 
