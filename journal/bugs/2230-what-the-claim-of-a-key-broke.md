@@ -20,6 +20,15 @@ Such a top-up is told to try again, and there is no other cost. The test is `a_k
 **Open,** against promise 9. With one shard of two down, half of the top-ups within the other were told to try again, since their keys' registers were in the dead one.
 
 If a key may be sent to any cashier and pays once, then some one place must decide it, or else a cut between two shards lets both pay. So some top-ups of healthy payees must wait in any design. With the cashier chosen by the key, they would too.
-What the claim adds is a second shard: with a tenth of the shards down, 19% of the top-ups wait in place of 10%. The fix stays, since paying twice is worse. This argument has had no second reading.
+What the claim adds is a second shard: with a tenth of the shards down, 19% of the top-ups wait in place of 10%. The fix stays, since paying twice is worse.
+
+**A second reading** upholds the conclusion, but not the step "some one place must decide it".
+
+- *What holds.* Take shards A and B, a payee in each, and a cut between them. Neither can tell the cut from the other's death, nor whether the key was sent there too. If each pays alone, as promise 9 asks, both pay.
+  So for each key, at most one shard can pay it alone. With two shards, some top-ups wait in any design.
+- *What does not.* A quorum of places can decide. Give each key three registers in three shards, and pay if two name the cashier, or if all three differ and the first does. One dead shard then stops no top-up of the others, unless its key is being raced.
+  With a tenth of the shards down, about 12.5% would wait in place of 19%. So the argument does not show that *one* dead shard of many must stop anything.
+- *Why that was not built.* A top-up would leave four records in place of two, at all times. It needs three shards or more, and promise 9 would still be broken once two are down.
+- *Other ways out.* A lease on the keys has a holder, which is one place again. A key that names its payee needs no register, but callers choose their keys.
 
 The test is `known_bug_2230_a_top_up_within_a_healthy_shard_is_paid_while_another_is_down`.
