@@ -2458,6 +2458,15 @@ Nobody else has read these yet.
 
 Figures for a zone's loss of power from before this are those of a kill, and too good: in [zones](../decisions/zones.md), [scribes](../decisions/scribes.md#the-rival-four-of-six) and [faults at full size](../measurements/faults-at-full-size.md). No second reader has checked this change yet.
 
+## With the fixes of bugs 122 and 2421
+
+| test | change | why |
+| --- | --- | --- |
+| `status::it_asks_for_trust_when_the_founder_has_rebooted_before_others_joined` | It is two tests. With no joiner the founder must need no `trust`. With the note of one, the old assertions are kept. | It asserted the wait that is now fixed. |
+| `known_bug_122_*` | It is an ordinary test, with the same story. | Fixed. |
+
+No second reader has checked these yet.
+
 ## With the callers' fixes
 
 | test | change | why |
