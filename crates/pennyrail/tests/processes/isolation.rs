@@ -126,7 +126,7 @@ fn transfers_that_are_refused_for_a_dead_shard_leave_the_tokens_rate_to_others()
     });
 }
 
-/// Bug 2071. The token may make one request of each kind in a second, and makes ten at once. Another keeps the shard known to be down.
+/// Bug 2071. The token may make one request of each kind in a second, and makes ten in half of one. Another keeps the shard known to be down.
 #[test]
 #[ignore = "long"]
 fn no_kind_of_request_for_a_dead_shard_uses_up_the_tokens_rate() {
@@ -161,7 +161,13 @@ fn no_kind_of_request_for_a_dead_shard_uses_up_the_tokens_rate() {
                     }
                 });
             }
-            let is_free = || (0..10).all(|_| [200, 503].contains(&send(&token)));
+            let is_free = || {
+                thread::scope(|scope| {
+                    let sent =
+                        [(); 10].map(|()| (thread::sleep(Duration::from_millis(50)), scope.spawn(|| send(&token))).1);
+                    sent.map(|it| it.join().unwrap()).iter().all(|status| [200, 503].contains(status))
+                })
+            };
             while !is_free() {
                 assert!(began.elapsed() < TEST_TIMEOUT, "{request} uses up the rate");
                 thread::sleep(Duration::from_secs(1));

@@ -40,6 +40,8 @@ pub(super) struct Call<T> {
     pub apart: Option<(Addr, Queue)>,
     /// Counts it among the calls that wait for a shard in trouble.
     pub stall: Option<Claim>,
+    /// An outage holds it behind many others. Not even a new route sends it before its turn.
+    pub is_backlog: bool,
 }
 
 pub(super) struct Attempt {
@@ -71,6 +73,7 @@ impl<T> Call<T> {
             reason: None,
             apart: None,
             stall: None,
+            is_backlog: false,
         }
     }
 
