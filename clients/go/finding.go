@@ -52,25 +52,25 @@ type Search struct {
 // Entries gives an account's entries, newest first. It reads pages as needed, by default of 100. An error comes last.
 func (c *Client) Entries(ctx context.Context, account string, span Span, pageSize int) iter.Seq2[Entry, error] {
 	asked := query("limit", count(cmp.Or(pageSize, 100)), "since", date(span.Since), "until", date(span.Until))
-	return pages[Entry](ctx, c, path("accounts", account, "entries"), "entries", asked, 0)
+	return pages[Entry](ctx, c, path("accounts", account, "entries"), "entries", asked)
 }
 
 // Accounts gives the accounts that the token may read, in the order of their keys.
 func (c *Client) Accounts(ctx context.Context, only Listing) iter.Seq2[ListedAccount, error] {
 	asked := query("limit", count(cmp.Or(only.PageSize, 1000)), "currency", only.Currency, "label", only.Label, "prefix", only.Prefix)
-	return pages[ListedAccount](ctx, c, "/v1/accounts", "accounts", asked, surveyWait)
+	return pages[ListedAccount](ctx, c, "/v1/accounts", "accounts", asked)
 }
 
 // Balances gives the balance at a past time of each of those accounts that had an entry by then.
 func (c *Client) Balances(ctx context.Context, at time.Time, only Listing) iter.Seq2[PastBalance, error] {
 	asked := query("at", date(at), "limit", count(only.PageSize), "currency", only.Currency, "label", only.Label, "prefix", only.Prefix)
-	return pages[PastBalance](ctx, c, "/v1/balances", "balances", asked, surveyWait)
+	return pages[PastBalance](ctx, c, "/v1/balances", "balances", asked)
 }
 
 // FindTransfers gives the matching transfers, newest first. It ends with [*Incomplete] if some history could not be searched.
 func (c *Client) FindTransfers(ctx context.Context, by Search) iter.Seq2[FoundTransfer, error] {
 	asked := query("key", by.Key, "reference", by.Reference, "rejected", by.Rejected, "account", by.Account, "since", date(by.Since), "until", date(by.Until))
-	return pages[FoundTransfer](ctx, c, "/v1/transfers/search", "transfers", asked, surveyWait)
+	return pages[FoundTransfer](ctx, c, "/v1/transfers/search", "transfers", asked)
 }
 
 // BalanceAt gives the balance after the account's newest entry before a past time, or nil if there is no such account.
@@ -110,7 +110,7 @@ func (c *Client) Audit(ctx context.Context) (*Audit, error) {
 }
 
 // pages gives the items under this field of every page.
-func pages[T any](ctx context.Context, c *Client, path, field, asked string, nodeWait time.Duration) iter.Seq2[T, error] {
+func pages[T any](ctx context.Context, c *Client, path, field, asked string) iter.Seq2[T, error] {
 	type ends struct {
 		Next       string
 		Unsearched *Unsearched
@@ -120,7 +120,7 @@ func pages[T any](ctx context.Context, c *Client, path, field, asked string, nod
 		if cursor != "" {
 			whole += "&" + query("cursor", cursor)
 		}
-		page := call{method: http.MethodGet, path: whole, form: []string{field}, lane: history, nodeWait: nodeWait}
+		page := call{method: http.MethodGet, path: whole, form: []string{field}, lane: history, nodeWait: surveyWait}
 		got, err := c.send(ctx, page, nil)
 		for searches := 1; field == "balances" && searches < maxSearches && isSearching(err) && ctx.Err() == nil; searches++ {
 			got, err = c.send(ctx, page, nil)

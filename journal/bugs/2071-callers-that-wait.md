@@ -18,7 +18,7 @@ So `packages/table.rs` now runs each row in every client, over a list of every k
 
 ## Wrong guesses
 
-- **2073** was put down to connections alone. With those mended, 124 payments of 500 were still late, and with a rate of a million none. Each statement costs 20, at every node in turn. With the charge given back, 5 were late, by 0.1 s at most.
+- **2073** was put down to connections alone. With those mended, 124 payments of 500 were still late, and with a rate of a million none. Each statement costs 20, at every node in turn. With the charge given back, 5 were late, and with the longer attempts of [bug 2129](2129-python-threads-wait-for-one-lock.md) none.
 - **2075.** With patience for each node, one run in two still had a payment of 2.0 s. Go waited for a distant witness only as long as for the near node in doubt, and so never heard it.
 - **2074.** At first such a node behaved in every way like one that has lost the other zones. An audit then no longer named the shards that were down. So it keeps its connections, and its router's handlers have their time.
 

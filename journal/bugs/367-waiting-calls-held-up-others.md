@@ -18,7 +18,7 @@
 
 **Reads, look-ups, holds and openings** now [share requests](../decisions/routed-callers.md), so 5,000 that are stuck take a few files: see `stuck_calls_share_connections` in `backlog.py`.
 
-**Reads that have failed once** wait in a queue of their own, with a quarter of a lane's files. A stuck statement used to keep its place for its whole 10 s, and now does for 2 s. See `a_fresh_statement_waits_for_none_that_has_failed_before` in `backlog.py`.
+**Reads that have failed once** wait in a queue of their own, with a quarter of a lane's files. A stuck statement used to keep its place for its whole 10 s, and now does for one attempt. See `a_fresh_read_waits_for_none_that_has_failed_before` in `backlog.py`.
 To close the oldest first attempt for a fresh call was weighed too. Statements that really take a second would then never end under load.
 
 **What is left.** Over HTTP/1.1 each stuck statement, search or other call that is not gathered keeps a file open. So a lane takes a quarter of the process's limit at most, and with a limit of 1,024 nothing is gained: see `known_bug_367_*`.

@@ -152,7 +152,7 @@ async def stuck_calls_share_connections(read: Callable[[AsyncClient, str], Corou
                 call.cancel()
 
 
-async def a_fresh_statement_waits_for_none_that_has_failed_before() -> None:
+async def a_fresh_read_waits_for_none_that_has_failed_before() -> None:
     requests = list[bytes]()
 
     async def stall(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -162,11 +162,11 @@ async def a_fresh_statement_waits_for_none_that_has_failed_before() -> None:
 
     with closing(await asyncio.start_server(stall, "127.0.0.1", 0, backlog=1024)) as server:
         async with AsyncClient([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token", timeout=600, attempt_timeout=1) as client:
-            calls = [asyncio.create_task(first_entry(client, str(account))) for account in range(1000)]
+            calls = [asyncio.create_task(client.look_up(str(account), "old")) for account in range(1000)]
             await until(lambda: any(b"/999/" in request for request in requests) or len(requests) > len(set(requests)) + 200)
             await asyncio.sleep(2)
             before = len(requests)
-            calls.append(asyncio.create_task(first_entry(client, "fresh")))
+            calls.append(asyncio.create_task(client.look_up("1", "fresh")))
             await until(lambda: any(b"fresh" in request for request in requests))
             ahead = next(place for place, request in enumerate(requests) if b"fresh" in request) - before
             assert ahead < 300, f"{ahead} were sent ahead of it"
@@ -182,7 +182,7 @@ if __name__ == "__main__" and "--gathered" in sys.argv:
     resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
     asyncio.run(stuck_calls_share_connections(lambda client, payer: client.look_up(payer, new_key()), "transfer_not_found"))
     asyncio.run(stuck_calls_share_connections(AsyncClient.account, "account_not_found"))
-    asyncio.run(a_fresh_statement_waits_for_none_that_has_failed_before())
+    asyncio.run(a_fresh_read_waits_for_none_that_has_failed_before())
 elif __name__ == "__main__" and "--few-files" in sys.argv:
     resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
     asyncio.run(a_read_is_sent_while_others_are_stuck(first_entry))

@@ -165,7 +165,7 @@ export class Client {
 
   /** An account's entries, newest first. It reads pages as needed. */
   entries(account: string, { since, until, pageSize = 100 }: EntriesOptions = {}): AsyncGenerator<models.Entry> {
-    return this.#pages(path("accounts", account, "entries"), "entries", queryOf({ limit: pageSize, since, until }), 0);
+    return this.#pages(path("accounts", account, "entries"), "entries", queryOf({ limit: pageSize, since, until }));
   }
 
   /** The accounts that the token may read, in the order of their keys. */
@@ -209,11 +209,11 @@ export class Client {
   }
 
   /** The items under this field of every page. */
-  async *#pages<Field extends string, T>(path: string, field: Field, query: URLSearchParams, nodeWaitMs = SURVEY_WAIT_MS): AsyncGenerator<T> {
+  async *#pages<Field extends string, T>(path: string, field: Field, query: URLSearchParams): AsyncGenerator<T> {
     type Page = Record<Field, T[]> & { next?: string | null; unsearched?: models.Unsearched | null };
     let unsearched: models.Unsearched | null | undefined;
     for (;;) {
-      const read = () => this.#read<Page>(`${path}?${query}`, [field], "history", nodeWaitMs);
+      const read = () => this.#read<Page>(`${path}?${query}`, [field], "history", SURVEY_WAIT_MS);
       const page = await (field === "balances" ? awaitSearch(read) : read());
       yield* page[field];
       unsearched ??= page.unsearched;

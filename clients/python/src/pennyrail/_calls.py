@@ -169,7 +169,7 @@ class Calls:
     ) -> AsyncGenerator[models.Entry, None]:
         """An account's entries, newest first, from `since` up to but not including `until`. It pages as needed."""
         query = {"limit": page_size, "since": since, "until": until}
-        async for entry in self._pages(_path("accounts", account, "entries"), "entries", query, node_wait=0):
+        async for entry in self._pages(_path("accounts", account, "entries"), "entries", query):
             yield entry
 
     async def accounts(
@@ -232,14 +232,12 @@ class Calls:
         """Each currency's totals at one moment, with how much of it customers hold."""
         return cast(models.Audit, (await self._send(Call("GET", "/v1/audit", _AUDIT, lane="history", node_wait=_SURVEY_WAIT))).body)
 
-    async def _pages(
-        self, path: str, field: str, parameters: Mapping[str, object], node_wait: float = _SURVEY_WAIT
-    ) -> AsyncGenerator[Any, None]:
+    async def _pages(self, path: str, field: str, parameters: Mapping[str, object]) -> AsyncGenerator[Any, None]:
         """The items under this field of every page."""
         query = {name: _rfc3339(it) if isinstance(it, datetime) else it for name, it in parameters.items() if it is not None}
         unsearched = None
         while True:
-            call = Call("GET", f"{path}?{urlencode(query)}", {field}, lane="history", node_wait=node_wait)
+            call = Call("GET", f"{path}?{urlencode(query)}", {field}, lane="history", node_wait=_SURVEY_WAIT)
             page = (await (self._await_search(call) if field == "balances" else self._send(call))).body
             for item in page[field]:
                 yield item

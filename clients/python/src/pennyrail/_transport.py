@@ -149,7 +149,7 @@ class Transport:
                         retry_after = max(retry_after, result.retry_after)
                         is_unsure |= result.may_have_arrived
                         is_retry |= is_unsure
-                        if admission is self._lanes["history"] and place and not node_wait:
+                        if admission is self._lanes["history"] and place:
                             admission.leave(place, is_typical=False)
                             admission, place = self._repeats, None
                             place = await enter()

@@ -173,14 +173,16 @@ fn no_call_returns_to_a_leader_that_is_cut_off(language: Language) {
     assert!(calls.load(SeqCst) <= 2, "{calls:?} calls went to it");
 }
 
-/// Bug 2121. With five nodes, the usual time of an attempt would never be doubled.
+/// Bugs 2121 and 2129. With five nodes, the usual time of an attempt would never be doubled.
 fn a_call_that_goes_through_many_shards_is_given_longer(language: Language) {
     let slow =
         |asked: stage::Asked| (thread::sleep(Duration::from_secs(3) * u32::from(!asked.is_greeting)), Act::Answer).1;
     let urls = ["a", "b", "c", "d", "e"].map(|id| stage::node(id, slow));
     let mut package = Driver::start(language, &urls.each_ref().map(String::as_str), "token", Duration::from_secs(10));
     let mut calls = staged_calls();
-    calls.retain(|call| ["accounts", "balances", "find_transfers", "audit"].map(Value::from).contains(&call[0]));
+    calls.retain(|call| {
+        ["entries", "accounts", "balances", "find_transfers", "audit"].map(Value::from).contains(&call[0])
+    });
     // On a busy machine a node may be too slow to a greeting, so this need only hold once.
     eventually("each is answered", || at_once(&mut package, &calls).iter().all(stage::is_forbidden).then_some(()));
 }
