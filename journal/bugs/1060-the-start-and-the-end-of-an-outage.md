@@ -12,6 +12,9 @@ The drill's 425 callers to a process share one thread, so a new call waits behin
 
 **What was tried.** To keep calls held across a new route, until the trial is answered, left the lag at 10 s in one run. The commit "Keep calls held across a later route" has it.
 
-**What might end it.** Release held calls in a window that grows with each answer, as a throttle does, and apart from new calls.
+Commit `866ac62c` releases held calls in a window of 32 that grows with each prompt answer, apart from new calls. It did not help. At `--scale 0.08` on three shared cores, the callers lagged by 18.5 s with it and 8.7 s without, and the backlog took 9 s longer to drain.
+That is one run of each, on a host with a load of over 100, and the two builds differed in other fixes too. So it shows no gain, and proves no loss. The window was taken out, since it delays every backlog.
+
+**What is left to try.** The same comparison on idle cores, with a profile of the callers' thread.
 
 **Test.** `by_hand_known_bug_1060_no_call_waits_for_the_start_or_the_end_of_another_shards_outage`.

@@ -40,8 +40,6 @@ pub(super) struct Call<T> {
     pub apart: Option<(Addr, Queue)>,
     /// Counts it among the calls that wait for a shard in trouble.
     pub stall: Option<Claim>,
-    /// An outage holds it behind many others. Not even a new route sends it before its turn.
-    pub is_backlog: bool,
 }
 
 pub(super) struct Attempt {
@@ -73,7 +71,6 @@ impl<T> Call<T> {
             reason: None,
             apart: None,
             stall: None,
-            is_backlog: false,
         }
     }
 

@@ -9,7 +9,6 @@
 //! `hedging` with a question that another replica could answer, and `outage` with a shard that keeps failing. A payment or a read comes to `open` only if its first attempt meets with
 //! any of those. Until then it is in `first_attempts`, and its request leaves by way of `frames`.
 
-mod backlog;
 mod call;
 mod dialling;
 mod first_attempts;
@@ -39,7 +38,6 @@ use wire::{Addr, Answer, Op, Relay, Request, Response, Share, TokenId, Unavailab
 
 pub use self::dialling::Dialling;
 use self::{
-    backlog::Backlog,
     call::{Call, RouteId},
     dialling::DialsAhead,
     first_attempts::{Answered, FirstAttempts},
@@ -82,7 +80,6 @@ pub struct Calls<T> {
     suspicions: BTreeMap<RouteId, Suspicion>,
     outages: BTreeMap<OutageId, Outage>,
     outages_reviewed: Duration,
-    backlogs: Vec<Backlog>,
     /// The calls that their own shard has refused for another's sake.
     deferred: Share,
     /// The calls that wait for the archive.
@@ -128,7 +125,6 @@ impl<T> Calls<T> {
             suspicions: BTreeMap::new(),
             outages: BTreeMap::new(),
             outages_reviewed: Duration::ZERO,
-            backlogs: Vec::new(),
             deferred: Share::default(),
             archival: Share::default(),
             fails_fast: false,
@@ -372,7 +368,6 @@ impl<T> Calls<T> {
             }
         }
         self.review_outages(now, routes);
-        self.review_backlogs(now, routes);
         self.retry_throttled(now, routes);
         expired
     }
@@ -381,7 +376,7 @@ impl<T> Calls<T> {
         let trials = self.throttles.values().map(Throttle::due);
         let timers =
             [self.next_outage_review(), self.open.next_due(), self.first_attempts.next_due(), self.frames.next_due()];
-        trials.chain(timers.into_iter().flatten()).chain(self.next_backlog_review()).min()
+        trials.chain(timers.into_iter().flatten()).min()
     }
 
     /// Takes every request that is to be sent, one by one.

@@ -12,7 +12,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use types::{Key, Prefix};
 use wire::{Addr, DataOp, Op, PeerOp, RouteVersion, Share, Unavailable};
 
-use super::{Call, Calls, backlog::FIRST_WINDOW, timeouts::SILENCE};
+use super::{Call, Calls, timeouts::SILENCE};
 use crate::Routes;
 
 /// No failover or handoff leaves a range unserved for longer than this.
@@ -170,9 +170,6 @@ impl<T> Calls<T> {
 
     /// Whether the call must wait unsent, because its shard is down and has a trial already. If so, it is queued.
     pub(super) fn hold(&mut self, now: Duration, routes: &Routes, call: &mut Call<T>) -> bool {
-        if call.is_backlog {
-            return true;
-        }
         let Some(which) = self.current_outage(now, routes, call) else { return false };
         let outage = self.outages.get_mut(&which).expect("a current outage is missing");
         call.stall = Some(outage.stalled.claim(1));
@@ -185,7 +182,6 @@ impl<T> Calls<T> {
         }
         call.attempt = None;
         call.reason.get_or_insert(Unavailable::NoOwner);
-        call.is_backlog = outage.held.len() >= FIRST_WINDOW;
         outage.held.push_back(call.id);
         true
     }
@@ -246,19 +242,15 @@ impl<T> Calls<T> {
         has_ended: impl Fn(OutageId, &Outage) -> bool,
     ) {
         let ended = self.outages.extract_if(.., |&which, outage| has_ended(which, outage));
-        for mut held in Vec::from_iter(ended.map(|(_, outage)| outage.held)) {
-            let backlog = held.split_off(held.len().min(FIRST_WINDOW));
-            self.send_held(now, routes, held.into());
-            self.begin_backlog(now, backlog);
-        }
+        let held = Vec::from_iter(ended.flat_map(|(_, outage)| outage.held));
+        self.send_held(now, routes, held);
     }
 
-    pub(super) fn send_held(&mut self, now: Duration, routes: &Routes, ids: Vec<u64>) {
+    fn send_held(&mut self, now: Duration, routes: &Routes, ids: Vec<u64>) {
         for id in ids {
             // A late answer may have ended it, or a later route sent it on.
             if self.open.get(id).is_some_and(|call| call.attempt.is_none()) {
-                let mut call = self.take(id);
-                call.is_backlog = false;
+                let call = self.take(id);
                 self.send(now, routes, call);
             }
         }

@@ -104,26 +104,3 @@ fn a_call_goes_on_soon_after_a_long_search_has_ended() {
         }
     }
 }
-
-/// Bug 1060. The shard comes back with a new leader, or with its old one, and answers slowly at first.
-#[test]
-fn the_calls_that_an_outage_has_held_do_not_all_return_at_once() {
-    for term in [1, 2] {
-        let mut world = World::new(0);
-        (world.moods[0], world.moods[2]) = (Mood::Killed, Mood::Killed);
-        world.load(2500, 100);
-        (0..20_000).for_each(|_| world.call(Target::Owner));
-        world.run(100);
-        world.sent.clear();
-        (world.round_trip, world.truth) =
-            (100, crate::world::route(term, if term == 1 { [0, 1, 2] } else { [1, 2, 0] }));
-        world.moods.fill(Mood::Well);
-        while world.latencies.len() < 10 {
-            world.run(1);
-        }
-        let reads = world.sent.iter().filter(|(_, request)| matches!(request.op, Op::Data(DataOp::Read(_)))).count();
-        assert!(reads < 1000, "{reads} were sent before ten were answered");
-        world.round_trip = 1;
-        world.max_latency();
-    }
-}
