@@ -24,7 +24,7 @@ So `packages/table.rs` now runs each row in every client, over a list of every k
 
 ## What is left
 
-A node without zones decides after 3 s, so that a plain HTTP call still outlasts a shorter stall of the others. A package's call that reaches it before then waits 2 s.
+A node without zones decides after 3 s, so that a plain HTTP call still outlasts a shorter stall of the others. A package's call that reaches it before then waits 2 s. `known_bug_2074_*` shows that.
 
 The packages still rest a node for 10 s after a batch that it has failed, and Go now does too. A node with a hung disk, or of 0.3.0, answers greetings and serves nothing.
 

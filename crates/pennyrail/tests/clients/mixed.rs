@@ -122,3 +122,17 @@ fn a_slow_request_gets_one_pulse_if_it_has_asked() {
     assert_eq!(ask(slow, "keep-alive"), [0; 3]);
     eventually("a read is quick", || (ask(quick, "pennyrail-pulse") == [0, 0, 1]).then_some(()));
 }
+
+/// Callers that stay with such a node for over a second miss the limit of a failover.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "it has not said so in time")]
+fn known_bug_2074_a_node_without_zones_says_within_a_second_that_it_is_cut_off() {
+    let up = Up::start(1);
+    let greet = || up.request(0, "POST", "/v1/batch", None, r#"{"requests": []}"#).status;
+    greet();
+    [1, 2].into_iter().for_each(|node| up.signal(node, rustix::process::Signal::KILL));
+    let began = std::time::Instant::now();
+    crate::up::eventually("it is refused", || (greet() == 503).then_some(()));
+    assert!(began.elapsed().as_secs() < 1, "it has not said so in time");
+}
