@@ -2497,3 +2497,12 @@ Nobody else has read these yet.
 - The known bugs' tests of 113, 2050, 2053, 2101, 2171 and 2242 are ordinary ones. That of 2050 waits for the usual minute instead of 20 s, since the fix waits for 20. That of 2101 makes 5 attempts that must all hold, instead of 30 of which one could show the bug. That of 2053 has a second node, a store with a limit, and a check of each sign.
 - The planted bugs `delayed-thaw-is-applied` and `restored-shard-grows-by-one` follow their lines.
 - `waybills_are_dated_like_their_entries_though_clocks_are_behind` demanded that a cut's beginning keep the true time after all clocks and the store's had stepped back. That is the very history of bug 2378, in which the earlier time is the true one. It now demands the earlier time, within the same 5 s. The waybill's own time is judged as before.
+
+## With the fix of bug 1010
+
+| test | change | why |
+| --- | --- | --- |
+| The simulator's rule that no term is won twice | It is **looser** for a winner that has exempted a voter, as it is after a rebuild. No two may take office in one term, as before. | In seed 2102 of `power_cuts::no_exemption_*`, two voters won a term and never took office. One was then absent, and the other an old copy, which won that term again with the third. Nothing that is left can show the first victory, and the model allows both. |
+| That search alone | It takes "run the command again" for an answer to `trust --without-archive`. | Its faults can depose the leader meanwhile, as in seed 51. The answer is then true. |
+
+No second reader has checked these yet.

@@ -66,8 +66,11 @@ impl Consensus {
         }
     }
 
-    /// Whether this winner has exempted a voter, and is still to be endorsed.
+    pub fn has_exempted(&self) -> bool {
+        self.leads() && self.vouching.has_won_by_exemption(self.term())
+    }
+
     pub(super) fn needs_every_scribe(&self) -> bool {
-        self.is_victory_withheld() && self.vouching.has_won_by_exemption(self.term())
+        self.is_victory_withheld() && self.has_exempted()
     }
 }

@@ -253,6 +253,7 @@ impl Node {
                 false => Vec::new(),
             },
             is_withheld: consensus.is_victory_withheld(),
+            has_exempted: consensus.has_exempted(),
         })
     }
 }
@@ -265,6 +266,8 @@ pub struct Victory {
     pub fellows: Vec<wire::ReplicaId>,
     /// Whether it may write nothing yet.
     pub is_withheld: bool,
+    /// Whether it has won without a voter that stayed away after a power cut.
+    pub has_exempted: bool,
 }
 
 impl Replica {

@@ -311,6 +311,7 @@ impl World {
             _ if says_closed(reply) && !self.may_be_closed().any(|it| Some(it) == self.calls[call].opens()) => {
                 return Err(Failure::Senseless(format!("{reply:?} to {:?}", self.calls[call].ask)));
             }
+            Reply::Trusted(Err(Error::Conflict(_))) if self.may_overrulings_fail => return Ok(()),
             Reply::Read(Ok(_)) | Reply::Opened(Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
                 return Ok(());
             }

@@ -90,13 +90,14 @@ impl Invariants {
 
     /// Not even the same replica may win a term again: it may have forgotten what it wrote in it.
     /// After a rebuild the lost voters may still elect each other, or a copy of the survivor. Those count only once they take office.
+    /// So does a winner that has done without a voter after a power cut: that voter and an old copy may have won its term in vain.
     pub fn observe_victory(&mut self, victory: Victory, run: u64) -> Result<(), Failure> {
-        let Victory { group, term, replica, fellows, is_withheld } = victory;
+        let Victory { group, term, replica, fellows, is_withheld, has_exempted } = victory;
         // The voters that a survivor goes on to add are held to the rule.
         if !fellows.is_empty() {
             self.old_rosters.entry((group, term)).or_insert_with(|| [fellows, vec![replica]].concat());
         }
-        let is_exempt = self.old_rosters.values().flatten().any(|&voter| voter == replica);
+        let is_exempt = has_exempted || self.old_rosters.values().flatten().any(|&voter| voter == replica);
         let has_rival = |runs: &mut FxHashMap<_, _>| *runs.entry((group, term)).or_insert(run) != run;
         let is_second = !is_exempt && !self.are_votes_forgotten && has_rival(&mut self.winners)
             || !is_withheld && has_rival(&mut self.office_holders);

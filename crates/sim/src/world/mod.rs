@@ -150,6 +150,8 @@ pub struct World {
     damaged_log_marks: Vec<ledger::GroupId>,
     /// Whether the write of a log mark may fail, and take effect all the same.
     pub may_failed_marks_land: bool,
+    /// Whether `trust --without-archive` may meet such faults that its leader is deposed, and it says so.
+    pub may_overrulings_fail: bool,
     backups: archive::Backups,
     shipped: shipped::Shipped,
     unsynced: unsynced::Unsynced,
@@ -236,6 +238,7 @@ impl World {
             may_be_joined: false,
             damaged_log_marks: Vec::new(),
             may_failed_marks_land: true,
+            may_overrulings_fail: false,
             backups: archive::Backups::default(),
             shipped: shipped::Shipped::new(seed),
             unsynced: unsynced::Unsynced::new(seed),

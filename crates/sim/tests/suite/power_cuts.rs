@@ -215,14 +215,10 @@ fn cut_the_power_at_random(seed: u64) -> Result<bool, Failure> {
     [zone, zone + 3].into_iter().for_each(|node| world.back_up(node));
     stir(&mut world, &mut faults, &mut rng)?;
     if rng.random() {
-        world.may_failed_marks_land = false;
+        (world.may_failed_marks_land, world.may_overrulings_fail) = (false, true);
         faults.extend([world.inject(cut(Parties::NODES))?, isolate(&mut world, rng.random_range(0..6))]);
         faults.push(isolate(&mut world, rng.random_range(0..6)));
-        match world.run_for(3 * SECOND).and_then(|()| waive(&mut world)) {
-            // Among these faults a leader may rightly lose its lead meanwhile.
-            Err(Failure::Senseless(answer)) if answer.contains("run the command again") => {}
-            result => result?,
-        }
+        world.run_for(3 * SECOND).and_then(|()| waive(&mut world))?;
         pays_within(SECOND, &mut world);
         stir(&mut world, &mut faults, &mut rng)?;
     }
