@@ -2506,3 +2506,5 @@ Nobody else has read these yet.
 | That search alone | It takes "run the command again" for an answer to `trust --without-archive`. | Its faults can depose the leader meanwhile, as in seed 51. The answer is then true. |
 
 No second reader has checked these yet.
+
+The bucket of `slow_archive.rs` now also lists by a prefix that is a whole name, as S3 does. It panicked at one, which nodes send since the fix of bug 113.
