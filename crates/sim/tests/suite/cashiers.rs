@@ -184,6 +184,14 @@ fn old_cluster(seed: u64, retry_window: Duration) -> World {
     with_cashiers(World::of_build(OLDER_BUILD, shape, seed, trace_level()).unwrap())
 }
 
+fn replace_programs(world: &mut World) {
+    for node in Vec::from_iter(world.nodes()) {
+        world.install(node, Formats::OF_THIS_BUILD);
+        let outage = world.inject(kill(node)).unwrap();
+        world.heal(outage).and_then(|()| world.run_for(4 * SECOND)).unwrap();
+    }
+}
+
 /// Bug 2013. The keys are remembered or forgotten, and one is dated after the upgrade.
 #[test]
 fn a_key_from_before_the_upgrade_pays_no_other_payee_and_an_unused_one_pays_once() {
@@ -192,11 +200,7 @@ fn a_key_from_before_the_upgrade_pays_no_other_payee_and_an_unused_one_pays_once
         let used = PAYEES.map(|payee| (TransferId::new(world.date(), payee), payee));
         let unused = TransferId::new(world.date(), 1);
         assert!(used.iter().all(|&(id, payee)| pays(&mut world, id, payee)));
-        for node in Vec::from_iter(world.nodes()) {
-            world.install(node, Formats::OF_THIS_BUILD);
-            let outage = world.inject(kill(node)).unwrap();
-            world.heal(outage).and_then(|()| world.run_for(4 * SECOND)).unwrap();
-        }
+        replace_programs(&mut world);
         let ahead = (TransferId::new(world.date().plus(8 * SECOND), 2), PAYEES[0]);
         assert!(pays(&mut world, ahead.0, ahead.1));
         ask(&mut world, Ask::Upgrade(Formats::OF_THIS_BUILD.newest));
@@ -207,6 +211,35 @@ fn a_key_from_before_the_upgrade_pays_no_other_payee_and_an_unused_one_pays_once
         world.run_for(30 * SECOND).unwrap();
         assert_eq!(race(&mut world, used[3].0), used[3].1);
         race(&mut world, unused);
+    }
+}
+
+/// Bug 2013. Top-ups go on while the format is raised, shards split and merge, and a node dies.
+#[test]
+fn no_key_of_the_moment_of_the_upgrade_pays_another_payee() {
+    for seed in 0..6 {
+        let mut world = old_cluster(seed, SECOND);
+        replace_programs(&mut world);
+        ask(&mut world, Ask::Split("0".parse().unwrap()));
+        let (mut sent, mut outage) = (Vec::new(), None);
+        for step in 0..40 {
+            match step {
+                8 => _ = world.ask(0, Ask::Split("1".parse().unwrap())).unwrap(),
+                9 => _ = world.ask(0, Ask::Merge("00".parse().unwrap())).unwrap(),
+                10 => _ = world.ask(0, Ask::Upgrade(Formats::OF_THIS_BUILD.newest)).unwrap(),
+                _ if step == 11 + 2 * seed => outage = Some(world.inject(kill(seed as usize)).unwrap()),
+                _ => {}
+            }
+            let (id, payee) = (TransferId::new(world.date(), step.into()), PAYEES[step as usize % 4]);
+            sent.push((id, payee, world.ask(0, top_up(id, payee)).unwrap()));
+            world.run_for(Duration::from_millis(2)).unwrap();
+        }
+        world.run_for(2 * SECOND).and_then(|()| world.heal(outage.unwrap())).unwrap();
+        world.run_for(3 * SECOND).unwrap();
+        for (id, payee, call) in sent {
+            assert!(is_paid(&world, call));
+            assert!(PAYEES.iter().all(|&other| pays(&mut world, id, other) == (other == payee)), "seed {seed}: {id}");
+        }
     }
 }
 
