@@ -4,15 +4,19 @@
 
 | bug | how it showed | cause | fix |
 | --- | --- | --- | --- |
-| 2330 | Every clock stepped twice, while first only n0 was up and then only n1. A hold of 90 s lasted 13. | The largest jump was taken off the outage, as if all watchers had seen the same. | Unless a timekeeper has lived through it all, every watcher's jumps are taken off, but those of one size and end only once. |
+| 2330 | Every clock stepped twice, while first only n0 was up and then only n1. A hold of 90 s lasted 13. | The largest jump was taken off the outage, as if all watchers had seen the same. | Unless a timekeeper has lived through it all, every watcher's jumps are taken off, but those of one size only once if either node was down too briefly to miss the other's. |
 | 2333 | Two machines booted half a second before the watcher's note was stored. A hold of 90 s lasted 11. | A node read the notes once in a run. | An outage counts only by notes that were read 250 ms before its poll, or later. |
 | 2371 | The note was at one place of the fence, and the other answered. A hold of 600 s lasted 18. | A node wrote and read only the place of its last look. | It writes to both, and no outage counts until it has read both. A move of the fence takes the notes along. |
 
 The same reading found two more. A node that had restarted and had no quorum took a leap for its outage, however long it had been up; now it does so only in its first second. And a watcher's note was ignored once it answered, though a hung disk may have lost its reading of the jump.
 
-**Cost.** If all timekeepers restart and several nodes have seen different parts of the same jumps, holds are late by the overlap. A first version took off every watcher's sum. Three tests of one shared leap and a restart then found holds 5 to 10 s late.
+**Cost.** If all timekeepers see a jump and then restart before the next anchor, holds can be late by that jump for each of them, up to the whole outage.
 After an outage of all timekeepers, holds are late until both places of the fence answer. An outage takes one more look to count.
 
-**What is left,** by reading. A reading has only a sum and its last end. So two watchers still pass for one if each has seen its own jump, of the same size, and both then see a third before any anchor is logged.
+**Two wrong guesses.** The first version took off every watcher's sum, and three tests of one shared leap and a restart found holds 5 to 10 s late.
+The second took jumps of one size and end for the same. It passed in the simulator, and failed on real processes: each start looked like a step of 60 ms, which moved the first watcher's end.
+That was [bug 2442](2442-a-start-passes-for-a-step.md), but any stall would have done the same.
+
+**What is left,** by reading. A reading has only the sum of its jumps. So two watchers still pass for one if each has seen its own jump, of the same size, and both then see a third before any anchor is logged.
 
 **Tests.** `so_is_it_if_another_node_watches_a_second_leap` and `so_is_it_if_the_note_is_stored_just_after_*` each have a planted bug. `a_note_that_has_reached_one_place_is_never_missed_at_the_other` is of the archive alone.

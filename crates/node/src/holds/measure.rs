@@ -43,26 +43,29 @@ struct Measure {
     is_settled: bool,
 }
 
-/// What one node has seen its clocks jump, and the date just after the last of that.
+/// What one node has seen its clocks jump, and the most that they may have jumped while it was down.
 #[derive(Clone, Copy)]
 struct Jumps {
-    sum: Millis,
-    end: Millis,
+    seen: Millis,
+    missed: Millis,
 }
 
 impl Jumps {
-    /// Two nodes have seen the same if their sums agree, and their ends are nearer than those of two jumps of that size can be.
+    /// Two nodes have seen the same if their sums agree, and one of them was not down for long enough to miss the other's.
+    /// Leaps that are too short to notice pass for time anyway.
     fn sum_of_distinct(all: impl Iterator<Item = Jumps>) -> Millis {
         let mut distinct = Vec::<Jumps>::new();
         for new in all {
-            let is_same =
-                |it: &&mut Jumps| (it.sum - new.sum).abs() <= millis(MAX_GAP) && 2 * (it.end - new.end).abs() < new.sum;
+            let is_same = |it: &&mut Jumps| {
+                let (least, most) = (it.seen.min(new.seen), it.seen.max(new.seen));
+                most <= millis(MAX_GAP) || most - least <= millis(MAX_GAP) && it.missed.min(new.missed) < least
+            };
             match distinct.iter_mut().find(is_same) {
-                Some(same) => same.sum = same.sum.max(new.sum),
+                Some(same) => same.seen = same.seen.max(new.seen),
                 None => distinct.push(new),
             }
         }
-        distinct.iter().map(|it| it.sum).sum()
+        distinct.iter().map(|it| it.seen).sum()
     }
 }
 
@@ -184,16 +187,17 @@ impl<'a> Evidence<'a> {
         let by_walls = by_walls.filter(|_| anchor.has_read_store && self.hears_most());
         let unrefuted = by_uptimes.max(by_walls).map(|claimed| {
             let watchers = pairs.iter().filter(|it| it.jumped() > 0);
-            let others = self.jumps_of_others(anchor, pairs, claimed);
+            let noted = self.noted_jumps(anchor, pairs, claimed);
+            let largest = noted.clone().fold(self.largest_jump_of_others(anchor, pairs), Millis::max);
+            let by_one = watchers.clone().map(|&it| claim(it)).fold(claimed - largest, Millis::min);
             if pairs.iter().any(|it| it.has_lived_on()) {
-                let largest = others.map(|it| it.sum).fold(0, Millis::max);
-                return watchers.map(|&it| claim(it)).fold(claimed - largest, Millis::min);
+                return by_one;
             }
             // Each watcher may have been down during the jumps that the others saw.
-            let own = watchers.clone().map(|it| Jumps { sum: it.jumped(), end: it.now.reading.jumped_to });
-            let all = Jumps::sum_of_distinct(others.chain(own));
-            let vetoes = watchers.map(|&it| claim(it) + it.jumped() - all);
-            vetoes.reduce(Millis::min).unwrap_or(claimed - all).min(claimed)
+            let own = watchers.clone().map(|it| Jumps { seen: it.jumped(), missed: it.outage() });
+            let all = Jumps::sum_of_distinct(own.chain(noted.map(|seen| Jumps { seen, missed: Millis::MAX })));
+            let by_all = watchers.map(|&it| claim(it) + it.jumped() - all).reduce(Millis::min);
+            by_one.min(by_all.unwrap_or(claimed - all))
         });
         unrefuted.max(self.witnessed_pause(anchor, pairs))
     }
@@ -215,25 +219,27 @@ impl<'a> Evidence<'a> {
         self.poll.answers.values().filter(|it| !pairs.iter().any(|pair| std::ptr::eq(pair.now, *it)))
     }
 
-    /// What each node has seen its clocks jump since the anchor, as far as that is in no timekeeper's answer.
-    /// A note that is dated beyond both the `claimed` count and the store's clock is from a time when that was wrong.
-    fn jumps_of_others(self, anchor: &Anchor, pairs: &[Pair], claimed: Millis) -> impl Iterator<Item = Jumps> {
-        let others = self.others(pairs);
-        let since = anchor.store_origin + anchor.count - millis(MAX_UNWITNESSED);
-        let told = others
-            .filter(move |it| it.reading.jumped_to >= since)
-            .map(|it| Jumps { sum: it.reading.jumped_lately, end: it.reading.jumped_to });
+    /// The most that any node which is no timekeeper has seen its clocks jump, as far as that was since the anchor.
+    fn largest_jump_of_others(self, anchor: &Anchor, pairs: &[Pair]) -> Millis {
+        let since = earliest_date(anchor);
+        let told = self.others(pairs).filter(|it| it.reading.jumped_to >= since);
+        told.map(|it| it.reading.jumped_lately).fold(0, Millis::max)
+    }
+
+    /// The jumps since the anchor that each watcher has noted at the fence, as far as they are in no timekeeper's answer. One whose disk
+    /// had hung answers without them. A note that is dated beyond both the `claimed` count and the store's clock is from a time when that was wrong.
+    fn noted_jumps(self, anchor: &Anchor, pairs: &[Pair], claimed: Millis) -> impl Iterator<Item = Millis> + Clone {
+        let since = earliest_date(anchor);
         let until =
             self.poll.store.map_or(0, |it| it.high).max(anchor.store_origin + claimed) + millis(MAX_UNWITNESSED);
-        let noted = self.poll.leaps.as_deref().into_iter().flatten();
-        // A watcher whose disk had hung answers without the jump.
         let untold = move |leap: &Leap| {
-            let answers = self.poll.answers.values().map(|it| it.reading);
-            let mut readings = answers.chain(anchor.timekeepers.iter().map(|it| it.reading));
+            let mut readings =
+                pairs.iter().map(|it| it.now.reading).chain(anchor.timekeepers.iter().map(|it| it.reading));
             let known = readings.find(|it| it.watch == leap.watch);
-            Jumps { sum: known.map_or(leap.jumped_lately, |it| (leap.jumped - it.jumped).max(0)), end: leap.at }
+            known.map_or(leap.jumped_lately, |it| (leap.jumped - it.jumped).max(0))
         };
-        told.chain(noted.filter(move |it| (since..=until).contains(&it.at)).map(untold))
+        let noted = self.poll.leaps.as_deref().into_iter().flatten();
+        noted.filter(move |it| (since..=until).contains(&it.at)).map(untold)
     }
 
     fn hears_most(self) -> bool {
@@ -334,6 +340,11 @@ impl<'a> Evidence<'a> {
         };
         time.filter(|&time| !fits(time)).map_or(anchor.store_origin, |time| time.high - count.low)
     }
+}
+
+/// No clock that agreed with the store's showed an earlier date when the anchor was made.
+fn earliest_date(anchor: &Anchor) -> Millis {
+    anchor.store_origin + anchor.count - millis(MAX_UNWITNESSED)
 }
 
 /// The earlier one first.

@@ -80,10 +80,12 @@ impl Stopwatch {
         if span.max(uptime) > MAX_GAP {
             self.count.origin = self.count.origin.minus(gap);
             (self.reading.stretch, self.is_unlogged) = (self.reading.stretch.wrapping_add(1), true);
-            let stop = if is_starting { gap.min(at_most(uptime)) } else { gap.min(watched(last, now)) };
-            self.reading.stopped += millis(stop);
-            gained = gained.max(uptime) - stop;
+            gained = gained.max(uptime);
         }
+        // The monotonic clock may begin only once the log has been read, so that this looks like a step of the others.
+        let stop = if is_starting { gained.min(at_most(uptime)) } else { gap.min(watched(last, now)) };
+        self.reading.stopped += millis(stop);
+        gained -= stop;
         if !gained.is_zero() {
             self.note_jump(millis(gained));
         }

@@ -364,7 +364,10 @@ fn so_is_it_if_another_node_watches_a_second_step() {
             world.run_for(3 * SECOND).unwrap();
             set_clocks(world, &nodes, 200_000);
             world.run_for(3 * SECOND).unwrap();
-            [outage, outages[1]].into_iter().for_each(|it| world.heal(it).unwrap());
+            // The first watcher stalls soon after its boot, so its last jump ends when the second's does.
+            world.heal(outage).and_then(|()| world.run_for(together)).unwrap();
+            let stall = world.inject(Fault::Pause { node: nodes[0], suspended: false }).unwrap();
+            world.run_for(260 * MS).and_then(|()| world.heal(stall)).and_then(|()| world.heal(outages[1])).unwrap();
         };
         println!("node {place} is alone after {alone:?}, and with the next for {together:?}");
         assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=70);

@@ -117,3 +117,14 @@ fn a_slow_start_belongs_to_the_outage() {
     let Reading { seen, stopped, jumped, .. } = machine.stopwatch.reading();
     assert_eq!((seen, stopped, jumped), (0, millis(SPANS[2]), 0));
 }
+
+/// Bug 2442.
+#[test]
+fn the_time_before_the_monotonic_clock_begins_belongs_to_the_outage() {
+    for span in [60, 5000].map(Duration::from_millis) {
+        let opened = Now { wall: Timestamp(1 << 40), ..Now::default() };
+        let mut stopwatch = Stopwatch::start(opened, None, 0);
+        stopwatch.run(Now { wall: opened.wall.plus(span), uptime: span, ..opened }, true);
+        assert_eq!((stopwatch.reading().stopped, stopwatch.reading().jumped), (millis(span), 0));
+    }
+}
