@@ -28,12 +28,17 @@ The first form, in `dd9b181a`, used the usual files and a marker. Independent te
 
 The cost is that the link ends with its node. `under_up_it_tells_the_next_owner_of_its_port_nothing_that_works` tries what a squatter hears. Nothing can stop a squatter's own page from asking for the token, or reading a link of 0.3.0.
 
-**Open.** A caller that is given only its token still sends it in the clear, which `known_bug_2220_*` shows. `cluster.json` has `http` addresses. `demo`, and a drill without `--tls`, send their throwaway secrets so. These cures were weighed, and not built:
+**Callers with only a token.** In a new folder each secret ends in 128 bits of the hash of the nodes' certificate, and so does each token that one of them makes. With such a token the command line and the Rust library speak TLS, and only to that certificate. `PENNYRAIL_CA` overrides it.
+The hash is part of the secret, so no node or format knows of it. It costs a handshake for each connection, and 32 digits. A rehearsal has another certificate, so the live ledger's tokens need `PENNYRAIL_CA` there.
 
 | option | what stands in its way |
 | --- | --- |
-| Nodes demand TLS | A plain caller has sent its token before it is refused. Every script for 0.3.0 stops, and browsers warn of the authority. |
-| The token carries the authority's hash | It helps the command line and the libraries, but not curl or a browser. |
+| Nodes demand TLS | A plain caller has sent its token before it is refused. Every script for 0.3.0 stops. |
 | `up` keeps a stopped node's ports | The token outlives `up`, and the ports are free then. |
+| The caller checks who owns the other socket | It would cover old tokens too. But only Linux tells, a socket that is not yet accepted may show no owner, and a cluster of another user could not be called. |
+| The node first proves that it knows the token's hash | An old node cannot, and a squatter would pass for one. |
+| The packages turn `http://` into TLS for such a token | A plain proxy in front of `up` stops working, and curl gains nothing. |
 
-**Test.** `whoever_takes_a_stopped_nodes_port_is_not_told_the_secret`.
+**Open.** A caller that is given an `http://` URL sends its token in the clear, which `known_bug_2220_*` shows, and `cluster.json` has such addresses. The secrets of a folder that 0.3.0 made name no certificate. `demo`, and a drill without `--tls`, send their throwaway secrets in the clear.
+
+**Tests.** `whoever_takes_a_stopped_nodes_port_is_not_told_the_secret`, `a_caller_that_is_given_no_authority_tells_the_squatter_no_token` and `every_secret_of_up_is_shown_only_to_its_own_nodes`.

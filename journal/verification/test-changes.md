@@ -2458,6 +2458,22 @@ Nobody else has read these yet.
 
 Figures for a zone's loss of power from before this are those of a kill, and too good: in [zones](../decisions/zones.md), [scribes](../decisions/scribes.md#the-rival-four-of-six) and [faults at full size](../measurements/faults-at-full-size.md). No second reader has checked this change yet.
 
+## With the fixes of bugs 122 and 2421
+
+| test | change | why |
+| --- | --- | --- |
+| `status::it_asks_for_trust_when_the_founder_has_rebooted_before_others_joined` | It is two tests. With no joiner the founder must need no `trust`. With the note of one, the old assertions are kept. | It asserted the wait that is now fixed. |
+| `known_bug_122_*` | It is an ordinary test, with the same story. | Fixed. |
+
+No second reader has checked these yet.
+
+## With the callers' fixes
+
+| test | change | why |
+| --- | --- | --- |
+| `a_token_has_only_so_many_connections_over_both_ports` | Its third client has a timeout of 1 s, and tries again if it has heard nothing by then. It asserts the same refusal. | A call now waits for a connection until its deadline (bug 2124), which was 60 s. |
+| `known_bug_2220_a_caller_that_is_given_no_authority_*` | It is an ordinary test. A new `known_bug_2220_*` has the rest. | That part is fixed. |
+
 ## With the fixes of look-ups and holds
 
 Nobody else has read these yet.
@@ -2470,3 +2486,14 @@ Nobody else has read these yet.
 | `holds/measure/tests.rs` | A restart changes a stopwatch's stretch by more than a gap does. | So does a real one, and the fix of bug 2330 goes by that. |
 | The simulator's clocks | They have [chimes](../decisions/chimes.md). | They are new. |
 | The bucket in `crates/archive/tests/stores/memory.rs` | It deletes every key of a request. | It took only the first. |
+
+## Freezes on a node that is pressed for memory
+
+`a_node_that_is_pressed_for_memory_gets_nothing_that_lasts_*` demanded that a first freeze be refused at seven eighths of `--memory`, which was bug 2251. It now demands that at fifteen sixteenths.
+`an_account_has_few_names_of_caps_*` expects 8 bytes more for each name. A third of the packs in the ledger's random histories are terse ones, which deals their seeds afresh.
+## Versions after a restore, and known bugs that are fixed
+
+- `no_row_undoes_a_change_of_the_restored_ledger_*` no longer compares the versions of the account that the list brings back, and the list's rows have no `--times`. The version's leap has taken that column's place, and `nor_does_a_callers_duplicate_of_a_lost_thaw` checks what it was for.
+- The known bugs' tests of 113, 2050, 2053, 2101, 2171 and 2242 are ordinary ones. That of 2050 waits for the usual minute instead of 20 s, since the fix waits for 20. That of 2101 makes 5 attempts that must all hold, instead of 30 of which one could show the bug. That of 2053 has a second node, a store with a limit, and a check of each sign.
+- The planted bugs `delayed-thaw-is-applied` and `restored-shard-grows-by-one` follow their lines.
+- `waybills_are_dated_like_their_entries_though_clocks_are_behind` demanded that a cut's beginning keep the true time after all clocks and the store's had stepped back. That is the very history of bug 2378, in which the earlier time is the true one. It now demands the earlier time, within the same 5 s. The waybill's own time is judged as before.

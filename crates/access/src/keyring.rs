@@ -86,19 +86,22 @@ impl Keyring {
     }
 
     /// `is_current`: the node knows that it has missed no revocation, other than those that named it as unconfirmed.
+    /// Tokens that it no longer has are forgotten. Their connections end by their expiry.
     pub fn learn<'a>(&self, tokens: impl Iterator<Item = &'a Token>, is_current: bool) {
         let mut states = self.states.write().expect("a thread panicked while it held this lock");
+        let mut earlier = std::mem::take(&mut *states);
         for token in tokens {
-            if states.get(&token.fingerprint).map(|state| state.is_revoked()) != Some(token.revoked) {
+            let state = earlier.remove(&token.fingerprint);
+            if state.as_ref().map(|state| state.is_revoked()) != Some(token.revoked) {
                 let (id, Grant { name, scopes, .. }) = (format!("{:016x}", token.fingerprint.id()), &token.grant);
                 tracing::info!(id, name, ?scopes, "a token is {}", if token.revoked { "revoked" } else { "valid" });
-                let state = states
-                    .entry(token.fingerprint)
-                    .or_insert_with(|| TokenState::new(token.fingerprint.into(), token.grant.clone(), &self.time));
-                if token.revoked {
-                    state.revoked_at.get_or_init(Instant::now);
-                }
             }
+            let state =
+                state.unwrap_or_else(|| TokenState::new(token.fingerprint.into(), token.grant.clone(), &self.time));
+            if token.revoked {
+                state.revoked_at.get_or_init(Instant::now);
+            }
+            states.insert(token.fingerprint, state);
         }
         self.is_current.store(is_current, SeqCst);
     }
@@ -235,11 +238,11 @@ impl TokenState {
         }
     }
 
-    /// Counts a request that has found its shard out among the refusals instead, if they have room. Such a request is sent
+    /// Counts a request that has found its shard or the archive out among the refusals instead, if they have room. Such a request is sent
     /// again and again, to every node, and would use up the rate that requests for other shards need.
-    pub fn refund(&self) {
-        if let Some(cost) = self.cost(1)
-            && self.refusals.try_charge(REFUSED_REQUEST_COST)
+    pub fn refund(&self, weight: u32) {
+        if let Some(cost) = self.cost(weight)
+            && self.refusals.try_charge(REFUSED_REQUEST_COST * weight)
         {
             self.requests.refund(cost);
         }

@@ -1,9 +1,14 @@
-//! Reads a shard's copy from the archive.
+//! Reads shards' copies from the archive.
+
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use archive::{Archive, Error};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{HashSecret, Provenance, Remnant, RemnantReader};
-use wire::{BackupName, StoredCopy};
+use ledger::{HashSecret, Provenance, Remnant, RemnantReader, Shard};
+use wire::{BackupName, Manifest, StoredCopy};
 
 /// The parts of one shard that are fetched ahead of the one that is being decoded.
 const READ_AHEAD: usize = 4;
@@ -26,6 +31,25 @@ pub(crate) async fn read_copy(
         count(bytes);
     }
     reader.finish().map_err(|why| damaged(copy.backup, why.0))
+}
+
+/// Gives what `keep` makes of each shard, in the manifest's order. They are decoded side by side, one for each core.
+pub(crate) async fn read_shards<T: Send + 'static>(
+    source: &Archive,
+    manifest: &Manifest,
+    keep: impl Fn(Shard) -> T + Copy + Send + 'static,
+    progress: &dyn Fn(&'static str, u64, u64),
+) -> Result<Vec<T>, Error> {
+    let (total, done) = (source.size_of_parts(manifest).await?, AtomicU64::new(0));
+    let count = |bytes| progress("bytes read", done.fetch_add(bytes, Relaxed) + bytes, total);
+    let (cut, depth) = (manifest.cut, manifest.cluster_config.max_depth);
+    let read = async |(place, shard)| {
+        let copy = read_copy(source, manifest.copy(shard), Provenance::Past, cut, depth, &count).await?;
+        let kept = tokio::task::spawn_blocking(move || keep(copy.shard)).await.expect("auditing a shard has panicked");
+        Ok::<_, Error>((place, kept))
+    };
+    let kept = stream::iter(manifest.shards.iter().enumerate()).map(&read).buffer_unordered(crate::cores());
+    Ok(kept.try_collect::<BTreeMap<usize, T>>().await?.into_values().collect())
 }
 
 pub(crate) fn damaged(name: BackupName, why: &str) -> Error {

@@ -22,7 +22,7 @@ pub struct Label {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Labelling {
     pub labels: Labels,
-    /// How many times they have been set. It is apart from the version of the account's freezes.
+    /// Each change raises it. It is apart from the version of the account's freezes.
     pub version: u64,
 }
 
@@ -31,7 +31,7 @@ pub struct Labelling {
 pub struct SetLabels {
     pub account: AccountId,
     pub labels: Labels,
-    /// The version that they must have. The change raises it by one, so a delayed duplicate changes nothing.
+    /// The version that they must have. The change raises it, so a delayed duplicate changes nothing.
     pub version: u64,
     /// Random, and the same in each retry of one call. It tells a retry whose answer was lost from a rival's change.
     pub nonce: u64,

@@ -83,6 +83,11 @@ impl PendingRequest {
         self.deadline - PENDING_TIMEOUT
     }
 
+    /// Whether its token may have been revoked.
+    pub fn needs_token_check(&self, env: &crate::env::Env) -> bool {
+        self.token != TokenId::NONE && env.requires_tokens
+    }
+
     pub fn findings(&self) -> &Findings {
         self.findings.as_deref().unwrap_or(Findings::NONE)
     }
@@ -185,6 +190,8 @@ pub(crate) enum RpcTag {
     Poll(u64, Box<Addr>),
     /// A call that times the way to another zone, begun at this moment.
     RoundTrip(std::time::Duration),
+    /// A call whose answer shows only that its node is reached.
+    SignOfLife,
     /// The answer does not matter.
     Nobody,
     /// It has a caller's change of a token confirmed.

@@ -137,6 +137,7 @@ impl Node {
                     self.cx.overlay.lengthen(envelope).into_iter().for_each(|it| self.receive_envelope(from, it));
                 }
             }
+            PeerMessage::Join if !self.refounding.may_welcome(&self.replicas, &cx.env) => {}
             PeerMessage::Join => {
                 let Some(cluster_config) = cx.env.cluster_config else { return };
                 cx.env.output.send(from, PeerMessage::Welcome(cluster_config));
@@ -162,6 +163,7 @@ impl Node {
             PeerMessage::MemoryQuota(quota) => cx.quotas.hear(from, quota, &mut cx.env),
             PeerMessage::LinkProbe(counts) => cx.load.health.hear_probe(from, counts, cx.env.now),
             PeerMessage::WhichTokens(theirs) => self.tokens.note_request(from, theirs, &mut cx.hints, &mut cx.env),
+            PeerMessage::Lapsed(until) => self.tokens.learn_lapse(until, &mut cx.env),
             PeerMessage::Tokens { tokens, .. } => tokens.into_iter().for_each(|it| self.tokens.learn(it, &mut cx.env)),
             PeerMessage::Rebuilds(rebuilds) => self.hear_of_rebuilds(rebuilds),
             PeerMessage::DiskFates(fates) => fates.into_iter().for_each(|it| self.lost_disks.learn(it, &mut cx.env)),

@@ -613,7 +613,7 @@ fn an_old_folder_of_the_standby_joins_the_promoted_cluster_and_founds_nothing() 
     // No switch-over begins that would then wait for a machine.
     region.nodes[2].kill();
     region.await_report(|it| !it.obstacles.is_empty());
-    assert_fails(&region.run(&["switch"]), "would wait for a node at");
+    assert_fails(&region.run(&["switch"]), "would lack the node at");
     region.nodes[2].start().unwrap();
     region.await_all(&bench);
 
@@ -665,8 +665,7 @@ fn a_standby_mends_a_copy_that_lacks_history_and_finishes_a_move_of_the_fence() 
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "two machines of three do not serve")]
-fn known_bug_2050_a_promoted_cluster_serves_with_a_majority_of_its_machines() {
+fn a_promoted_cluster_serves_with_a_majority_of_its_machines() {
     let (mut bench, _) = primary(3);
     let mut region = Region::follow(&bench, &archive(&bench), "b");
     region.await_all(&bench);
@@ -674,7 +673,7 @@ fn known_bug_2050_a_promoted_cluster_serves_with_a_majority_of_its_machines() {
     destroy(&mut bench);
     let _promotion = Running::spawn(&mut region.command(&["promote", "--yes"]));
     region.await_report(|it| it.stage == archive::StandbyStage::Promoted);
-    let new = region.client(&bench).with_timeout(Duration::from_secs(20));
+    let new = region.client(&bench).with_timeout(crate::harness::TEST_TIMEOUT);
     assert!(bench.runtime.block_on(new.account(wallet())).is_ok(), "two machines of three do not serve");
 }
 
@@ -1001,4 +1000,54 @@ fn by_hand_a_promotion_of_a_large_ledger() {
 /// Payments that every shard rejects, since their payers do not exist.
 fn round_of_nothing() -> Vec<Transfer> {
     (0..PAYERS).map(|id| Transfer { from: AccountId::from(u128::from(u64::MAX - id)), ..top_up() }).collect()
+}
+
+/// Bug 2374.
+#[test]
+#[ignore = "long"]
+fn no_switch_over_begins_while_a_machine_has_the_previous_program() {
+    let (bench, _) = primary(3);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    region.nodes[2].kill();
+    region.nodes[2].command.push(format!("--formats={0}-{0}", wire::Formats::OF_THIS_BUILD.oldest));
+    region.nodes[2].start().unwrap();
+    region.await_report(|it| it.obstacles.iter().any(|it| it.contains("lacks format")));
+    assert_fails(&region.run(&["switch"]), "nothing has been changed");
+}
+
+/// Bug 2373. A backup is named for its cut.
+#[test]
+#[ignore = "long"]
+fn a_promotion_names_the_roll_of_the_primarys_log_that_has_its_own_cut() {
+    let (mut bench, _) = primary(1);
+    let region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    bench.cluster.nodes[0].kill();
+    let said_by_promotion = said(region.run(&["promote", "--yes", "--despite-gap"]));
+    let until = said_by_promotion.split("--until ").nth(1).and_then(|rest| rest.split('`').next());
+    let rolled = said(crate::backups::backups(&archive(&bench), &["roll", "--until", until.unwrap()]));
+    let name = rolled.lines().last().unwrap();
+    assert!(said_by_promotion.contains(&format!("from backup {name}.")), "{name} is not in: {said_by_promotion}");
+}
+
+/// Bug 2377. The cluster's time is an hour ahead of the clock of the fence's folder, and its log then stops reaching the standby.
+#[test]
+#[ignore = "long"]
+fn the_standby_sees_its_gap_though_the_fences_clock_is_behind_the_logs_dates() {
+    let (bench, _) = primary(1);
+    let link = bench.dir.path().join("link");
+    std::os::unix::fs::symlink(archive(&bench), &link).unwrap();
+    let mut region = Region::follow(&bench, &link, "b");
+    let ahead = Faults { skew_ms: 3_600_000, store_skew_ms: 3_600_000, ..Faults::default() };
+    bench.cluster.nodes[0].remote().set_faults(&ahead).unwrap();
+    let later = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_mins(30)).as_millis() as u64;
+    region.await_report(|report| {
+        bench.runtime.block_on(bench.client.open(u128::from(rand::random::<u64>()).into(), currency())).unwrap();
+        report.held.is_some_and(|held| held.began.0 > later)
+    });
+    fs::remove_file(&link).unwrap();
+    region.restart();
+    bench.runtime.block_on(bench.client.open(7.into(), currency())).unwrap();
+    region.await_report(|report| report.gap.is_some());
 }

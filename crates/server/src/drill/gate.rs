@@ -66,6 +66,7 @@ impl Gate {
                     ArchiveResult::StoreTime { since, .. } => ArchiveResult::StoreTime { since, shown: None },
                     kept @ (ArchiveResult::KeptLease(_) | ArchiveResult::FirstStart(_)) => kept,
                     ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
+                    ArchiveResult::Joiner(_) => ArchiveResult::Joiner(None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),
                     ArchiveResult::LogMarkRead(office, _) | ArchiveResult::LogMarkRuined(office, ..) => {
@@ -92,7 +93,7 @@ impl Gate {
                     ArchiveResult::Leaps(_) | ArchiveResult::Revoked(_) | ArchiveResult::FenceTakesWrites(_) => {
                         return None;
                     }
-                    lost @ ArchiveResult::Lost(_) => lost,
+                    lost @ (ArchiveResult::Lost(_) | ArchiveResult::LogLacks(_)) => lost,
                 }))
             }
             Event::Archive(ArchiveResult::StoreTime { since, shown }) => {
