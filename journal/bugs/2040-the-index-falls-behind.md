@@ -15,7 +15,7 @@
 **The second fix.** Deletions still set a limit of 180 files a second, and older files took 15 requests each, two at a time.
 
 - One request deletes a thousand objects. A write confirms its terms by a listing that starts at their name. While 64 files or more keep coming, the indexer makes up to eight passes at a call.
-- An older file is fetched once, whole, from the archive that had the one before. Up to 64 are under way, and up to 4,096 share a change of state.
+- A small older file is fetched once, whole, from the archive that had the one before. Up to 48 are under way, and up to 4,096 share a change of state.
 
 **What is left.** By arithmetic the index now takes in about 800 new files a second at that store, or 8,000 busy shards, and the reads of their terms set that. Older files go as fast as two cores decode them, so a year takes days.
 The names of all of them are held in memory meanwhile. Status does not show the backlog.

@@ -6,6 +6,8 @@
 
 **Cause.** The indexer decoded two whole files at once, or eight. One of 35 MB then takes 200 MiB.
 
-**Fix.** It decodes a row group at a time, and fetches as many files at once as have about 16 MB between them, or one.
+**Fix.** It decodes a row group at a time, and fetches a file of over 512 KiB in pieces of 4 MiB, two such files at once. A first version fetched whole files, as many as the mean size so far allowed, and two leaders were still killed.
 
-**Cost.** None. No test measures its memory: `older_files_that_are_small_share_a_change_of_state` checks only that it finds the same.
+**Cost.** The first 512 KiB of a large file are fetched twice.
+
+**Test.** `an_older_file_that_is_large_is_indexed_whole_from_its_pieces`. No test measures the memory.

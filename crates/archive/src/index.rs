@@ -86,9 +86,9 @@ impl Extent {
         Extent { span: start as u64..written.len() as u64, checksum: crc32fast::hash(&written[start..]) }
     }
 
-    /// The part, out of its whole file.
-    pub fn checked_in<'a>(&self, file: &'a [u8]) -> Result<&'a [u8]> {
-        let part = file.get(self.span.start as usize..self.span.end as usize).unwrap_or_default();
+    /// The part, out of its file's bytes from `start` on.
+    pub fn checked_in<'a>(&self, bytes: &'a [u8], start: u64) -> Result<&'a [u8]> {
+        let part = bytes.get((self.span.start - start) as usize..(self.span.end - start) as usize).unwrap_or_default();
         self.check(part).map(|()| part)
     }
 
@@ -172,7 +172,7 @@ impl Index {
 
     /// Compares every part of the file with its checksum.
     pub fn check_parts(&self, file: &[u8]) -> Result<()> {
-        self.extents().try_for_each(|extent| extent.checked_in(file).map(drop))
+        self.extents().try_for_each(|extent| extent.checked_in(file, 0).map(drop))
     }
 
     pub fn memory(&self) -> usize {

@@ -124,15 +124,10 @@ impl Archive {
 async fn decode(file: FileId, bytes: Bytes) -> Result<WholeFile, Error> {
     let decode = move || {
         let (Index { groups, era, mark, .. }, mut all) = (Index::parse(file, &bytes)?, Vec::new());
-        for group in &groups {
-            all.extend(rows_of(group, &bytes)?);
+        for Group { rows, layout, .. } in &groups {
+            all.extend(columns::read_all(&RowGroup::open(rows.checked_in(&bytes, 0)?, layout)?)?);
         }
         Ok(WholeFile { era, mark, rows: all })
     };
     compute(decode).await.map_err(|error: parquet::errors::ParquetError| Error::Damaged(file, error.to_string()))
-}
-
-/// One group's, out of the bytes of its whole file.
-pub(crate) fn rows_of(Group { rows, layout, .. }: &Group, file: &[u8]) -> parquet::errors::Result<Vec<ledger::Row>> {
-    columns::read_all(&RowGroup::open(rows.checked_in(file)?, layout)?)
 }

@@ -123,7 +123,25 @@ async fn a_search_that_is_out_of_time_gives_a_cursor_and_goes_on_from_it() {
     assert_eq!(pages, [0, 0, 0, 1]);
 }
 
-/// Bug 2040. So does a backlog of older ones, as far as they are of one day.
+/// Bug 2352.
+#[tokio::test]
+async fn an_older_file_that_is_large_is_indexed_whole_from_its_pieces() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive(folder.path()).await;
+    let bytes = file::encode(
+        name(0),
+        Contents { pieces: (0..500).flat_map(|it| contents(it).pieces).collect(), ..Contents::default() },
+    );
+    assert!(bytes.len() > 256 << 10, "it has too few pieces");
+    archive.store.create(&crate::path(name(0)), bytes).await.unwrap();
+    archive.complete_index().await.unwrap();
+    for file in (0..500).step_by(23) {
+        let found = archive.find_payments(&by_reference(&format!("order {file}/1")), DEPTH).await.unwrap();
+        assert_eq!((found.payments.len(), found.unsearched.map(|it| it.is_indexing)), (1, Some(false)), "{file}");
+    }
+}
+
+/// Bug 2040. A backlog of older files once took a change of state for each 32.
 #[tokio::test]
 async fn older_files_that_are_small_share_a_change_of_state() {
     let folder = tempfile::tempdir().unwrap();
