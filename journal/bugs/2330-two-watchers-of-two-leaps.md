@@ -11,7 +11,7 @@
 The same reading found two more. A node that had restarted and had no quorum took a leap for its outage, however long it had been up; now it does so only in its first second. And a watcher's note was ignored once it answered, though a hung disk may have lost its reading of the jump.
 
 **Cost.** If all timekeepers see a jump and then restart before the next anchor, holds can be late by that jump for each of them, up to the whole outage.
-After an outage of all timekeepers, holds are late until both places of the fence answer. An outage takes one more look to count.
+After an outage of all timekeepers, holds are late until both places of the fence answer, which is open as bug 2481. The place that is away may have the only note, and the nodes see the same if it has none. An outage takes one more look to count.
 
 **Two wrong guesses.** The first version took off every watcher's sum, and three tests of one shared leap and a restart found holds 5 to 10 s late.
 The second took jumps of one size and end for the same. It passed in the simulator, and failed on real processes: each start looked like a step of 60 ms, which moved the first watcher's end.
@@ -19,4 +19,4 @@ That was [bug 2442](2442-a-start-passes-for-a-step.md), but any stall would have
 
 **What is left,** by reading. A reading has only the sum of its jumps. So two watchers still pass for one if each has seen its own jump, of the same size, and both then see a third before any anchor is logged.
 
-**Tests.** `so_is_it_if_another_node_watches_a_second_leap` and `so_is_it_if_the_note_is_stored_just_after_*` each have a planted bug. `a_note_that_has_reached_one_place_is_never_missed_at_the_other` is of the archive alone.
+**Tests.** `so_is_it_if_another_node_watches_a_second_leap` and `so_is_it_if_the_note_is_stored_just_after_*` each have a planted bug. `a_note_that_has_reached_one_place_is_never_missed_at_the_other` is of the archive alone. On real processes, the hold of bug 2330 now lasts 90.2 s.

@@ -27,6 +27,8 @@ Seeds 70000000 to 70000100 of `single-slow-store` were traced, and 42 of them fa
 | The simulator [reads a round's parts together](../verification/test-changes.md#with-the-fixes-of-look-ups-and-holds), as the real reader does. That changes the test, and not the system. | 13 of 200 |
 | A node keeps each proof of absence for 3 s, a look-up follows eight links at once below a fork, and one that must wait for an entry begins before it. The judge allows a call its usual limit after a power cut. | 11 of 300, or 20 of 100 with reads in turn |
 
+Of 1,000 fresh seeds from 80000000, 48 then failed. Two of those, 80000170 and 80000741, had no whole cut of the shipped log for 5.1 and 5.4 s, which was not traced.
+
 **Wrong guesses.** The first backoff let every waiting call ask again at once, and `late-keys-wait-quietly` counted 6,341 retries a second, of 1,500 allowed. So a caller now makes 200 quick retries a second at most.
 The first store of proofs let one lapse 3 s after it was first made, however it had grown since. `late-keys` then began slow look-ups again.
 

@@ -2482,6 +2482,7 @@ Nobody else has read these yet.
 | --- | --- | --- |
 | The seeds `slow-store` and `single-slow-store` | A round of a look-up reads eight parts at once, and waits for the slowest. It read them in turn. That is **easier**: with the same nodes, 20 seeds of 100 were late before, and 11 of 300 after. | `Reader::read_all` has eight under way, so the seeds timed a reader that does not exist. They still lack its cache. |
 | The judge of `single` and `single-slow-store` | A call that is answered within its usual limit passes, however long ago the power came back. That is slightly **easier**. | A call of 0.5 s that began 4.9 s after the power's return was failed for taking 5.4. |
+| `known_bug_505_one_fault_*` | It demanded that some seed of 40 be late. It now demands that 8 at most are. | With one late seed in 20, all 40 may pass. Before the fix about 17 were late. |
 | `known_bug_1321_*` | Its story among 12 nodes, and among 40, is an ordinary test. It now has 101, and is a long one. | The bug is fixed up to 100. |
 | `holds/measure/tests.rs` | A restart changes a stopwatch's stretch by more than a gap does. | So does a real one, and the fix of bug 2330 goes by that. |
 | The simulator's clocks | They have [chimes](../decisions/chimes.md). | They are new. |

@@ -121,7 +121,7 @@ const BUCKET: Key = Key(0);
 const MERCHANT: u128 = 7;
 
 /// Stores the files under a link of this level, a minute apart. Each has a timely id of the merchant, and one from over a day before.
-async fn plant(store: &InMemory, level: u8, rows: &mut Vec<Row>) -> Link {
+async fn plant(store: &Store, level: u8, rows: &mut Vec<Row>) -> Link {
     let mut links = Vec::new();
     for _ in (0..8).filter(|_| level > 0) {
         links.push(Box::pin(plant(store, level - 1, rows)).await);
@@ -133,7 +133,7 @@ async fn plant(store: &InMemory, level: u8, rows: &mut Vec<Row>) -> Link {
     let file = FileId((1 + 4 * number + u64::from(level)).try_into().unwrap());
     let forks = links.first().map(|_| (BUCKET, links.clone())).into_iter().collect();
     let pieces = Vec::from_iter((level == 0).then_some(own));
-    store.put(&path(file), file::encode(file, Contents { pieces, forks, ..Contents::default() }).into()).await.unwrap();
+    store.create(&path(file), file::encode(file, Contents { pieces, forks, ..Contents::default() })).await.unwrap();
     let leaf = Link { file, level, start: number, dates: None, times: None };
     let first = links.first().copied().unwrap_or(leaf);
     let span = |of_first: Option<(Timestamp, Timestamp)>, own| {
@@ -148,12 +148,12 @@ async fn plant(store: &InMemory, level: u8, rows: &mut Vec<Row>) -> Link {
 }
 
 /// Bug 2441. The merchant has 512 files, and any of them may have a mark of yesterday's payments.
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn a_summary_rules_out_a_whole_fork_in_one_request_and_never_an_id_that_is_under_it() {
-    let (store, mut rows) = (InMemory::new(), Vec::new());
+    let (folder, mut rows) = (tempfile::tempdir().unwrap(), Vec::new());
+    let store = crate::search::tests::archive(folder.path()).await.store;
     let top = plant(&store, 3, &mut rows).await;
-    let store = Arc::new(ThrottledStore::new(store, ThrottleConfig::default()));
-    let cold = || Reader::new(prompt(store.clone()), Ancestors::default());
+    let cold = || Reader::new(store.clone(), Ancestors::default());
     let rules_out = async |reader: &Reader, account: u128, id| {
         reader.read(top.file, Wanted::ForkFor(BUCKET, account.into(), id)).await.unwrap() == Excerpt::Inactive
     };
@@ -161,18 +161,18 @@ async fn a_summary_rules_out_a_whole_fork_in_one_request_and_never_an_id_that_is
     assert!(!rules_out(&first, MERCHANT, unused).await && first.lacks_summaries());
     first.summarise().await.unwrap();
 
-    store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(1));
-    let (reader, began) = (cold(), Instant::now());
-    assert!(rules_out(&reader, MERCHANT, unused).await);
-    assert_eq!(began.elapsed().as_secs(), 1);
+    let (reader, [history, away]) = (cold(), ["history", "away"].map(|it| folder.path().join(it)));
+    std::fs::rename(&history, &away).unwrap();
+    assert!(rules_out(&reader, MERCHANT, unused).await, "it has needed a file");
+    std::fs::rename(&away, &history).unwrap();
     for row in rows {
         assert!(!rules_out(&reader, MERCHANT, row.record.transfer.id).await, "it has ruled out {row:?}");
     }
     assert!(!rules_out(&reader, MERCHANT + 1, unused).await, "another account's summary has been used");
 
-    let summary = format!("index/late/{MERCHANT:032x}-{}", top.file).into();
-    let mut bytes = store.get(&summary).await.unwrap().bytes().await.unwrap().to_vec();
+    let summary = folder.path().join(format!("index/late/{MERCHANT:032x}-{}", top.file));
+    let mut bytes = std::fs::read(&summary).unwrap();
     bytes[40] ^= 1;
-    store.put(&summary, bytes.into()).await.unwrap();
+    std::fs::write(&summary, bytes).unwrap();
     assert!(!rules_out(&cold(), MERCHANT, unused).await, "a damaged summary has been used");
 }

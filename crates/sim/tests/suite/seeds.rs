@@ -71,10 +71,9 @@ fn faults_may_pass_beside_a_store_with_real_delays() {
     });
 }
 
-/// Any failure but a long wait fails it.
+/// Any failure but a long wait fails it. One seed in twenty has one, so all of these may pass. It was two in five.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "calls waited too long")]
 fn known_bug_505_one_fault_at_a_time_keeps_the_time_promises_beside_a_store_with_real_delays() {
     let is_late = |&seed: &u64| {
         let Err(failure) = seeded::run(Faults::SingleSlowStore, seed, 0).map_err(|it| it.to_string()) else {
@@ -85,7 +84,7 @@ fn known_bug_505_one_fault_at_a_time_keeps_the_time_promises_beside_a_store_with
         true
     };
     let late: Vec<u64> = (0..40).into_par_iter().filter(is_late).collect();
-    assert!(late.is_empty(), "calls waited too long under the seeds {late:?}");
+    assert!(late.len() <= 8, "calls waited too long under the seeds {late:?}");
 }
 
 #[test]
