@@ -50,7 +50,8 @@ pub(crate) fn held_back(survey: &Survey) -> Option<Finding> {
         format!("Since the restore, unknown keys from before it are told to try again in {shards}. Later keys pay.");
     let advice = "They may be of lost requests. Send those again, as docs/reference/lost-requests.md says, or give them up. Then \
                   run `pennyrail resume`.";
-    finding(Severity::Warning, "keys_held_back", summary, advice)
+    // A restore's steps check status before they resume, and a caller that is kept waiting is a finding of its own.
+    finding(Severity::Ok, "keys_held_back", summary, advice)
 }
 
 pub(crate) fn overdue_holds(survey: &Survey) -> Option<Finding> {
