@@ -2482,6 +2482,7 @@ Nobody else has read these yet.
 | --- | --- | --- |
 | The seeds `slow-store` and `single-slow-store` | A round of a look-up reads eight parts at once, and waits for the slowest. It read them in turn. That is **easier**: with the same nodes, 20 seeds of 100 were late before, and 11 of 300 after. | `Reader::read_all` has eight under way, so the seeds timed a reader that does not exist. They still lack its cache. |
 | The judge of `single` and `single-slow-store` | A call that is answered within its usual limit passes, however long ago the power came back. That is slightly **easier**. | A call of 0.5 s that began 4.9 s after the power's return was failed for taking 5.4. |
+| `known_bug_505_one_fault_*` | It demanded that some seed of 40 be late. It now demands that 8 at most are. | With one late seed in 20, all 40 may pass. Before the fix about 17 were late. |
 | `known_bug_1321_*` | Its story among 12 nodes, and among 40, is an ordinary test. It now has 101, and is a long one. | The bug is fixed up to 100. |
 | `holds/measure/tests.rs` | A restart changes a stopwatch's stretch by more than a gap does. | So does a real one, and the fix of bug 2330 goes by that. |
 | The simulator's clocks | They have [chimes](../decisions/chimes.md). | They are new. |
@@ -2497,5 +2498,14 @@ Nobody else has read these yet.
 - The known bugs' tests of 113, 2050, 2053, 2101, 2171 and 2242 are ordinary ones. That of 2050 waits for the usual minute instead of 20 s, since the fix waits for 20. That of 2101 makes 5 attempts that must all hold, instead of 30 of which one could show the bug. That of 2053 has a second node, a store with a limit, and a check of each sign.
 - The planted bugs `delayed-thaw-is-applied` and `restored-shard-grows-by-one` follow their lines.
 - `waybills_are_dated_like_their_entries_though_clocks_are_behind` demanded that a cut's beginning keep the true time after all clocks and the store's had stepped back. That is the very history of bug 2378, in which the earlier time is the true one. It now demands the earlier time, within the same 5 s. The waybill's own time is judged as before.
+
+## With the fix of bug 1010
+
+| test | change | why |
+| --- | --- | --- |
+| The simulator's rule that no term is won twice | It is **looser** for a winner that has exempted a voter, as it is after a rebuild. No two may take office in one term, as before. | In seed 2102 of `power_cuts::no_exemption_*`, two voters won a term and never took office. One was then absent, and the other an old copy, which won that term again with the third. Nothing that is left can show the first victory, and the model allows both. |
+| That search alone | It takes "run the command again" for an answer to `trust --without-archive`. | Its faults can depose the leader meanwhile, as in seed 51. The answer is then true. |
+
+No second reader has checked these yet.
 
 The bucket of `slow_archive.rs` now also lists by a prefix that is a whole name, as S3 does. It panicked at one, which nodes send since the fix of bug 113.
