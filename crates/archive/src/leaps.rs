@@ -62,4 +62,15 @@ mod tests {
         std::fs::rename(&away, folders[1].path()).unwrap();
         assert_eq!(first.share_leaps(None, named).await.unwrap(), [leap(2), leap(1)]);
     }
+
+    /// No outage counts for a hold until this succeeds.
+    #[tokio::test]
+    #[should_panic(expected = "no outage can count")]
+    async fn known_bug_2481_an_outage_counts_while_one_place_of_the_fence_is_away() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (first, second) = (archive(folders[0].path()).await, archive(folders[1].path()).await);
+        let named = Some(second.describe().await.unwrap());
+        std::fs::rename(folders[1].path(), folders[0].path().join("away")).unwrap();
+        assert!(first.share_leaps(None, named).await.is_ok(), "no outage can count");
+    }
 }
