@@ -106,7 +106,8 @@ class Controller:
     def __init__(self, root: Path) -> None:
         self.root, self.restarts, self.refusals, self.has_failed = root, 0, 0, False
         self.upgrade("found=true")
-        self.pods = [Pod(self.spec, number, root) for number in range(self.manifests["StatefulSet"]["replicas"])]
+        count = self.manifests["StatefulSet"]["replicas"]
+        self.pods: list[Pod] = [Pod(self.spec, number, root) for number in range(count)]
 
     def upgrade(self, values: str) -> None:
         self.manifests = render(self.root, values)
