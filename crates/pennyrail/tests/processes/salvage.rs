@@ -186,6 +186,21 @@ fn a_salvage_halts_nothing_while_the_fences_second_place_is_away() {
     assert_fails(&salvage(&bench, "n2,n3"), "this has changed nothing");
 }
 
+/// Bug 2146. A link to itself is no lost file, so the command fails at the first fork that it opens.
+#[test]
+#[ignore = "long"]
+fn a_salvage_walks_the_history_from_before_its_backup_before_it_halts() {
+    let mut bench = forgetful(3);
+    let payments = pay_in_files(&bench, 11);
+    back_up(&bench);
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    for file in payments.into_iter().flat_map(|(_, files)| files) {
+        fs::remove_file(&file).unwrap();
+        std::os::unix::fs::symlink(&file, &file).unwrap();
+    }
+    assert_fails(&salvage(&bench, "n2,n3"), "this has changed nothing");
+}
+
 #[test]
 #[ignore = "long"]
 fn a_salvage_that_was_interrupted_can_be_run_again_after_a_reboot() {
