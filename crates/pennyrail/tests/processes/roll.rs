@@ -252,18 +252,14 @@ fn the_log_begins_afresh_once_it_has_lost_a_segment() {
     assert_eq!(rehearse(&bench, &roll(&archive(&bench), &[]).0, 1).balance(), 3);
 }
 
-/// Bug 2375. An earlier version forgot the numbers of cuts at a restart.
+/// Bug 2375. An earlier version forgot the numbers of cuts at a restart. The roll is written last, and has the first name.
 #[test]
 fn prune_keeps_the_newest_backup_though_an_earlier_roll_has_a_higher_cut() {
     let bench = Bench::start(1);
-    let until = await_cut(&bench);
-    let newest = back_up(&bench);
-    let rolled = roll(&archive(&bench), &["--until", &until]).0.parse().unwrap();
-    bench.runtime.block_on(async {
-        let archive = archive::Archive::open(archive::Location::Folder(archive(&bench))).await.unwrap();
-        let manifest = wire::Manifest { cut: 1 << 40, ..archive.manifest(rolled).await.unwrap() };
-        archive.write_rolled_manifest(&manifest).await.unwrap();
-    });
+    let [newest, higher] = [(); 2].map(|()| back_up(&bench));
+    let place = archive::Location::Folder(archive(&bench));
+    bench.runtime.block_on(crate::backups::redate(place, &higher, |time| time.minus(Duration::from_mins(10))));
+    fs::remove_dir_all(archive(&bench).join("backups").join(higher)).unwrap();
     said(backups(&archive(&bench), &["prune", "--keep", "1"]));
     assert!(said(backups(&archive(&bench), &["list"])).contains(&newest));
 }
