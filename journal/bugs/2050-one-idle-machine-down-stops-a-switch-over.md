@@ -10,7 +10,7 @@
 
 **After a disaster** a promoted cluster still waited for a machine for each replica. Now a replacement's shard that has found too few places, when no node has joined for 20 s, begins with a majority of its voters. It gains the others as a shard does whose number of replicas is raised. Those 20 s pass beside the wait for the old leases.
 
-A placeholder for the missing machine, as in a split, would keep the roster's size. But it needs that machine's disk, which may never have been seen. A smaller roster is safe for the reason that `min_replicas` gives: no minority of the disks holds old copies of all its voters. Checks of the clocks still need a majority of the full number.
+A placeholder for the missing machine, as in a split, would keep the roster's size. But it needs that machine's disk, which may never have been seen. A smaller roster is safe for the reason that `min_replicas` gives: no minority of the disks holds old copies of all its voters. That overlooked the step from two voters to three, which was [bug 2471](2471-two-voters-ignore-a-third.md). Checks of the clocks still need a majority of the full number.
 
 **Tests.** `an_old_folder_of_the_standby_joins_*` begins with the refusal. `a_promoted_cluster_serves_with_a_majority_of_its_machines` was the known bug's. `a_replacement_serves_with_a_majority_of_its_machines_and_gains_the_others_later` has three and five replicas, zones, and machines that die after they have joined.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Buckets now take 256 at a time. One object for all would be quicker still, but every reader of `revoked/` would need a second form.
 
-**Tests.** `thousands_of_revocations_add_few_requests_in_turn_to_a_switch_over`, on simulated time. The case that found it was run again.
+**Tests.** `thousands_of_revocations_add_few_requests_in_turn_to_a_switch_over`, on simulated time. On crowded cores, the case that found it still paused for 29 s in a debug build.
 
 **Cost.** More connections at once. A promotion's other requests still go in turn, so 200 ms between regions take most of the 30 s.

@@ -38,7 +38,7 @@ use placement::{
     node_load::accounts_that_fit,
     targets::{first_home, new_member},
 };
-use wire::{Addr, Birth, Create, Intent, Joint, Member, NodeCapacity, PeerMessage, ReplicaId, Roster, Spread};
+use wire::{Addr, Birth, Create, Format, Intent, Joint, Member, NodeCapacity, PeerMessage, ReplicaId, Roster, Spread};
 
 use super::{
     leadership::abdicate,
@@ -452,8 +452,12 @@ impl Repair {
                     (domain.shares_machine(hints.domain_of(voter)), domain.shares_zone(hints.domain_of(voter)))
                 });
                 let replaced = replaced.filter(|_| roster.voters.len() >= goal.spread.replicas).map(|it| it.replica);
+                // Two voters that have served must both know of a third before either commits with it alone.
+                let (env, voters) = (&cx.net.env, roster.voters.len());
+                let is_growing = (env.min_voters().into()..goal.spread.replicas).contains(&voters);
+                let added = (is_growing && env.format >= Format::V5).then_some(Joint::Adding(1));
                 (
-                    moved.or(replaced).map(Joint::Replacing),
+                    moved.or(replaced).map(Joint::Replacing).or(added),
                     format!("promote the learner on {}: it has caught up", learner.name),
                 )
             }

@@ -420,6 +420,9 @@ impl World {
 
     fn archive_trouble(&self, node: usize, task: &ArchiveTask) -> Option<(Duration, f64)> {
         let is_spared = match task {
+            ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) if self.leases.is_away => {
+                return Some((Duration::from_millis(1), 1.0));
+            }
             ArchiveTask::LookAtFence { .. } | ArchiveTask::KeepAtFence(_) => self.leases.is_apart,
             ArchiveTask::ReadLogMark(_) | ArchiveTask::WriteLogMark(..) => self.log_marks.is_none(),
             _ => false,

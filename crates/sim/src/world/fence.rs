@@ -28,6 +28,8 @@ pub struct Leases {
     /// Whether the fence is in a third place, which no fault of the archive touches. It is unless a test says otherwise, so
     /// that the lack of a lease cannot hide a shard that fails to wait for the archive.
     pub is_apart: bool,
+    /// Whether it refuses every node, whatever the archive does.
+    pub is_away: bool,
     /// Whether a salvage has ended the cluster.
     pub is_halted: bool,
     /// Whether the store's clock tells only whole seconds, as a bucket's does. That of every other seed does.
@@ -50,6 +52,7 @@ impl Leases {
         Leases {
             length: wire::DEFAULT_LEASE,
             is_apart: true,
+            is_away: false,
             is_halted: false,
             is_coarse: seed % 2 == 1,
             leapt_ms: 0,
@@ -91,6 +94,10 @@ impl World {
 
     pub fn keep_fence_in_the_archive(&mut self) {
         self.leases.is_apart = false;
+    }
+
+    pub fn set_fence_away(&mut self, is_away: bool) {
+        self.leases.is_away = is_away;
     }
 
     pub(super) fn grant_lease(&mut self, node: usize, since: Now) -> Lease {

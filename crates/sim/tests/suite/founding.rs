@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use client::Ask;
 use sim::{Damage, Failure, Fault, FaultId, Parties, Shape, World};
 
 use crate::{
@@ -42,6 +43,38 @@ fn a_founder_that_has_rebooted_alone_needs_no_operator() {
 fn nor_does_most_of_a_full_roster() {
     assert_serves_after_a_power_cut_of(2, 3);
     assert_serves_after_a_power_cut_of(3, 5);
+}
+
+/// Bug 2471. n1 fails once it has acknowledged n2's promotion, and never hears that this is committed. The other two pay.
+/// The founder is then put back, with its memory, to before n2 came, and n2 is away for a while.
+#[test]
+fn a_voter_that_has_promoted_a_third_is_not_unopposed_without_it() {
+    assert_spends_once(|seed| {
+        let mut world = World::new(Shape::plain(3), seed, crate::fixtures::trace_level())?;
+        let late = crash(&mut world, 2)?;
+        world.run_for(2 * SECOND)?;
+        world.back_up_with_memory(0);
+        let distance = world.inject(Fault::Distant { node: 1, delay: SECOND / 100 })?;
+        world.heal(late)?;
+        let is_promoted = (0..20_000).any(|_| {
+            world.run_for(SECOND / 1000).unwrap();
+            world.replicas(0)[0].roster.voters.len() == 3
+        });
+        assert!(is_promoted && world.replicas(1)[0].roster.voters.len() == 2, "with seed {seed}");
+        let failure = crash(&mut world, 1)?;
+        world.heal(distance).and_then(|()| world.run_for(2 * SECOND))?;
+        let currency = "PNY".parse().unwrap();
+        for ask in [Ask::Issue(currency, 1_000_000.try_into().unwrap()), Ask::Open(1.into(), currency)] {
+            world.ask(0, ask).and_then(|_| world.run_for(SECOND))?;
+        }
+        assert!(pays(&mut world)?, "with seed {seed} the founder and the third do not serve");
+        let away = crash(&mut world, 2)?;
+        let revert = world.inject(Fault::Crash { node: 0, loses_power: false, damage: Some(Damage::Rollback) })?;
+        heal(&mut world, vec![revert, failure]).and_then(|()| world.run_for(5 * SECOND))?;
+        world.heal(away).and_then(|()| world.run_for(15 * SECOND))?;
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve");
+        Ok(world)
+    });
 }
 
 /// Both may be old copies.

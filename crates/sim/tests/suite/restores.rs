@@ -154,6 +154,49 @@ fn a_replacement_serves_with_a_majority_of_its_machines_and_gains_the_others_lat
     }
 }
 
+/// Bug 2471. Of two voters, the follower fails once it has acknowledged the last step of a third's promotion, and hears no more.
+/// The other two confirm an opening. The leader is then put back to before that, and the third is away.
+#[test]
+fn two_voters_do_not_serve_alone_once_their_logs_have_a_third() {
+    let (mut old, currency) = (World::new(Shape::plain(3), 1, 0).unwrap(), "PNY".parse().unwrap());
+    old.ask(0, Ask::Issue(currency, 1000.try_into().unwrap())).and_then(|_| old.settle()).unwrap();
+    old.ask(0, Ask::Backup(Party::Node(0).addr(), 1)).and_then(|_| old.run_for(5 * SECOND)).unwrap();
+    for seed in 0..6 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut world = World::restore(&old, old.backups().next().unwrap(), Shape::plain(3), rng).unwrap();
+        let opens = |world: &mut World, account: u128| {
+            let call = world.ask(0, Ask::Open(account.into(), currency)).unwrap();
+            world.run_for(4 * SECOND).unwrap_or_else(|failure| panic!("with seed {seed}: {failure}"));
+            matches!(world.calls()[call].reply, Some((_, client::Reply::Opened(Ok(_)))))
+        };
+        let crash = |world: &mut World, node, loses_power, damage| {
+            world.inject(Fault::Crash { node, loses_power, damage }).unwrap()
+        };
+        let late = world.inject(Fault::Stop(2)).unwrap();
+        world.run_for(30 * SECOND).unwrap();
+        let leader = (0..2).find(|&node| world.replicas(node)[0].role == Role::Leader).unwrap();
+        let distance = world.inject(Fault::Distant { node: 1 - leader, delay: 10 * MS }).unwrap();
+        world.heal(late).unwrap();
+        let is_promoted = (0..20_000).any(|_| {
+            world.run_for(MS).unwrap();
+            let roster = &world.replicas(leader)[0].roster;
+            roster.voters.len() == 3 && roster.joint.is_none()
+        });
+        assert!(is_promoted, "with seed {seed}");
+        let failure = crash(&mut world, 1 - leader, true, None);
+        world.heal(distance).and_then(|()| world.run_for(2 * SECOND)).unwrap();
+        world.back_up(leader);
+        assert!(opens(&mut world, 7), "with seed {seed} the leader and the third do not serve");
+
+        let [cut, away] =
+            [(leader, Some(Damage::Rollback)), (2, None)].map(|(node, damage)| crash(&mut world, node, true, damage));
+        world.heal(cut).and_then(|()| world.heal(failure)).unwrap();
+        assert!(!opens(&mut world, 8), "with seed {seed} they serve without the opening");
+        world.heal(away).and_then(|()| world.run_for(5 * SECOND)).unwrap();
+        assert!(opens(&mut world, 9), "with seed {seed} the three do not serve");
+    }
+}
+
 /// A group that has never had all its voters cannot vouch for itself after a power cut, which may also tear its log. No other is helped.
 fn trust_unformed_groups(world: &mut World) {
     for node in 0..NODES {

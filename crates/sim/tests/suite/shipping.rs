@@ -317,17 +317,20 @@ fn a_leader_that_cannot_store_a_fresh_base_gives_way_to_a_follower_that_can() {
     }
 }
 
-/// Bug 2375. A shard that is idle does not log the cut that a round draws.
+/// Bug 2375. Without leases every round draws a cut, and no shard logs it.
 #[test]
 fn cuts_numbers_go_on_rising_after_a_restart_of_all_nodes() {
-    let (mut world, nodes) = three_nodes();
+    let mut world = World::new(Shape::plain(3), 1, trace_level()).unwrap();
+    world.set_lease(5 * SECOND);
+    fund(&mut world, 1..=ACCOUNTS, 1_000_000, ask_at_once);
     let last_cut = |world: &World| world.waybills().last().unwrap().newest_cut.unwrap().number;
-    for _ in 0..5 {
-        pay(&mut world, 1, 2);
-        world.run_for(2 * SECOND).unwrap();
-    }
+    world.set_fence_away(true);
+    world.run_for(30 * SECOND).unwrap();
     let (before, count) = (last_cut(&world), world.waybills().len());
-    let crashes = nodes.map(|node| kill(&mut world, node));
+    let crashes = [0, 1, 2].map(|node| kill(&mut world, node));
+    // Packets that are on their way know the number too.
+    world.run_for(2 * SECOND).unwrap();
+    world.set_fence_away(false);
     crashes.into_iter().for_each(|crash| world.heal(crash).unwrap());
     pay_for(&mut world, 5 * SECOND);
     let later = Vec::from_iter(world.waybills()[count..].iter().filter_map(|it| Some(it.whole_cut()?.number)));
