@@ -2499,3 +2499,5 @@ Nobody else has read these yet.
 - `waybills_are_dated_like_their_entries_though_clocks_are_behind` demanded that a cut's beginning keep the true time after all clocks and the store's had stepped back. That is the very history of bug 2378, in which the earlier time is the true one. It now demands the earlier time, within the same 5 s. The waybill's own time is judged as before.
 
 The bucket of `slow_archive.rs` now also lists by a prefix that is a whole name, as S3 does. It panicked at one, which nodes send since the fix of bug 113.
+
+Two tests of bug 2375 passed without their fixes, and are now stricter. `prune_keeps_the_newest_backup_though_*` had altered a backup's cut, which made it count as damaged, and now copies an intact one to an earlier name. `cuts_numbers_go_on_rising_*` now takes the fence away, so that cuts are drawn that no shard logs, and lets the packets that carry their number expire.
