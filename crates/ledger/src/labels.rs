@@ -33,6 +33,7 @@ impl Books<'_> {
             && new.version > reached
         {
             self.label(&found, new.labels, new.version, 0);
+            self.note_replayed_version(new.version);
         }
     }
 

@@ -31,6 +31,13 @@ impl Books<'_> {
         self.cursors.raise(FLOOR, self.served, self.cursors.highest(FLOOR, self.served) + leap);
     }
 
+    /// For a salvage, whose states may be from before the restore that raised the floor. The next leap must begin above this version.
+    pub(crate) fn note_replayed_version(&mut self, version: u64) {
+        if version >= MIN_LEAP {
+            self.cursors.raise(FLOOR, self.served, version);
+        }
+    }
+
     /// Refills number their runs by a logbook's versions, and pass over lost ones by themselves.
     pub(crate) fn version_after(&self, account: AccountId, version: u64) -> u64 {
         (version + 1).max(if account.is_logbook() { 0 } else { self.cursors.get(FLOOR, account.key()) })

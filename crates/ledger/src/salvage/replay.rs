@@ -240,6 +240,7 @@ impl Books<'_> {
         {
             // The versions before it may be missing, since era 0 records none.
             self.change_version(&found, record.fact == Fact::Frozen, version, 0);
+            self.note_replayed_version(version);
         }
     }
 }

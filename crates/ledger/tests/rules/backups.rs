@@ -133,7 +133,7 @@ fn a_cut_of_the_shipped_log_is_counted_only_if_it_may_stand_for_an_audits() {
     }
 }
 
-fn replaced(shard: &mut Shard, random: u64) -> Shard {
+pub fn replaced(shard: &mut Shard, random: u64) -> Shard {
     let (mut restored, portions) = unloaded(shard);
     restored.begin_above_lost_versions(random);
     portions.into_iter().for_each(|portion| _ = restored.run(portion).unwrap());

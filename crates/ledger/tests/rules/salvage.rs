@@ -778,6 +778,26 @@ fn holds_whose_releases_were_not_recorded_do_not_push_out_an_older_one() {
     }
 }
 
+/// Bug 2482. The only state is from before the restore at which the version has leapt, and the second leap is the shorter.
+#[test]
+fn a_replayed_version_that_has_leapt_leaps_again_after_the_salvage() {
+    let label = |version| SetLabels { account: 1.into(), labels: Labels::default(), version, nonce: version };
+    let freeze = |version| SetFrozen { account: 1.into(), frozen: true, version, nonce: version };
+    let (label, freeze) = (|it| Command::SetLabels(label(it).into()), |it| Command::SetFrozen(freeze(it)));
+    for change in [&label as &dyn Fn(u64) -> Command, &freeze] {
+        let mut cluster = Cluster::new(0, SUPPLY);
+        cluster.remnants.insert(0, (0, cluster.groups[0].log.len(), vec![], Provenance::Minority));
+        cluster.groups[0].shard = crate::backups::replaced(&mut cluster.groups[0].shard, 9_000);
+        [Command::BeginEra(1), change(0)].into_iter().for_each(|command| _ = cluster.commit(0, command).unwrap());
+        cluster.archive_all(0);
+        let ending = Ending { cluster: 1, max_depth: DEPTH, now: cluster.now };
+        let mut shards = salvage(&mut cluster, ending, || GroupId(1)).unwrap().ledger.into_shards();
+        let (shard, replayed) = (&mut crate::backups::replaced(&mut shards[0], 5_000), (1 << 32) + 9_000);
+        shard.run(change(replayed)).unwrap();
+        assert!(matches!(shard.run(change(0)), Err(Refusal::OtherVersion(made)) if made > replayed + (1 << 32)));
+    }
+}
+
 #[test]
 fn an_archived_freeze_is_replayed_though_the_change_before_it_was_not_recorded() {
     let freeze = Command::SetFrozen(SetFrozen { account: 1.into(), frozen: true, version: 1, nonce: 2 });
