@@ -33,7 +33,7 @@ impl Replica {
     fn is_rebooted_founder(&self, env: &Env) -> bool {
         let consensus = &self.group.consensus;
         !consensus.is_vouched()
-            && self.origin.birth == Birth::Root
+            && matches!(self.origin.birth, Birth::Root | Birth::Founded)
             && env.min_voters() > 1
             && consensus.last_roster().members().count() == 1
     }
