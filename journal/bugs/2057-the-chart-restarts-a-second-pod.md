@@ -12,7 +12,7 @@
 | | A pod that was scaled up again was never ready. | It was still drained. | The values say to run `pennyrail remove`. |
 | | After an install with the default, `found=true` founded nothing. | `init` refuses a folder in which a node has waited. | `found` has no default. |
 
-**Open.** Whoever gives `found=false` for a new cluster must still delete the empty volumes. To found in a folder beside the used one was rejected: with a mistyped archive, a live first pod would then found a second cluster.
+**Open.** Whoever gives `found=false` for a new cluster must still delete the empty volumes, as `known_bug_2059_*` shows. To found in a folder beside the used one was rejected: with a mistyped archive, a live first pod would then found a second cluster.
 
 **Tests.** Those of `crates/pennyrail/tests/clients/chart.rs`. [The decision](../decisions/helm-chart.md) says what has not been run.
 

@@ -1,6 +1,11 @@
 //! The Helm chart's pods, run as plain processes.
 
-use std::{env, path::Path, process::Command};
+use std::{
+    env,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Command, Stdio},
+};
 
 use crate::{python::python_with, up::PROGRAM};
 
@@ -63,4 +68,23 @@ fn pods_found_a_cluster_and_are_replaced_in_turn() {
 #[ignore = "needs Helm, Python and pip, and the right to make namespaces"]
 fn pods_whose_volumes_end_with_them_leave_first() {
     rehearse("volume.persistent=false");
+}
+
+/// What the first pod does if it is installed with `found=false`, and is later given `found=true`.
+#[test]
+#[should_panic(expected = "the folder is refused")]
+fn known_bug_2059_a_folder_in_which_a_node_has_only_waited_can_found_a_cluster() {
+    let (dir, (port, _ports)) = (tempfile::tempdir().unwrap(), server::local::reserve_any(2).unwrap());
+    let command = |word| {
+        let mut command = Command::new(PROGRAM);
+        command.args([word, "--data=data", "--witness-dir=.", &format!("--listen=127.0.0.1:{port}")]).current_dir(&dir);
+        command
+    };
+    let flags = [format!("--http=127.0.0.1:{}", port + 1), format!("--join=127.0.0.1:{port}")];
+    let mut node = command("node").args(flags).stderr(Stdio::piped()).spawn().unwrap();
+    let has_started =
+        BufReader::new(node.stderr.take().unwrap()).lines().any(|line| line.unwrap().contains("serves on"));
+    node.kill().and_then(|()| node.wait()).unwrap();
+    assert!(has_started);
+    assert!(command("init").output().unwrap().status.success(), "the folder is refused");
 }
