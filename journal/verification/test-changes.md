@@ -2511,3 +2511,5 @@ No second reader has checked these yet.
 The bucket of `slow_archive.rs` now also lists by a prefix that is a whole name, as S3 does. It panicked at one, which nodes send since the fix of bug 113.
 
 Two tests of bug 2375 passed without their fixes, and are now stricter. `prune_keeps_the_newest_backup_though_*` had altered a backup's cut, which made it count as damaged, and now copies an intact one to an earlier name. `cuts_numbers_go_on_rising_*` now takes the fence away, so that cuts are drawn that no shard logs, and lets the packets that carry their number expire.
+
+`a_lost_payment_is_listed_once_*` expects one column fewer, since the list has lost `times` (bug 2242).

@@ -102,7 +102,7 @@ async fn a_lost_payment_is_listed_once_even_if_only_its_credit_was_archived_and_
     let mut listed = Vec::from_iter(csv.lines().skip(1).map(|line| line.split_once(',').unwrap().1));
     listed.sort();
     let [whole, credited] = disaster.lost.map(|it| format!("{},{},{},{}", it.id, it.from, it.to, it.amount.get()));
-    let [first, second] = disaster.lost.map(|it| format!(",,,,,,,,,,{},,,,,,,,,,,,,,,", it.amount.get()));
+    let [first, second] = disaster.lost.map(|it| format!(",,,,,,,,,,{},,,,,,,,,,,,,,", it.amount.get()));
     assert_eq!(listed, [format!("{whole},0,PNY,2,pay{first}"), format!("{credited},,PNY,,credited{second}")]);
 }
 
