@@ -2516,3 +2516,5 @@ Two tests of bug 2375 passed without their fixes, and are now stricter. `prune_k
 
 With the fix of bug 1321, a node among 32 sends 49,147 bytes a second, and sent 56,116. One among 256 sends 66,879, as it did before to within a byte. So the test failed because the small cluster had become cheaper, by a rule that the large one does not follow.
 The limit on the large one's bytes is now what it was in the last passing run, 70,145, and the small one may not pass its old figure. Turns and packets are compared as before, which is now stricter.
+
+`a_lost_payment_is_listed_once_*` expects one column fewer, since the list has lost `times` (bug 2242).
