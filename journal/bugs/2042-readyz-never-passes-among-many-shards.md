@@ -1,6 +1,6 @@
 # 2042. `/readyz` never passed with 512 shards on three nodes
 
-**Found by** independent testing at the limits, on `0765af22`. **Fixed.**
+**Found by** independent testing at the limits, on `0765af22`. **Fixed,** but for starved machines.
 
 **Cause.** For each shard, the census asked each voter for the status of all its replicas. That is quadratic, and ran into its timeouts.
 
@@ -9,3 +9,5 @@
 **Test.** `the_bytes_of_a_census_grow_no_faster_than_the_shards_of_each_node`, in both formats.
 
 **Cost.** A census that fails now visits every shard, where it used to stop at the first that fell short.
+
+**What is left.** Three nodes of a debug build shared three cores with compilers. With 512 shards, 16 probes of 17 passed. With 1,000, ten passed in 0.4 to 1.4 s, and the next ten ran into the limit of 1.5 s. Whether the cores or the census was the cause has not been traced.
