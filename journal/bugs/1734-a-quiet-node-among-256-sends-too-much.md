@@ -1,6 +1,6 @@
 # 1734. A quiet node among 256 sent over a quarter more than one among 32
 
-**Found by** a long simulation. **Fixed.** It cost only traffic.
+**Found by** a long simulation. **Open again,** since [the fix of bug 1321](1321-a-large-clusters-last-holds-are-late.md) has made a node among 32 cheaper: the ratio is 1.36, and the test is expected to fail. It costs only traffic.
 
 **Cause.** A quiet node sends its entries with its answer to a poll, across the overlay. A round takes two or three polls, and more among more shards, and **every answer had the same entries again.**
 

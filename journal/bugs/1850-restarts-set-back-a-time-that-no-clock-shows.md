@@ -40,6 +40,8 @@ A capture in that span may be in time or late, and the nodes see the same. It co
 
 **Case 5 of the fault model** does not go with this. Frozen clocks leave no gap, so nothing tells a node to look. Each capture would have to wait for the store, and could not wait for one that hangs.
 
-**No fix is left that keeps the other promises.** Take `known_bug_1850_*`: a capture comes just after a pause of 700 ms, 100 ms after the date. Had the clocks leapt by 700 ms instead, it would be 600 ms early, and must be paid. Until the store's second turns, the nodes see the same.
+**The first argument that no fix is left.** Take `known_bug_1850_*`: a capture comes just after a pause of 700 ms, 100 ms after the date. Had the clocks leapt by 700 ms instead, it would be 600 ms early, and must be paid. Until the store's second turns, the nodes see the same.
 They could hold the capture for the looks, which takes seconds, and only then judge it by its arrival. But its entry would be dated after `expires_at`, so promise 25's "from its `expires_at` it is not captured" would fail in the feed, in the history that keeps it today.
 To date the entry earlier would break the feed's `complete_until`. This was reasoned, and not built.
+
+**A second reading refuted that argument.** While its dates are in doubt, a shard could hold its entries and its `complete_until`, and then date the capture by its arrival. That fix is left to try.

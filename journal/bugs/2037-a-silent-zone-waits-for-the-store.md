@@ -1,6 +1,6 @@
 # 2037. A silent zone put the store on every commit for a second
 
-**Found by** independent testing at the peak, on `0765af22`. **Fixed for shards that have scribes.**
+**Found by** independent testing at the peak, on `0765af22`. **Fixed in part.**
 
 **How it showed.** A zone that was cut off, or truly lost power, made 0.6 to 0.9 seconds' worth of payments late in every shard. One whose processes were killed made 0.02. The drill's `reboot` was a kill, and so hid this.
 
@@ -10,6 +10,8 @@
 The drill's `reboot` now stops the process, and kills it only when the machine returns.
 
 **What is left.** Without scribes a second of silence is still needed. A shorter one would turn each stall into the first of two outages in turn.
+
+At full size the scenario [now fails](../measurements/faults-at-full-size.md#with-a-silent-power-cut), since some writes wait 7 s. That is not traced, and has no test but the scenario.
 
 **Test.** `scribes::a_zone_that_falls_silent_*` failed without it. On a busy host the case that first showed it now makes 0.19, 0.23 and 0.42 seconds' worth late. So a silent zone still costs the time that it takes to notice.
 

@@ -1,6 +1,6 @@
 # 2420. A restored machine undoes an overruled leader's payment
 
-**Found by** modelling [bug 1010](1010-a-power-cut-and-a-lost-disk-need-trust.md), and shown in the simulator. `0765af22` has it too, by reading. **Open for shards without scribes.**
+**Found by** modelling [bug 1010](1010-a-power-cut-and-a-lost-disk-need-trust.md), and shown in the simulator. `0765af22` has it too, by reading. **Open,** and harder to meet with scribes.
 
 **How it shows.** n2 is cut off, the archive is away, and n1 and n3 pay on `trust --without-archive`. n3 stops. n1 is restored with its memory to before all that, and n2 and the archive return. n1 and n2 spend the balance again.
 One machine is harmed, and the operator's word was true when it was given. The guide forbade only a snapshot from the time of the overruling.

@@ -18,3 +18,5 @@ The simulated look is quicker than a real store's, whose median of 25 ms would b
 
 **No look closes the case.** Say that n1 reads the store's clock for a capture, and all machines are frozen for an hour between that answer and the entry. n1 sees just what it would without the freeze, so it pays.
 A look only moves the moment at which the freeze must fall. A capture that waits for one can also pass its hold's date meanwhile, with right clocks, and be refused though it came in time.
+
+**A second reading refuted the last argument.** A look that begins after a capture has arrived proves that it came in time, so to pay it after a later freeze is right. The case stands by promise 16 alone: no look can be awaited while the store is away.

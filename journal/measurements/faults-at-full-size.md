@@ -64,3 +64,17 @@ One run each, in the binary protocol, with `--client-cores 24-31`. All three pas
 
 They have no zones, and so no scribes. While a follower lags, each commit of its shard waits for the store: every such second of `lagging-merge` had a p99 of 140 to 560, against 7.
 Its first two merges took 23 and 19 s, and so ended after their laggards had been let go. The other two took 14 and 5.
+
+## With a silent power cut
+
+The same `zone-out`, in format 7, now that the drill's `reboot` closes no socket. No promise about money or answers was broken. `0765af22` cannot play the silent fault, so there is no control.
+
+| build | host | verdict | commit p50, p99 | missed taps a million | longest wait | p99 of the seconds from 30 | from 70 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `4c9e11b8` | 481 | **failed**: 4.7 million transfers unanswered | 64,782, 152,961 | 981,292 | 164,613 | | |
+| `c902c600` | 7 | **failed**: 1,503 late writes | 14, 173 | 2,312 | 7,066 | 696; 146; 127 | 1,070; 157; 127 |
+| `c902c600` | 120 | **failed**: 15,253 | 24, 698 | 51,291 | 6,836 | 753; 215; 155 | 1,175; 1,138; 526 |
+
+- **The first run collapsed at second 16, before any fault, and never recovered.** Its generator lagged by 31 s at the median, and the nodes used less CPU than in the others. So a starved host still brings a collapse (bug 716), which may be the drill's own.
+- **The longest waits** of 7 s are not traced. The longest gap of any shard was 104 and 179 ms, so they are probably callers at the silent zone's nodes.
+- **Every second's p99 is about 130,** with no fault. That is [the look for each hold](../bugs/1321-a-large-clusters-last-holds-are-late.md).

@@ -87,6 +87,18 @@ fn known_bug_505_one_fault_at_a_time_keeps_the_time_promises_beside_a_store_with
     assert!(late.len() <= 8, "calls waited too long under the seeds {late:?}");
 }
 
+/// This seed was late when it was chosen. Any change of timing deals it afresh, so a pass fails nothing.
+#[test]
+#[ignore = "long"]
+fn known_bug_505_no_seed_is_late_beside_a_store_with_real_delays() {
+    let run = |seed| seeded::run(Faults::SingleSlowStore, seed, 0).map_err(|it| it.to_string());
+    if let Err(failure) = run(70_000_142) {
+        let waits = ["too slow: ", "broken: no write to a range with a majority waits"];
+        assert!(waits.iter().any(|wait| failure.starts_with(wait)), "{failure}");
+        eprintln!("bug 505 has shown: {failure}");
+    }
+}
+
 #[test]
 #[ignore = "long"]
 fn volumes_may_be_mounted_late_and_moved() {

@@ -263,15 +263,14 @@ fn quiet_work(nodes: usize) -> [u64; 3] {
     work
 }
 
-/// Among 32 nodes a hold waits for a look at the fence, which spares it the second entry that it has among 256. So the bytes are
-/// compared with what a node among 32 sent with that entry.
+/// Among 32 nodes a hold waits for a look at the fence, which spares it the second entry that it has among 256. So only the bytes
+/// miss the limit, and they may not pass what it was with that entry.
 #[test]
 #[ignore = "long"]
-fn a_quiet_node_among_256_sends_at_most_a_quarter_more_than_one_among_32() {
-    const BYTES_WITH_SECOND_ENTRIES: u64 = 56_116;
-    let ([turns, packets, bytes], large) = (quiet_work(32), quiet_work(setting("NODES", 256)));
-    assert!(bytes <= BYTES_WITH_SECOND_ENTRIES, "too many bytes among 32: {bytes}");
-    let small = [turns, packets, BYTES_WITH_SECOND_ENTRIES];
+#[should_panic(expected = "too many bytes")]
+fn known_bug_1734_a_quiet_node_among_256_sends_at_most_a_quarter_more_than_one_among_32() {
+    let (small, large) = (quiet_work(32), quiet_work(setting("NODES", 256)));
+    assert!(large[2] <= 70_145, "the large cluster has become dearer: {large:?}");
     for ((what, small), large) in ["turns", "packets", "bytes"].into_iter().zip(small).zip(large) {
         assert!(large <= small + small / 4, "too many {what}: {large} against {small}");
     }
