@@ -31,3 +31,7 @@ To take no token at all from a rehearsal's credentials would be simpler. But the
 **Test.** `nor_does_a_rehearsal_of_a_backup_from_before_the_credentials`, which was the known bug's.
 
 **Cost.** A few reads. A token that the rehearsal had first, and that its operator later gives to the live ledger too, is an admin's at both.
+
+**Still open.** The live ledger's archive names a new first token only with its next waybill or backup. A rehearsal that is restored before that, from an older backup and with the same credentials, takes that token.
+The test raced with this. It passed on busy cores, and failed 7 times of 7 on idle ones. `known_bug_2171_*` is its old form.
+To try next: have a rehearsal take a first token only from credentials that were made after its restore, or that `init` was shown.
