@@ -15,6 +15,6 @@
 
 What is left grows with the length of a path. Straight answers would end that, but every node would then need a connection to one.
 
-**Test.** `a_quiet_node_among_256_sends_at_most_a_quarter_more_than_one_among_32` is an ordinary test again, with its first limits.
+**Test.** `a_quiet_node_among_256_sends_at_most_a_quarter_more_than_one_among_32` was then an ordinary test again, with its first limits. It is now `known_bug_1734_*`.
 
 **The margin is thin.** Among 256 shards a round now and then ends without a whole cut, with no fault, and the next follows at once. One such round in the test's three seconds gave 65,348 bytes against a limit of 70,323. One run had twice the polls, and failed with 71,777. Why those cuts are not whole has not been traced. None was among 64 or 128.

@@ -28,7 +28,7 @@ That left an admin's token, and a cluster with no credentials. Now the restore r
 
 To take no token at all from a rehearsal's credentials would be simpler. But the first token of credentials that were made for the rehearsal would then be refused, and `up --restore` would need another way in.
 
-**Test.** `nor_does_a_rehearsal_of_a_backup_from_before_the_credentials`, which was the known bug's.
+**Test.** `a_rehearsal_refuses_a_later_admin_that_the_live_archive_names`.
 
 **Cost.** A few reads. A token that the rehearsal had first, and that its operator later gives to the live ledger too, is an admin's at both.
 

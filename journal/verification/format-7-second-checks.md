@@ -25,6 +25,9 @@ The record had no salvage, standby or replacing restore, no package, no delayed 
 
 `bench/rolling-upgrade` from `0765af22` to `c902c600` passed, with 401,098 transfers, 52 handoffs and a longest wait of 25 ms. The packages were not among its callers.
 
+Of 26 newly planted bugs, 25 were caught. `notes-are-read-once` survived, so the test of bug 2333 passes without its fix. Only that bug's script has shown the fix to work.
+Open bugs 1157, 1952, 2035, 2042, 2146, 2321, 2377, 2430, 2441 and 2501 have no test that is expected to fail.
+
 ## Leads that nobody has followed
 
 - 5.4 million funded accounts rest at 400 MiB, where unfunded ones take 270.

@@ -2546,4 +2546,4 @@ the simulators know joiners, limits on versions and the messages of format 7, an
 ## The rehearsal of a backup from before the credentials
 
 `nor_does_a_rehearsal_of_a_backup_from_before_the_credentials` was the expected failure of bug 2171, and became an ordinary test with a fix that closes only part of that bug. On idle cores it failed.
-Its old form is the known bug's test again, and either result passes, since it is a race. The ordinary test is new, and first waits until the live archive names the token. No second reader has checked this.
+Its old form is the known bug's test again, and either result passes, since it is a race. `a_rehearsal_refuses_a_later_admin_*` is new, and first waits until the live archive names the token. A second reader asked for those names, and for the old form to assert the promise.

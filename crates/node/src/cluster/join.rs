@@ -95,7 +95,7 @@ impl Joining {
             match self.archive_owner {
                 Owner::Found(owner) | Owner::Other(owner) if owner != cluster_config.cluster => {}
                 Owner::Unknown | Owner::Other(_) => {
-                    self.archive_owner = Owner::Sought(cluster_config.cluster);
+                    (self.archive_owner, self.stage) = (Owner::Sought(cluster_config.cluster), Stage::Asking);
                     return env.output.effects.push(Effect::Archive(cluster_config.cluster, ArchiveTask::FindOwner));
                 }
                 Owner::Sought(_) => return,
@@ -136,11 +136,12 @@ mod tests {
         let mut joining = Joining::default();
         let (own, other) = (testing::CLUSTER, ClusterConfig { cluster: ClusterId(99), ..testing::CLUSTER });
         let mut asked_for = Vec::new();
-        for welcome in [other, own, own] {
+        for welcome in [other, other, own, own] {
             assert_eq!(node.cx.env.cluster_config, None);
             joining.welcomed(&"n2".into(), welcome, &mut node.cx.hints, &mut node.cx.env);
             for effect in std::mem::take(&mut node.cx.env.output.effects) {
                 if let Effect::Archive(cluster, ArchiveTask::FindOwner) = effect {
+                    assert!(matches!(joining.stage, Stage::Asking), "it may stop while its archive is slow");
                     asked_for.push(cluster);
                     joining.found_owner(Some(own.cluster), &mut node.cx.env);
                 }
