@@ -10,4 +10,4 @@
 
 **Cost.** A load on small nodes leaves two thirds of the budget for an outage, and left seven eighths.
 
-**Test.** None in the project, since only the time shows it.
+**Test.** None in the project, since only the time shows it. The case that found it now takes 5 s.

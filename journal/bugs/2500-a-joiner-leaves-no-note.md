@@ -11,4 +11,4 @@ With a store that held up the first file of history, it served beside a new mach
 
 **Cost.** Such a node asks the archive once more.
 
-**Test.** `a_node_that_another_cluster_has_welcomed_first_still_tells_its_archive_before_it_joins`.
+**Test.** `a_node_that_another_cluster_has_welcomed_first_still_tells_its_archive_before_it_joins`, which fails without the fix. The case that found it no longer shows it.

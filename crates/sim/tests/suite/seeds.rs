@@ -87,16 +87,30 @@ fn known_bug_505_one_fault_at_a_time_keeps_the_time_promises_beside_a_store_with
     assert!(late.len() <= 8, "calls waited too long under the seeds {late:?}");
 }
 
-/// This seed was late when it was chosen. Any change of timing deals it afresh, so a pass fails nothing.
+/// Plays a seed that showed an open bug when it was chosen. Any change of timing deals it afresh, so a pass fails nothing.
+fn seed_may_fail_with(expected: &[&str], faults: Faults, seed: u64) {
+    if let Err(failure) = seeded::run(faults, seed, 0).map_err(|it| it.to_string()) {
+        assert!(expected.iter().any(|it| failure.contains(it)), "seed {seed} of {faults:?}: {failure}");
+    }
+}
+
 #[test]
 #[ignore = "long"]
 fn known_bug_505_no_seed_is_late_beside_a_store_with_real_delays() {
-    let run = |seed| seeded::run(Faults::SingleSlowStore, seed, 0).map_err(|it| it.to_string());
-    if let Err(failure) = run(70_000_142) {
-        let waits = ["too slow: ", "broken: no write to a range with a majority waits"];
-        assert!(waits.iter().any(|wait| failure.starts_with(wait)), "{failure}");
-        eprintln!("bug 505 has shown: {failure}");
-    }
+    let waits = ["too slow: ", "broken: no write to a range with a majority waits"];
+    seed_may_fail_with(&waits, Faults::SingleSlowStore, 70_000_142);
+}
+
+#[test]
+#[ignore = "long"]
+fn known_bug_2502_a_restored_shard_outlasts_its_first_machine_once_three_are_named() {
+    seed_may_fail_with(&["keeps an orphan"], Faults::Disaster, 91_000_561);
+}
+
+#[test]
+#[ignore = "long"]
+fn known_bug_2503_no_cut_has_a_record_from_after_its_time_though_all_clocks_step() {
+    seed_may_fail_with(&["it has a record from after its time"], Faults::Salvage, 91_000_609);
 }
 
 #[test]
