@@ -2547,3 +2547,7 @@ the simulators know joiners, limits on versions and the messages of format 7, an
 
 `nor_does_a_rehearsal_of_a_backup_from_before_the_credentials` was the expected failure of bug 2171, and became an ordinary test with a fix that closes only part of that bug. On idle cores it failed.
 Its old form is the known bug's test again, and either result passes, since it is a race. `a_rehearsal_refuses_a_later_admin_*` is new, and first waits until the live archive names the token. A second reader asked for those names, and for the old form to assert the promise.
+
+## Nodes that do not share the archive
+
+`nodes_that_do_not_share_the_archive_*` sometimes shows [bug 2504](../bugs/2504-two-of-three-elect-nobody-after-a-restart.md), and is now that bug's test. A second form first waits for a leader, so it is **easier,** and keeps the checks of the archive in the default run. No second reader has checked this.

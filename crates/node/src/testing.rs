@@ -51,8 +51,10 @@ pub fn start(config: Config, recovery: Recovery) -> Result<Node, Damaged> {
 
 /// Makes an empty node join [`CLUSTER`] through this seed.
 pub fn join(node: &mut Node, seed: &str) {
+    let welcome = || Event::Packet(seed.into(), packet(vec![PeerMessage::Welcome(CLUSTER)]));
+    node.handle(Now::default(), welcome());
     node.handle(Now::default(), Event::Archive(ArchiveResult::Owner(Some(CLUSTER.cluster))));
-    node.handle(Now::default(), Event::Packet(seed.into(), packet(vec![PeerMessage::Welcome(CLUSTER)])));
+    node.handle(Now::default(), welcome());
 }
 
 /// The store's clock agrees with the node's.
