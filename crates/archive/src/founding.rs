@@ -3,7 +3,9 @@
 //!
 //! **Invariant:** a node runs on a founded folder only once `leases/founded` names that founding. The note is created once.
 //!
-//! **Invariant:** if there is such a note, no node joins before `leases/joined` exists. A founder that has rebooted goes on by that.
+//! **Invariant:** if there is such a note, no second node gets a replica before `leases/joined` names a boot of the founder. It is created once too.
+
+use wire::Boot;
 
 use crate::{Archive, Error};
 
@@ -20,20 +22,16 @@ impl Archive {
         is_ours.then_some(()).ok_or_else(|| Error::Founded(self.location.clone()))
     }
 
-    /// Whether no node but its founder has ever been in this cluster. That is unknown of one that an earlier version has founded.
-    pub async fn is_unjoined(&self) -> Result<bool, Error> {
+    /// Whether no node but its founder has ever had a replica. That is unknown of one that an earlier version has founded.
+    pub async fn is_founding_unclaimed(&self) -> Result<bool, Error> {
         let (founded, joined) = (FOUNDED.into(), JOINED.into());
         let (founded, joined) = tokio::try_join!(self.store.get(&founded), self.store.get(&joined))?;
         Ok(founded.is_some() && joined.is_none())
     }
 
-    /// Says whose this archive is, to a node that is about to join this cluster if it is its own.
-    pub async fn admit(&self) -> Result<u64, Error> {
-        let owner = self.owner().await?;
-        if owner == self.cluster() && self.is_unjoined().await? {
-            self.store.create(&JOINED.into(), "A second node may have joined.\n".into()).await?;
-        }
-        Ok(owner)
+    /// Returns whether this boot of the founder's folder is the one that may take in other nodes. It is safe to repeat.
+    pub async fn claim_founding(&self, boot: Boot) -> Result<bool, Error> {
+        self.store.create(&JOINED.into(), format!("{:016x}\n", boot.0).into()).await
     }
 
     /// Fails with [`Error::Founded`] if this is the cluster's archive, and a node may have run.

@@ -58,6 +58,27 @@ impl Revival {
         };
         groups.into_values().filter_map(revive).collect()
     }
+
+    /// The shards whose leaders wait for the archive, and lack a voter whose disk `is_gone`.
+    pub fn without_archive(
+        nodes: &[NodeStatus],
+        prefix: Prefix,
+        is_gone: impl Fn(&Member, &ReplicaStatus) -> bool,
+    ) -> Vec<Revival> {
+        let waits = |it: &ReplicaStatus| matches!(it.role, Role::Leader | Role::AwaitsCrew) && !it.vouched;
+        let replicas = || nodes.iter().flat_map(|node| node.replicas.iter().map(move |replica| (node, replica)));
+        let leaders = replicas().filter(|(_, it)| prefix.contains(it.anchor) && waits(it));
+        let revivals = leaders.map(|(_, leader)| {
+            // Its successor will need the same word.
+            let must_hear = |it: &ReplicaStatus| it.replica == leader.replica || it.group == leader.group && it.vouched;
+            let nodes = replicas().filter(|(_, it)| must_hear(it)).map(|(node, _)| node.addr.clone()).collect();
+            let missing = Vec::from_iter(leader.roster.voters.iter().filter(|it| is_gone(it, leader)).cloned());
+            let lost = missing.iter().map(|voter| voter.disk).collect();
+            let trust = Trust { prefix: Prefix::of(leader.anchor, 64), broken_logs: false, lost };
+            Revival { trust, nodes, missing }
+        });
+        revivals.filter(|it| !it.missing.is_empty()).collect()
+    }
 }
 
 /// What [`Client::trust`] has done.
@@ -77,10 +98,22 @@ impl Client {
     /// It needs the nodes' secret. Unless `lost` has the name or address of every voter whose disk is missing, it changes
     /// nothing, and gives an [`Error::Conflict`] that names them.
     pub async fn trust(&self, prefix: Prefix, lost: &[String], broken_logs: bool) -> Result<Trusted, Error> {
-        let (running, mut counts) = self.survey_for_trust().await?;
-        let revivals = Revival::all(&running, prefix, broken_logs);
-        check_named(&revivals, lost)?;
+        let (running, counts) = self.survey_for_trust().await?;
+        self.revive(Revival::all(&running, prefix, broken_logs), lost, counts).await
+    }
 
+    /// Gives up the disks that keep [`Client::trust_without_archive`] from helping, and gives their nodes' names. **Those nodes
+    /// must never run on those disks again.** It goes by `lost` as [`Client::trust`] does.
+    pub async fn give_up_for_overruling(&self, prefix: Prefix, lost: &[String]) -> Result<BTreeSet<String>, Error> {
+        let (running, counts) = self.survey_for_trust().await?;
+        let is_gone = |voter: &Member, leader: &ReplicaStatus| {
+            running.iter().all(|node| node.disk != voter.disk) && !is_left_behind(leader, &running)
+        };
+        Ok(self.revive(Revival::without_archive(&running, prefix, is_gone), lost, counts).await?.lost)
+    }
+
+    async fn revive(&self, revivals: Vec<Revival>, lost: &[String], mut counts: Counts) -> Result<Trusted, Error> {
+        check_named(&revivals, lost)?;
         let calls = Vec::from_iter(revivals.iter().flat_map(|it| it.nodes.iter().map(move |node| (node.clone(), it))));
         let asks = Vec::from_iter(
             calls.iter().cloned().map(|(node, Revival { trust, .. })| Ask::TrustWithout(node, Box::new(trust.clone()))),
@@ -98,6 +131,7 @@ impl Client {
     /// Lets the shards under `prefix` that wait for the archive after a reboot serve without it, and says how many each
     /// node led. It needs the nodes' secret. **If their folders are old copies, they may then spend a balance again.**
     /// So may replicas that a rebuild has done without. It passes over those, but only if some node of the rebuilt shard answers.
+    /// A node refuses if its shard lacks a voter whose disk has not been given up.
     pub async fn trust_without_archive(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
         let (running, mut counts) = self.survey_for_trust().await?;
         let mut asks = Vec::new();

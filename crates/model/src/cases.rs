@@ -13,12 +13,13 @@ const FIVE: &[Set] = &[0b11111];
 const REPLACING: &[Set] = &[0b00111, 0b01011, 0b11001];
 const GROWING: &[Set] = &[0b00111, 0b11111];
 const SHRINKING: &[Set] = &[0b11111, 0b00111];
+const TWO_THEN_THREE: &[Set] = &[0b011, 0b111];
 
 const SCRIBES: &[Set] = &[0b0111];
 const CHANGING_SCRIBES: &[Set] = &[0b0111, 0b1011];
 
 fn anyone_at_risk(voters: &[Set]) -> World {
-    World { at_risk: 0b11111 & voters.iter().fold(0, |all, it| all | it), ..World::of(voters, 0) }
+    World::of(voters, 0).with_anyone_at_risk()
 }
 
 fn rebuilt(voters: &[Set], harmed: Set, survivor: u8) -> World {
@@ -58,14 +59,24 @@ fn worlds() -> Vec<(&'static str, World)> {
             "voters are overruled and replaced, and so are scribes",
             anyone_at_risk(REPLACING).with_scribes(CHANGING_SCRIBES, true, 0b1).overruled(),
         ),
+        ("five are overruled", anyone_at_risk(FIVE).overruled()),
+        ("the power fails, and one of three comes back old", World::of(THREE, 0).with_copies_of(0b001)),
+        ("a founder comes back old", World::founded(3).with_copies_of(0b001)),
+        ("its second voter does", World::founded(3).with_copies_of(0b010)),
+        ("a founding machine is restored with its memory", World::founded(3).with_anyone_at_risk().with_copies_of(0)),
+        ("the first two of five come back old", World::founded(5).with_copies_of(0b11)),
+        ("five are founded, and the harm moves", World::founded(5).with_anyone_at_risk()),
+        ("a restore's first machine comes back old", World::restored(THREE).with_copies_of(0b001)),
+        ("two serve before the third, and one comes back old", World::restored(TWO_THEN_THREE).with_copies_of(0b001)),
+        ("or is restored with its memory", World::restored(TWO_THEN_THREE).with_anyone_at_risk().with_copies_of(0)),
+        ("three serve before five", World::restored(GROWING).with_anyone_at_risk()),
     ]
 }
 
 fn assert_walks_hold(seeds: u64) {
-    for (name, world) in worlds() {
-        let breach = walks(&world, seeds);
-        assert!(breach.is_none(), "{name}: {breach:?}");
-    }
+    let breach = |(name, world)| walks(&world, seeds).map(|breach| format!("{name}: {breach:?}"));
+    let breaches = Vec::from_iter(worlds().into_iter().filter_map(breach));
+    assert!(breaches.is_empty(), "{}", breaches.join("\n\n"));
 }
 
 #[test]
@@ -117,7 +128,7 @@ const FLAWS_OF_SCRIBES: &[Flaw] = &[
 
 /// The world in which a flaw shows soonest.
 fn world_for(flaw: Flaw) -> World {
-    let world = match flaw {
+    match flaw {
         ElectionDropsCrews => World::of(THREE, 0b010),
         CrewOutlastsGrowth => anyone_at_risk(GROWING),
         RosterDropsRecordedMember => World::of(REPLACING, 0),
@@ -128,8 +139,7 @@ fn world_for(flaw: Flaw) -> World {
         RenouncingDropsDismissal | AnyVoterDisownsItsLog => World::of(THREE, 0b010).with_scribes(SCRIBES, true, 0b1),
         _ if FLAWS_OF_SCRIBES.contains(&flaw) => World::of(THREE, 0b001).with_scribes(SCRIBES, true, 0b1),
         _ => World::of(THREE, 0b001),
-    };
-    World { flaw: Some(flaw), ..world }
+    }
 }
 
 /// That also shows that the walks go far enough to matter.
@@ -163,21 +173,51 @@ fn each_rule_of_scribes_is_needed() {
     assert_each_fails(FLAWS_OF_SCRIBES);
 }
 
-/// Bugs 1010 and 1330. Each of these rules would end a wait for an operator.
+fn assert_each_fails_in(rules: impl IntoIterator<Item = (Flaw, World)>) {
+    let holds = |(flaw, world)| walks(&World { flaw: Some(flaw), ..world }, 300_000).is_none().then_some(flaw);
+    let needless = Vec::from_iter(rules.into_iter().filter_map(holds));
+    assert!(needless.is_empty(), "no history fails with {needless:?}");
+}
+
+fn follower_and_scribe_harmed() -> World {
+    World::of(THREE, 0b010).with_scribes(SCRIBES, true, 0b1)
+}
+
+/// Bug 2420.
+#[test]
+#[ignore = "long"]
+fn an_overruling_stands_in_for_no_disk_that_is_kept() {
+    assert_each_fails_in([
+        (OverrulingStandsInForAnyVoter, World::of(THREE, 0b010).overruled()),
+        (OverrulingStandsInForAnyVoter, follower_and_scribe_harmed().overruled()),
+        (OverruledMajorityElects, World::of(THREE, 0b010).overruled()),
+        (AnyLostDiskIsWaived, anyone_at_risk(REPLACING).overruled()),
+    ]);
+}
+
+/// The first three are bugs 2471, 2500 and 2540.
+#[test]
+#[ignore = "long"]
+fn each_rule_of_founding_and_of_reboots_is_needed() {
+    assert_each_fails_in([
+        (NewcomerNeedNotEndorse, World::founded(3).with_anyone_at_risk()),
+        (GrowthLeavesNoNote, World::founded(3).with_copies_of(0b001)),
+        (AnyBootMayGrow, World::founded(3).with_copies_of(0b001)),
+        (NewcomerNeedNotHold, World::founded(3).with_anyone_at_risk()),
+        (UnvouchedVotesCount, World::of(THREE, 0).with_copies_of(0b001)),
+        (DoubtNeedsNoReading, World::founded(5).with_copies_of(0b11)),
+    ]);
+}
+
+/// Bugs 1330 and 2421. Each of these rules would end a wait for an operator.
 #[test]
 #[ignore = "long"]
 fn no_more_waits_can_be_ended() {
-    let with_scribes = || World::of(THREE, 0b010).with_scribes(SCRIBES, true, 0b1);
-    let rules = [
-        (AnyRebootedMajorityElects, World::of(THREE, 0b010).overruled()),
-        (AnyRebootedMajorityElects, with_scribes().overruled()),
-        (OverrulingIgnoresScribes, with_scribes().overruled()),
+    assert_each_fails_in([
         // Two scribes and a mark would endorse a winner that lacks its crew.
-        (ElectionIgnoresCrews, with_scribes()),
-    ];
-    for (flaw, world) in rules {
-        assert!(walks(&World { flaw: Some(flaw), ..world }, 300_000).is_some(), "no history fails with {flaw:?}");
-    }
+        (ElectionIgnoresCrews, follower_and_scribe_harmed()),
+        (AnyShortRosterIsUnanimous, World::founded(5).with_copies_of(0b11)),
+    ]);
 }
 
 /// Bug 1733. The history is too long for a walk. Voter 2 sleeps while a crew replaces it. A later term then closes the crew with no
@@ -204,8 +244,7 @@ fn a_member_that_has_vanished_does_not_meet_its_crew() {
 }
 
 fn assert_each_fails(flaws: &[Flaw]) {
-    let needless = Vec::from_iter(flaws.iter().filter(|&&flaw| walks(&world_for(flaw), 300_000).is_none()));
-    assert!(needless.is_empty(), "no history fails with {needless:?}");
+    assert_each_fails_in(flaws.iter().map(|&flaw| (flaw, world_for(flaw))));
 }
 
 #[test]

@@ -16,9 +16,9 @@ use crate::{
 };
 
 const WALK_STEPS: usize = 60;
-/// Scribes take about a third of the steps.
-const WALK_STEPS_WITH_SCRIBES: usize = 90;
-const KINDS: usize = 15;
+/// Scribes take about a third of the steps, and so does a founding.
+const LONG_WALK_STEPS: usize = 90;
+const KINDS: usize = 20;
 
 /// What went wrong, and the history that led there.
 pub type Breach = (&'static str, Vec<Step>);
@@ -82,6 +82,11 @@ fn classify(step: &Step) -> (usize, u32, Option<u8>) {
         Step::Promise { scribe, .. } | Step::Note { scribe, .. } => (12, 32, Some(5 + scribe)),
         Step::Propose { kind: Kind::Scribes, .. } => (13, 2, None),
         Step::Renounce { .. } => (14, 2, None),
+        Step::Copy { .. } => (15, 4, None),
+        Step::Reboot { is_old: false, .. } => (16, 1, None),
+        Step::Reboot { .. } => (17, 1, None),
+        Step::Refound | Step::Claim => (18, 16, None),
+        Step::CloneRefounds | Step::CloneGrows => (19, 1, None),
     }
 }
 
@@ -90,7 +95,7 @@ fn walk(w: &World, seed: u64) -> Option<Breach> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let liking = [(); KINDS].map(|()| 1 << rng.random_range(0..4));
     let (mut state, mut history, mut steps, mut is_cut) = (State::start(w), Vec::new(), Vec::new(), [false; 9]);
-    for turn in 0..if w.scribes.is_empty() { WALK_STEPS } else { WALK_STEPS_WITH_SCRIBES } {
+    for turn in 0..if w.scribes.is_empty() && w.min_voters == 0 { WALK_STEPS } else { LONG_WALK_STEPS } {
         if turn == 0 || rng.random_ratio(1, 8) {
             is_cut = is_cut.map(|_| rng.random_ratio(2, 5));
         }

@@ -28,8 +28,13 @@ impl Roster {
         self.0.iter().all(|half| 2 * (set & half).count_ones() > half.count_ones())
     }
 
-    pub fn is_minority(self, set: Set) -> bool {
-        self.0.iter().all(|half| 2 * (set & half).count_ones() < half.count_ones())
+    pub fn is_joint(self) -> bool {
+        self.0[0] != self.0[1]
+    }
+
+    /// Whether every majority of each half has a voter that is not one of these.
+    pub fn bears(self, harmed: Set) -> bool {
+        self.0.iter().all(|half| 2 * (harmed & half).count_ones() <= half.count_ones())
     }
 
     /// The bare majorities, and larger ones short of everybody.
@@ -73,9 +78,17 @@ pub enum Flaw {
     ScribesChangeUnsettled,
     RenouncingDropsDismissal,
     AnyVoterDisownsItsLog,
-    AnyRebootedMajorityElects,
-    OverrulingIgnoresScribes,
+    OverrulingStandsInForAnyVoter,
+    OverruledMajorityElects,
+    AnyLostDiskIsWaived,
     VanishedMemberMeetsCrew,
+    UnvouchedVotesCount,
+    DoubtNeedsNoReading,
+    AnyShortRosterIsUnanimous,
+    NewcomerNeedNotEndorse,
+    GrowthLeavesNoNote,
+    AnyBootMayGrow,
+    NewcomerNeedNotHold,
 }
 
 #[derive(Clone)]
@@ -95,9 +108,14 @@ pub struct World {
     pub has_enlisted: bool,
     /// One of each set at most. It need not be in a harmed voter's zone.
     pub harmed_scribes: Set,
-    /// Whether an operator may overrule any sound leader. No machine is then restored with its memory, and so every election is held
-    /// by the rules for voters that have rebooted.
+    /// Whether an operator may overrule any leader, and give up any harmed disk for that.
     pub may_overrule: bool,
+    /// Whether any voter may reboot on its own folder.
+    pub has_power_cuts: bool,
+    /// Those whose folders may be copied at any moment, and put back at any later one.
+    pub copied: Set,
+    /// A roster with fewer takes no call.
+    pub min_voters: u32,
     pub flaw: Option<Flaw>,
     pub campaigns: usize,
     pub entries: usize,
@@ -119,11 +137,33 @@ impl World {
             has_enlisted: false,
             harmed_scribes: 0,
             may_overrule: false,
+            has_power_cuts: false,
+            copied: 0,
+            min_voters: 0,
             flaw: None,
             campaigns: 4,
             entries: 14,
             marks: 8,
         }
+    }
+
+    /// A new cluster's first group, which grows from voter 0 by one voter at a time, with no joint roster.
+    pub fn founded(voters: u32) -> World {
+        let rosters = (1..=voters).map(|count| Roster([(1 << count) - 1; 2])).collect();
+        World { rosters, min_voters: voters, ..World::of(&[1], 0) }
+    }
+
+    /// A restored shard, which serves from the first set of voters after its founder.
+    pub fn restored(voters: &[Set]) -> World {
+        World { min_voters: voters[0].count_ones(), ..World::of(&[&[1], voters].concat(), 0) }
+    }
+
+    pub fn with_copies_of(self, copied: Set) -> World {
+        World { has_power_cuts: true, copied, ..self }
+    }
+
+    pub fn with_anyone_at_risk(self) -> World {
+        World { at_risk: self.everyone(), ..self }
     }
 
     pub fn within(self, campaigns: usize, entries: usize, marks: u8) -> World {

@@ -329,7 +329,8 @@ fn awaits_archive(status: &Status) -> Option<Finding> {
     );
     let advice = "Bring the archive back, or the missing node. If that cannot be, and you are sure that no folder or \
                   machine has been restored from a copy, and that no node which a rebuild has done without is running, \
-                  run `pennyrail trust --without-archive` with the nodes' secret as its token.";
+                  run `pennyrail trust --without-archive` with the nodes' secret as its token. It says which disks you must \
+                  give up with `--lost`.";
     finding(Severity::Critical, "awaits_archive", summary, advice)
 }
 

@@ -153,10 +153,12 @@ pub enum ArchiveTask {
     /// Checks that the archive is the one that the cluster was founded with, and that it would take a log mark.
     Check,
     /// Asks which cluster the archive belongs to, for a node that has joined none. The effect names the cluster that has
-    /// welcomed the node. If it is that one's, it is first told that a node may join.
+    /// welcomed the node.
     FindOwner,
-    /// Asks whether any node may have joined the cluster's founder.
-    FindJoiner,
+    /// Asks whether any boot of the founder's folder may have claimed the founding.
+    FindClaim,
+    /// Claims it for this one, unless another has.
+    ClaimFounding(wire::Boot),
     /// Asks the fence for a lease that begins at `since`.
     LookAtFence {
         since: Now,
@@ -259,7 +261,7 @@ pub enum ArchiveResult {
     /// None if the archive could not be read, or belongs to nobody.
     Owner(Option<ClusterId>),
     /// None if the archive could not be read.
-    Joiner(Option<bool>),
+    Founding(Option<Founding>),
     /// It names the write's first file, and is `Ok` only once all are durable. After an error any of them may exist.
     Written(FileId, Result<(), String>),
     MarkWritten(ArchiveMark, Result<(), String>),
@@ -305,4 +307,13 @@ pub enum ArchiveResult {
     Lost(Vec<FileId>),
     /// Tokens that have been revoked in any cluster of this ledger, before a restore or after it. This is the result of no task.
     Revoked(BTreeSet<Fingerprint>),
+}
+
+/// Which boot of a founder's folder may give its groups their other voters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Founding {
+    Unclaimed,
+    /// The boot that has asked for it.
+    Claimed,
+    Taken,
 }

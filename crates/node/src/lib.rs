@@ -59,8 +59,8 @@ pub use consensus::entries::is_about_backing;
 pub use env::profile::Profile;
 pub use flow::batching::BEAT_CYCLE;
 pub use io::{
-    ArchiveResult, ArchiveTask, ClientId, Effect, Event, LeapErrand, Lease, LogWrite, Now, Office, SnapshotId,
-    SnapshotWrite,
+    ArchiveResult, ArchiveTask, ClientId, Effect, Event, Founding, LeapErrand, Lease, LogWrite, Now, Office,
+    SnapshotId, SnapshotWrite,
 };
 pub use node::{Node, departure::Departure, status::Victory};
 pub use placement::{HealthSample, MachineLoad, node_load::max_accounts, params::HEALTH_PERIOD};

@@ -1,9 +1,13 @@
 //! The states of one group, and the steps between them.
 
+mod overruling;
 mod reboots;
 mod scribes;
 
-use self::scribes::Scribe;
+use self::{
+    reboots::{Founding, Machine},
+    scribes::Scribe,
+};
 use crate::world::{Flaw::*, Roster, Set, World, bit, contains, each};
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -67,6 +71,11 @@ struct Office {
     read: (u8, Set),
 }
 
+impl Office {
+    const FIRST: Office =
+        Office { leader: 0, log: 0, commit: 0, duty: Duty::EveryVoter, is_alone: false, read: (0, 0) };
+}
+
 #[derive(Clone, Copy, Hash)]
 struct Campaign {
     by: u8,
@@ -79,10 +88,16 @@ struct Campaign {
     /// The sound scribes that have promised it their terms, and whose tips its log covers.
     scribes: Set,
     is_alone: bool,
+    /// Those that were unvouched when they voted.
+    unsure: Set,
+    /// Those that have not rebooted since it began.
+    known_runs: Set,
+    /// Whether the newest mark had nothing against it then.
+    has_read_mark: bool,
 }
 
 /// A harmed voter keeps the state that it had when its harm began, since it can always go back to that.
-#[derive(Clone, Copy, Default, Hash)]
+#[derive(Clone, Copy, Default, Hash, PartialEq)]
 struct Voter {
     term: u8,
     voted_for: Option<u8>,
@@ -103,6 +118,8 @@ struct Mark {
 #[derive(Clone, Hash)]
 pub struct State {
     voters: [Voter; 5],
+    machines: [Machine; 5],
+    founding: Founding,
     harmed: Set,
     scribes: [Scribe; 4],
     entries: Vec<Entry>,
@@ -120,6 +137,20 @@ pub enum Step {
     Harm {
         by: u8,
     },
+    Copy {
+        by: u8,
+    },
+    Reboot {
+        by: u8,
+        is_old: bool,
+    },
+    /// The founder vouches for itself, since no boot has claimed the founding.
+    Refound,
+    Claim,
+    /// Another machine has booted an image of the founder's folder, and does the same.
+    CloneRefounds,
+    /// It claims the founding, and confirms a payment with nodes of its own.
+    CloneGrows,
     Campaign {
         by: u8,
         term: u8,
@@ -195,15 +226,16 @@ pub enum Step {
 impl State {
     /// Everybody holds entry 0.
     pub fn start(w: &World) -> State {
-        let first = Office { leader: 0, log: 0, commit: 0, duty: Duty::EveryVoter, is_alone: false, read: (0, 0) };
         let (kind, scribes, acks) = (Kind::Empty, u8::from(w.has_enlisted), w.everyone());
         State {
             voters: [Voter { term: 1, voted_for: Some(0), ..Voter::default() }; 5],
+            machines: Default::default(),
+            founding: Founding::default(),
             harmed: w.harmed,
             scribes: Default::default(),
             entries: vec![Entry { term: 1, kind, path: 1, roster: 0, scribes, commit: 0, acks, noted: 0 }],
             campaigns: Vec::new(),
-            offices: Vec::from_iter((!w.is_new).then_some(first)),
+            offices: Vec::from_iter((!w.is_new).then_some(Office::FIRST)),
             mark: Mark::default(),
             confirmed: 1,
             has_read_stale: false,
@@ -246,8 +278,9 @@ impl State {
 
     fn may_vote(&self, by: u8, c: &Campaign) -> bool {
         let voter = self.voter(by);
-        let is_free = c.term > voter.term || c.term == voter.term && voter.voted_for.is_none_or(|it| it == c.by);
-        is_free && self.covers(c.log, voter.log)
+        let may_share_term = c.term == voter.term && c.unsure & bit(c.by) == 0;
+        let is_free = c.term > voter.term || may_share_term && voter.voted_for.is_none_or(|it| it == c.by);
+        is_free && self.covers(c.log, voter.log) && self.unvouched() & !c.known_runs & bit(by) == 0
     }
 
     fn holders(&self, e: u8) -> Set {
@@ -307,7 +340,9 @@ impl State {
         self.campaign_steps(w, out);
         (0..self.campaigns.len()).for_each(|campaign| self.election_steps(w, campaign, out));
         (0..self.offices.len()).for_each(|office| self.office_steps(w, office, out));
-        each(w.everyone() & !self.harmed).for_each(|by| self.follower_steps(by, out));
+        each(w.everyone() & !self.harmed).for_each(|by| self.machine_steps(w, by, out));
+        self.founding_steps(w, out);
+        each(w.everyone() & !self.harmed).for_each(|by| self.follower_steps(w, by, out));
         each(w.everyone() & !self.harmed).for_each(|by| self.renouncing_steps(w, by, out));
     }
 
@@ -315,7 +350,7 @@ impl State {
     fn may_harm(&self, w: &World, by: u8) -> bool {
         (0..).zip(&w.rosters).all(|(version, roster)| {
             let counts = |&it: &u8| self.entry(self.voter(it).commit).roster <= version;
-            roster.is_minority(each(self.harmed | bit(by)).filter(counts).map(bit).sum())
+            roster.bears(each(self.harmed | bit(by)).filter(counts).map(bit).sum())
         })
     }
 
@@ -327,6 +362,8 @@ impl State {
                 let may_have = |&log: &u8| log == voter.log || self.is_harmed(by) && self.may_follow(by, log);
                 let logs = self.ids().filter(may_have).filter(|&log| self.entry(log).term < term);
                 let logs = logs.filter(|&log| self.roster(w, self.known_commit(by, log)).voters() & bit(by) != 0);
+                let is_vouched = self.unvouched() & bit(by) == 0;
+                let logs = logs.filter(|&log| is_vouched || self.electorate(w, log, voter.commit).is_some());
                 out.extend(logs.map(|log| Step::Campaign { by, term, log }));
             }
             let last_roster = w.rosters[usize::from(self.entry(voter.log).roster)];
@@ -342,10 +379,12 @@ impl State {
 
     fn election_steps(&self, w: &World, campaign: usize, out: &mut Vec<Step>) {
         let c = &self.campaigns[campaign];
-        let roster = self.roster(w, c.commit);
-        let has_won = roster.is_quorum(c.votes) || c.is_alone;
-        for by in each(roster.voters() & !c.endorsers).filter(|_| !c.is_alone) {
-            if has_won && c.term >= self.voter(by).term && self.covers(c.log, self.voter(by).log) {
+        let (is_sure, needed) = (self.is_sure(w, c) || c.is_alone, self.endorsers_needed(w, c));
+        let has_won = is_sure || self.is_unanimous(w, c);
+        let asked = needed | self.electorate(w, c.log, c.commit).unwrap_or(0);
+        for by in each(asked & !c.endorsers).filter(|_| !c.is_alone) {
+            let follows = has_won && self.unvouched() & bit(by) == 0 && c.term >= self.voter(by).term;
+            if follows && self.covers(c.log, self.voter(by).log) {
                 out.push(Step::Endorse { by, campaign });
             } else if self.may_vote(by, c) {
                 out.push(Step::Vote { by, campaign });
@@ -355,10 +394,11 @@ impl State {
         // A harmed voter cannot go back to a campaign that had ended before its harm began.
         let is_running = self.is_harmed(c.by) && c.term > own.term
             || (own.term, own.voted_for, own.log) == (c.term, Some(c.by), c.log);
-        if !has_won || !is_running || self.entries.len() > w.entries {
+        let is_cleared = is_sure || c.has_read_mark || w.has(DoubtNeedsNoReading);
+        if !has_won || !is_running || c.known_runs & bit(c.by) == 0 || !is_cleared || self.entries.len() > w.entries {
             return;
         }
-        if contains(c.endorsers, roster.voters()) {
+        if contains(c.endorsers, needed) || self.may_win_overruled(w, c) {
             out.push(Step::WinUnopposed { campaign });
         }
         self.promise_steps(w, campaign, out);
@@ -370,10 +410,7 @@ impl State {
         }
         let meeting = c.endorsers | if w.has(VanishedMemberMeetsCrew) { self.vanished(w) } else { 0 };
         let are_met = self.open_crews(c.log).all(|crew| Self::meets(w, crew, meeting, c.is_alone));
-        // After a power cut only all three scribes stand in for a voter.
-        let is_barred = w.may_overrule && !w.has(AnyRebootedMajorityElects);
-        let may_mark = self.may_succeed_mark(w, c.by, c.term, c.log) && !is_barred;
-        if may_mark && (are_met || w.has(ElectionIgnoresCrews)) {
+        if self.may_succeed_mark(w, c.by, c.term, c.log) && (are_met || w.has(ElectionIgnoresCrews)) {
             let may_record = !c.is_alone && self.mark.crews.iter().all(|crew| crew.term != c.term);
             for crew in self.recordable(w, c.log, c.commit) {
                 if crew == 0 || may_record && crew & bit(c.by) != 0 && contains(c.endorsers, crew) {
@@ -394,10 +431,12 @@ impl State {
             let keeps_crew = |next: &&Roster| {
                 own_crew.is_none_or(|crew| contains(next.voters(), crew.members)) || w.has(RosterDropsRecordedMember)
             };
-            let is_settled = version == self.entry(o.commit).roster && self.entry(o.commit).term == term;
+            let is_settled =
+                version == self.entry(o.commit).roster && self.entry(o.commit).term == term && self.may_grow(w, o.log);
             let next = w.rosters.get(usize::from(version) + 1).filter(keeps_crew);
             let change = next.filter(|it| is_settled && it.voters() & bit(o.leader) != 0).map(|_| Kind::Roster);
-            let kinds = [Kind::Payment, Kind::Read, Kind::Empty].into_iter().chain(recall).chain(change);
+            let calls = [Kind::Payment, Kind::Read].into_iter().filter(|_| self.serves(w, o.commit));
+            let kinds = calls.chain([Kind::Empty]).chain(recall).chain(change);
             out.extend(kinds.chain(self.change_of_scribes(w, o)).map(|kind| Step::Propose { office, kind }));
         }
         if w.has(CrewIsTakenFromAReading) && own_crew.is_some() && o.duty == Duty::EveryVoter {
@@ -418,8 +457,10 @@ impl State {
                 && matches!(o.duty, Duty::Crew(it) if Self::fits(w, &it, roster) && contains(holders, it.members));
             let has_stand_in = has_crew
                 || !o.is_alone && self.do_scribes_stand_in(w, o.log, o.commit, noted)
-                || self.may_be_overruled(w, o, e) && (meets_scribes || w.has(OverrulingIgnoresScribes));
-            if e != o.commit && (contains(holders, roster.voters()) || has_stand_in || w.has(CrewCommitsUnrecorded)) {
+                || self.may_commit_overruled(w, o, e, meets_scribes);
+            if e != o.commit
+                && (contains(holders, self.holders_needed(w, o, e)) || has_stand_in || w.has(CrewCommitsUnrecorded))
+            {
                 out.push(Step::Commit { office, entry: e });
             }
             let mut open = self.open_crews(o.log).filter(|crew| !self.has_disbanded(w, o, crew, e));
@@ -437,9 +478,10 @@ impl State {
         }
     }
 
-    fn follower_steps(&self, by: u8, out: &mut Vec<Step>) {
+    fn follower_steps(&self, w: &World, by: u8, out: &mut Vec<Step>) {
         let voter = self.voter(by);
-        for under in self.ids().filter(|&it| it != voter.log && self.may_follow(by, it)) {
+        let is_heeded = |&it: &u8| it != voter.log && self.may_follow(by, it) && self.heeds(by, self.entry(it).term);
+        for under in self.ids().filter(is_heeded).filter(|&it| !self.is_lonely(w, it)) {
             let is_earlier = |&it: &u8| it == under || self.entry(it).term < self.entry(under).term;
             let ends = each(self.entry(under).path & !self.entry(voter.log).path).filter(is_earlier);
             out.extend(ends.map(|entry| Step::Append { by, entry, under }));
@@ -468,6 +510,9 @@ impl State {
     fn sync(&mut self, by: u8, e: u8, term: u8, commit: u8) {
         let commit = if self.holds(commit, self.voter(by).commit) { commit } else { self.voter(by).commit };
         self.change(by, term, |voter| (voter.log, voter.commit) = (e, commit));
+        if self.entry(e).term == term {
+            self.vouch(by);
+        }
         for it in each(self.entry(e).path) {
             let entry = &mut self.entries[usize::from(it)];
             entry.acks |= if entry.term == term { bit(by) } else { 0 };
@@ -507,6 +552,7 @@ impl State {
     fn take_office(&mut self, w: &World, c: Campaign, duty: Duty) {
         let o = Office { leader: c.by, log: c.log, commit: c.commit, duty, is_alone: c.is_alone, read: (0, 0) };
         let log = self.write(w, c.term, &o, Kind::Empty);
+        self.name_runs(w, &c);
         self.keep(Office { log, ..o });
     }
 
@@ -522,15 +568,31 @@ impl State {
         new
     }
 
-    fn commit(&mut self, o: Office, e: u8) {
-        self.confirmed |= self.entry(e).path;
+    /// Of what a founder commits while it is alone, only the end of that matters to anybody.
+    fn commit(&mut self, w: &World, o: Office, e: u8) {
+        let matters = |&it: &u8| !self.is_lonely(w, o.commit) || self.entry(it).kind == Kind::Roster;
+        self.confirmed |= each(self.entry(e).path).filter(matters).last().map_or(0, |it| self.entry(it).path);
         self.has_read_stale |= self.holds(e, o.read.0) && !contains(self.entry(o.read.0).path, o.read.1);
         self.keep(Office { commit: e, ..o });
     }
 
     fn begin_campaign(&mut self, by: u8, term: u8, log: u8, is_alone: bool) {
         let commit = self.known_commit(by, log);
-        let c = Campaign { by, term, log, commit, votes: 0, endorsers: 0, scribes: 0, is_alone };
+        let (unsure, known_runs) = (self.unvouched() & bit(by), Set::MAX);
+        let has_read_mark = term > self.mark.term && self.holds(log, self.mark.tip);
+        let c = Campaign {
+            by,
+            term,
+            log,
+            commit,
+            votes: 0,
+            endorsers: 0,
+            scribes: 0,
+            is_alone,
+            unsure,
+            known_runs,
+            has_read_mark,
+        };
         let harmed = each(self.harmed).filter(|&it| !is_alone && self.may_vote(it, &c));
         let votes = harmed.fold(bit(by), |votes, it| votes | bit(it));
         self.campaigns.push(Campaign { votes, endorsers: votes, ..c });
@@ -540,11 +602,16 @@ impl State {
     pub fn apply(&mut self, w: &World, step: Step) {
         match step {
             Step::Harm { by } => self.harmed |= bit(by),
+            Step::Copy { by } => self.copy(by),
+            Step::Reboot { by, is_old } => self.reboot(by, is_old),
+            Step::Refound => self.vouch(0),
+            Step::Claim | Step::CloneRefounds | Step::CloneGrows => self.found(w, step),
             Step::Campaign { by, term, log } => self.begin_campaign(by, term, log, false),
             Step::Rebuild { by, term } => self.begin_campaign(by, term, self.voter(by).log, true),
             Step::Vote { by, campaign } => {
                 let c = self.campaigns[campaign];
-                self.campaigns[campaign] = Campaign { votes: c.votes | bit(by), endorsers: c.endorsers | bit(by), ..c };
+                let (votes, unsure) = (c.votes | bit(by), c.unsure | self.unvouched() & bit(by));
+                self.campaigns[campaign] = Campaign { votes, endorsers: c.endorsers | bit(by), unsure, ..c };
                 self.change(by, c.term, |voter| voter.voted_for = Some(c.by));
             }
             Step::Endorse { by, campaign } => {
@@ -585,7 +652,7 @@ impl State {
                 self.sync(by, entry, self.entry(under).term, known.unwrap_or(0));
             }
             Step::LearnCommit { by, entry } => self.change(by, 0, |voter| voter.commit = entry),
-            Step::Commit { office, entry } => self.commit(self.offices[office], entry),
+            Step::Commit { office, entry } => self.commit(w, self.offices[office], entry),
             Step::Mark { office, tip, crew, hears } => {
                 let o = self.offices[office];
                 let kept = self.mark.crews.iter().filter(|it| !self.has_disbanded(w, &o, it, tip));
@@ -593,7 +660,7 @@ impl State {
                 let crew = self.store_mark(o.leader, self.entry(o.log).term, tip, crew, self.roster(w, o.commit));
                 let kept = if w.has(CrewIsDroppedWithoutRecall) { Duty::EveryVoter } else { o.duty };
                 if hears {
-                    self.commit(Office { duty: crew.map_or(kept, Duty::Crew), ..o }, tip);
+                    self.commit(w, Office { duty: crew.map_or(kept, Duty::Crew), ..o }, tip);
                 }
             }
             Step::AdoptCrew { office } => {
@@ -607,7 +674,7 @@ impl State {
         let last = each(self.confirmed).last().unwrap_or(0);
         // Such a voter could never win with the archive, nor be rebuilt from.
         let is_stranded = |voter: &Voter| {
-            let voters = self.roster(w, voter.commit).voters();
+            let voters = self.roster(w, voter.commit).voters() | self.newcomers(w, voter.log, voter.commit);
             self.open_crews(voter.log).any(|it| {
                 it.term == self.entry(voter.commit).term && {
                     self.holds(voter.log, self.mark.tip) && !contains(voters, it.members)

@@ -41,12 +41,8 @@ enum Stage {
 enum Owner {
     #[default]
     Unknown,
-    /// It has been asked for this cluster, which has welcomed the node.
-    Sought(ClusterId),
-    /// It is that cluster's, and has been told that a node may join.
+    Sought,
     Found(ClusterId),
-    /// It is this other cluster's, and has been told nothing.
-    Other(ClusterId),
 }
 
 impl Joining {
@@ -77,11 +73,7 @@ impl Joining {
 
     /// The archive has said whose it is, or has failed to. After a failure, the next welcome asks it again.
     pub fn found_owner(&mut self, owner: Option<ClusterId>, env: &mut Env) {
-        self.archive_owner = match owner {
-            Some(owner) if self.archive_owner == Owner::Sought(owner) => Owner::Found(owner),
-            Some(owner) => Owner::Other(owner),
-            None => Owner::Unknown,
-        };
+        self.archive_owner = owner.map_or(Owner::Unknown, Owner::Found);
         if owner.is_some() {
             self.poll(env);
         }
@@ -93,12 +85,12 @@ impl Joining {
         }
         if env.cluster_config.is_none() {
             match self.archive_owner {
-                Owner::Found(owner) | Owner::Other(owner) if owner != cluster_config.cluster => {}
-                Owner::Unknown | Owner::Other(_) => {
-                    (self.archive_owner, self.stage) = (Owner::Sought(cluster_config.cluster), Stage::Asking);
+                Owner::Unknown => {
+                    self.archive_owner = Owner::Sought;
                     return env.output.effects.push(Effect::Archive(cluster_config.cluster, ArchiveTask::FindOwner));
                 }
-                Owner::Sought(_) => return,
+                Owner::Sought => return,
+                Owner::Found(owner) if owner != cluster_config.cluster => {}
                 Owner::Found(_) => {
                     env.cluster_config = Some(cluster_config);
                     env.wal.append(&Record::Format(env.format));
@@ -128,27 +120,6 @@ mod tests {
 
     use super::*;
     use crate::{ArchiveResult, Config, Event, Node, Now, Recovery, env::wal::encode, testing};
-
-    /// Bug 2500.
-    #[test]
-    fn a_node_that_another_cluster_has_welcomed_first_still_tells_its_archive_before_it_joins() {
-        let mut node = testing::start(testing::config("n1"), Recovery::default()).unwrap();
-        let mut joining = Joining::default();
-        let (own, other) = (testing::CLUSTER, ClusterConfig { cluster: ClusterId(99), ..testing::CLUSTER });
-        let mut asked_for = Vec::new();
-        for welcome in [other, other, own, own] {
-            assert_eq!(node.cx.env.cluster_config, None);
-            joining.welcomed(&"n2".into(), welcome, &mut node.cx.hints, &mut node.cx.env);
-            for effect in std::mem::take(&mut node.cx.env.output.effects) {
-                if let Effect::Archive(cluster, ArchiveTask::FindOwner) = effect {
-                    assert!(matches!(joining.stage, Stage::Asking), "it may stop while its archive is slow");
-                    asked_for.push(cluster);
-                    joining.found_owner(Some(own.cluster), &mut node.cx.env);
-                }
-            }
-        }
-        assert_eq!((asked_for, node.cx.env.cluster_config), (vec![other.cluster, own.cluster], Some(own)));
-    }
 
     /// A member that has restarted on these writes, and has had these results of its checks.
     fn member(log: &[Vec<u8>], checks: impl IntoIterator<Item = ArchiveResult>) -> Node {

@@ -97,6 +97,10 @@ impl Consensus {
     pub(super) fn admit_to_being_old(&mut self, env: &mut Env) {
         self.boots.flaw = Flaw::OldCopy;
         env.wal.append(&Record::OldCopy(self.id()));
+        self.unvouch(env);
+    }
+
+    pub fn unvouch(&mut self, env: &mut Env) {
         self.vouching.revoke(env);
         self.step_down_to(self.term());
     }

@@ -79,10 +79,9 @@ impl Consensus {
 
     /// Whether the archive may vote for this winner, given the crews on its record.
     pub fn do_endorsers_meet(&self, crews: &[Crew]) -> bool {
-        let is_met = |crew: &Crew| match () {
-            _ if self.leads_alone() => crew.has(self.id()),
-            _ if self.is_overruled() && !self.is_in_doubt() => crew.members.iter().any(|&member| self.endorses(member)),
-            _ => crew.is_met_by(|voter| self.endorses(voter) || self.is_written_off(voter)),
+        let is_met = |crew: &Crew| match self.leads_alone() {
+            true => crew.has(self.id()),
+            false => crew.is_met_by(|voter| self.endorses(voter) || self.is_written_off(voter)),
         };
         self.backing.is_unopposed || self.do_scribes_meet_crews() || self.open_among(crews).all(is_met)
     }

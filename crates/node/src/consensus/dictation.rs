@@ -52,8 +52,12 @@ impl Consensus {
 
     /// Whether its scribes would stand in for a voter now, and are likely to go on doing so.
     pub fn do_scribes_serve(&self, env: &Env) -> bool {
+        self.may_use_scribes() && self.do_scribes_answer(env)
+    }
+
+    pub(super) fn do_scribes_answer(&self, env: &Env) -> bool {
         let serves = |it: &Scribe| self.contact(it.post).is_none_or(|it| !it.is_absent(env) && !it.resigns);
-        self.may_use_scribes() && self.scribes().iter().all(serves)
+        self.scribes().iter().all(serves)
     }
 
     /// For how long a scribe has not answered this leader. It is the longest time there is for one that has no post, or wants none.

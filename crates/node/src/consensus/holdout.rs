@@ -35,6 +35,10 @@ impl Consensus {
         }
     }
 
+    fn are_unvouched_written_off(&self) -> bool {
+        self.holdout.unvouched.iter().all(|&(voter, _)| self.is_written_off(voter))
+    }
+
     /// This winner's voters do not meet a crew. An unvouched member would, by its vote.
     pub fn note_lack_of_crew(&mut self) {
         self.holdout.crew_lacked_at = Some(self.hard_state().commit);
@@ -49,7 +53,7 @@ impl Consensus {
         let needs_every_vote =
             [self.rival_seen_at, self.holdout.crew_lacked_at].contains(&Some(self.hard_state().commit));
         let is_wanted = (is_archive_failing || needs_every_vote)
-            && !self.is_overruled()
+            && (!self.is_overruled() || !self.are_unvouched_written_off())
             && self.roster.voters.iter().any(is_unvouched)
             && self.vouching.has_full_roster(&self.raw.raft);
         let is_silent = |voter: &&Member| self.silence(voter.replica, env) >= tick * CHECK_QUORUM_TICKS;

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ledger::Invalid;
-use raft::eraftpb::{ConfChange, ConfChangeV2};
+use raft::eraftpb::{ConfChange, ConfChangeV2, Message, MessageType};
 use wire::{Addr, ReplicaId, Roster};
 
 use super::{
@@ -103,11 +103,32 @@ impl Consensus {
         self.leads() && (wait.as_secs() >= 1 || voter != self.id() && is_behind())
     }
 
-    /// The fewest voters whose election can be unanimous. Most of a full roster will do, unless it may have grown since.
-    pub(super) fn least_unanimous_size(&self, env: &Env) -> usize {
-        let (full, size) = (usize::from(env.full_voters()), self.roster.voters.len());
-        let is_most = size < full && 2 * size > full && self.last_roster().voters.len() == size;
-        if is_most { size } else { env.min_voters().into() }
+    /// Works out whose votes make an election unanimous. Most of a full roster will do, with any voter that its log adds to that.
+    pub(super) fn review_electorate(&mut self, env: &Env) {
+        let (least, size) = (usize::from(env.min_voters()), self.roster.voters.len());
+        let is_most = size < least && 2 * size > env.full_voters().into();
+        let voters = if is_most { self.last_roster().voters } else { Vec::new() };
+        let added = voters.into_iter().filter(|it| !self.roster.voters.contains(it));
+        self.vouching.newcomers = added.map(|it| it.replica.0).collect();
+        self.vouching.full_size = if is_most { size } else { least };
+    }
+
+    /// Raft asks only the voters that it has applied. A newcomer that has rebooted would follow no winner that had not asked it too.
+    pub(super) fn ask_newcomers(&self, messages: &mut Vec<Message>) {
+        let is_ballot =
+            |it: &&Message| matches!(it.msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote);
+        if !self.vouching.newcomers.is_empty()
+            && let Some(ballot) = messages.iter().rfind(is_ballot).cloned()
+        {
+            let unasked = self.vouching.newcomers.iter().filter(|&&it| it != ballot.to);
+            messages.extend(unasked.map(|&to| Message { to, ..ballot.clone() }));
+        }
+    }
+
+    /// Whether it is a founder that is still alone, and must not yet add a member. `replica::set::refounding` says why.
+    pub fn awaits_claim(&self, env: &Env) -> bool {
+        let is_alone = self.raw.raft.prs().is_singleton() && env.min_voters() > 1;
+        is_alone && !env.is_founding_settled && self.last_roster().members().count() == 1
     }
 
     pub fn can_change_roster(&self) -> bool {

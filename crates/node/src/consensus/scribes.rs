@@ -2,7 +2,7 @@
 //! and each keeps only a page. This file has the rules by which they count, and `dictation` talks to them.
 //!
 //! **Invariant:** while scribes *bind* a log, a commit or an election that lacks a voter has all three of them, or else two of them and
-//! the archive, a crew or an overruling. So it shares two with any that has all three, and at most one of those has forgotten anything.
+//! the archive or a crew. So it shares two with any that has all three, and at most one of those has forgotten anything.
 //!
 //! An entry enlists them, and another dismisses them. They bind from the moment that a log has the first, until the second is known to
 //! be committed. They stand in only while the first is known to be committed, and the log lacks the second. So whoever has used them
@@ -65,10 +65,14 @@ impl Consensus {
     }
 
     /// The same for a leader. A group that may be all old copies needs the archive to show otherwise, and one that serves on an
-    /// operator's word may have gone on without its scribes. With five voters, two of the scribes might be harmed.
+    /// operator's word may have gone on without its scribes.
     pub(super) fn may_use_scribes(&self) -> bool {
-        let is_three = self.roster.old_voters().len() == SCRIBES && self.roster.new_voters().count() == SCRIBES;
-        is_three && !self.is_in_doubt() && !self.is_overruled() && !self.leads_alone() && self.has_scribes()
+        !self.is_in_doubt() && !self.is_overruled() && !self.leads_alone() && self.fits_scribes()
+    }
+
+    /// Whether it has scribes, and three voters. With five, two of the scribes might be harmed.
+    pub(super) fn fits_scribes(&self) -> bool {
+        self.roster.old_voters().len() == SCRIBES && self.roster.new_voters().count() == SCRIBES && self.has_scribes()
     }
 
     /// Whether it may enlist or dismiss scribes. Its successor would know nothing of a bypass that is still owed.
@@ -101,7 +105,7 @@ impl Consensus {
     }
 
     /// The last entry of this term that so many of the scribes have taken. It is unbounded if no scribes bind this log.
-    fn last_taken_by(&self, count: usize) -> u64 {
+    pub(super) fn last_taken_by(&self, count: usize) -> u64 {
         let scribes = self.scribes();
         if count == 0 || scribes.is_empty() {
             return u64::MAX;
@@ -127,7 +131,7 @@ impl Consensus {
     }
 
     /// How many of its scribes have promised this winner their terms and endorse its log, and how many have a tip that it lacks.
-    fn count_scribes(&self) -> (usize, usize) {
+    pub(super) fn count_scribes(&self) -> (usize, usize) {
         let scribes = self.scribes();
         let count = |verdict| {
             scribes.iter().filter(|it| self.contact(it.post).is_some_and(|it| it.endorses == Some(verdict))).count()

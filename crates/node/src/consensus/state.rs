@@ -168,8 +168,8 @@ pub(crate) enum Need {
     /// It follows plain Raft, since its shard stops for good.
     #[default]
     Nothing,
-    /// An operator has overruled it. That waives the archive, and not the two scribes that go with a mark.
-    Scribes,
+    /// An operator has overruled it. That [waives](super::waiver) the archive, and no voter that is kept.
+    Waiver,
     Backing,
 }
 

@@ -52,7 +52,7 @@ impl Consensus {
         }
         self.report_absences(env);
         self.watch_disk(env);
-        self.vouching.full_size = self.least_unanimous_size(env);
+        self.review_electorate(env);
         let may_campaign = self.vouching.may_campaign(&self.raw.raft)
             && !self.would_lead_unsynced()
             && !self.has_short_log()

@@ -11,7 +11,7 @@
 //!
 //! That argument needs a full roster. The first group grows from one voter, and an old copy of a short roster may
 //! hold nobody who remembers what a longer one committed. So a short roster is unanimous only if it is most of a full
-//! one, and the candidate's log has no longer one. `replica::set::refounding` sees to a founder that is still alone.
+//! one, and any voter that the candidate's log adds has agreed too. `replica::set::refounding` sees to a founder that is still alone.
 //!
 //! It also needs every voter to have been there all along. A node that has slept through a merge or a move keeps a
 //! roster that its group has left behind, and the fault model no longer bounds the harm to those disks. So **a replica
@@ -77,6 +77,8 @@ pub(super) struct Vouching {
     run: u64,
     /// How many voters a full roster has.
     pub full_size: usize,
+    /// The voters that its log adds to a short roster.
+    pub newcomers: Vec<u64>,
     /// Whether it takes only a unanimous election, though it may be vouched for. `holdout` says when.
     pub holds_out: bool,
     /// The voter without which an election still counts as unanimous.
@@ -131,6 +133,7 @@ impl Vouching {
             outright_votes: Vec::new(),
             run,
             full_size,
+            newcomers: Vec::new(),
             holds_out: false,
             exempt: None,
             last_request: None,
@@ -278,7 +281,8 @@ impl Vouching {
         let voters = raft.prs().conf().voters().ids();
         let is_exempt = |voter| self.exempt == Some(ReplicaId(voter));
         self.poll.lacks_voter = !voters.iter().all(agrees);
-        self.poll.unanimous = voters.iter().all(|it| agrees(it) || is_exempt(it)) && self.has_full_roster(raft);
+        let mut electorate = voters.iter().chain(self.newcomers.iter().copied());
+        self.poll.unanimous = electorate.all(|it| agrees(it) || is_exempt(it)) && self.has_full_roster(raft);
         if self.poll.unanimous {
             Verdict::StepAll(self.poll.grants.iter().map(|(grant, _)| grant.clone()).collect())
         } else if self.is_vouched() && envelope.vouched && !self.holds_out {

@@ -34,6 +34,8 @@ pub(crate) struct Env {
     pub chosen_replicas: Option<u8>,
     /// Whether any policy has ever named a number of replicas.
     pub may_have_resized: bool,
+    /// Whether the archive has said which boot has claimed the founding. Only a founder that is still alone asks.
+    pub is_founding_settled: bool,
     /// The latest that the cluster is known to write. Nothing may be written that a build with only this one cannot read.
     pub format: Format,
     /// Whether callers need tokens, which may be revoked.
@@ -92,6 +94,7 @@ impl Env {
             cluster_config,
             chosen_replicas: None,
             may_have_resized: false,
+            is_founding_settled: false,
             now,
             wal,
             kept_log: Share::default(),

@@ -227,7 +227,10 @@ impl Repair {
             self.next_attempt = cx.net.env.now + REPAIR_RETRY_INTERVAL;
             invite(group, cx.net.env);
         }
-        if !group.consensus.can_change_roster() || must_keep_first_members(group) {
+        // A founder looks for nodes while it claims its founding, and keeps their answers until it has.
+        let awaits_claim = group.consensus.awaits_claim(cx.net.env);
+        if !group.consensus.can_change_roster() || must_keep_first_members(group) || awaits_claim && self.is_choosing()
+        {
             return;
         }
         let has_ended = |it: &mut Move| !group.consensus.roster().learners.contains(&it.to);
@@ -239,6 +242,7 @@ impl Repair {
         }
         if let Some((mut roster, reason)) = self.next_roster(may_retry, group, cx)
             && group.consensus.keeps_crew(&roster)
+            && !awaits_claim
         {
             roster.version += 1;
             self.survey = None;

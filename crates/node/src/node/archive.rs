@@ -44,7 +44,7 @@ impl Node {
             ArchiveResult::KeptLease(_) if self.awaits_inheritance() => {}
             ArchiveResult::KeptLease(lease) => self.cx.lease.recall(lease),
             ArchiveResult::Foreign(reason) => self.cx.archive.found_foreign(reason, &self.cx.env),
-            ArchiveResult::Joiner(found) => self.refounding.answered(found, &mut self.replicas, &self.cx.env),
+            ArchiveResult::Founding(found) => self.refounding.answered(found, &mut self.replicas, &mut self.cx.env),
             ArchiveResult::Owner(owner) => {
                 self.cx.archive.found_owner(owner);
                 self.joining.found_owner(owner, &mut self.cx.env)

@@ -137,7 +137,6 @@ impl Node {
                     self.cx.overlay.lengthen(envelope).into_iter().for_each(|it| self.receive_envelope(from, it));
                 }
             }
-            PeerMessage::Join if !self.refounding.may_welcome(&self.replicas, &cx.env) => {}
             PeerMessage::Join => {
                 let Some(cluster_config) = cx.env.cluster_config else { return };
                 cx.env.output.send(from, PeerMessage::Welcome(cluster_config));

@@ -17,7 +17,7 @@ use crate::{
 
 fn trust_everything(node: &mut Node) -> u32 {
     let trust = Trust { prefix: Prefix::ROOT, broken_logs: true, lost: Vec::new() };
-    node.replicas.trust(&trust, &mut node.lost_disks, &mut node.cx.env)
+    node.replicas.trust(&trust, &mut node.lost_disks, &mut node.cx)
 }
 
 /// In an earlier boot, so that it starts unvouched.

@@ -84,7 +84,7 @@ impl Node {
                 replica.group.consensus.join_heartbeat();
             }
         }
-        self.refounding.tick(&self.replicas, &mut cx.env);
+        self.refounding.tick(&self.replicas, &cx.hints, &mut cx.env);
         load::probe_links(cx);
         self.other_zones.tick(self.http.connections > 0, &self.replicas, cx);
         self.majorities.tick(self.http.connections > 0, cx);

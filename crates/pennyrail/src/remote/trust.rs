@@ -21,7 +21,8 @@ pub struct Trust {
     // it saves is the rest of the archive's outage, which has not been measured. See
     // journal/bugs/52-a-power-cut-needs-the-archive.md.
     /// Vouch for no disk, but let the shards that wait for the archive serve without it. If their folders are old copies,
-    /// or the shard was rebuilt without them less than a lease ago and they cannot reach the fence, balances can then be spent twice
+    /// or the shard was rebuilt without them less than a lease ago and they cannot reach the fence, balances can then be spent twice.
+    /// A shard that lacks a replica also needs `--lost`
     #[arg(long)]
     without_archive: bool,
     // This lets a shard serve again whose logs were torn, and whose other disk is gone. It is off because nothing can
@@ -38,13 +39,21 @@ impl Action for Trust {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let named = Vec::from_iter(self.lost.iter().map(|name| name.trim().to_owned()));
         let Trusted { nodes: answers, lost } = match self.without_archive {
-            true => Trusted { nodes: client.trust_without_archive(self.prefix).await?, ..Trusted::default() },
+            true if named.is_empty() => {
+                Trusted { nodes: client.trust_without_archive(self.prefix).await?, ..Trusted::default() }
+            }
+            true => {
+                let lost = client.give_up_for_overruling(self.prefix, &named).await?;
+                Trusted { nodes: client.trust_without_archive(self.prefix).await?, lost }
+            }
             false => client.trust(self.prefix, &named, self.broken_logs).await?,
         };
         // Some node is dead, or there would be no need of trust. But if none has done as asked, the command has failed.
         let errors = Vec::from_iter(answers.iter().filter_map(|(_, answer)| answer.as_ref().err()));
         let clearest = errors.iter().min_by_key(|error| matches!(error, Error::Unknown(_)));
-        if let Some(&error) = clearest.filter(|_| errors.len() == answers.len()) {
+        let is_refused =
+            |error: &Error| matches!(error, Error::Conflict(_)) && !answers.iter().any(|it| matches!(it.1, Ok(1..)));
+        if let Some(&error) = clearest.filter(|it| errors.len() == answers.len() || lost.is_empty() && is_refused(it)) {
             return Err(error.clone().into());
         }
         let (mut lines, mut nodes) = (Vec::new(), Vec::new());

@@ -108,22 +108,11 @@ fn members_that_start_while_no_archive_answers_take_replicas_only_once_they_have
 }
 
 #[test]
-fn nodes_that_have_served_without_sharing_the_archive_say_so_and_nothing_is_forgotten() {
-    assert_nothing_is_forgotten_without_a_shared_archive(true);
-}
-
-/// On busy cores a follower may be killed before the first election, and the other two then sometimes elect nobody.
-#[test]
-#[ignore = "long"]
-fn known_bug_2504_nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
-    use crate::known_bugs::may_fail_with;
-    may_fail_with("it never happened", || {
-        may_fail_with("NoOwner", || assert_nothing_is_forgotten_without_a_shared_archive(false))
-    });
-}
-
-fn assert_nothing_is_forgotten_without_a_shared_archive(awaits_a_leader: bool) {
+fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
     let mut bench = Bench::start(3);
+    // If n2 and n3 outlived n1, they would record it as out. The shard would then wait for n2, which is killed below (bug 2504).
+    bench.await_every_replica();
+    [1, 2, 0].into_iter().for_each(|node| bench.cluster.nodes[node].pause().unwrap());
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
     for (index, node) in bench.cluster.nodes.iter_mut().enumerate() {
         let flag = node.command.iter().position(|word| word == "--archive").unwrap();
@@ -135,11 +124,6 @@ fn assert_nothing_is_forgotten_without_a_shared_archive(awaits_a_leader: bool) {
         eventually(|| {
             fs::read_to_string(&node.log).unwrap().contains("a folder that all the machines share").then_some(())
         });
-    }
-
-    if awaits_a_leader {
-        bench.runtime.block_on(bench.client.account(wallet())).unwrap();
-        bench.await_every_replica();
     }
 
     // The founder does find the archive, and must still not write to it. It leads, since no other node finds that.
@@ -162,6 +146,7 @@ fn assert_nothing_is_forgotten_without_a_shared_archive(awaits_a_leader: bool) {
     }
     let is_forgotten = |status: &NodeStatus| status.replicas.iter().all(|replica| replica.records == 0);
     eventually(|| Some(bench.cluster.statuses()).filter(|all| all.len() == 3 && all.iter().all(is_forgotten)));
+    bench.await_every_replica();
     bench.cluster.nodes[0].kill();
     let page = bench.runtime.block_on(bench.client.statement(wallet(), 100, None)).unwrap().unwrap();
     assert!(page.entries.iter().map(|record| record.entry().unwrap().balance).eq((1..=20).rev()));

@@ -125,7 +125,8 @@ fn the_pair_that_a_rebuild_has_done_without_is_not_let_serve_without_the_archive
     pair.iter().for_each(|&node| bench.cluster.nodes[node].resume().unwrap());
 
     eventually(|| {
-        let said = String::from_utf8(bench.trust(&["--without-archive"]).stdout).unwrap();
+        let output = bench.trust(&["--without-archive"]);
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(!said.contains("1 replica may now serve"), "{said}");
         said.contains("has gone on without it").then_some(())
     });

@@ -345,6 +345,35 @@ fn a_founder_that_has_rebooted_before_others_joined_needs_no_trust() {
     expect(&bench, &["too_few_nodes"]);
 }
 
+/// Bug 2540. Two machines have booted one image of the founder's folder, and have both found the founding unclaimed. The other is joined first.
+#[test]
+fn nor_does_a_founder_grow_once_another_boot_of_its_folder_has() {
+    let (bench, _founder) = reboot_a_founder(false);
+    expect(&bench, &["too_few_nodes"]);
+    let (archive, data) = (bench.dir.path().join("archive"), bench.dir.path().join("joiner"));
+    fs::write(archive.join("leases/joined"), "0123456789abcdef\n").unwrap();
+    let (port, _reservation) = server::local::reserve_any(2).unwrap();
+    let [addr, http] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
+    let mut joiner = Command::new(PROGRAM);
+    joiner.args([
+        "node",
+        "--machine",
+        "other",
+        "--listen",
+        &addr,
+        "--http",
+        &http,
+        "--join",
+        bench.cluster.nodes[0].addr.as_str(),
+    ]);
+    let _joiner = Running::spawn(joiner.arg("--data").arg(data).arg("--archive").arg(archive).stderr(Stdio::null()));
+    let founder = eventually(|| {
+        let replica = bench.cluster.nodes[0].remote().status().ok()?.replicas.pop()?;
+        (!replica.vouched || replica.roster.members().count() > 1).then_some(replica)
+    });
+    assert_eq!(founder.roster.members().count(), 1, "both boots have taken in other nodes");
+}
+
 #[test]
 fn it_asks_for_trust_when_a_founder_is_alone_though_another_node_may_have_joined() {
     let joined = |nodes| Bench::start(nodes).dir.path().join("archive/leases/joined").exists();

@@ -66,7 +66,7 @@ impl Gate {
                     ArchiveResult::StoreTime { since, .. } => ArchiveResult::StoreTime { since, shown: None },
                     kept @ (ArchiveResult::KeptLease(_) | ArchiveResult::FirstStart(_)) => kept,
                     ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
-                    ArchiveResult::Joiner(_) => ArchiveResult::Joiner(None),
+                    ArchiveResult::Founding(_) => ArchiveResult::Founding(None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),
                     ArchiveResult::LogMarkRead(office, _) | ArchiveResult::LogMarkRuined(office, ..) => {

@@ -24,7 +24,7 @@ use ledger::{
     Bookmark, Errand, Excerpt, FeedAnswer, FileId, FindAnswer, Key, Place, Prefix, Query, Replay, Timestamp, Wanted,
 };
 use monitor::LogMarkOutcome;
-use node::{ArchiveResult, ArchiveTask, Event, LogEnd};
+use node::{ArchiveResult, ArchiveTask, Event, Founding, LogEnd};
 use tokio::{
     runtime::{Builder, Runtime},
     sync::{Notify, OnceCell, watch},
@@ -508,16 +508,20 @@ impl Store {
                 let find = async { self.archive(cluster)?.rebuilds().await };
                 ArchiveResult::Rebuilds { since, found: self.within(TASK_TIMEOUT, find).await.ok() }
             }
-            ArchiveTask::FindJoiner => {
-                let find = async {
+            ArchiveTask::FindClaim | ArchiveTask::ClaimFounding(_) => {
+                let ask = async {
                     let archive = self.archive(cluster)?;
                     archive.verify().await?;
-                    archive.is_unjoined().await.map(|is_unjoined| !is_unjoined)
+                    Ok(match task {
+                        ArchiveTask::ClaimFounding(boot) if archive.claim_founding(boot).await? => Founding::Claimed,
+                        ArchiveTask::FindClaim if archive.is_founding_unclaimed().await? => Founding::Unclaimed,
+                        _ => Founding::Taken,
+                    })
                 };
-                ArchiveResult::Joiner(self.within(TASK_TIMEOUT, find).await.ok())
+                ArchiveResult::Founding(self.within(TASK_TIMEOUT, ask).await.ok())
             }
             ArchiveTask::FindOwner => {
-                let find = async { self.welcoming(cluster)?.admit().await };
+                let find = async { self.welcoming(cluster)?.owner().await };
                 ArchiveResult::Owner(self.report(find.await).ok().map(ClusterId))
             }
             ArchiveTask::Write { files, mark, .. } => {

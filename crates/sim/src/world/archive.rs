@@ -11,7 +11,7 @@ use ledger::{
     ArchiveMark, Contents, Day, Excerpt, FileId, GroupId, MarkQuery, Query, Rejection, Row, Rows, Terms, Transfer,
     Wanted,
 };
-use node::{ArchiveResult, ArchiveTask, Event};
+use node::{ArchiveResult, ArchiveTask, Event, Founding};
 use rand::{Rng, rngs::SmallRng};
 use wire::{BackupName, LogMark, Manifest, PartId};
 
@@ -121,7 +121,18 @@ impl World {
     }
 
     pub(super) fn start_archive_task(&mut self, node: usize, task: ArchiveTask) {
+        // Every run makes this claim, so a store that has no fault answers it at once, and no seed's course depends on it.
+        if let ArchiveTask::ClaimFounding(boot) = task
+            && self.archive_trouble(node, &task).is_none()
+        {
+            let result = ArchiveResult::Founding(Some(self.claim_founding(boot)));
+            return self.hosts[node].tell(self.now, Event::Archive(result));
+        }
         self.start_archive_request(node, ArchiveRequest { task, part: 0, times_out: false });
+    }
+
+    fn claim_founding(&mut self, boot: wire::Boot) -> Founding {
+        if *self.founding_boot.get_or_insert(boot) == boot { Founding::Claimed } else { Founding::Taken }
     }
 
     fn start_archive_request(&mut self, node: usize, mut request: ArchiveRequest) {
@@ -204,11 +215,13 @@ impl World {
             ArchiveTask::FindRebuilds { since } => {
                 ArchiveResult::Rebuilds { since, found: result.is_ok().then(|| self.leases.rebuilds()) }
             }
-            ArchiveTask::FindOwner => {
-                self.may_be_joined |= result.is_ok();
-                ArchiveResult::Owner(result.is_ok().then_some(self.cluster))
+            ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
+            ArchiveTask::FindClaim => ArchiveResult::Founding(
+                result.ok().map(|()| self.founding_boot.map_or(Founding::Unclaimed, |_| Founding::Taken)),
+            ),
+            ArchiveTask::ClaimFounding(boot) => {
+                ArchiveResult::Founding(result.ok().map(|()| self.claim_founding(boot)))
             }
-            ArchiveTask::FindJoiner => ArchiveResult::Joiner(result.is_ok().then_some(self.may_be_joined)),
             // A reverted machine draws the same names again. The real store refuses one that is taken by other contents.
             ArchiveTask::Write { files, .. }
                 if (self.invariants.are_void || self.harm.was_reverted(node))
@@ -371,7 +384,8 @@ impl World {
         match task {
             ArchiveTask::Check
             | ArchiveTask::FindOwner
-            | ArchiveTask::FindJoiner
+            | ArchiveTask::FindClaim
+            | ArchiveTask::ClaimFounding(_)
             | ArchiveTask::LookAtFence { .. }
             | ArchiveTask::WriteMark { .. }
             | ArchiveTask::ReadMarks(..)
@@ -405,7 +419,8 @@ impl World {
             ArchiveTask::LookAtFence { .. }
                 | ArchiveTask::KeepAtFence(_)
                 | ArchiveTask::FindRebuilds { .. }
-                | ArchiveTask::FindJoiner
+                | ArchiveTask::FindClaim
+                | ArchiveTask::ClaimFounding(_)
         ) {
             &mut self.leases.rng
         } else if matches!(
@@ -453,7 +468,8 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
         ArchiveTask::RecordRebuilds(_) => ArchiveResult::RebuildsRecorded(Err(fenced())),
         ArchiveTask::FindOwner
-        | ArchiveTask::FindJoiner
+        | ArchiveTask::FindClaim
+        | ArchiveTask::ClaimFounding(_)
         | ArchiveTask::FindRebuilds { .. }
         | ArchiveTask::ReadMarks(..)
         | ArchiveTask::ReadLogMark(_)

@@ -144,8 +144,8 @@ pub struct World {
     pub fence_refuses_revocations: bool,
     /// None once they are [discarded](World::discard_log_marks).
     log_marks: Option<BTreeMap<ledger::GroupId, wire::LogMark>>,
-    /// Whether the archive has let any node join the founder.
-    may_be_joined: bool,
+    /// The boot of the founder that has claimed the founding.
+    founding_boot: Option<wire::Boot>,
     /// The groups whose newest log mark cannot be decoded.
     damaged_log_marks: Vec<ledger::GroupId>,
     /// Whether the write of a log mark may fail, and take effect all the same.
@@ -235,7 +235,7 @@ impl World {
             revocations: None,
             fence_refuses_revocations: false,
             log_marks: Some(BTreeMap::new()),
-            may_be_joined: false,
+            founding_boot: None,
             damaged_log_marks: Vec::new(),
             may_failed_marks_land: true,
             may_overrulings_fail: false,

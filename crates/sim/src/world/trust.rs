@@ -1,20 +1,41 @@
 //! The operator's `trust`, and the return of a disk that it has given up.
 
+use std::time::Duration;
+
 use client::{Ask, Revival};
 use ledger::Prefix;
-use wire::Trust;
+use wire::{Member, NodeStatus, ReplicaStatus, Trust};
 
 use super::{Party, World};
 use crate::Failure;
 
 impl World {
+    fn statuses(&self) -> Vec<NodeStatus> {
+        self.hosts.iter().flat_map(|host| &host.process).map(|it| it.node.status()).collect()
+    }
+
     /// Tells one node to trust its replicas, even those that the command would leave alone. It gives up the disks that the
     /// command would.
     pub fn trust(&self, node: usize, prefix: Prefix, broken_logs: bool) -> Ask {
-        let running = Vec::from_iter(self.hosts.iter().flat_map(|host| &host.process).map(|it| it.node.status()));
-        let (addr, revivals) = (Party::Node(node).addr(), Revival::all(&running, prefix, broken_logs));
+        let (addr, revivals) = (Party::Node(node).addr(), Revival::all(&self.statuses(), prefix, broken_logs));
         let lost = revivals.into_iter().filter(|it| it.nodes.contains(&addr)).flat_map(|it| it.trust.lost).collect();
         Ask::TrustWithout(addr, Box::new(Trust { prefix, broken_logs, lost }))
+    }
+
+    /// The first step of `trust --without-archive --lost`, for each voter that this node's waiting leaders miss. Unlike the command,
+    /// it also gives up a disk whose node still runs.
+    pub fn give_up_absentees(&mut self, node: usize) -> Result<(), Failure> {
+        let is_missed = |it: &Member, leader: &ReplicaStatus| {
+            leader.missing.contains(&it.replica) && self.replicas(node).iter().any(|own| own.replica == leader.replica)
+        };
+        for Revival { trust, nodes, missing } in Revival::without_archive(&self.statuses(), Prefix::ROOT, is_missed) {
+            for addr in nodes.into_iter().filter(|addr| missing.iter().all(|it| it.addr != *addr)) {
+                let call = self.ask(0, Ask::TrustWithout(addr, trust.clone().into()))?;
+                let deadline = self.now() + Duration::from_secs(1);
+                while self.calls()[call].is_open() && self.step(deadline)? {}
+            }
+        }
+        Ok(())
     }
 
     /// From now on the node stays down once it has stopped on a disk that was given up. Otherwise its operator takes the disk

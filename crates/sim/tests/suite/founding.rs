@@ -11,6 +11,7 @@ use crate::{
     scribes::heal,
 };
 
+const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 fn unplug(world: &mut World, node: usize, damage: Option<Damage>) -> Result<FaultId, Failure> {
@@ -43,6 +44,33 @@ fn a_founder_that_has_rebooted_alone_needs_no_operator() {
 fn nor_does_most_of_a_full_roster() {
     assert_serves_after_a_power_cut_of(2, 3);
     assert_serves_after_a_power_cut_of(3, 5);
+}
+
+/// Bug 2501. The power goes while the last voter's promotion is in the logs, and not every one of them has applied it.
+#[test]
+fn nor_does_a_roster_whose_last_voter_is_being_promoted() {
+    assert_spends_once(|seed| {
+        let nodes = if seed < 14 { 3 } else { 5 };
+        let shape = Shape { replicas: nodes as u8, ..Shape::plain(nodes) };
+        let mut world = World::new(shape, seed, crate::fixtures::trace_level())?;
+        let late = crash(&mut world, nodes - 1)?;
+        world.run_for(2 * SECOND)?;
+        let distance = world.inject(Fault::Distant { node: 0, delay: 30 * MS })?;
+        world.heal(late)?;
+        // The founder proposes the promotion at a tick soon after the newcomer has its copy.
+        let has_copy = (0..20_000).any(|_| {
+            world.run_for(MS).unwrap();
+            world.replicas(nodes - 1).iter().any(|it| it.applied > 0)
+        });
+        assert!(has_copy, "with seed {seed}");
+        world.run_for((seed as u32 % 14 + 1) * 20 * MS)?;
+        let cuts = Vec::from_iter((0..nodes).map(|node| unplug(&mut world, node, None).unwrap()));
+        heal(&mut world, [cuts, vec![distance]].concat()).and_then(|()| world.run_for(5 * SECOND))?;
+        assert!(world.replicas(0)[0].vouched, "with seed {seed} the shard waits for an operator");
+        world = open_account(world);
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve");
+        Ok(world)
+    });
 }
 
 /// Bug 2471. n1 fails once it has acknowledged n2's promotion, and never hears that this is committed. The other two pay.

@@ -14,7 +14,7 @@ use crate::{
     crews::{is_ready, pay_for, records},
     forks::{isolate, pays_within},
     placement::{Cluster, shape},
-    reverted_machines::{self, assert_spends_once, crash, pays, waive},
+    reverted_machines::{self, assert_spends_once, crash, overrule, pays, waive},
     scribes::{cluster, heal, stir},
 };
 
@@ -105,21 +105,23 @@ fn an_old_copy_and_a_laggard_undo_no_payment_of_an_overruled_leader() {
     });
 }
 
-/// `trust --lost` is the way out, as it is beside the archive.
+/// Bug 2420. Of two scribes, one may be restored while the other is away.
 #[test]
-fn an_overruled_leader_needs_two_scribes_or_the_word_that_a_disk_is_lost() {
+fn an_overruled_leader_needs_every_scribe_or_the_word_that_a_disk_is_lost() {
     assert_spends_once(|seed| {
         let (mut world, voters, scribes) = cluster(seed)?;
         world.inject(cut(Parties::NODES))?;
-        [voters[2], scribes[2]].into_iter().try_for_each(|node| crash(&mut world, node).map(drop))?;
-        assert!(!pays(&mut world)?, "a bare majority has confirmed a payment");
+        let cuts = Vec::from_iter(
+            (0..6).map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap()),
+        );
+        heal(&mut world, cuts).and_then(|()| world.run_for(3 * SECOND)).and_then(|()| overrule(&mut world))?;
+        crash(&mut world, voters[seed as usize % 3])?;
+        assert!(pays(&mut world)?, "with seed {seed} three scribes do not stand in");
+        crash(&mut world, scribes[seed as usize / 7])?;
+        assert!(!pays(&mut world)?, "with seed {seed} two scribes have been enough");
+        overrule(&mut world)?;
+        assert!(!pays(&mut world)?, "with seed {seed} an overruling has stood in for a disk that is kept");
         waive(&mut world)?;
-        assert!(pays(&mut world)?, "with seed {seed} the overruled shard does not serve");
-        crash(&mut world, scribes[seed as usize % 2])?;
-        assert!(!pays(&mut world)?, "with seed {seed} one scribe has been enough");
-        for node in [voters[0], voters[1]] {
-            world.ask(0, world.trust(node, Prefix::ROOT, false))?;
-        }
         assert!(pays(&mut world)?, "with seed {seed} the operator has no way out");
         Ok(world)
     });
@@ -247,16 +249,30 @@ fn no_exemption_undoes_a_payment_whatever_came_before_the_power_cut() {
     );
 }
 
-/// Bug 2420. Nothing but n1 and n3 knows of the payment. n1 is then restored with its memory, to before the overruling.
+/// Bug 2420. If n1 and n3 paid, nothing else would know of it. n1 is then restored with its memory, to before the overruling. Under
+/// some seeds the laggard leaves only after the overruling.
 #[test]
-#[should_panic(expected = "a balance was spent twice")]
-fn known_bug_2420_a_restored_machine_undoes_no_payment_of_an_overruled_leader() {
-    let (mut world, [holder, reverted, laggard]) = reverted_machines::cluster(0);
-    world.may_failed_marks_land = false;
-    let outage = [world.inject(cut(Parties::NODES)).unwrap(), isolate(&mut world, laggard)];
-    assert!(!pays(&mut world).unwrap() && waive(&mut world).and_then(|()| pays(&mut world)).unwrap());
-    world.allow_forks();
-    crash(&mut world, holder).and_then(|_| world.revert_machine(reverted, reverted_machines::cluster(0).0)).unwrap();
-    heal(&mut world, outage).and_then(|()| pays(&mut world)).unwrap();
-    assert!(!reverted_machines::has_spent_twice(&world), "a balance was spent twice");
+fn a_restored_machine_undoes_no_payment_of_an_overruled_leader() {
+    assert_spends_once(|seed| {
+        let (mut world, [holder, reverted, laggard]) = reverted_machines::cluster(seed);
+        world.may_failed_marks_land = false;
+        let mut outage = vec![world.inject(cut(Parties::NODES))?];
+        if seed >= 10 {
+            let cuts = [0, 1, 2].map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: None }));
+            heal(&mut world, cuts.map(Result::unwrap)).and_then(|()| world.run_for(3 * SECOND))?;
+            overrule(&mut world)?;
+            assert!(pays(&mut world)?, "with seed {seed} a whole shard does not serve though it is overruled");
+        }
+        outage.push(isolate(&mut world, laggard));
+        pays(&mut world).and_then(|_| overrule(&mut world))?;
+        let has_paid = pays(&mut world)?;
+        world.allow_forks();
+        let absence = crash(&mut world, holder)?;
+        world.revert_machine(reverted, reverted_machines::cluster(seed).0)?;
+        heal(&mut world, outage).and_then(|()| pays(&mut world))?;
+        assert!(reverted_machines::has_spent_twice(&world) || !has_paid, "with seed {seed} a bare majority has paid");
+        world.heal(absence).and_then(|()| world.run_for(5 * SECOND))?;
+        assert!(reverted_machines::has_spent_twice(&world) || pays(&mut world)?, "with seed {seed} the shard waits");
+        Ok(world)
+    });
 }

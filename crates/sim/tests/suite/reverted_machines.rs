@@ -318,7 +318,10 @@ fn a_shard_without_a_voter_and_its_archive_waits_until_either_returns_or_it_is_o
         match seed % 3 {
             0 => world.heal(outage)?,
             1 => world.heal(absence)?,
-            _ => _ = world.ask(0, Ask::TrustWithoutArchive(Party::Node(winner).addr(), Prefix::ROOT))?,
+            _ => {
+                world.give_up_absentees(winner)?;
+                world.ask(0, Ask::TrustWithoutArchive(Party::Node(winner).addr(), Prefix::ROOT))?;
+            }
         }
         assert!(pays_within(1500 * MS, &mut world), "with seed {seed} the shard does not serve again");
         Ok(world)
@@ -340,8 +343,14 @@ pub fn crash(world: &mut World, node: usize) -> Result<FaultId, Failure> {
     world.inject(Fault::Crash { node, loses_power: false, damage: None })
 }
 
-/// Gives `trust --without-archive` to the nodes that are running.
+/// [Overrules](overrule), with `--lost` for each voter that a leader misses.
 pub fn waive(world: &mut World) -> Result<(), Failure> {
+    Vec::from_iter(world.nodes()).into_iter().try_for_each(|node| world.give_up_absentees(node))?;
+    overrule(world)
+}
+
+/// Gives `trust --without-archive` to the nodes that are running.
+pub fn overrule(world: &mut World) -> Result<(), Failure> {
     for node in Vec::from_iter(world.nodes().filter(|&node| !world.replicas(node).is_empty())) {
         world.ask(0, Ask::TrustWithoutArchive(Party::Node(node).addr(), Prefix::ROOT))?;
     }

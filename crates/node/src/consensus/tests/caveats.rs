@@ -10,16 +10,16 @@ use crate::{consensus::*, env::wal::Wal, testing};
 const CONTEXTS: [&str; 5] = ["", "!", "~", "?", "?~"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Candidate {
+pub(super) enum Candidate {
     Outright,
     Provisional,
     Deferred,
 }
 
-fn campaign(candidate: Candidate, replicas: usize) -> (Consensus, Env) {
-    let cluster_config = Some(ClusterConfig::new(ClusterId(0), replicas as u8, 0));
+pub(super) fn campaign(candidate: Candidate, roster: Roster) -> (Consensus, Env) {
+    let cluster_config = Some(ClusterConfig::new(ClusterId(0), roster.members().count() as u8, 0));
     let mut env = Env::new(testing::config("n"), testing::IDENTITY, cluster_config, Wal::new(0, 1), Duration::ZERO);
-    let (roster, (hard_state, entries, boots)) = (Roster::of((0..replicas).map(member).collect()), Default::default());
+    let (hard_state, entries, boots) = Default::default();
     let start = Start {
         group: ledger::GroupId(1),
         base: GENESIS,
@@ -43,7 +43,7 @@ fn campaign(candidate: Candidate, replicas: usize) -> (Consensus, Env) {
     (consensus, env)
 }
 
-fn vote(consensus: &mut Consensus, voter: usize, context: &'static str, env: &mut Env) {
+pub(super) fn vote(consensus: &mut Consensus, voter: usize, context: &'static str, env: &mut Env) {
     let (from, to, term) = (member(voter).replica.0, consensus.id().0, consensus.term());
     let request = Message { msg_type: MessageType::MsgRequestVote, ..Message::default() };
     let mut asked = codec::encode(&request);
@@ -61,7 +61,7 @@ fn a_deferred_doubt_is_dropped_only_by_a_quorum_that_is_vouched_for_outright_and
     for replicas in [3, 5] {
         for candidate in [Candidate::Outright, Candidate::Provisional, Candidate::Deferred] {
             for order in 0..CONTEXTS.len().pow(replicas as u32 - 1) {
-                let (mut consensus, mut env) = campaign(candidate, replicas);
+                let (mut consensus, mut env) = campaign(candidate, Roster::of((0..replicas).map(member).collect()));
                 let mut votes = Vec::new();
                 for voter in 1..replicas {
                     votes.push(CONTEXTS[order / CONTEXTS.len().pow(voter as u32 - 1) % CONTEXTS.len()]);

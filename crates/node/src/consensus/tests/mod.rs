@@ -4,4 +4,5 @@ mod boots;
 mod campaigns;
 mod caveats;
 mod elections;
+mod growth;
 mod interleavings;

@@ -129,7 +129,7 @@ impl StandIn {
             || comparison == Comparison::Behind && !may_store && consensus.has_archives_vote();
         let need = match () {
             _ if is_condemned => Need::Nothing,
-            _ if is_waived => Need::Scribes,
+            _ if is_waived => Need::Waiver,
             _ => Need::Backing,
         };
         if !std::mem::replace(&mut self.has_won, true) {
@@ -184,7 +184,7 @@ impl StandIn {
         self.latest.as_ref()?.as_ref()
     }
 
-    /// Whether a majority goes on alone. That takes an operator's word, which a majority has logged, and an archive that is away.
+    /// Whether it does without the archive. That takes an operator's word, which a majority has logged, and an archive that is away.
     fn is_waived(&self, group: &Group) -> bool {
         let consensus = &group.consensus;
         self.is_away && consensus.is_overruled() && !consensus.is_in_doubt() && !consensus.leads_alone()
@@ -224,7 +224,7 @@ impl StandIn {
         let is_lacked = |voter: &Member| consensus.counts_on(voter.replica) && consensus.misses(voter.replica, env);
         let lacks_voter = || consensus.roster().voters.iter().any(is_lacked) && !consensus.do_scribes_serve(env);
         consensus.leads()
-            && !self.is_waived(group)
+            && (!self.is_waived(group) || !consensus.unwaived_absentees(env).is_empty())
             && (self.is_stalled(env) && (is_withheld || self.failing_since.is_some())
                 || is_archive_failing && (is_withheld || lacks_voter()))
     }

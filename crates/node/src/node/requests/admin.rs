@@ -45,7 +45,7 @@ impl Node {
             AdminOp::Salvage(step) => self.take_salvage_step(token, *step),
             AdminOp::MayTrust => Answer::Trusted(0),
             AdminOp::TrustWithout(trust) => {
-                Answer::Trusted(self.replicas.trust(&trust, &mut self.lost_disks, &mut self.cx.env))
+                Answer::Trusted(self.replicas.trust(&trust, &mut self.lost_disks, &mut self.cx))
             }
             AdminOp::TrustWithoutArchive(_) if self.cx.lease.is_denied() => Answer::Conflict(NO_LEASE.into()),
             AdminOp::TrustWithoutArchive(prefix) => {

@@ -12,13 +12,15 @@ use wire::{Answer, Member, ReplicaId};
 
 use super::Replicas;
 use crate::{
+    consensus::Consensus,
     context::{Context, rebuilds::Suspicion},
     env::{Env, output::Caller, wal::Caveat},
     group::Group,
     replica::Replica,
 };
 
-const LEAD_LOST: &str = "a shard lost its leader before the other replicas had heard of this; run the command again";
+const LEAD_LOST: &str =
+    "a shard lost its leader or a replica before the other replicas had heard of this; run the command again";
 
 #[derive(Default)]
 pub(crate) struct Overrulings {
@@ -42,25 +44,30 @@ impl Overrulings {
 
     /// Overrules the leaders under `prefix` that are in doubt, or wait for the archive to stand in for a voter.
     fn begin(&mut self, caller: Caller, prefix: Prefix, replicas: &mut Replicas, cx: &mut Context) {
-        let (mut counted, env) = (Vec::new(), &mut cx.env);
+        let mut counted = Vec::new();
         let is_meant = |it: &Group| {
             it.consensus.leads()
                 && !it.consensus.leads_alone()
                 && prefix.contains(it.shard.anchor().0)
                 && !it.shard.is_outdated()
         };
-        for Replica { group, stand_in, .. } in replicas.values_mut().filter(|it| is_meant(&it.group)) {
-            let (is_blocked, consensus) =
-                (stand_in.is_blocked(group, cx.archive.is_failing(), env), &mut group.consensus);
-            if (consensus.is_in_doubt() || is_blocked) && !consensus.lacks_scribes() {
-                stand_in.hear_that_archive_is_away();
-                consensus.settle_doubt(Caveat::Overruled, env);
+        let mut refusal = None;
+        for replica in replicas.values_mut().filter(|it| is_meant(&it.group)) {
+            let (awaits_archive, consensus) = (replica.awaits_archive(cx), &mut replica.group.consensus);
+            if let Some(reason) = lack_of_voters(consensus, &cx.env).filter(|_| awaits_archive) {
+                refusal = Some(reason);
+            } else if awaits_archive && !consensus.lacks_scribes() {
+                replica.stand_in.hear_that_archive_is_away();
+                consensus.settle_doubt(Caveat::Overruled, &mut cx.env);
                 let overruling = Overruling { term: consensus.term(), after: consensus.last_index() };
                 self.unconfirmed.insert(consensus.id(), overruling);
             }
             counted.extend(Some(consensus.id()).filter(|id| self.unconfirmed.contains_key(id)));
         }
-        self.callers.push((caller, counted));
+        match refusal {
+            Some(reason) => cx.env.output.answer_in_any_state(caller, Answer::Conflict(reason)),
+            None => self.callers.push((caller, counted)),
+        }
     }
 
     /// Sends each overruling to the voters with an empty entry, and answers the callers that need wait no longer.
@@ -81,6 +88,10 @@ impl Overrulings {
                 lost.extend(Some(*id).filter(|id| replicas.get_mut(id).is_some()));
                 return false;
             };
+            if lack_of_voters(&group.consensus, env).is_some() {
+                lost.push(*id);
+                return false;
+            }
             if group.consensus.last_index() == overruling.after && group.consensus.can_propose() {
                 group.consensus.propose(&[]);
             }
@@ -105,4 +116,21 @@ impl Overruling {
         };
         group.consensus.applicable() > self.after && !group.consensus.roster().voters.iter().any(is_awaited)
     }
+}
+
+impl Replica {
+    pub(super) fn awaits_archive(&self, cx: &Context) -> bool {
+        self.group.consensus.is_in_doubt() || self.stand_in.is_blocked(&self.group, cx.archive.is_failing(), &cx.env)
+    }
+}
+
+/// Why an overruling would not let this leader serve, if that is for want of voters.
+fn lack_of_voters(consensus: &Consensus, env: &Env) -> Option<String> {
+    let names = Vec::from_iter(consensus.unwaived_absentees(env).into_iter().map(|voter| &*voter.name)).join(",");
+    (!names.is_empty()).then(|| {
+        format!(
+            "a shard that lacks its replica on {names} was passed over, since nothing would tell that replica of its payments. \
+             Bring that back, or the archive. Or stop it for good, and give up its disk with `--lost {names}`"
+        )
+    })
 }

@@ -1,64 +1,50 @@
-//! Lets a founder that has rebooted go on with no operator, if no other node has ever joined it.
+//! Lets only one boot of a founder's folder go on from being alone, and lets a founder that has rebooted be that one with no operator.
 //!
-//! **Invariant:** a sole voter is vouched for only if the archive has let no node join. Its group has then confirmed nothing.
+//! **Invariant:** a sole voter adds no member until its boot has *claimed* the founding in the archive, or an operator has trusted it.
+//! Only one boot can claim it. A sole voter vouches for itself only if none has, since its group has then confirmed nothing.
 //!
-//! Its folder alone cannot show that, since a copy from that moment is the same a year later. It welcomes nobody until it knows, or
-//! the nodes that start beside it would spoil the answer.
+//! Its folder alone cannot show that. A copy from that moment is the same a year later, and so is an image that two machines boot.
+//! It claims only once another node has joined, so that it may reboot until then.
 
 use std::time::Duration;
 
-use wire::Birth;
-
 use super::Replicas;
-use crate::{
-    ArchiveTask,
-    env::Env,
-    replica::{Replica, timeouts::SELF_CHECK_INTERVAL},
-};
+use crate::{ArchiveTask, Founding, cluster::gossip::Hints, env::Env, replica::timeouts::SELF_CHECK_INTERVAL};
 
-pub(crate) enum Refounding {
-    /// It may ask the archive from this time on.
-    Due(Duration),
-    Asking,
-    Ended,
-}
-
-impl Default for Refounding {
-    fn default() -> Refounding {
-        Refounding::Due(Duration::ZERO)
-    }
-}
-
-impl Replica {
-    fn is_rebooted_founder(&self, env: &Env) -> bool {
-        let consensus = &self.group.consensus;
-        !consensus.is_vouched()
-            && matches!(self.origin.birth, Birth::Root | Birth::Founded)
-            && env.min_voters() > 1
-            && consensus.last_roster().members().count() == 1
-    }
+#[derive(Default)]
+pub(crate) struct Refounding {
+    is_asking: bool,
+    next_attempt: Duration,
 }
 
 impl Refounding {
-    pub fn may_welcome(&self, replicas: &Replicas, env: &Env) -> bool {
-        matches!(self, Refounding::Ended) || !replicas.values().any(|it| it.is_rebooted_founder(env))
+    pub fn tick(&mut self, replicas: &Replicas, hints: &Hints, env: &mut Env) {
+        if self.is_asking || env.now < self.next_attempt {
+            return;
+        }
+        let mut founders = replicas.values().map(|it| &it.group.consensus).filter(|it| it.awaits_claim(env)).peekable();
+        let is_joined = founders.peek().is_some() && hints.node_records().len() > 1;
+        let task = match founders.any(|it| !it.is_vouched()) {
+            true => ArchiveTask::FindClaim,
+            false if is_joined => ArchiveTask::ClaimFounding(env.identity.boot),
+            false => return,
+        };
+        env.use_archive(task);
+        self.is_asking = true;
     }
 
-    pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
-        match *self {
-            Refounding::Due(_) if self.may_welcome(replicas, env) => *self = Refounding::Ended,
-            Refounding::Due(at) if env.now >= at => {
-                env.use_archive(ArchiveTask::FindJoiner);
-                *self = Refounding::Asking;
+    pub fn answered(&mut self, founding: Option<Founding>, replicas: &mut Replicas, env: &mut Env) {
+        self.is_asking = false;
+        let Some(founding) = founding else { return self.next_attempt = env.now + SELF_CHECK_INTERVAL };
+        for consensus in replicas.values_mut().map(|it| &mut it.group.consensus) {
+            match (founding, consensus.is_vouched()) {
+                _ if !consensus.awaits_claim(env) => {}
+                (Founding::Unclaimed, false) => consensus.vouch(),
+                (Founding::Taken, true) => consensus.unvouch(env),
+                _ => {}
             }
-            _ => {}
         }
-    }
-
-    pub fn answered(&mut self, may_be_joined: Option<bool>, replicas: &mut Replicas, env: &Env) {
-        *self = may_be_joined.map_or(Refounding::Due(env.now + SELF_CHECK_INTERVAL), |_| Refounding::Ended);
-        if may_be_joined == Some(false) {
-            replicas.values_mut().filter(|it| it.is_rebooted_founder(env)).for_each(|it| it.group.consensus.vouch());
-        }
+        // If it is taken, only an operator can vouch for a sole voter from now on.
+        env.is_founding_settled = founding != Founding::Unclaimed;
     }
 }

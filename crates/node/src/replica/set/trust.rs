@@ -10,7 +10,7 @@
 //! roster, so it asks the group's other nodes. Their answers can only keep a replica from being trusted.
 //!
 //! A winner that waits for a member of a crew needs no vouching, but only the word that this member is lost: with its disk, or from a
-//! disk that has gone back to a copy from before it.
+//! disk that has gone back to a copy from before it. A leader that is to be overruled while a voter is away needs that word too.
 
 use std::collections::BTreeSet;
 
@@ -64,18 +64,26 @@ impl Replica {
         others.into_iter().filter(|_| is_freed).for_each(|it| consensus.excuse(it));
         is_freed
     }
+
+    /// Whether it leads and waits for the archive, and an overruling would help only once one of these disks is given up.
+    fn needs_given_up(&self, lost: &[DiskId], cx: &Context) -> bool {
+        self.awaits_archive(cx)
+            && self.group.consensus.unwaived_absentees(&cx.env).iter().any(|it| lost.contains(&it.disk))
+    }
 }
 
 impl Replicas {
-    /// Vouches for the stranded replicas that are meant, and frees the winners that wait for a crew's lost members. Says how many of
+    /// Vouches for the stranded replicas that are meant, and frees the leaders that wait for a voter on a lost disk. Says how many of
     /// both there were.
-    pub fn trust(&mut self, trust: &Trust, lost_disks: &mut LostDisks, env: &mut Env) -> u32 {
-        let trusted = self.trustable(trust.prefix, trust.broken_logs, env);
+    pub fn trust(&mut self, trust: &Trust, lost_disks: &mut LostDisks, cx: &mut Context) -> u32 {
+        let trusted = self.trustable(trust.prefix, trust.broken_logs, &cx.env);
         let meant = self.values_mut().filter(|it| trust.prefix.contains(it.group.shard.anchor().0));
-        let count = trusted.len() + meant.map(|it| usize::from(it.stop_waiting(&trust.lost, env))).sum::<usize>();
+        let is_freed = |it: &mut Replica| it.needs_given_up(&trust.lost, cx) | it.stop_waiting(&trust.lost, &cx.env);
+        let count = trusted.len() + meant.map(is_freed).map(usize::from).sum::<usize>();
         if count > 0 {
             // Writes are synced in order, so this is durable before any vote that the replicas give.
-            trust.lost.iter().for_each(|&disk| lost_disks.give_up(disk, env));
+            trust.lost.iter().for_each(|&disk| lost_disks.give_up(disk, &mut cx.env));
+            self.values_mut().for_each(|it| it.group.consensus.note_given_up(|disk| lost_disks.includes(disk)));
         }
         for id in &trusted {
             self.get_mut(id).expect("a replica vanished while it was being looked at").group.consensus.vouch();

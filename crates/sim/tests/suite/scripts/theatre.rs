@@ -106,6 +106,9 @@ impl Theatre {
                     if *blindly {
                         self.world.allow_blind_trust(node);
                     }
+                    if *without_archive {
+                        self.world.give_up_absentees(node)?;
+                    }
                     let ask = match without_archive {
                         true => Ask::TrustWithoutArchive(Party::Node(node).addr(), Prefix::ROOT),
                         false => self.world.trust(node, Prefix::ROOT, *broken_logs),
