@@ -204,7 +204,6 @@ fn each_rule_of_founding_and_of_reboots_is_needed() {
         (GrowthLeavesNoNote, World::founded(3).with_copies_of(0b001)),
         (AnyBootMayGrow, World::founded(3).with_copies_of(0b001)),
         (NewcomerNeedNotHold, World::founded(3).with_anyone_at_risk()),
-        (UnvouchedVotesCount, World::of(THREE, 0).with_copies_of(0b001)),
         (DoubtNeedsNoReading, World::founded(5).with_copies_of(0b11)),
     ]);
 }

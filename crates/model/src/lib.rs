@@ -1,5 +1,5 @@
 //! A model of one group's commit rule: log marks, crews and their recall, scribes, changes of roster and of scribes, reads, a split's new
-//! group, the rebuild, and an overruled leader's commits. It shares no code with the node, and is only tests.
+//! group, the rebuild, an overruling, reboots, and a founder's short rosters. It shares no code with the node, and is only tests.
 //!
 //! **Invariant:** all confirmed entries lie in one log, and a read sees all that was confirmed before it began.
 //!
@@ -8,7 +8,7 @@
 //! agreed to then, and goes on from any point of a term that it has led.
 //!
 //! `world` has the rosters and the rules that can be left out, `protocol` the steps, `search` the two searches, and `cases` what is
-//! searched. There is no ledger, snapshot, doubt or timer, and a digest never collides. The simulator has those.
+//! searched. There is no ledger, snapshot, archive level or timer, and a digest never collides. The simulator has those.
 #![cfg(test)]
 
 mod cases;

@@ -32,9 +32,11 @@ impl Roster {
         self.0[0] != self.0[1]
     }
 
-    /// Whether every majority of each half has a voter that is not one of these.
+    /// Whether these are a minority of each half. One of two is borne as well, since a quorum needs both.
     pub fn bears(self, harmed: Set) -> bool {
-        self.0.iter().all(|half| 2 * (harmed & half).count_ones() <= half.count_ones())
+        self.0
+            .iter()
+            .all(|half| 2 * (harmed & half).count_ones() < half.count_ones() + u32::from(half.count_ones() == 2))
     }
 
     /// The bare majorities, and larger ones short of everybody.
@@ -82,7 +84,6 @@ pub enum Flaw {
     OverruledMajorityElects,
     AnyLostDiskIsWaived,
     VanishedMemberMeetsCrew,
-    UnvouchedVotesCount,
     DoubtNeedsNoReading,
     AnyShortRosterIsUnanimous,
     NewcomerNeedNotEndorse,

@@ -61,8 +61,7 @@ impl State {
 
     /// Whether it needs no unvouched vote, and so is not in doubt.
     pub(super) fn is_sure(&self, w: &World, c: &Campaign) -> bool {
-        let unsure = if w.has(UnvouchedVotesCount) { 0 } else { c.unsure };
-        unsure & bit(c.by) == 0 && self.roster(w, c.commit).is_quorum(c.votes & !unsure)
+        c.unsure & bit(c.by) == 0 && self.roster(w, c.commit).is_quorum(c.votes & !c.unsure)
     }
 
     /// The voters that this log adds with no joint roster, unless they join a founder that is alone.
@@ -147,7 +146,7 @@ impl State {
     }
 
     pub(super) fn name_runs(&mut self, w: &World, c: &Campaign) {
-        let named = if self.is_unanimous(w, c) || w.has(UnvouchedVotesCount) { c.votes & c.known_runs } else { 0 };
+        let named = if self.is_unanimous(w, c) { c.votes & c.known_runs } else { 0 };
         each(named).for_each(|by| self.machines[usize::from(by)].follows = c.term);
     }
 }

@@ -10,7 +10,7 @@
 //! A copy of its machine from before that write has only the operator's word. So the word must come once more, after the write.
 
 use raft::eraftpb::{Message, MessageType};
-use wire::Roster;
+use wire::{Roster, Tip};
 
 use super::{
     Consensus, codec,
@@ -57,6 +57,20 @@ impl Consensus {
         self.since = env.now;
         self.retract_uncommitted();
         self.solitude = Solitude::Claimed;
+        let next = self.last_roster();
+        self.backing_mut().inherits_change =
+            next.joint.is_none() && (self.roster.joint.is_some() || next.voters != self.roster.voters);
+    }
+
+    /// Its first entry, while that must not be committed yet. It would commit a change of voters that the lost ones may know nothing
+    /// of, and that can give the survivor a majority without them. So the fence records it first, once a mark has made it final.
+    pub fn unrecorded_first_entry(&self) -> Option<Tip> {
+        let backing = self.backing().filter(|it| it.inherits_change)?;
+        (backing.archive.acknowledged() > backing.won_with.index).then(|| self.tip_at(backing.won_with.index + 1))
+    }
+
+    pub fn note_record_of_first_entry(&mut self) {
+        self.backing_mut().inherits_change = false;
     }
 
     /// An operator still wants it to lead alone. That counts only once its claim is synced.

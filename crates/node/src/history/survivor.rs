@@ -91,6 +91,17 @@ pub(crate) fn awaits_record(group: &mut Group, rebuilds: &mut Rebuilds, env: &mu
     is_due && !rebuilds.record(Rebuilt { group: group.id, tip: consensus.tip_at(group.applied.index) }, env)
 }
 
+/// The same for a survivor whose log had the end of that change already. Call it before each review of its backing.
+pub(crate) fn record_first_entry(group: &mut Group, rebuilds: &mut Rebuilds, env: &mut Env) {
+    if group
+        .consensus
+        .unrecorded_first_entry()
+        .is_some_and(|tip| rebuilds.record(Rebuilt { group: group.id, tip }, env))
+    {
+        group.consensus.note_record_of_first_entry();
+    }
+}
+
 /// The same for a leader that has [bypassed](crate::consensus::crew) a crew. It must have passed its comparison with the archive.
 pub(crate) fn awaits_record_of_bypass(group: &mut Group, rebuilds: &mut Rebuilds, env: &mut Env) -> bool {
     group.consensus.record_bypass(|tip| rebuilds.record(Rebuilt { group: group.id, tip }, env))

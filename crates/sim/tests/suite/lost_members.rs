@@ -7,7 +7,7 @@ use ledger::Prefix;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use rayon::prelude::*;
 use sim::{Damage, Failure, Fault, Parties, Party, Shape, World};
-use wire::{Intent, Note, ReplicaStatus, Role};
+use wire::{Intent, Note, RebuildProgress, ReplicaStatus, Role};
 
 use crate::{
     archive_access::{leader, open_account},
@@ -276,4 +276,43 @@ fn after_a_zone_has_gone_back_twice_a_shard_serves_by_itself_or_lacks_a_replica_
     let seeds = chosen_seeds().unwrap_or(0..200).into_par_iter();
     let failed: Vec<u64> = seeds.filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err()).collect();
     assert!(failed.is_empty(), "it failed under the seeds {failed:?}");
+}
+
+/// Bug 2541. n3 is being replaced by n4. It fails, and so does n2 once it has the joint roster. n1 has proposed the end of that when it
+/// restarts, and the shard is rebuilt from it. Long afterwards n2 and n3 return out of its reach, and n1 is put back beside them.
+#[test]
+fn a_survivor_whose_log_already_ends_a_joint_roster_has_its_rebuild_recorded() {
+    assert_spends_once(|seed| {
+        let start = || World::new(Shape::plain(4), seed, trace_level()).map(open_account);
+        let mut world = start()?;
+        let (survivor, spare) = (leader(&world), world.nodes().find(|&node| world.replicas(node).is_empty()).unwrap());
+        let lost = Vec::from_iter(world.nodes().filter(|node| ![survivor, spare].contains(node)));
+        let run_until = |world: &mut World, is_done: &dyn Fn(&World) -> bool| {
+            let deadline = world.now() + 20 * SECOND;
+            while !is_done(world) {
+                assert!(world.step(deadline).unwrap(), "with seed {seed} the move does not go on");
+            }
+        };
+        world.ask(0, Ask::Assign(Party::Node(lost[0]).addr(), Intent::Drain))?;
+        run_until(&mut world, &|world| world.replicas(spare).iter().any(|it| it.applied > 0));
+        let mut absences = vec![world.inject(Fault::Lag(lost[0]))?];
+        run_until(&mut world, &|world| world.replicas(survivor)[0].roster.joint.is_some());
+        absences.push(world.inject(Fault::Lag(lost[1]))?);
+        world.run_for(SECOND / 5)?;
+        absences.extend([crash(&mut world, lost[0])?, crash(&mut world, lost[1])?]);
+        crash(&mut world, survivor).and_then(|it| world.heal(it)).and_then(|()| world.run_for(2 * SECOND))?;
+        let rebuilt = world.rebuild(&[survivor], [survivor, spare], 10 * SECOND)?;
+        assert_eq!(rebuilt, [(Prefix::ROOT, Some(RebuildProgress::Done))], "with seed {seed}");
+        assert!(pays(&mut world)?, "with seed {seed} the rebuilt shard does not serve");
+
+        world.allow_forks();
+        let away = [crash(&mut world, survivor)?, crash(&mut world, spare)?];
+        absences.into_iter().try_for_each(|it| world.heal(it)).and_then(|()| world.run_for(6 * SECOND))?;
+        let restart = crash(&mut world, lost[0])?;
+        world.heal(away[0]).and_then(|()| world.revert_machine(survivor, start()?))?;
+        crash(&mut world, survivor).and_then(|it| world.heal(it)).and_then(|()| world.heal(restart))?;
+        world.run_for(3 * SECOND)?;
+        assert!(!pays(&mut world)?, "with seed {seed} the old roster has confirmed a payment");
+        Ok(world)
+    });
 }

@@ -231,6 +231,9 @@ impl StandIn {
 
     fn is_wanted(&mut self, group: &Group, peers: &Peers, env: &mut Env) -> bool {
         let consensus = &group.consensus;
+        if consensus.unrecorded_first_entry().is_some() {
+            return false;
+        }
         // Old copies may all endorse each other.
         let owes_reading = (consensus.is_in_doubt() || consensus.is_overruled()) && !consensus.has_archives_vote();
         if owes_reading || self.owes_check(group) || self.ruined.is_some() {
