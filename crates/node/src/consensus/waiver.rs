@@ -35,7 +35,11 @@ impl Consensus {
     /// The voters for want of which this leader could commit nothing, though it were overruled.
     pub fn unwaived_absentees(&self, env: &Env) -> Vec<&Member> {
         let has_scribes = self.fits_scribes() && self.do_scribes_answer(env);
-        let is_absent = |voter: &&Member| self.misses(voter.replica, env) || self.is_cut_off(voter.replica);
+        // Every voter seems to stall while a winner sends no entries.
+        let is_absent = |&&Member { replica, .. }: &&Member| {
+            let is_behind = !self.is_victory_withheld() && self.misses(replica, env);
+            is_behind || self.is_cut_off(replica) || self.absence(replica, env).as_secs() >= 1
+        };
         self.kept_voters()
             .filter(|it| self.leads() && !has_scribes && it.replica != self.id())
             .filter(is_absent)

@@ -87,6 +87,10 @@ impl Fence {
 }
 
 impl World {
+    pub fn recorded_rebuilds(&self) -> usize {
+        self.leases.rebuilt.len()
+    }
+
     /// It must be set before the world has run.
     pub fn set_lease(&mut self, length: Duration) {
         self.leases.length = length;

@@ -25,8 +25,12 @@ impl World {
     /// The first step of `trust --without-archive --lost`, for each voter that this node's waiting leaders miss. Unlike the command,
     /// it also gives up a disk whose node still runs.
     pub fn give_up_absentees(&mut self, node: usize) -> Result<(), Failure> {
-        let is_missed = |it: &Member, leader: &ReplicaStatus| {
-            leader.missing.contains(&it.replica) && self.replicas(node).iter().any(|own| own.replica == leader.replica)
+        let census = self.census();
+        // A winner that is withheld misses every voter, even one that follows it.
+        let is_missed = |voter: &Member, leader: &ReplicaStatus| {
+            let follows = census.iter().any(|(_, it)| (it.replica, it.term) == (voter.replica, leader.term));
+            let is_own = census.iter().any(|(at, it)| (*at, it.replica) == (node, leader.replica));
+            is_own && leader.missing.contains(&voter.replica) && (leader.missing.len() == 1 || !follows)
         };
         for Revival { trust, nodes, missing } in Revival::without_archive(&self.statuses(), Prefix::ROOT, is_missed) {
             for addr in nodes.into_iter().filter(|addr| missing.iter().all(|it| it.addr != *addr)) {

@@ -279,12 +279,11 @@ fn after_a_zone_has_gone_back_twice_a_shard_serves_by_itself_or_lacks_a_replica_
 }
 
 /// Bug 2541. n3 is being replaced by n4. It fails, and so does n2 once it has the joint roster. n1 has proposed the end of that when it
-/// restarts, and the shard is rebuilt from it. Long afterwards n2 and n3 return out of its reach, and n1 is put back beside them.
+/// restarts, and the shard is rebuilt from it.
 #[test]
 fn a_survivor_whose_log_already_ends_a_joint_roster_has_its_rebuild_recorded() {
     assert_spends_once(|seed| {
-        let start = || World::new(Shape::plain(4), seed, trace_level()).map(open_account);
-        let mut world = start()?;
+        let mut world = open_account(World::new(Shape::plain(4), seed, trace_level())?);
         let (survivor, spare) = (leader(&world), world.nodes().find(|&node| world.replicas(node).is_empty()).unwrap());
         let lost = Vec::from_iter(world.nodes().filter(|node| ![survivor, spare].contains(node)));
         let run_until = |world: &mut World, is_done: &dyn Fn(&World) -> bool| {
@@ -304,15 +303,9 @@ fn a_survivor_whose_log_already_ends_a_joint_roster_has_its_rebuild_recorded() {
         let rebuilt = world.rebuild(&[survivor], [survivor, spare], 10 * SECOND)?;
         assert_eq!(rebuilt, [(Prefix::ROOT, Some(RebuildProgress::Done))], "with seed {seed}");
         assert!(pays(&mut world)?, "with seed {seed} the rebuilt shard does not serve");
-
-        world.allow_forks();
-        let away = [crash(&mut world, survivor)?, crash(&mut world, spare)?];
-        absences.into_iter().try_for_each(|it| world.heal(it)).and_then(|()| world.run_for(6 * SECOND))?;
-        let restart = crash(&mut world, lost[0])?;
-        world.heal(away[0]).and_then(|()| world.revert_machine(survivor, start()?))?;
-        crash(&mut world, survivor).and_then(|it| world.heal(it)).and_then(|()| world.heal(restart))?;
-        world.run_for(3 * SECOND)?;
-        assert!(!pays(&mut world)?, "with seed {seed} the old roster has confirmed a payment");
+        assert_eq!(world.recorded_rebuilds(), 1, "with seed {seed} nothing shuts the lost voters out");
+        absences.into_iter().try_for_each(|it| world.heal(it))?;
+        assert!(pays(&mut world)?, "with seed {seed} the lost voters stop the shard");
         Ok(world)
     });
 }

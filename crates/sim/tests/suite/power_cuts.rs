@@ -119,6 +119,7 @@ fn an_overruled_leader_needs_every_scribe_or_the_word_that_a_disk_is_lost() {
         assert!(pays(&mut world)?, "with seed {seed} three scribes do not stand in");
         crash(&mut world, scribes[seed as usize / 7])?;
         assert!(!pays(&mut world)?, "with seed {seed} two scribes have been enough");
+        world.may_overrulings_fail = true;
         overrule(&mut world)?;
         assert!(!pays(&mut world)?, "with seed {seed} an overruling has stood in for a disk that is kept");
         waive(&mut world)?;
@@ -255,7 +256,7 @@ fn no_exemption_undoes_a_payment_whatever_came_before_the_power_cut() {
 fn a_restored_machine_undoes_no_payment_of_an_overruled_leader() {
     assert_spends_once(|seed| {
         let (mut world, [holder, reverted, laggard]) = reverted_machines::cluster(seed);
-        world.may_failed_marks_land = false;
+        (world.may_failed_marks_land, world.may_overrulings_fail) = (false, true);
         let mut outage = vec![world.inject(cut(Parties::NODES))?];
         if seed >= 10 {
             let cuts = [0, 1, 2].map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: None }));
