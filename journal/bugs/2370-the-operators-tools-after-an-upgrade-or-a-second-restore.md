@@ -13,6 +13,6 @@
 | 2377 | `promote --yes` lost 50 s of payments. Signs were dated by the store's clock, which had stepped back, and were compared with the log's dates. | They are dated as the log is. The standby also counts the waybills that it lacks, in case all clocks step back. | `the_standby_sees_its_gap_though_*` |
 | 2378 | Every clock was set back an hour, and a promotion then claimed all requests until an hour ahead. A cut's beginning kept the old time, as entries' dates do. | It is no later than both the node's clock and the store's. | `waybills_are_dated_like_their_entries_though_clocks_are_behind` |
 
-**What is left.** If every clock steps back while the log does not reach the standby, a gap of under 16 waybills is hidden for as long as the step.
+**What was left.** If every clock stepped back while the log did not reach the standby, a gap of under 16 waybills was hidden. [That is fixed](2600-a-step-back-hides-a-stopped-log.md).
 
 **Cost.** If all clocks wrongly step back, a roll or a promotion names a time that is early by the step. A backup that a slow clock has named stands in for no earlier one.

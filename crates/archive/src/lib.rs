@@ -94,7 +94,7 @@ pub use reader::limit_cache;
 pub use search::is_index_unbegun;
 pub use second::SecondPlace;
 pub use shipped::LOG_BLOCK;
-pub use signs_of_life::{LogCover, SignOfLife};
+pub use signs_of_life::{LogCover, MAX_UNCOVERED, SignOfLife};
 pub use standby::{HeldCut, LooseEnd, Promotion, StandbyOrder, StandbyReport, StandbyStage};
 pub use succession::{FencePlan, Succession};
 

@@ -6,7 +6,7 @@
 use wire::{ClusterConfig, Policy, TokenList, Waybill};
 
 use super::*;
-use crate::{SecondPlace, SignOfLife, StandbyReport};
+use crate::{HeldCut, LogCover, MAX_UNCOVERED, SecondPlace, SignOfLife, StandbyReport};
 
 fn bucket_in(address: &str) -> String {
     address.trim_start_matches("s3://").trim_end_matches('/').into()
@@ -290,14 +290,68 @@ fn a_sign_from_a_clock_that_was_ahead_is_replaced_once_that_is_mended() {
         let (archive, mut lookout) = (at(&archive_of(FOUNDER)), Lookout::default());
         let bearings = Bearings { cluster: FOUNDER, archive, hint: None, is_restored: false, may_lack_fence: false };
         for (at, has_cover) in [(86_400_000, false), (5000, true), (10_000, true)] {
-            let cover = has_cover.then_some(crate::LogCover { until: Timestamp(at), next_waybill: 2 });
+            let cover = has_cover.then_some(LogCover::new(2, Timestamp(at)));
             lookout.look(&bearings).await.unwrap();
             lookout.leave_sign(SignOfLife { at: Timestamp(at), cover, secrets: None }, Format::V7).await.unwrap();
             sleep(Duration::from_secs(5)).await;
             let sign = lookout.fence().unwrap().sign_of_life().await.unwrap();
-            assert_eq!((sign.at, sign.cover), (Timestamp(at), cover));
+            assert_eq!((sign.at, sign.cover.map(|it| it.until)), (Timestamp(at), cover.map(|it| it.until)));
         }
     });
+}
+
+/// A node signs every 5 s, and the standby holds waybill 9, of the first sign's date. Each sign has its date in seconds, the next waybill if
+/// the log is kept up, and whether the node has restarted. Gives whether the standby then has a gap.
+fn has_gap_after(signs: impl IntoIterator<Item = (u64, Option<u64>, bool)>) -> bool {
+    let (date, mut has_gap) = (|seconds: u64| Timestamp(seconds * 1000), false);
+    simulate(0, async {
+        let world = World::default();
+        world.found().await;
+        world.set_second(archive_of(FOUNDER), SecondPlace::At(at("second"))).await.unwrap();
+        let (archive, mut lookout) = (at(&archive_of(FOUNDER)), Lookout::default());
+        let bearings = Bearings { cluster: FOUNDER, archive, hint: None, is_restored: false, may_lack_fence: false };
+        for (seconds, next_waybill, has_restarted) in [(NOON, Some(10), false)].into_iter().chain(signs) {
+            if has_restarted {
+                lookout = Lookout::default();
+            }
+            let cover = next_waybill.map(|number| LogCover::new(number, date(seconds)));
+            lookout.look(&bearings).await.unwrap();
+            lookout.leave_sign(SignOfLife { at: date(seconds), cover, secrets: None }, Format::V7).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+        }
+        let sign = lookout.fence().unwrap().sign_of_life().await.unwrap();
+        let held = HeldCut { waybill: 9, began: date(NOON), ended: date(NOON), accounts: 1, shards: 1 };
+        let said = sign.cover.filter(|it| it.next_waybill <= 10).map(|it| it.until);
+        has_gap = sign.served_beyond(held, said.unwrap_or_default().max(held.began)) > MAX_UNCOVERED;
+    });
+    has_gap
+}
+
+const NOON: u64 = 43_200;
+/// The clocks step back by so many seconds after the standby's cut.
+const STEPS: [u64; 5] = [0, 10, 20, 30, 3600];
+
+/// Bug 2377. A quiet ledger writes one waybill in 5 s.
+#[test]
+fn a_few_waybills_that_the_standby_lacks_are_a_gap_though_all_clocks_step_back() {
+    for step in STEPS {
+        assert!(has_gap_after((1..=6).map(|it| (NOON + 5 * it - step, Some(10 + it), false))), "a step of {step} s");
+    }
+    assert!(has_gap_after([(NOON - 3600, Some(12), true)]), "a restart");
+    assert!(!has_gap_after((1..=2).map(|it| (NOON + 5 * it, Some(10 + it), false))));
+}
+
+/// Bug 2600. The last sign of a log that was kept up is dated after all later ones.
+#[test]
+fn a_log_that_has_stopped_is_a_gap_though_all_clocks_step_back() {
+    for step in STEPS {
+        let sign = |it: u64, next_waybill, has_restarted| (NOON + 5 * it - step, next_waybill, has_restarted);
+        assert!(has_gap_after((1..=4).map(|it| sign(it, None, false))), "a step of {step} s");
+        assert!(has_gap_after((1..=5).map(|it| sign(it, None, it == 5))), "a step of {step} s, and a restart");
+        let idle = |it| sign(it, Some(10), false);
+        assert!(has_gap_after((1..=2).map(idle).chain((3..=6).map(|it| sign(it, None, false)))), "{step} s, idle");
+        assert!(!has_gap_after((1..=6).map(|it| sign(it, None, false)).chain((7..=8).map(idle))), "{step} s, mended");
+    }
 }
 
 /// A node's first look takes three requests in turn, and is given up after the time of two.

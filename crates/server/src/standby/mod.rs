@@ -18,7 +18,7 @@ use std::{
 
 use access::Membership;
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error, FenceState, HeldCut, Location, LogCover, Orders, SignOfLife, StandbyReport};
+use archive::{Archive, Error, FenceState, HeldCut, Location, MAX_UNCOVERED, Orders, SignOfLife, StandbyReport};
 use ledger::{FileId, Key, Link, Timestamp};
 use tokio::time::{sleep, timeout};
 use wire::{Addr, ClusterId, Format, Origin, Waybill, WholeCut};
@@ -32,8 +32,6 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const PLACE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The primary's log normally goes a second or two beyond the standby's cut, with a waybill each second.
 const MAX_GAP: Duration = Duration::from_secs(10);
-/// Nodes leave a sign every 5 seconds, of a cut that may be as old.
-const MAX_UNCOVERED: Duration = Duration::from_secs(15);
 /// A longer wait for the old leases leaves too little of a minute. A primary that is cut off also serves for that long.
 const MAX_WAIT: Duration = Duration::from_secs(35);
 /// The task that has a trouble while two standbys use one copy.
@@ -113,12 +111,6 @@ fn now() -> Timestamp {
 
 fn wait_for_leases(link: &FenceState) -> Duration {
     wire::time_to_outlast(link.leases(0).into_values().max().unwrap_or_default())
-}
-
-/// About how long the log has gone on beyond this waybill, by no clock: all of them may have stepped back. A busy ledger writes one each
-/// second, and more only while no cut is whole.
-fn time_beyond(waybill: u64, cover: Option<LogCover>) -> Duration {
-    Duration::from_secs(cover.map_or(0, |it| it.next_waybill.saturating_sub(waybill + 1)))
 }
 
 async fn soon<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
@@ -253,12 +245,12 @@ impl<'a> Standby<'a> {
     /// primary has served on.
     fn gap_by_signs(&self) -> Option<(Timestamp, Timestamp)> {
         let found = &mut *self.found.borrow_mut();
-        let (held, SignOfLife { at, cover, .. }) = (found.report.held?, found.sign);
-        let said = cover.filter(|it| it.next_waybill <= held.waybill + 1).map(|it| it.until);
+        let held = found.report.held?;
+        let said = found.sign.cover.filter(|it| it.next_waybill <= held.waybill + 1).map(|it| it.until);
         found.covered = said.unwrap_or(found.covered);
         let covered = found.covered.max(held.began);
-        let served_until = at.max(covered.plus(time_beyond(held.waybill, cover)));
-        (served_until > covered.plus(MAX_UNCOVERED)).then_some((covered, served_until))
+        let beyond = found.sign.served_beyond(held, covered);
+        (beyond > MAX_UNCOVERED).then(|| (covered, covered.plus(beyond)))
     }
 
     /// It counts from the first waybill after the cut, since an idle ledger writes none.

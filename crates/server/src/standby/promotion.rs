@@ -142,7 +142,8 @@ impl Standby<'_> {
         let (written, mut failures) = (Instant::now(), 0);
         let is_stale = || {
             let found = self.found.borrow();
-            let has_served = found.sign.at.max(found.log_end.unwrap_or_default().1) > cut_began.plus(CLOSING_TIMEOUT);
+            let has_served = found.log_end.is_some_and(|(_, time)| time > cut_began.plus(CLOSING_TIMEOUT))
+                || found.report.held.is_some_and(|held| found.sign.served_beyond(held, cut_began) > CLOSING_TIMEOUT);
             may_go_stale && !found.has_closed_fence && written.elapsed() > CLOSING_TIMEOUT && has_served
         };
         loop {

@@ -149,7 +149,7 @@ pub fn spawn(
             let at = look.date.or(shown.as_ref().map(|it| *it.start())).unwrap_or(since.wall);
             tell(ArchiveResult::StoreTime { since, shown });
             if has_lease {
-                let cover = cut.map(|(age, next_waybill)| LogCover { until: at.minus(age), next_waybill });
+                let cover = cut.map(|(age, next_waybill)| LogCover::new(next_waybill, at.minus(age)));
                 verdict = runtime
                     .block_on(
                         watch.lookout.leave_sign(SignOfLife { at, cover, secrets: Some(secrets_tag) }, look.format),
