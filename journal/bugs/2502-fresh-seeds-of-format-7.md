@@ -5,7 +5,7 @@
 | bug | seeds | how it shows | cause, by the trace of the first |
 | --- | --- | --- | --- |
 | 2502 | `disaster` 91000561, 91000428, 91000699 | Restored shards never elect a leader, and keep empty replicas. | Their first machine was wiped while their rosters were joint, and a joint roster needs it. That step came with the fix of bug 2471. |
-| 2503 | `salvage` 91000609 | A cut has a record that is dated after the cut's time, so `roll --until` could keep it. | All clocks and the store's had stepped 79 minutes ahead, and then back. It is not traced further. |
+| 2503 | `salvage` 91000609 | A cut has a record that is dated after the cut's time, so `roll --until` could keep it. | All clocks and the store's had stepped 79 minutes ahead, and then back. [It is fixed](2503-a-sealed-range-has-no-date.md). |
 
 These were not traced, and are not known to be new:
 
@@ -16,4 +16,4 @@ These were not traced, and are not known to be new:
 | `leaps` 91000041 | A receipt is still undelivered at the end. |
 | `lasting` 91000119 | A payment was in no whole cut for 7 s. |
 
-**Tests.** `known_bug_2502_*` and `known_bug_2503_*` play the first two seeds.
+**Tests.** `known_bug_2502_*` plays the first seed.

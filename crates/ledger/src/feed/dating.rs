@@ -39,6 +39,15 @@ impl Shard {
         self.present
     }
 
+    /// The date of the present, or of the present of a range that it has sealed, which a cut may take from it.
+    pub fn latest_date(&self) -> Timestamp {
+        let sealed = self.giving().filter(|giving| giving.is_sealed()).map(|giving| giving.handoff().moving());
+        sealed
+            .map(|keys| FeedTime(self.cursors.highest(PRESENT, keys)).date())
+            .unwrap_or_default()
+            .max(self.present.date())
+    }
+
     pub(crate) fn begin_era(&mut self, era: u16, at: Timestamp) -> Result<Applied, Refusal> {
         if self.present.era() < era {
             self.set_present(FeedTime::new(era, at.max(self.present.date())));

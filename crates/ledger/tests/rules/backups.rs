@@ -31,6 +31,26 @@ fn a_cut_between_a_seal_and_its_activation_is_refused() {
     assert!(restore([&mut giver, &mut receiver]).is_err_and(|why| why.0.contains("every key exactly once")));
 }
 
+/// Bug 2503. A merge's giver serves nothing once it has sealed, and a split's may follow a step back of the clocks.
+#[test]
+fn a_shards_latest_date_covers_the_range_that_a_cut_takes_from_it() {
+    for is_merge in [true, false] {
+        let mut lower = funded(&[under("0", 0), under("1", 0)]);
+        lower.run(Command::BeginEra(1)).unwrap();
+        let (handoff, mut giver) = if is_merge {
+            let mut upper = split(&mut lower, 2);
+            (begin_merge(&mut upper, &mut lower), upper)
+        } else {
+            (begin_split(&mut lower, 2).0, lower)
+        };
+        giver.pack(u32::MAX);
+        giver.step(Step::Seal(handoff)).unwrap();
+        _ = giver.apply(NOW.minus(Duration::from_hours(1)), Command::Open { account: under("0", 1), currency: pny() });
+        assert!(giver.present().date() < NOW);
+        assert_eq!([giver.latest_date(), giver.sealed_range().unwrap().present().date()], [NOW; 2]);
+    }
+}
+
 #[test]
 fn a_giver_that_has_not_discarded_its_records_is_restored_without_what_it_gave() {
     let mut giver = funded(&[under("0", 0), under("1", 0)]);

@@ -65,7 +65,7 @@ impl Lead {
             is_sealed: shard.giving().is_some_and(|giving| giving.is_sealed()),
             taking: shard.taking().map(|taking| taking.handoff()),
             digest: shard.digest_of_records(),
-            present: shard.present().date(),
+            present: shard.latest_date(),
         });
         stand.clone()
     }

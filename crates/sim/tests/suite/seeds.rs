@@ -107,10 +107,10 @@ fn known_bug_2502_a_restored_shard_outlasts_its_first_machine_once_three_are_nam
     seed_may_fail_with(&["keeps an orphan"], Faults::Disaster, 91_000_561);
 }
 
+/// Bug 2503.
 #[test]
-#[ignore = "long"]
-fn known_bug_2503_no_cut_has_a_record_from_after_its_time_though_all_clocks_step() {
-    seed_may_fail_with(&["it has a record from after its time"], Faults::Salvage, 91_000_609);
+fn no_cut_has_a_record_from_after_its_time_though_it_falls_after_a_seal() {
+    seeded::run(Faults::Salvage, 91_000_609, 0).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]
