@@ -70,6 +70,15 @@ impl Archive {
         self.connect_to(cluster, places.get(&cluster))
     }
 
+    /// The archives of the clusters that this one, or one before it, has replaced, as far as the restores knew them.
+    pub async fn replaced_archives(&self) -> Result<BTreeMap<u64, Archive>, Error> {
+        let noted: BTreeMap<u64, Place> = self.read_note(REPLACED_ARCHIVES).await?;
+        let connect = |(cluster, place): (u64, Place)| {
+            self.connect_to(cluster, Some(&place.address)).transpose().map(|it| Ok((cluster, it?)))
+        };
+        noted.into_iter().filter_map(connect).collect()
+    }
+
     /// Either place will do, so the new nodes need no right to read the old fence.
     async fn revocations_of(&self, replaced: u64) -> Result<BTreeSet<Fingerprint>, Error> {
         let at_fence = async { revocations_at(self.closed_fence(replaced).await?).await };

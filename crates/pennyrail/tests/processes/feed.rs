@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
@@ -287,30 +288,89 @@ fn the_feed_reports_the_events_that_a_salvage_has_given_up_and_goes_on_beyond_th
 #[ignore = "long"]
 fn a_consumer_of_a_restored_ledger_rewinds_after_another_backup_of_the_first_has_replaced_that() {
     for order in [[1, 0], [0, 1]] {
-        let mut bench = Bench::start_with_a_short_lease(1, false);
+        let mut line = Restores::begin();
+        let (names, from) = (line.names.clone(), line.first.clone());
+        let (second, read) = line.replace(&from, &names[order[0]], &from);
+        let (_, (all, _)) = line.replace(&from, &names[order[1]], &second);
+        line.assert_rewinds(read, all);
+    }
+}
+
+/// Bug 1952.
+#[test]
+#[ignore = "long"]
+fn so_it_does_if_the_backup_that_its_own_came_from_is_gone_and_that_restore_is_run_twice() {
+    let mut line = Restores::begin();
+    let (names, from) = (line.names.clone(), line.first.clone());
+    let (second, read) = line.replace(&from, &names[0], &from);
+    back_up(&line.bench);
+    std::fs::remove_dir_all(from.join("backups").join(&names[0])).unwrap();
+    let abandoned = line.found(&from, &names[1], &second);
+    let (_, (all, _)) = line.replace(&from, &names[1], &abandoned);
+    line.assert_rewinds(read, all);
+}
+
+/// A is restored as B, and again as C. A backup of B then replaces C.
+#[test]
+#[ignore = "long"]
+fn so_it_does_if_its_own_came_from_a_further_ancestor() {
+    let mut line = Restores::begin();
+    let (names, from) = (line.names.clone(), line.first.clone());
+    let (second, _) = line.replace(&from, &names[1], &from);
+    let name = back_up(&line.bench);
+    let (third, read) = line.replace(&from, &names[0], &second);
+    back_up(&line.bench);
+    let (_, (all, _)) = line.replace(&second, &name, &third);
+    line.assert_rewinds(read, all);
+}
+
+/// One node, whose cluster is replaced again and again. The first has two backups.
+struct Restores {
+    bench: Bench,
+    /// The first cluster's archive, its backups, and its node's command.
+    first: PathBuf,
+    names: [String; 2],
+    command: Vec<String>,
+    folders: Vec<tempfile::TempDir>,
+}
+
+impl Restores {
+    fn begin() -> Restores {
+        let bench = Bench::start_with_a_short_lease(1, false);
         let names = [(); 2].map(|()| (bench.pay(2), back_up(&bench)).1);
-        let (from, command) = (crate::backups::archive(&bench), bench.cluster.nodes[0].command.clone());
-        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let mut replace = |name: &str, replaced: &std::path::Path, folder| {
-            bench.cluster.nodes[0].kill();
-            bench.cluster.nodes[0].command = command.clone();
-            let id = crate::backups::cluster_of(replaced);
-            let (output, node) = crate::backups::replace_with_only(&from, &bench, name, &id, folder, &[]);
-            said(output);
-            bench.cluster.nodes[0].command = node;
-            bench.cluster.nodes[0].start().unwrap();
-            eventually(|| bench.run(["resume"]).status.success().then_some(()));
-            said(bench.run(["pay", "reserve:PNY", "1001", "5"]));
-            crate::roll::await_cut(&bench);
-            catch_up(&bench, "limit=100", "")
-        };
-        let (mut events, cursor) = replace(&names[order[0]], &from, &folders[0]);
-        let (all, _) = replace(&names[order[1]], &folders[0].path().join("archive"), &folders[1]);
-        let refusal = eventually(|| Some(get(&bench, 0, &format!("cursor={cursor}"))).filter(|it| it.0 == 410)).1;
+        let (first, command) = (crate::backups::archive(&bench), bench.cluster.nodes[0].command.clone());
+        Restores { bench, first, names, command, folders: Vec::new() }
+    }
+
+    /// Gives the new archive, and starts nothing.
+    fn found(&mut self, from: &Path, name: &str, replaced: &Path) -> PathBuf {
+        self.bench.cluster.nodes[0].kill();
+        self.bench.cluster.nodes[0].command = self.command.clone();
+        let (id, folder) = (crate::backups::cluster_of(replaced), tempfile::tempdir().unwrap());
+        let (output, node) = crate::backups::replace_with_only(from, &self.bench, name, &id, &folder, &[]);
+        said(output);
+        self.bench.cluster.nodes[0].command = node;
+        let archive = folder.path().join("archive");
+        self.folders.push(folder);
+        archive
+    }
+
+    /// Also makes a payment there, and gives the whole feed with its cursor.
+    fn replace(&mut self, from: &Path, name: &str, replaced: &Path) -> (PathBuf, (Vec<Value>, String)) {
+        let archive = self.found(from, name, replaced);
+        self.bench.cluster.nodes[0].start().unwrap();
+        eventually(|| self.bench.run(["resume"]).status.success().then_some(()));
+        said(self.bench.run(["pay", "reserve:PNY", "1001", "5"]));
+        crate::roll::await_cut(&self.bench);
+        (archive, catch_up(&self.bench, "limit=100", ""))
+    }
+
+    fn assert_rewinds(&self, (mut events, cursor): (Vec<Value>, String), all: Vec<Value>) {
+        let refusal = eventually(|| Some(get(&self.bench, 0, &format!("cursor={cursor}"))).filter(|it| it.0 == 410)).1;
         let rewind = &refusal["rewind"];
         events.retain(|event| event["time"].as_str() < rewind["since"].as_str());
         assert!(!events.is_empty(), "{refusal}");
-        events.extend(catch_up(&bench, "limit=100", rewind["cursor"].as_str().unwrap()).0);
+        events.extend(catch_up(&self.bench, "limit=100", rewind["cursor"].as_str().unwrap()).0);
         assert_eq!(by_account(events), all);
     }
 }
