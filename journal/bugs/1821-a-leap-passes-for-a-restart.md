@@ -33,3 +33,18 @@ A first version read it at every start. That one more event dealt runs without a
 **Tests.** `a_hold_is_whole_though_every_clock_leaps_while_only_one_node_watches`, among 3, 5 and 12 nodes. It fails with its planted bug.
 So does `so_is_it_if_that_node_is_down_when_the_others_return`. `a_node_leaves_word_at_the_fence_*` checks the note on real processes.
 `known_bug_1821_*` shows the watcher that dies too soon. The fix caused [bug 2320](2320-a-note-from-tomorrow-makes-holds-late.md).
+
+## Two watchers, and a third leap that both see
+
+n1 and n2 each saw one leap of 20 s while the other was down, and then both saw a third. Each had jumped by 40 s and missed 22, so they passed for one watcher, and the hold ended 20 s early.
+
+**Fix.** A reading also has the sum of its jumps' squares. Two readings of one stopwatch then give a least length for its longest jump between them. A jump that is longer than the other node's outage is shared. The rest may be distinct, up to that outage.
+
+| option | verdict |
+| --- | --- |
+| Take any outage for another leap | It needs no new field. But after one shared leap and a restart, holds would be late by that restart, which three tests forbid. |
+| A reading has its longest jump | It may be from before the anchor, and would then make two short jumps pass for one. |
+
+**Test.** `so_is_it_if_those_two_then_watch_a_third_together`, with a planted bug.
+
+**Cost.** A field in format 7, so the fix needs `pennyrail upgrade`. After several shared jumps and a restart of all nodes, holds are late by all but the longest jump, or by the outage if that is less.

@@ -1,6 +1,6 @@
 # 1850. Restarts set back a time that no node's clock shows
 
-**Found by** the scene `holds_through_leaps` on starved cores, on `da12cf7d`. **Fixed in part:** the lag no longer lasts or adds up. The scene held on quieter cores.
+**Found by** the scene `holds_through_leaps` on starved cores, on `da12cf7d`. **Fixed,** in two steps: the lag no longer lasts or adds up, and [no hold is captured late meanwhile](#the-rest). The scene held on quieter cores.
 
 The clocks of all three nodes had leapt ahead, and the store's was right. The nodes then restarted in turn. After that, 281 of 733 calls that were sent 50 ms or more after a hold's `expires_at`
 captured the hold, or were rejected because of it.
@@ -45,3 +45,17 @@ They could hold the capture for the looks, which takes seconds, and only then ju
 To date the entry earlier would break the feed's `complete_until`. This was reasoned, and not built.
 
 **A second reading refuted that argument.** While its dates are in doubt, a shard could hold its entries and its `complete_until`, and then date the capture by its arrival. That fix is left to try.
+
+## The rest
+
+**Fix.** A call that needs a hold waits while the date, plus all that the count may have lost, is past `expires_at`. It already did so for the doubt that slow answers leave.
+
+Both arguments above took "a hold lasts as long as asked" to mean that a capture which is sent in time is paid. But any fault may delay a call, and one that an election or a tie delays past the date is refused too.
+The promise is that no answer shows the hold closed before its end, and that none is captured after it. A wait keeps both: the hold is still closed by its count, and the capture is judged once the doubt is gone.
+
+To hold all entries, and date the capture by its arrival, would also pay the capture that came just in time. It was not built. It stops the whole shard for seconds, for the sake of one call.
+
+**Tests.** `no_hold_is_captured_after_its_date_just_after_a_pause_*` was the known bug's, and is unchanged. `a_capture_that_waits_for_that_is_paid_*` shows that the wait ends.
+
+**Cost.** While every node's clock is wrong, such calls wait in a hold's last moments: for as long as the last gap at first, and after some seconds for two round trips to the store. One that came in time may then be too late.
+A store that is ahead as well has the same effect, and is now listed with that limit.

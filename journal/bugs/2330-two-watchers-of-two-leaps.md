@@ -17,6 +17,6 @@ After an outage of all timekeepers, holds are late until both places of the fenc
 The second took jumps of one size and end for the same. It passed in the simulator, and failed on real processes: each start looked like a step of 60 ms, which moved the first watcher's end.
 That was [bug 2442](2442-a-start-passes-for-a-step.md), but any stall would have done the same.
 
-**What is left,** by reading. A reading has only the sum of its jumps. So two watchers still pass for one if each has seen its own jump, of the same size, and both then see a third before any anchor is logged.
+**What was left.** Two watchers still passed for one if both then saw a third jump. [That is fixed](1821-a-leap-passes-for-a-restart.md#two-watchers-and-a-third-leap-that-both-see).
 
 **Tests.** `so_is_it_if_another_node_watches_a_second_leap` and `so_is_it_if_the_note_is_stored_just_after_*` each have a planted bug. `a_note_that_has_reached_one_place_is_never_missed_at_the_other` is of the archive alone. On real processes, the hold of bug 2330 now lasts 90.2 s. `known_bug_2481_*` shows the read that fails.

@@ -20,3 +20,5 @@ The simulated look is quicker than a real store's, whose median of 25 ms would b
 A look only moves the moment at which the freeze must fall. A capture that waits for one can also pass its hold's date meanwhile, with right clocks, and be refused though it came in time.
 
 **A second reading refuted the last argument.** A look that begins after a capture has arrived proves that it came in time, so to pay it after a later freeze is right. The case stands by promise 16 alone: no look can be awaited while the store is away.
+
+**The test** that shows the case is `known_bug_178_no_hold_is_captured_after_its_date_*`. The wait that mends [bug 1850](../bugs/1850-restarts-set-back-a-time-that-no-clock-shows.md#the-rest) does not help: it starts from a gap, and frozen clocks leave none.

@@ -49,5 +49,8 @@ crate::extensible! {
         pub jumped_to: Millis,
         /// What it has seen since its last jump, or else since its node started.
         pub unbroken: Millis,
+        /// The sum of its jumps' squares, from format 7 on. Unlike a maximum it can be compared with an earlier reading's, and then
+        /// shows whether `jumped` has grown in one jump.
+        pub jumps_squared: u128,
     }
 }

@@ -48,24 +48,38 @@ struct Measure {
 struct Jumps {
     seen: Millis,
     missed: Millis,
+    /// One of its jumps was at least this long. None if that is not known.
+    longest: Option<Millis>,
 }
 
 impl Jumps {
     /// Two nodes have seen the same if their sums agree, and one of them was not down for long enough to miss the other's.
-    /// Leaps that are too short to notice pass for time anyway.
+    /// Leaps that are too short to notice pass for time anyway. Of several jumps, they need share only the long ones.
     fn sum_of_distinct(all: impl Iterator<Item = Jumps>) -> Millis {
-        let mut distinct = Vec::<Jumps>::new();
+        // Each with what the others that match it may have seen besides.
+        let mut distinct = Vec::<(Jumps, Millis)>::new();
         for new in all {
-            let is_same = |it: &&mut Jumps| {
+            let is_same = |(it, _): &&mut (Jumps, _)| {
                 let (least, most) = (it.seen.min(new.seen), it.seen.max(new.seen));
                 most <= millis(MAX_GAP) || most - least <= millis(MAX_GAP) && it.missed.min(new.missed) < least
             };
             match distinct.iter_mut().find(is_same) {
-                Some(same) => same.seen = same.seen.max(new.seen),
-                None => distinct.push(new),
+                Some((same, besides)) => {
+                    let missed = same.missed.min(new.missed);
+                    let unshared = [*same, new].iter().filter_map(|it| it.unshared(missed)).min();
+                    *besides = same.missed.min(*besides + unshared.unwrap_or(0));
+                    same.seen = same.seen.max(new.seen);
+                }
+                None => distinct.push((new, 0)),
             }
         }
-        distinct.iter().map(|it| it.seen).sum()
+        distinct.iter().map(|(it, besides)| it.seen + besides).sum()
+    }
+
+    /// The most of them that can have come during another node's outage of this length.
+    fn unshared(self, outage: Millis) -> Option<Millis> {
+        let longest = self.longest?;
+        Some(outage.min(if longest > outage { self.seen - longest } else { self.seen }))
     }
 }
 
@@ -102,6 +116,13 @@ impl Pair<'_> {
 
     fn jumped(self) -> Millis {
         self.now.reading.jumped - self.then.reading.jumped
+    }
+
+    fn jumps(self) -> Jumps {
+        let (seen, squares) =
+            (self.jumped(), self.now.reading.jumps_squared.saturating_sub(self.then.reading.jumps_squared));
+        let longest = squares.checked_div(seen.unsigned_abs().into()).filter(|&it| it > 0);
+        Jumps { seen, missed: self.outage(), longest: longest.map(|it| seen.min(it.try_into().unwrap_or(seen))) }
     }
 
     /// The most that it can have missed.
@@ -194,8 +215,8 @@ impl<'a> Evidence<'a> {
                 return by_one;
             }
             // Each watcher may have been down during the jumps that the others saw.
-            let own = watchers.clone().map(|it| Jumps { seen: it.jumped(), missed: it.outage() });
-            let all = Jumps::sum_of_distinct(own.chain(noted.map(|seen| Jumps { seen, missed: Millis::MAX })));
+            let noted = noted.map(|seen| Jumps { seen, missed: Millis::MAX, longest: None });
+            let all = Jumps::sum_of_distinct(watchers.clone().map(|it| it.jumps()).chain(noted));
             let by_all = watchers.map(|&it| claim(it) + it.jumped() - all).reduce(Millis::min);
             by_one.min(by_all.unwrap_or(claimed - all))
         });

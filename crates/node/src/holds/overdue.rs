@@ -1,9 +1,9 @@
 //! Keeps a payment out of the log while a hold that may be overdue would decide it.
 //!
 //! The ledger refuses such a payment too, by its entry's date. This spares the entry, and goes by the latest time that the clocks
-//! may show, which can be a little after that date.
+//! may show, which can be a little after that date, or by all that a gap may have [hidden](Clock::hidden).
 
-use ledger::{AccountId, Hold, Pocket, PocketName, Shard, Terms, Transfer};
+use ledger::{AccountId, Hold, Pocket, PocketName, Shard, Terms, Timestamp, Transfer};
 
 use crate::{payments::proposals::Proposals, time::Clock};
 
@@ -21,16 +21,14 @@ pub(crate) fn awaits_expiry(
     shard: &Shard,
     clock: &Clock,
 ) -> bool {
+    let may_have_come = |date, latest: Option<Timestamp>| latest.is_none_or(|time| time.plus(clock.hidden()) >= date);
     // A slow commit can outlast a short hold.
-    if let Some(expires) = proposals.first_unapplied_expiry(transfer.from)
-        && clock.latest().is_none_or(|time| time >= expires)
-    {
+    if proposals.first_unapplied_expiry(transfer.from).is_some_and(|expires| may_have_come(expires, clock.latest())) {
         return true;
     }
     let holds = shard.open_holds(transfer.from);
     let Some(first) = holds.iter().map(|hold| hold.expires).min() else { return false };
-    let latest = clock.latest_possible();
-    if latest.is_some_and(|time| time < first) {
+    if !may_have_come(first, clock.latest_possible()) {
         return false;
     }
     if terms.rules().closes {
@@ -40,7 +38,7 @@ pub(crate) fn awaits_expiry(
     let mut needed = terms.total(transfer.amount);
     if let Some(id) = terms.uses_hold() {
         let Some(hold) = holds.iter().find(|hold| hold.id == id) else { return false };
-        if clock.latest().is_none_or(|time| time >= hold.expires) {
+        if may_have_come(hold.expires, clock.latest()) {
             return true;
         } else if needed <= hold.amount.get() && terms.opens_hold().is_none() {
             return false;

@@ -57,7 +57,7 @@ pub(super) struct Estimate {
     /// Those that the kept time has not been carried over. None if nothing bounds them, as after a reboot.
     pub gaps: Option<Gaps>,
     /// Whether the last check found every wall clock in reach at odds with the store's, and went by the counts.
-    pub goes_by_counts: bool,
+    goes_by_counts: bool,
     pub loss: Loss,
     /// What the first majority of this run showed beyond the kept time. It bounds the outage where no uptime does.
     /// Unlike the gaps it is no evidence for a clock, since it comes from the wall clocks.
@@ -101,6 +101,10 @@ impl Estimate {
             has_seen_step: false,
             step: None,
         }
+    }
+
+    pub fn is_regaining(&self) -> bool {
+        self.goes_by_counts && self.standing == Standing::Unconfirmed
     }
 
     pub fn own_reading(&self, own: Timestamp) -> Reading {

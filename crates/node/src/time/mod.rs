@@ -29,7 +29,7 @@ use std::{
 };
 
 use ledger::{Reading, Timestamp};
-use wire::{Addr, Jumps, Note, PeerMessage};
+use wire::{Addr, Format, Jumps, Note, PeerMessage};
 
 pub(crate) use self::{
     check::Members,
@@ -333,6 +333,7 @@ impl Clock {
     pub fn advance(&mut self, members: &Members, env: &mut Env) {
         let has_answers = self.take_arrivals(env) | std::mem::take(&mut self.has_heard_store);
         let was_tied = self.is_tied();
+        self.stopwatch.sums_squares = env.format >= Format::V7;
         if self.check.as_ref().is_some_and(|check| has_answers || env.now >= check.began + CHECK_TIMEOUT) {
             self.conclude(members, env);
         }

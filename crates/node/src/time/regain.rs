@@ -5,18 +5,25 @@
 //!
 //! A bucket tells only whole seconds. So looks are aimed at the moments when its second may turn, and each halves what is in doubt.
 
+use std::time::Duration;
+
 use super::{
-    Clock, Standing,
+    Clock,
     limits::MIN_LOOK_INTERVAL,
     origin::{Running, lead},
 };
 use crate::env::Env;
 
 impl Clock {
+    /// By how much the date may still be behind, while the counts give it. A call that needs a hold waits if this may take it past its end.
+    pub fn hidden(&self) -> Duration {
+        if self.estimate.is_regaining() { self.estimate.loss.most } else { Duration::ZERO }
+    }
+
     /// Runs in each turn.
     pub(super) fn regain_lost_time(&mut self, env: &mut Env) {
         let (own, estimate) = (self.own, &mut self.estimate);
-        if !estimate.goes_by_counts || estimate.standing != Standing::Unconfirmed {
+        if !estimate.is_regaining() {
             return;
         }
         let store = self.store.time(own, env.now).filter(|it| it.has_vote).zip(self.store.last_look());

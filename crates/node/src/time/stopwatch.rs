@@ -31,6 +31,8 @@ pub(super) struct Stopwatch {
     logged_wall: Timestamp,
     /// Whether the next run would measure its outage wrongly from the last record.
     pub is_unlogged: bool,
+    /// Whether the cluster's format has [`Reading::jumps_squared`].
+    pub sums_squares: bool,
 }
 
 /// Gaps lower an origin, so this one leaves room below it.
@@ -56,7 +58,16 @@ impl Stopwatch {
         let count = Running { origin: COUNT_AT_START.minus(now.elapsed), own: origin_of(now) };
         let lately_began = logged.map_or(0, |it| it.lately_began);
         let (unbroken_since, logged_wall) = (reading.seen, logged.map(|it| it.wall).unwrap_or_default());
-        Stopwatch { reading, count, last: now, lately_began, unbroken_since, logged_wall, is_unlogged: true }
+        Stopwatch {
+            reading,
+            count,
+            last: now,
+            lately_began,
+            unbroken_since,
+            logged_wall,
+            is_unlogged: true,
+            sums_squares: false,
+        }
     }
 
     /// Reads the node's clocks, and says whether they have parted or left a gap.
@@ -102,6 +113,9 @@ impl Stopwatch {
             (self.lately_began, reading.jumped_lately) = (seen, 0);
         }
         (reading.jumped, reading.jumped_lately) = (reading.jumped + gained, reading.jumped_lately + gained);
+        if self.sums_squares {
+            reading.jumps_squared = reading.jumps_squared.saturating_add(u128::from(gained.unsigned_abs()).pow(2));
+        }
         (reading.jumped_to, self.unbroken_since) = (self.last.wall.0 as Millis, seen);
     }
 

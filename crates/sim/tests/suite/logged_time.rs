@@ -347,6 +347,27 @@ fn so_is_it_if_another_node_watches_a_second_leap() {
     }
 }
 
+/// Bug 1821. The two watchers' sums agree, and each is longer than what either has missed. They have no quorum, and so log no anchor.
+#[test]
+fn so_is_it_if_those_two_then_watch_a_third_together() {
+    for third in [20, 50] {
+        let story = |world: &mut World| {
+            let mut outages = Vec::from_iter((1..5).map(|node| world.inject(kill(node)).unwrap()));
+            leap_all(world, 20 * SECOND);
+            world.run_for(2 * SECOND).and_then(|()| world.heal(outages.remove(0))).unwrap();
+            world.run_for(2 * SECOND).unwrap();
+            let outage = world.inject(kill(0)).unwrap();
+            leap_all(world, 20 * SECOND);
+            world.run_for(2 * SECOND).and_then(|()| world.heal(outage)).unwrap();
+            world.run_for(2 * SECOND).unwrap();
+            leap_all(world, third * SECOND);
+            world.run_for(2 * SECOND).unwrap();
+            outages.into_iter().for_each(|it| world.heal(it).unwrap());
+        };
+        assert_lasted(time_a_hold(&mut cluster(0, 5), Duration::ZERO, story), 60..=72);
+    }
+}
+
 /// The same with steps and power cuts. The first watcher may still lead, and log an anchor. The two may be up together for a moment.
 #[test]
 fn so_is_it_if_another_node_watches_a_second_step() {

@@ -218,10 +218,9 @@ fn a_store_that_is_ahead_takes_no_more_off_a_hold_than_a_leap_may_hide() {
     }
 }
 
-/// The store's whole seconds have not yet shown how much of the gap was time.
+/// Bug 1850. The store's whole seconds have not yet shown how much of the gap was time.
 #[test]
-#[should_panic(expected = "captured after its date")]
-fn known_bug_1850_no_hold_is_captured_after_its_date_just_after_a_pause_while_every_clock_is_wrong() {
+fn no_hold_is_captured_after_its_date_just_after_a_pause_while_every_clock_is_wrong() {
     for phase in 0..5 {
         let mut world = cluster(1, 3);
         set_clocks_of_nodes(&mut world, &[0, 1, 2], HOUR_MS);
@@ -230,5 +229,21 @@ fn known_bug_1850_no_hold_is_captured_after_its_date_just_after_a_pause_while_ev
         world.run_for(1400 * MS).unwrap();
         out_of_reach::pause_all(&mut world, 700 * MS);
         assert!(!matches!(tap_out(&mut world, hold), Outcome::Committed { .. }), "it was captured after its date");
+    }
+}
+
+/// The nodes see the same at first, but none of this gap was time.
+#[test]
+fn a_capture_that_waits_for_that_is_paid_once_the_store_shows_that_it_is_in_time() {
+    for phase in 0..5 {
+        let mut world = cluster(1, 3);
+        world.keep_fence_in_the_archive();
+        set_clocks_of_nodes(&mut world, &[0, 1, 2], HOUR_MS);
+        world.run_for(5 * SECOND + phase * 200 * MS).unwrap();
+        let hold = hold_all(&mut world, 4);
+        world.run_for(1400 * MS).unwrap();
+        let leap = world.inject(Fault::Leap { store: false, first: Parties::NODES, span: 2900 * MS }).unwrap();
+        world.heal(leap).unwrap();
+        assert!(matches!(tap_out(&mut world, hold), Outcome::Committed { .. }), "the hold is short, in phase {phase}");
     }
 }

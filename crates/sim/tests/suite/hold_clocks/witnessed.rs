@@ -300,6 +300,19 @@ fn before_that_check_it_dates_early_by_no_more_than_its_freeze_and_shortens_no_h
     assert_lasted(time_a_hold(&mut world, 60 * SECOND, set_right), 60..=65);
 }
 
+/// Case 5 of the fault model. The capture's key is from just before the freeze, so it does not show that either.
+#[test]
+#[should_panic(expected = "captured after its date")]
+fn known_bug_178_no_hold_is_captured_after_its_date_by_machines_that_wake_from_a_freeze() {
+    let mut world = cluster(0, 3);
+    let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 30.try_into().unwrap() }));
+    let (frozen_at, mut world) = (world.date(), thaw_unawares(world));
+    let capture = send(&mut world, frozen_at, Some(HoldTerm::Capture(id)));
+    world.run_for(SECOND).unwrap();
+    assert!(!is_paid(&world, capture), "it was captured after its date");
+}
+
 #[test]
 fn a_whole_cluster_that_was_frozen_with_its_clocks_dates_nothing_after_its_next_look_at_the_fence() {
     let mut world = thaw_unawares(cluster(0, 3));
