@@ -10,6 +10,8 @@
 
 **Test.** `a_salvage_walks_the_history_from_before_its_backup_before_it_halts`.
 
+`known_bug_2146_*` counts the requests of that walk.
+
 **What is left.** The case that found it still makes 4,200 requests, and takes 31 s. The other shards now serve meanwhile.
 
 **Cost.** The backup is decoded once more. The lost shard still waits for that one walk, and the halted cluster for three listings of the files' names.
