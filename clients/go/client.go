@@ -38,6 +38,9 @@ type Options struct {
 	TLS *tls.Config
 }
 
+// Ptr gives a value for an optional field, as in Search{Account: Ptr("1001")}.
+func Ptr[T any](value T) *T { return &value }
+
 // Client is a handle to a cluster. Share one among all goroutines.
 type Client struct {
 	nodes                   *nodes
@@ -45,14 +48,14 @@ type Client struct {
 	timeout, attemptTimeout time.Duration
 }
 
-// New takes the nodes' URLs, each like http://127.0.0.1:7101. It connects directly, whatever proxy the environment names.
+// New takes the nodes' URLs, each like https://127.0.0.1:7101. It connects directly, whatever proxy the environment names.
 func New(urls []string, token string, options Options) (*Client, error) {
 	token = strings.TrimSpace(token)
 	if strings.ContainsFunc(token, unicode.IsControl) {
 		return nil, errors.New("the token has a line break or a control character in it")
 	}
 	if len(urls) == 0 || slices.ContainsFunc(urls, func(it string) bool { return !isNodeURL(strings.TrimSpace(it)) }) {
-		return nil, errors.New("give a list of one or more nodes, each like http://127.0.0.1:7101")
+		return nil, errors.New("give a list of one or more nodes, each like https://127.0.0.1:7101")
 	}
 	header := http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}, "User-Agent": {"pennyrail"}, "Prefer": {"routing"}}
 	c := &Client{

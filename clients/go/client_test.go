@@ -89,3 +89,14 @@ func TestAConfigurationThatOffersHTTP2IsNotTakenAtItsWord(t *testing.T) {
 		t.Fatal("the caller's configuration has been changed")
 	}
 }
+
+// Bug 2620. A list to which nothing has been appended is nil.
+func TestATokenForAListOfNoAccountsIsNotMadeForAll(t *testing.T) {
+	client := clientOf(t, httptest.NewServer(http.HandlerFunc(forbid)), Options{})
+	var none []AccountId
+	for _, token := range []NewToken{{Payers: &none}, {Payees: &none}} {
+		if _, err := client.CreateToken(t.Context(), token); refusal(err) == nil || refusal(err).Code != CodeInvalidRequest {
+			t.Fatal("the node was asked:", err)
+		}
+	}
+}

@@ -8,12 +8,7 @@ import (
 	"time"
 )
 
-const (
-	idleTimeout = 30 * time.Second
-	dialTimeout = 10 * time.Second
-	// One address is tried alone for this long, before the next is tried beside it, as in Happy Eyeballs (RFC 8305).
-	headStart = 250 * time.Millisecond
-)
+const idleTimeout, dialTimeout = 30 * time.Second, 10 * time.Second
 
 // newConnections gives those of one lane to one node.
 func newConnections(given *tls.Config) *http.Transport {
@@ -43,6 +38,9 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, network, net.JoinHostPort(host, port))
 	})
 }
+
+// One address is tried alone for this long, before the next is tried beside it, as in Happy Eyeballs (RFC 8305).
+const headStart = 250 * time.Millisecond
 
 // firstToAnswer passes over addresses that are closed or silent. It closes the other connections once the context has ended.
 func firstToAnswer(ctx context.Context, waiting []string, connect func(string) (net.Conn, error)) (net.Conn, error) {

@@ -28,11 +28,11 @@ type Span struct {
 	Since, Until time.Time
 }
 
-// Listing narrows a list of accounts.
+// Listing narrows a list of accounts. A nil filter is none, and an empty one is refused, so that no unset variable lists everybody.
 type Listing struct {
-	Currency string
-	// Label is a name and a value, as in "city=Oslo".
-	Label string
+	Currency *string
+	// Label is a name and a value, as in Ptr("city=Oslo").
+	Label *string
 	// Prefix has the bits that the accounts' keys start with.
 	Prefix string
 	// PageSize is how many accounts one request asks for, up to 4,000.
@@ -44,8 +44,8 @@ type Search struct {
 	Key, Reference string
 	// Rejected is a payer, whose rejections are wanted.
 	Rejected string
-	// Account keeps only what that account asked for, or was paid.
-	Account string
+	// Account keeps only what that account asked for, or was paid. Nil is everybody, and an empty one is refused.
+	Account *string
 	Span
 }
 
@@ -57,20 +57,20 @@ func (c *Client) Entries(ctx context.Context, account string, span Span, pageSiz
 
 // Accounts gives the accounts that the token may read, in the order of their keys.
 func (c *Client) Accounts(ctx context.Context, only Listing) iter.Seq2[ListedAccount, error] {
-	asked := query("limit", count(cmp.Or(only.PageSize, 1000)), "currency", only.Currency, "label", only.Label, "prefix", only.Prefix)
+	asked := query("limit", count(cmp.Or(only.PageSize, 1000)), "prefix", only.Prefix) + only.filters()
 	return pages[ListedAccount](ctx, c, "/v1/accounts", "accounts", asked)
 }
 
 // Balances gives the balance at a past time of each of those accounts that had an entry by then.
 func (c *Client) Balances(ctx context.Context, at time.Time, only Listing) iter.Seq2[PastBalance, error] {
-	asked := query("at", date(at), "limit", count(only.PageSize), "currency", only.Currency, "label", only.Label, "prefix", only.Prefix)
+	asked := query("at", date(at), "limit", count(only.PageSize), "prefix", only.Prefix) + only.filters()
 	return pages[PastBalance](ctx, c, "/v1/balances", "balances", asked)
 }
 
 // FindTransfers gives the matching transfers, newest first. It ends with [*Incomplete] if some history could not be searched.
 func (c *Client) FindTransfers(ctx context.Context, by Search) iter.Seq2[FoundTransfer, error] {
-	asked := query("key", by.Key, "reference", by.Reference, "rejected", by.Rejected, "account", by.Account, "since", date(by.Since), "until", date(by.Until))
-	return pages[FoundTransfer](ctx, c, "/v1/transfers/search", "transfers", asked)
+	asked := query("key", by.Key, "reference", by.Reference, "rejected", by.Rejected, "since", date(by.Since), "until", date(by.Until))
+	return pages[FoundTransfer](ctx, c, "/v1/transfers/search", "transfers", asked+filter("account", by.Account))
 }
 
 // BalanceAt gives the balance after the account's newest entry before a past time, or nil if there is no such account.
@@ -168,6 +168,18 @@ func query(pairs ...string) string {
 		}
 	}
 	return values.Encode()
+}
+
+func (only Listing) filters() string {
+	return filter("currency", only.Currency) + filter("label", only.Label)
+}
+
+// filter gives a further part of a query. It sends an empty value too, which a node refuses.
+func filter(name string, value *string) string {
+	if value == nil {
+		return ""
+	}
+	return "&" + name + "=" + url.QueryEscape(*value)
 }
 
 func date(at time.Time) string {

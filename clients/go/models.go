@@ -814,9 +814,9 @@ type NewToken struct {
 	Name        string  `json:"name"`
 	// The only accounts that it may pay, with a transfer or with a fee. Without this, any. Not for an admin.
 	// Payers and payees are 100 at most in all.
-	Payees []AccountId `json:"payees,omitzero"`
+	Payees *[]AccountId `json:"payees,omitzero"`
 	// The only accounts that it may pay from, open, freeze or read. Without this, any. Not for an admin.
-	Payers []AccountId `json:"payers,omitzero"`
+	Payers *[]AccountId `json:"payers,omitzero"`
 	// Requests a second, at each node.
 	Rate   *int64  `json:"rate,omitzero"`
 	Scopes []Scope `json:"scopes"`

@@ -94,6 +94,12 @@ func (c *Client) SetFrozen(ctx context.Context, id string, frozen bool, version 
 
 // CreateToken makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first.
 func (c *Client) CreateToken(ctx context.Context, token NewToken) (*TokenChange, error) {
+	for _, accounts := range []*[]AccountId{token.Payers, token.Payees} {
+		// A nil slice would be sent as null, which allows every account.
+		if accounts != nil && len(*accounts) == 0 {
+			return nil, invalid("give one or more payers or payees, or leave the list out")
+		}
+	}
 	return c.changeToken(ctx, http.MethodPost, "/v1/tokens", token)
 }
 

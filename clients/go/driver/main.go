@@ -87,6 +87,14 @@ func all[T any](items iter.Seq2[T, error]) (any, error) {
 	return list, nil
 }
 
+// listing reads the filters, if any are given. A label is one string here, so only the empty one is misshapen.
+func listing(args []json.RawMessage) (only pennyrail.Listing, err error) {
+	if len(args) > 0 && (json.Unmarshal(args[0], &only) != nil || only.Label != nil && strings.Contains(*only.Label, "=")) {
+		err = errUntyped
+	}
+	return only, err
+}
+
 func perform(name string, args []json.RawMessage) (any, error) {
 	switch name {
 	case "new_key":
@@ -97,10 +105,23 @@ func perform(name string, args []json.RawMessage) (any, error) {
 		span := pennyrail.Span{Since: arg[time.Time](args, 2), Until: arg[time.Time](args, 3)}
 		return all(client.Entries(ctx, arg[string](args, 0), span, arg[int](args, 1)))
 	case "accounts":
-		label := strings.TrimSuffix(arg[string](args, 1)+"="+arg[string](args, 2), "=")
-		return all(client.Accounts(ctx, pennyrail.Listing{PageSize: arg[int](args, 0), Label: label}))
+		only := pennyrail.Listing{PageSize: arg[int](args, 0)}
+		if len(args) > 1 {
+			only.Label = pennyrail.Ptr(arg[string](args, 1) + "=" + arg[string](args, 2))
+		}
+		return all(client.Accounts(ctx, only))
+	case "accounts_with":
+		only, err := listing(args)
+		if err != nil {
+			return nil, err
+		}
+		return all(client.Accounts(ctx, only))
 	case "balances":
-		return all(client.Balances(ctx, arg[time.Time](args, 0), pennyrail.Listing{}))
+		only, err := listing(args[1:])
+		if err != nil {
+			return nil, err
+		}
+		return all(client.Balances(ctx, arg[time.Time](args, 0), only))
 	case "find_transfers":
 		return all(client.FindTransfers(ctx, arg[pennyrail.Search](args, 0)))
 	case "changes":

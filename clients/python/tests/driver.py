@@ -62,8 +62,10 @@ def begin(client: Client | AsyncClient, name: str, *args: Any) -> object:
             return client.entries(account, page_size=page_size, **period)
         case "accounts", (page_size, *label):
             return client.accounts(page_size=page_size, label=(label[0], label[1]) if label else None)
-        case "balances", (at,):
-            return client.balances(datetime.fromisoformat(at))
+        case "accounts_with", (only,):
+            return client.accounts(**only)
+        case "balances", (at, *only):
+            return client.balances(datetime.fromisoformat(at), **dict(*only))
         case "balance_at", (account, at):
             return client.balance_at(account, datetime.fromisoformat(at))
         case "find_transfers", (search,):

@@ -1,7 +1,7 @@
 /** The calls that a wallet makes. */
 
 import type { Lane } from "./connections.js";
-import { encode, HOLD_FIELDS, TOKEN_FIELDS, TRANSFER_FIELDS, withOwnFields } from "./encoding.js";
+import { encode, HOLD_FIELDS, invalid, TOKEN_FIELDS, TRANSFER_FIELDS, withOwnFields } from "./encoding.js";
 import { Incomplete, NoAnswer, Refused } from "./errors.js";
 import { Gatherer } from "./gathering.js";
 import type { Answer, Form } from "./judging.js";
@@ -170,12 +170,12 @@ export class Client {
 
   /** The accounts that the token may read, in the order of their keys. */
   accounts({ currency, label, prefix, pageSize = 1000 }: AccountsOptions = {}): AsyncGenerator<models.ListedAccount> {
-    return this.#pages("/v1/accounts", "accounts", queryOf({ limit: pageSize, currency, label: label?.join("="), prefix }));
+    return this.#pages("/v1/accounts", "accounts", queryOf({ limit: pageSize, currency, label: labelText(label), prefix }));
   }
 
   /** The balance at a past time of each of those accounts that had an entry by then. */
   balances(at: Date, { currency, label, prefix, pageSize }: AccountsOptions = {}): AsyncGenerator<models.PastBalance> {
-    return this.#pages("/v1/balances", "balances", queryOf({ at, limit: pageSize, currency, label: label?.join("="), prefix }));
+    return this.#pages("/v1/balances", "balances", queryOf({ at, limit: pageSize, currency, label: labelText(label), prefix }));
   }
 
   /** The balance after the account's newest entry before a past time. Null if there is no such account. */
@@ -336,6 +336,14 @@ async function change<T>(sending: Promise<Answer<T>>, ...lasting: models.Code[])
 
 function path(...segments: string[]): string {
   return `/v1/${segments.map(encodeURIComponent).join("/")}`;
+}
+
+/** Anything but a name and a value would be joined into some other label. */
+function labelText(label: unknown): string | undefined {
+  if (label == null) return undefined;
+  const isPair = Array.isArray(label) && label.length === 2 && label.every((part) => typeof part === "string");
+  if (isPair && !label[0].includes("=")) return label.join("=");
+  throw invalid('label: give a name without "=" and a value, like ["tier", "gold"]');
 }
 
 function queryOf(parameters: Record<string, string | number | Date | undefined>): URLSearchParams {

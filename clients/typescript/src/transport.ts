@@ -90,7 +90,7 @@ export class Transport {
 
   constructor(nodes: readonly string[], token: string, { timeoutMs = 10_000, attemptTimeoutMs = 2_000, zone }: Options) {
     if (nodes.length === 0 || !nodes.every((node) => /^https?:\/\/[^\s,?#]+$/.test(node.trim()))) {
-      throw new TypeError("give a list of one or more nodes, each like http://127.0.0.1:7101");
+      throw new TypeError("give a list of one or more nodes, each like https://127.0.0.1:7101");
     }
     // Some firewalls refuse a request that names no user agent.
     this.headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": "application/json", "User-Agent": "pennyrail", Prefer: "routing" };

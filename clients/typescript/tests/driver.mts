@@ -56,7 +56,8 @@ async function perform(name: string, args: any[]): Promise<unknown> {
     return all(client.entries(account, { pageSize, since, until }));
   }
   if (name === "accounts") return all(client.accounts({ pageSize: args[0], label: args[1] && [args[1], args[2]] }));
-  if (name === "balances") return all(client.balances(new Date(args[0])));
+  if (name === "accounts_with") return all(client.accounts(args[0]));
+  if (name === "balances") return all(client.balances(new Date(args[0]), args[1]));
   if (name === "balance_at") return client.balanceAt(args[0], new Date(args[1]));
   if (name === "find_transfers") return all(client.findTransfers(args[0]));
   if (name === "then_change") {

@@ -17,7 +17,7 @@ from ._leaders import ACCOUNT
 from ._process import PerProcess
 from ._runtime import Runtime
 from ._spread import Spread
-from ._transport import Call, Transport, encode
+from ._transport import Call, Transport, encode, invalid
 from .errors import Incomplete, NoAnswer, Refused
 from .keys import new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
@@ -176,7 +176,7 @@ class Calls:
         self, *, currency: str | None = None, label: tuple[str, str] | None = None, prefix: str = "", page_size: int = 1000
     ) -> AsyncGenerator[models.ListedAccount, None]:
         """The accounts that the token may read, in the order of their keys. `label` is a name and a value."""
-        query = {"limit": page_size, "currency": currency, "label": label and "=".join(label), "prefix": prefix}
+        query = {"limit": page_size, "currency": currency, "label": _label(label), "prefix": prefix}
         async for account in self._pages("/v1/accounts", "accounts", query):
             yield account
 
@@ -184,7 +184,7 @@ class Calls:
         self, at: datetime, *, currency: str | None = None, label: tuple[str, str] | None = None, prefix: str = ""
     ) -> AsyncGenerator[models.PastBalance, None]:
         """The balance at a past time of each of those accounts that had an entry by then."""
-        query = {"at": at, "currency": currency, "label": label and "=".join(label), "prefix": prefix}
+        query = {"at": at, "currency": currency, "label": _label(label), "prefix": prefix}
         async for balance in self._pages("/v1/balances", "balances", query):
             yield balance
 
@@ -353,6 +353,16 @@ async def _change(sending: Awaitable[Answer], *lasting: models.Code) -> Any:
 
 def _path(*segments: str) -> str:
     return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
+
+
+def _label(label: object) -> str | None:
+    """Anything but a name and a value, such as a string with its letters, would be joined into some other label."""
+    match label:
+        case None:
+            return None
+        case [str(name), str(value)] if "=" not in name:
+            return f"{name}={value}"
+    raise invalid('label: give a name without "=" and a value, like ("tier", "gold")')
 
 
 def _rfc3339(time: datetime) -> str:

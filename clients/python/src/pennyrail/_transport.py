@@ -31,6 +31,11 @@ _MAX_ATTEMPT = 86_400.0
 encode = json.JSONEncoder(separators=(",", ":")).encode
 
 
+def invalid(detail: str) -> Refused:
+    """The refusal of a request that is not sent."""
+    return Refused({"type": "about:blank", "status": 400, "code": "invalid_request", "title": "Bad Request", "detail": detail})
+
+
 @dataclass(slots=True)
 class Call:
     method: str
@@ -65,7 +70,7 @@ class Transport:
     ) -> None:
         nodes = [node.strip() for node in nodes]
         if not nodes or not all(re.fullmatch(r"https?://[^\s,?#]+", node) for node in nodes):
-            raise ValueError("give a list of one or more nodes, each like http://127.0.0.1:7101")
+            raise ValueError("give a list of one or more nodes, each like https://127.0.0.1:7101")
         # Whether a call with no time for two nodes has run out of it since the last answer. Half of the calls then ask the
         # first node last. They are chosen by chance, so that no pattern of calls keeps in step with the choice.
         self._suspects_first = False
@@ -84,8 +89,7 @@ class Transport:
     async def send(self, call: Call, began: float | None = None, *, is_retry: bool = False) -> Answer:
         """Makes one call, as `retry` does."""
         if call.key is not None and not (call.key.isascii() and call.key.isprintable()):
-            detail = "the key has a character that is not printable ASCII"
-            raise Refused({"type": "about:blank", "status": 400, "code": "invalid_request", "title": "Bad Request", "detail": detail})
+            raise invalid("the key has a character that is not printable ASCII")
         headers = self.headers if call.key is None else self.headers | {"Idempotency-Key": call.key}
         request = Request(call.lane, call.method, call.path, headers, None if call.text is None else call.text.encode())
 

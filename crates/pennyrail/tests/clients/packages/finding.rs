@@ -8,7 +8,7 @@ use crate::{
     up::{Up, new_key},
 };
 
-in_each_language![support_needs_no_other_store];
+in_each_language![support_needs_no_other_store, a_limit_that_is_empty_or_misshapen_is_refused];
 
 fn column<'a>(items: &'a Value, field: &str) -> Vec<&'a Value> {
     items.as_array().unwrap_or_else(|| panic!("{items}")).iter().map(|item| &item[field]).collect()
@@ -46,4 +46,31 @@ fn support_needs_no_other_store(language: Language) {
     committed(package.call(json!(["hold", hold, { "account": "4", "amount": 7, "expires_in_s": 600 }])));
     assert_eq!(column(&package.call(json!(["holds", "4"])), "id"), [&hold]);
     assert_eq!(package.call(json!(["audit"]))["currencies"][0]["customers"], 500);
+}
+
+/// Bug 2620. Each of these would otherwise be about other accounts than its caller meant, or about all.
+fn a_limit_that_is_empty_or_misshapen_is_refused(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    let mut package = Driver::start(language, &[up.url(0)], &up.token, LONG);
+    let mut calls = vec![json!(["find_transfers", {"reference": "fare", "account": ""}])];
+    calls.extend(
+        ["payers", "payees"].map(|list| json!(["create_token", {"name": "till", "scopes": ["pay"], list: []}])),
+    );
+    let labels = [json!(""), json!("tier=gold"), json!(["", ""]), json!(["a=b", "c"]), json!(["a", "b", "c"])];
+    for filter in labels.iter().map(|label| json!({ "label": label })).chain([json!({"currency": ""})]) {
+        calls.extend([json!(["accounts_with", filter]), json!(["balances", "2026-01-01T00:00:00Z", filter])]);
+    }
+    for call in calls {
+        assert_eq!(package.call(call.clone()), json!({"error": "invalid_request"}), "{call}");
+    }
+    for id in ["", ".", ".."] {
+        for call in [
+            json!(["account", id]),
+            json!(["entries", id, 10]),
+            json!(["look_up", "1", id]),
+            json!(["revoke_token", id]),
+        ] {
+            assert!(package.call(call.clone())["error"].is_string(), "{call}");
+        }
+    }
 }
