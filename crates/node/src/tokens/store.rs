@@ -331,8 +331,13 @@ impl Tokens {
         }
     }
 
+    /// Against a revocation only the tokens count that can never lapse. The others may have made room for it, unknown to this node.
     pub(crate) fn lacks_room_for(&self, token: &Token, env: &Env) -> bool {
-        self.known.len() >= env.config.limits.tokens && !self.known.contains_key(&token.fingerprint)
+        let most = env.config.limits.tokens;
+        let lasting = self.all().filter(|it| !it.lapses_by(Timestamp(u64::MAX)));
+        self.known.len() >= most
+            && !self.known.contains_key(&token.fingerprint)
+            && (!token.revoked || lasting.count() >= most)
     }
 
     /// Creates or revokes a token, and answers once that is synced. The answer lists the nodes if they may be news.
@@ -583,6 +588,24 @@ mod tests {
         node.handle(Now::default(), Event::Requests(ClientId(1), vec![request]));
         let again = Response::new(1, Answer::Retry(wire::Unavailable::NoOwner));
         assert!(node.turn(Now::default()).any(|it| matches!(it, Effect::Respond(_, it) if it == [again.clone()])));
+    }
+
+    /// Bug 2621.
+    #[test]
+    fn a_full_node_that_has_missed_a_lapse_and_a_new_token_takes_its_revocation() {
+        let limits = Limits { tokens: 2, ..Limits::default() };
+        let mut node = testing::start(Config { limits, ..testing::config("n1") }, joined()).unwrap();
+        let mut expiring = token(2, false);
+        expiring.grant.expires = Some(Timestamp(1));
+        [token(1, false), expiring].into_iter().for_each(|it| node.tokens.learn(it.into(), &mut node.cx.env));
+        // Revocations of made-up tokens must not fill its memory.
+        for (byte, is_taken) in [(3, true), (4, false)] {
+            let put = AdminOp::PutTokenAt("n1".into(), token(byte, true).into(), NodesDigest::default());
+            let request = Request::new(byte.into(), false, Op::Admin(put));
+            node.handle(Now::default(), Event::Requests(ClientId(1), vec![request]));
+            sent(&mut node);
+            assert_eq!(node.tokens.is_revoked(token(byte, true).fingerprint.into()), is_taken, "token {byte}");
+        }
     }
 
     #[test]
