@@ -48,6 +48,8 @@ class Pod:
         self.env = {it["name"]: fields[it["valueFrom"]["fieldRef"]["fieldPath"]] for it in self.container["env"]}
         # The pods share one network, so each has only its own address, unless it runs alone.
         self.everywhere = self.address
+        # Whether the kubelet has yet to start its container, or to start it again.
+        self.is_waiting = True
 
     def launch(self, container: dict[str, Any], **options: Any) -> subprocess.Popen[bytes]:
         def expand(word: str) -> str:
@@ -62,7 +64,11 @@ class Pod:
             folder.mkdir(exist_ok=True)
         for container in self.spec.get("initContainers", []):
             assert self.launch(container).wait() == 0
-        self.process = self.launch(self.container)
+        self.process, self.is_waiting = self.launch(self.container), False
+
+    def crash(self) -> None:
+        self.process.kill()
+        self.process.wait()
 
     def stop(self) -> None:
         if "lifecycle" in self.container:
@@ -104,7 +110,7 @@ def render(root: Path, values: str) -> dict[str, Any]:
 
 class Controller:
     def __init__(self, root: Path) -> None:
-        self.root, self.restarts, self.refusals, self.has_failed = root, 0, 0, False
+        self.root, self.restarts, self.refusals, self.looks, self.has_failed = root, 0, 0, 0, False
         self.upgrade("found=true")
         count = self.manifests["StatefulSet"]["replicas"]
         self.pods: list[Pod] = [Pod(self.spec, number, root) for number in range(count)]
@@ -116,6 +122,7 @@ class Controller:
         self.spec = self.manifests["StatefulSet"]["template"]["spec"]
 
     def replace(self, number: int) -> None:
+        assert not self.pods[number].is_waiting, "a pod was deleted that the ledger needs"
         self.pods[number].stop()
         run("pennyrail", "pay", "reserve:PNY", "1", "1")
         self.pods[number] = Pod(self.spec, number, self.root)
@@ -125,15 +132,16 @@ class Controller:
     def describe(self, pod: Pod) -> dict[str, Any]:
         # A pod on a machine that is down shows as running.
         ready = {"type": "Ready", "status": str(pod.is_ready())}
-        status = {"containerStatuses": [{"state": {"running": {}}}], "conditions": [ready]}
+        status = {"containerStatuses": [{"state": {"waiting" if pod.is_waiting else "running": {}}}], "conditions": [ready]}
         return {"metadata": {"name": pod.name, "labels": {"controller-revision-hash": str(pod.spec)}}, "status": status}
 
     def kubectl(self, words: list[str]) -> str:
         match words[2:]:
             case ["get", "statefulset", *_]:
                 status = {"observedGeneration": 1, "updateRevision": str(self.spec)}
-                return json.dumps({"metadata": {"generation": 1}, "spec": {"replicas": len(self.pods)}, "status": status})
+                return json.dumps({"metadata": {"generation": 1}, "spec": self.manifests["StatefulSet"], "status": status})
             case ["get", "pods", *_]:
+                self.looks += 1
                 return json.dumps({"items": [self.describe(pod) for pod in self.pods]})
             case ["create", "--raw", path, *_]:
                 number = int(path.split("/")[-2].removeprefix("ledger-"))
@@ -174,6 +182,13 @@ class Controller:
     def restart_pods(self, *flags: str) -> subprocess.Popen[bytes]:
         return subprocess.Popen([HERE / "restart-pods", "ledger", "default", *flags])
 
+    def assert_no_restart(self, values: str) -> None:
+        self.upgrade(values)
+        restarting, looks = self.restart_pods(), self.looks
+        until("it has looked thrice", lambda: self.looks >= looks + 3 or self.has_failed)
+        restarting.kill()
+        assert restarting.wait() and not self.has_failed and self.restarts == 0
+
 
 def install(controller: Controller) -> None:
     root, pods = controller.root, controller.pods
@@ -186,12 +201,18 @@ def install(controller: Controller) -> None:
     os.environ["PENNYRAIL_NODE"] = ",".join(f"{pod.name}.{DOMAIN}:7100" for pod in pods)
     controller.serve()
 
+    # The guide's next commands come before the first pod has its volume and its image.
+    for pod in pods[1:]:
+        pod.start()
+    controller.assert_no_restart("found=false")
+    for pod in pods[1:]:
+        pod.crash()
+
     # Alone, the first pod listens as the chart says. This is what `kubectl port-forward` dials.
     pods[0].everywhere = "[::]"
     pods[0].start()
     until("it answers on loopback", lambda: pods[0].passes({"scheme": "https", "port": 7101, "path": "/"}, "127.0.0.1"))
-    pods[0].process.kill()
-    pods[0].process.wait()
+    pods[0].crash()
     pods[0].everywhere = pods[0].address
 
     for pod in pods:
@@ -204,9 +225,17 @@ def install(controller: Controller) -> None:
 
 def rehearse(controller: Controller) -> None:
     pods, is_persistent = controller.pods, "lifecycle" not in controller.pods[0].container
+    if not is_persistent:
+        for pod in (crashed := pods[1::3] + pods[2::3]):
+            pod.crash()
+            pod.is_waiting = True
+        controller.assert_no_restart("found=false")
+        for pod in crashed:
+            pod.start()
+        until("every pod is ready", lambda: all(pod.is_ready() for pod in pods))
+
     for pod in pods[::3]:
-        pod.process.kill()
-        pod.process.wait()
+        pod.crash()
     controller.upgrade("found=false")
     restarting = controller.restart_pods(*["--without-archive"] * is_persistent)
     until("it has asked twice", lambda: controller.refusals >= 2)
