@@ -1,6 +1,6 @@
 # 2057 to 2059. The chart restarted a pod while a zone was down, and six lesser faults
 
-**Found by** independent testing of ordinary use, on `0765af22`. **Fixed,** but for the last row's rest.
+**Found by** independent testing of ordinary use, on `0765af22`. **Fixed.**
 
 | bug | how it showed | cause | fix |
 | --- | --- | --- | --- |
@@ -12,7 +12,7 @@
 | | A pod that was scaled up again was never ready. | It was still drained. | The values say to run `pennyrail remove`. |
 | | After an install with the default, `found=true` founded nothing. | `init` refuses a folder in which a node has waited. | `found` has no default. |
 
-**Open.** Whoever gives `found=false` for a new cluster must still delete the empty volumes, as `known_bug_2059_*` shows. To found in a folder beside the used one was rejected: with a mistyped archive, a live first pod would then found a second cluster.
+**The last row's rest.** `init` now reads a used folder's log, and clears the folder if that is whole, names no cluster, and nothing has been set aside. It then holds no more than an empty one. The test is `a_folder_in_which_a_node_has_only_waited_*`. To found in a folder beside the used one was rejected: with a mistyped archive, a live first pod would then found a second cluster.
 
 **Tests.** Those of `crates/pennyrail/tests/clients/chart.rs`. [The decision](../decisions/helm-chart.md) says what has not been run.
 

@@ -139,6 +139,16 @@ impl<F: Folder> Disk<F> {
         Ok(Name::list(&self.folder)?.iter().any(|name| matches!(name, Name::Head)))
     }
 
+    /// Passes each write in the log to `each`, and says whether those are all that the folder has ever held, as far as it shows: nothing
+    /// is damaged, or has been set aside. It writes nothing.
+    pub fn read_whole_log(&self, each: impl FnMut(&[u8]) -> Result<(), Fault>) -> bool {
+        let read = || -> Result<bool, Fault> {
+            let (tail, _) = replay(&self.folder, &Head::read(&self.folder)?, each)?;
+            Ok(!tail.is_broken && !self.folder.list()?.iter().any(|name| name.starts_with(REJECTED)))
+        };
+        read().unwrap_or(false)
+    }
+
     /// Fails if a cluster could not be founded in the folder.
     pub fn check_unused(&self) -> Result<(), Error> {
         let is_used = self.folder.list()?.iter().any(|name| is_own_file(name));

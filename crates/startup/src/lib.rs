@@ -65,6 +65,15 @@ pub fn found_restored<F: Folder>(
     })
 }
 
+/// Whether the folder is that of a node which has never joined a cluster, and so holds no more than an empty one.
+pub fn has_only_waited<F: Folder>(disk: &Disk<F>) -> bool {
+    let mut recovery = Recovery::new(F::File::BLOCK_BYTES as u64);
+    disk.read_whole_log(|write| {
+        recovery.replay(write).map_err(rejected)?;
+        recovery.cluster_config().map_or(Ok(()), |_| Err(Fault::Stop(Error::Used)))
+    })
+}
+
 /// Starts the node that the folder holds, or a new one. With `cluster`, a folder of any other is an error.
 pub fn open<F: Folder>(
     disk: Disk<F>,

@@ -57,23 +57,23 @@ fn values_that_would_be_misread_or_lose_a_disk_are_refused() {
     }
 }
 
-/// Bugs 2057 and 2058 too.
+/// Bugs 2057, 2058 and 2560 too.
 #[test]
 #[ignore = "needs Helm, Python and pip, and the right to make namespaces"]
 fn pods_found_a_cluster_and_are_replaced_in_turn() {
     rehearse("volume.persistent=true");
 }
 
+/// Bug 2561 too.
 #[test]
 #[ignore = "needs Helm, Python and pip, and the right to make namespaces"]
 fn pods_whose_volumes_end_with_them_leave_first() {
     rehearse("volume.persistent=false");
 }
 
-/// What the first pod does if it is installed with `found=false`, and is later given `found=true`.
+/// Bug 2059. It is what the first pod does if it is installed with `found=false`, and is later given `found=true`.
 #[test]
-#[should_panic(expected = "the folder is refused")]
-fn known_bug_2059_a_folder_in_which_a_node_has_only_waited_can_found_a_cluster() {
+fn a_folder_in_which_a_node_has_only_waited_can_found_a_cluster() {
     let (dir, (port, _ports)) = (tempfile::tempdir().unwrap(), server::local::reserve_any(2).unwrap());
     let command = |word| {
         let mut command = Command::new(PROGRAM);
@@ -81,10 +81,19 @@ fn known_bug_2059_a_folder_in_which_a_node_has_only_waited_can_found_a_cluster()
         command
     };
     let flags = [format!("--http=127.0.0.1:{}", port + 1), format!("--join=127.0.0.1:{port}")];
-    let mut node = command("node").args(flags).stderr(Stdio::piped()).spawn().unwrap();
-    let has_started =
-        BufReader::new(node.stderr.take().unwrap()).lines().any(|line| line.unwrap().contains("serves on"));
-    node.kill().and_then(|()| node.wait()).unwrap();
-    assert!(has_started);
-    assert!(command("init").output().unwrap().status.success(), "the folder is refused");
+    let serve = || {
+        let mut node = command("node").args(&flags).stderr(Stdio::piped()).spawn().unwrap();
+        let has_started =
+            BufReader::new(node.stderr.as_mut().unwrap()).lines().any(|line| line.unwrap().contains("serves on"));
+        node.kill().and_then(|()| node.wait()).unwrap();
+        assert!(has_started);
+    };
+    let founds = |archive| command("init").args(["--archive", archive]).output().unwrap().status.success();
+    serve();
+    let rejected = dir.path().join("data/rejected-1");
+    std::fs::create_dir(&rejected).unwrap();
+    assert!(!founds("archive"), "a node that has lost its files has founded a cluster");
+    std::fs::remove_dir(rejected).unwrap();
+    assert!(founds("archive"), "the folder is refused");
+    assert!(!founds("mistyped"), "a founder's folder has founded a second cluster");
 }

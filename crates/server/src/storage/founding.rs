@@ -27,6 +27,9 @@ const MAY_BE_KILLED: &str = "this command may have been killed as it wrote there
 impl DataFolder {
     /// Gives `found` the new cluster's id. `wishes` is one line, which must differ for any two commands that would found different clusters.
     pub fn found_with<T>(&self, node: &Addr, wishes: &str, found: impl FnOnce(ClusterId) -> Result<T>) -> Result<T> {
+        if startup::has_only_waited(&self.disk(node)) {
+            self.clear();
+        }
         if self.intended(wishes).is_some() && !self.files()?.is_empty() && !self.has_node(node)? {
             return Err(anyhow!(MAY_BE_KILLED).context(self.unusable()));
         }
