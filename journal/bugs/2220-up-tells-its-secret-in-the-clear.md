@@ -39,6 +39,11 @@ The hash is part of the secret, so no node or format knows of it. It costs a han
 | The node first proves that it knows the token's hash | An old node cannot, and a squatter would pass for one. |
 | The packages turn `http://` into TLS for such a token | A plain proxy in front of `up` stops working, and curl gains nothing. |
 
+**The pass, and the printed URLs.** A pass named no certificate. So the command line sent it in the clear, and the token that it then made named none either. A pass now ends in the same hash. `up` also listed its nodes with `http://`, and now does with `https://`.
+The tests are `a_token_that_is_made_with_the_dashboards_pass_*` and `it_prints_no_plain_url_for_callers`.
+
+**Why no node can mend the rest.** curl sends its token to an `http://` URL before it has read a byte, and no code of ours runs while the squatter has the port. So only two things help: a token that is worthless afterwards, or that no working script does so. Each stops every script that follows the documents of 0.3.0, which send the lasting first token to `http://127.0.0.1:7101`.
+
 **Open.** A caller that is given an `http://` URL sends its token in the clear, which `known_bug_2220_*` shows, and `cluster.json` has such addresses. The secrets of a folder that 0.3.0 made name no certificate. `demo`, and a drill without `--tls`, send their throwaway secrets in the clear.
 
 **Tests.** `whoever_takes_a_stopped_nodes_port_is_not_told_the_secret`, `a_caller_that_is_given_no_authority_tells_the_squatter_no_token` and `every_secret_of_up_is_shown_only_to_its_own_nodes`.

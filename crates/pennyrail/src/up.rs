@@ -84,7 +84,8 @@ impl Args {
         if until_ready(&stop, || self.shape(&mut cluster))? {
             let announcement = cluster.announce()?;
             for node in &cluster.nodes {
-                println!("{:<5} {}  {}", node.name, node.addr, node.http);
+                // A node takes plain HTTP too, but so would whoever has its port next.
+                println!("{:<5} {}  {}", node.name, node.addr, node.http.replace("http://", "https://"));
             }
             println!("The cluster is serving; see {}. Ctrl-C stops it.", announcement.display());
             let (ca, token) = (cluster.authority.callers_ca(), cluster.authority.admin_token());

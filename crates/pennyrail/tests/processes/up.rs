@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::{BufRead, BufReader},
     net::{TcpListener, TcpStream},
     path::Path,
     process::{Command, Stdio},
@@ -9,9 +10,15 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use server::{DataFolder, local::reserve_any};
+use server::{
+    DataFolder,
+    local::{Plan, reserve_any},
+};
 
-use crate::harness::{PROGRAM, Running, assert_fails, eventually, run};
+use crate::{
+    backups::said,
+    harness::{Bench, PROGRAM, Running, assert_fails, eventually, run},
+};
 
 /// Each node's entry gets the token too.
 fn up(dir: &Path, args: &[&str]) -> (Running, Vec<Value>) {
@@ -90,4 +97,27 @@ fn a_port_in_use_founds_nothing() {
     let output = run(["up", "--data", dir.path().to_str().unwrap(), "--base-port", &base_port.to_string()]);
     assert_fails(&output, "choose another --base-port");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}
+
+/// Bug 2220.
+#[test]
+fn a_token_that_is_made_with_the_dashboards_pass_is_shown_only_over_tls() {
+    let dir = tempfile::tempdir().unwrap();
+    let bench = Bench::start_as(&Plan { tls_among_nodes: true, ..Plan::new(PROGRAM, dir.path().into(), 1) }, dir);
+    let link = bench.cluster.nodes[0].dashboard_link();
+    let mut command = bench.command(PROGRAM, link.split_once("#pass=").unwrap().1);
+    let token =
+        said(command.env_remove("PENNYRAIL_CA").args(["token", "create", "till", "--scopes=read"]).output().unwrap());
+    assert!(client::Credentials::new(token.trim()).tls().is_some(), "the token would be sent in the clear");
+}
+
+/// Bug 2220.
+#[test]
+fn it_prints_no_plain_url_for_callers() {
+    let (dir, (port, _ports)) = (tempfile::tempdir().unwrap(), reserve_any(2).unwrap());
+    let mut up = Command::new(PROGRAM);
+    up.args(["up", "--nodes=1", &format!("--base-port={port}"), "--data"]).arg(dir.path());
+    let mut up = Running(up.stdout(Stdio::piped()).spawn().unwrap());
+    let line = BufReader::new(up.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    assert!(line.ends_with(&format!(" https://127.0.0.1:{}", port + 1)), "{line}");
 }

@@ -123,7 +123,8 @@ impl Process {
             // The pipe closes when this process ends, and the node then stops. In a process group of its own, a node
             // that is paused at that moment gets SIGHUP instead.
             command.args(&self.command[1..]).arg("--stop-with-stdin").stdin(Stdio::piped()).process_group(0);
-            self.pass = access::new_secret();
+            // It names the nodes' certificate, and so does a token that is made with it.
+            self.pass = self.credentials.new_secret();
             command.envs(self.variables.iter().cloned()).env(PASS_VARIABLE, self.pass.reveal());
             let child = command.stdout(log.try_clone()?).stderr(log).spawn();
             self.child = Some(child.with_context(|| format!("cannot start {}", self.command[0]))?);
