@@ -15,6 +15,10 @@ use crate::harness::{Running, eventually};
 const FLAGS: &str = "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking \
                      --disable-component-update --disable-sync --hide-scrollbars --no-proxy-server";
 const DESKTOP_WIDTH: u64 = 1280;
+/// Swallows every click until one hits an element that matches.
+const AIM: &str = "window.aim = arguments[0]; addEventListener('click', window.sight ??= (event) => { \
+                   if (window.aim == null || event.target.closest(window.aim)) return window.aim = null; \
+                   event.stopPropagation(); event.preventDefault() }, true)";
 
 pub struct Browser {
     agent: ureq::Agent,
@@ -45,10 +49,18 @@ impl Browser {
         browser
     }
 
-    /// Clicks as a person would, so it waits until the element is there, enabled, and not covered.
+    /// Clicks as a person would, so it waits until the element is there, enabled, and not covered. If a new status moves it
+    /// between the aim and the click, that click does nothing, and it aims again.
     #[track_caller]
     pub fn click(&self, selector: &str) {
-        eventually(|| self.post(&format!("{}/click", self.find(&format!("{selector}:enabled"))?), json!({})));
+        let run = |script| self.post("/execute/sync", json!({ "script": script, "args": [selector] }));
+        eventually(|| {
+            run(AIM)?;
+            self.post(&format!("{}/click", self.find(&format!("{selector}:enabled"))?), json!({}))?;
+            // A script would dismiss the question.
+            let asks = self.agent.get(format!("{}/alert/text", self.session)).call().ok()?.status().is_success();
+            (asks || run("return window.aim == null")? == true).then_some(())
+        });
     }
 
     #[track_caller]
