@@ -24,14 +24,16 @@ That left an admin's token, and a cluster with no credentials. Now the restore r
 
 **Found by** independent testing of the fixes. The restore revoked only the tokens in the backup, and a node learns the first admin's token from its credentials. So a rehearsal of a backup from before the cluster had its present credentials, whose nodes were given those, confirmed that live admin's payment.
 
-**Fix.** The restore also revokes the admins that the live ledger has now. It reads them from the newest waybill and the newest backup, of the source and of every cluster before or after it. That works on the archives of 0.3.0.
+**The first fix** also revoked the admins that the live archive named, by its newest waybill and backup. It is in `9d20bb0e`. But the archive names a new first token only seconds later, and its test failed 7 times of 7 on idle cores.
 
-To take no token at all from a rehearsal's credentials would be simpler. But the first token of credentials that were made for the rehearsal would then be refused, and `up --restore` would need another way in.
+| option | verdict |
+| --- | --- |
+| Live nodes name their first token in the archive before they serve | They would wait for the store, and the live ledger may get the credentials only after the restore. |
+| Take a first token from credentials that are newer than the restore | Those too may be given to both. |
+| **Take one only from credentials that were made for a rehearsal** | Chosen. It depends on no order of events, and the reading of the live archive is gone. |
 
-**Test.** `a_rehearsal_refuses_a_later_admin_that_the_live_archive_names`.
+**Fix.** `up --restore` puts a file `for-rehearsal` among the credentials, if it makes them itself. A rehearsal's node takes no first token from any others.
 
-**Cost.** A few reads. A token that the rehearsal had first, and that its operator later gives to the live ledger too, is an admin's at both.
+**Test.** `a_rehearsal_takes_no_payment_from_the_first_token_of_credentials_that_it_shares`.
 
-**Still open.** The live ledger's archive names a new first token only with its next waybill or backup. A rehearsal that is restored before that, from an older backup and with the same credentials, takes that token.
-The test raced with this. It passed on busy cores, and failed 7 times of 7 on idle ones. `known_bug_2171_*` is its old form.
-To try next: have a rehearsal take a first token only from credentials that were made after its restore, or that `init` was shown.
+**Cost.** A rehearsal on separate machines needs the nodes' secret, or a token made with it, even if its credentials are new. Whoever gives a live ledger the credentials of `up --restore` has one admin at both.

@@ -2551,3 +2551,13 @@ Its old form is the known bug's test again, and either result passes, since it i
 ## Nodes that do not share the archive
 
 `nodes_that_do_not_share_the_archive_*` sometimes shows [bug 2504](../bugs/2504-two-of-three-elect-nobody-after-a-restart.md), and is now that bug's test. A second form first waits for a leader, so it is **easier,** and keeps the checks of the archive in the default run. No second reader has checked this.
+
+## With the fixes of bugs 2171 and 2059
+
+- `a_rehearsal_refuses_a_later_admin_*` and `known_bug_2171_*` are now one ordinary test, which is stricter than either: the live ledger gets the credentials only after the restore.
+- `known_bug_2059_*` is an ordinary test, and also checks two folders that must still be refused.
+
+## A click on a page that moves
+
+`dashboard::an_admin_splits_*` failed once on overloaded cores, in its wait for the question that "Drain" asks. The page then had three findings above the button, which come and go with each status. The driver aims at a point and clicks later, so the likely cause is a click beside the button.
+`Browser::click` still clicks with the mouse. It now swallows a click that hits anything else, and aims again. No assertion or limit has changed. No second reader has checked this.

@@ -39,6 +39,7 @@ pub(crate) const OTHER_SECRET: &str = "other-secret";
 pub(crate) const ADMIN_FINGERPRINT: &str = "admin.sha256";
 pub(crate) const CERTIFICATE: &str = "node.pem";
 pub(crate) const KEY: &str = "node.key";
+pub(crate) const FOR_REHEARSAL: &str = "for-rehearsal";
 const LINKS: &str = "links";
 
 pub struct Authority(pub PathBuf);
@@ -79,6 +80,19 @@ impl Authority {
             write(&node.join(SECRET), Pin::new_secret(pin).reveal())?;
         }
         Ok(())
+    }
+
+    /// Notes that the first token will be a rehearsal's own, and no live application's. It does nothing once the secrets have been
+    /// made, since those may be a copy of the live ledger's.
+    pub fn dedicate_to_rehearsal(&self) -> Result<()> {
+        if self.node().join(SECRET).exists() {
+            return Ok(());
+        }
+        make_private_folder(&self.node())?;
+        write(
+            &self.node().join(FOR_REHEARSAL),
+            "A rehearsal takes this folder's first token. Give it to no live ledger.",
+        )
     }
 
     /// Gives the nodes a new certificate, from the same authority as any earlier one. HTTPS clients may reach them

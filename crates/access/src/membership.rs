@@ -13,7 +13,7 @@ use wire::{Fingerprint, Grant, Secret, Token};
 
 use crate::{
     Authority, Credentials,
-    authority::{ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY, OTHER_SECRET, SECRET},
+    authority::{ADMIN_FINGERPRINT, CA, CERTIFICATE, FOR_REHEARSAL, KEY, OTHER_SECRET, SECRET},
     read_text,
     secret::keyed_hash,
     text::certificates,
@@ -32,6 +32,8 @@ pub struct Membership {
     pub other_secret: Option<Secret>,
     /// The token that the cluster was made with.
     pub first_token: Option<Token>,
+    /// Whether that token was [made for a rehearsal](Authority::dedicate_to_rehearsal).
+    pub is_for_rehearsal: bool,
     /// It stands for that token, at this process alone, and only while that has its HTTP port. So a browser may send it there in the
     /// clear: whoever takes the port later learns nothing of use.
     pub pass: Option<Secret>,
@@ -60,7 +62,8 @@ impl Membership {
         let fingerprint = FromHex::from_hex(read_text(&dir.join(ADMIN_FINGERPRINT))?.trim()).map(Fingerprint);
         let fingerprint = fingerprint.with_context(|| format!("{ADMIN_FINGERPRINT} is damaged"))?;
         let first_token = Some(Token { fingerprint, grant: Grant::unlimited("first"), revoked: false });
-        let plain = Membership { credentials, other_secret, first_token, pass: None, servers: None, links: None };
+        let is_for_rehearsal = dir.join(FOR_REHEARSAL).exists();
+        let plain = Membership { credentials, other_secret, first_token, is_for_rehearsal, ..Membership::default() };
         let is_certified = [CA, CERTIFICATE, KEY].iter().any(|file| dir.join(file).exists());
         match Authority::of_links(dir).node() {
             _ if is_certified => plain.certified(dir, false),

@@ -28,7 +28,6 @@ mod late_revocations;
 mod leaps;
 mod lineage;
 mod listings;
-mod live_admins;
 mod location;
 mod lookout;
 mod lost_fence;

@@ -199,16 +199,8 @@ impl Archive {
     /// Adds what has been revoked in every archive to which any path of ancestors and fences leads. If one of them cannot be
     /// read, it fails, after it has read the others. It writes nothing.
     pub async fn gather_revocations(&self, revoked: &mut BTreeSet<Fingerprint>) -> Result<(), Error> {
-        self.gather_lineage(revoked, &mut vec![self.location.clone()]).await
-    }
-
-    /// `locations` begins with this archive's, and gains those of the others.
-    pub(crate) async fn gather_lineage(
-        &self,
-        revoked: &mut BTreeSet<Fingerprint>,
-        locations: &mut Vec<Location>,
-    ) -> Result<(), Error> {
         self.check_owner().await?;
+        let locations = &mut vec![self.location.clone()];
         let (mut result, mut read) = (self.gather_own(revoked, locations).await, 1);
         while let Some(location) = locations.get(read).cloned() {
             let gather =

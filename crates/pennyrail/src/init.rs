@@ -167,7 +167,7 @@ impl Args {
             ),
             None => println!(
                 "This is a rehearsal: the live ledger is untouched, and the money here is only a copy.\n\
-                 Its nodes need --credentials. The live ledger's admin tokens are revoked here, so use a new one or the nodes' secret."
+                 Its nodes need --credentials. It takes no admin token but that of `up`, so use the nodes' secret, or make a token with that."
             ),
         }
         match is_salvaged {

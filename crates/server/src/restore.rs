@@ -148,9 +148,6 @@ impl Successor<'_> {
             // An application that reaches a rehearsal by mistake must not be told that it has paid. The nodes let other tokens only read.
             let admins = manifest.tokens.iter().filter(|it| replaces.is_none() && it.grant.has(Scope::Admin));
             revoked.extend(admins.map(|it| it.fingerprint));
-            if replaces.is_none() {
-                revoked.extend(source.live_admins().await?);
-            }
             revoke(&mut manifest.tokens, revoked);
             let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
             let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };

@@ -49,7 +49,7 @@ pub fn is_rehearsal(node: &Node) -> bool {
 }
 
 /// An application that reaches a rehearsal by mistake must not be told that it has paid. So only an admin changes anything there,
-/// and the live ledger's admins are revoked as it is founded.
+/// and its backup's admins are revoked as it is founded.
 fn in_rehearsal(token: &Arc<Token>) -> Arc<Token> {
     let mut token = token.clone();
     if !token.grant.has(Scope::Admin) {

@@ -144,6 +144,9 @@ impl Cluster {
         if plan.tls_among_nodes && !is_to_certify {
             authority.certify_links()?;
         }
+        if plan.restore.is_some() {
+            authority.dedicate_to_rehearsal()?;
+        }
         authority.make_secrets()?;
         if is_to_certify {
             authority.certify(&[])?;
