@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -97,6 +98,59 @@ func TestATokenForAListOfNoAccountsIsNotMadeForAll(t *testing.T) {
 	for _, token := range []NewToken{{Payers: &none}, {Payees: &none}} {
 		if _, err := client.CreateToken(t.Context(), token); refusal(err) == nil || refusal(err).Code != CodeInvalidRequest {
 			t.Fatal("the node was asked:", err)
+		}
+	}
+}
+
+// Bug 2563. The shard that has the upper half of the keys is dead, and so are the searches, which need it.
+func TestCallsThatAreStuckAtOneShardHoldUpNoneForAnother(t *testing.T) {
+	var halves [2][]string
+	for id := range 2000 {
+		half := keyOf(strconv.Itoa(id)) >> 63
+		halves[half] = append(halves[half], strconv.Itoa(id))
+	}
+	healthy, dead := halves[0][0], halves[1]
+	var stuck atomic.Int32
+	client := clientOf(t, httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path+"/", "/"+healthy+"/") || request.URL.Path == batchPath {
+			forbid(response, request)
+			return
+		}
+		stuck.Add(1)
+		<-request.Context().Done()
+	})), Options{Timeout: time.Hour, AttemptTimeout: time.Hour})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer cancel()
+	crowd := func(call func()) {
+		all.Add(1)
+		go func() { defer all.Done(); call() }()
+	}
+	for _, id := range dead[:600] {
+		crowd(func() { client.Caps(ctx, id) })
+		crowd(func() { client.BalanceAt(ctx, id, time.Now()) })
+		crowd(func() { client.Audit(ctx) })
+	}
+	for int(stuck.Load()) < maxRequests[others]+maxRequests[history] && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	for range 100 {
+		var calls sync.WaitGroup
+		// Calls that are made together travel in batches.
+		for range 4 {
+			calls.Add(1)
+			go func() {
+				defer calls.Done()
+				_, reading := client.Account(ctx, healthy)
+				_, lookingUp := client.LookUp(ctx, healthy, NewKey())
+				if refusal(reading) == nil || refusal(lookingUp) == nil {
+					t.Error(reading, lookingUp)
+				}
+			}()
+		}
+		if calls.Wait(); t.Failed() {
+			return
 		}
 	}
 }

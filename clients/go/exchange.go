@@ -50,7 +50,8 @@ func (ns *nodes) exchange(caller context.Context, n *node, asked *call, timeout 
 	wanted, abandon := context.WithCancelCause(caller)
 	defer abandon(nil)
 	defer context.AfterFunc(trust, func() { abandon(errSilent) })()
-	if err := n.gates[asked.lane].enter(wanted); err != nil {
+	part := partOf(asked)
+	if err := n.gates[asked.lane].enter(wanted, part); err != nil {
 		return &failure{reason: err.Error(), wasNotSent: true}
 	}
 
@@ -63,7 +64,7 @@ func (ns *nodes) exchange(caller context.Context, n *node, asked *call, timeout 
 	// The request has a context of its own, since it may outlive its call.
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(caller), timeout)
-	end := func() { cancel(); n.gates[asked.lane].leave() }
+	end := func() { cancel(); n.gates[asked.lane].leave(part) }
 	var wasConnected, wasHeard atomic.Bool
 	// Whatever broke one connection, or kept it silent, has probably done so to the idle ones.
 	loseConnection := func() {
