@@ -242,6 +242,32 @@ fn a_member_that_has_vanished_does_not_meet_its_crew() {
     assert!(confirms_rivals(Some(VanishedMemberMeetsCrew)) && !confirms_rivals(None));
 }
 
+/// Bug 2542, which no walk had found. Voter 3 replaces voter 2, and pays with voter 0, which then goes back to before all that.
+#[test]
+fn a_voter_that_renounces_keeps_its_rosters() {
+    let turns: [fn(&Step) -> bool; 17] = [
+        |step| matches!(step, Step::Propose { kind: Kind::Roster, .. }),
+        |step| matches!(step, Step::Append { by: 1, .. }),
+        |step| matches!(step, Step::Append { by: 2, .. }),
+        |step| matches!(step, Step::Commit { entry: 1, .. }),
+        |step| matches!(step, Step::Propose { kind: Kind::Roster, .. }),
+        |step| matches!(step, Step::Append { by: 1, entry: 2, .. }),
+        |step| matches!(step, Step::Mark { tip: 2, crew: 0, hears: true, .. }),
+        |step| matches!(step, Step::Propose { kind: Kind::Payment, .. }),
+        |step| matches!(step, Step::Append { by: 3, entry: 3, .. }),
+        |step| matches!(step, Step::Mark { tip: 3, crew: 0, hears: true, .. }),
+        |step| matches!(step, Step::Campaign { by: 1, term: 2, .. }),
+        |step| matches!(step, Step::Renounce { by: 1, .. }),
+        |step| matches!(step, Step::Campaign { by: 2, term: 3, .. }),
+        |step| matches!(step, Step::Vote { by: 1, campaign: 1 } | Step::Endorse { by: 1, campaign: 1 }),
+        |step| matches!(step, Step::WinUnopposed { campaign: 1 }),
+        |step| matches!(step, Step::Append { by: 1, entry: 4, .. }),
+        |step| matches!(step, Step::Commit { entry: 4, .. }),
+    ];
+    let confirms_rivals = |flaw| story(&World { flaw, ..World::of(REPLACING, 0b001) }, &turns, |_| false).is_some();
+    assert!(confirms_rivals(Some(RenouncingDropsRoster)) && !confirms_rivals(None));
+}
+
 fn assert_each_fails(flaws: &[Flaw]) {
     assert_each_fails_in(flaws.iter().map(|&flaw| (flaw, world_for(flaw))));
 }

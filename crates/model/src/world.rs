@@ -79,6 +79,7 @@ pub enum Flaw {
     DismissedScribesStandIn,
     ScribesChangeUnsettled,
     RenouncingDropsDismissal,
+    RenouncingDropsRoster,
     AnyVoterDisownsItsLog,
     OverrulingStandsInForAnyVoter,
     OverruledMajorityElects,

@@ -78,10 +78,14 @@ impl State {
     pub(super) fn renouncing_steps(&self, w: &World, by: u8, out: &mut Vec<Step>) {
         let (voter, last) = (self.voter(by), self.entry(self.voter(by).log));
         let is_dismissal = |&e: &u8| self.entry(e).kind == Kind::Scribes && self.entry(e).scribes.is_multiple_of(2);
+        let is_roster = |&e: &u8| self.entry(e).kind == Kind::Roster;
+        let is_kept = |e: &u8| {
+            is_dismissal(e) && !w.has(RenouncingDropsDismissal) || is_roster(e) && !w.has(RenouncingDropsRoster)
+        };
+        let keeps = each(last.path).filter(is_kept).fold(voter.commit, u8::max);
         let has_won = self.campaigns.iter().any(|it| (it.by, it.term) == (by, voter.term));
         if has_won && !self.holds(voter.log, self.mark.tip) && voter.term >= self.mark.term {
-            let kept = each(last.path).filter(is_dismissal).filter(|_| !w.has(RenouncingDropsDismissal));
-            out.push(Step::Renounce { by, keeps: kept.fold(voter.commit, u8::max) });
+            out.push(Step::Renounce { by, keeps });
         }
         let is_forgotten = |it: &Scribe| {
             (it.writer == by || w.has(AnyVoterDisownsItsLog))

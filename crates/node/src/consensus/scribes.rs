@@ -15,7 +15,7 @@
 
 use std::borrow::Cow;
 
-use raft::eraftpb::Entry;
+use raft::eraftpb::{Entry, EntryType};
 use wire::{SCRIBES, Scribe, Tip};
 
 use super::{
@@ -197,11 +197,19 @@ impl Consensus {
         self.log_end().term > tip.term || tip.index == 0 || self.holds(tip)
     }
 
-    /// Drops the entries that are not known to be committed. A dismissal stays, since without it the dismissed scribes could elect
-    /// this log, and would know nothing of any mark.
+    /// Drops the entries that are not known to be committed, as far as that is safe.
     pub(super) fn drop_uncommitted(&mut self) {
+        self.truncate(self.last_kept() + 1);
+    }
+
+    /// A dismissal stays, since without it the dismissed scribes could elect this log. So does a roster, since without it the voters
+    /// before could be unopposed. Neither would ask for any mark.
+    pub(super) fn last_kept(&self) -> u64 {
+        let commit = self.raw.raft.raft_log.committed;
         let dismissal = self.changes_of_scribes(self.last_index()).find(|(_, scribes)| scribes.is_empty());
-        self.truncate(self.raw.raft.raft_log.committed.max(dismissal.map_or(0, |(index, _)| index)) + 1);
+        let is_roster = |&index: &u64| self.entry(index).is_some_and(|it| it.entry_type != EntryType::EntryNormal);
+        let roster = (commit + 1..=self.last_index()).rfind(is_roster);
+        dismissal.map(|(index, _)| index).into_iter().chain(roster).fold(commit, u64::max)
     }
 
     /// A scribe has this tip from this very replica. If its log lacks that, it has been reverted, and so it is the one whose entries

@@ -32,14 +32,10 @@ impl Consensus {
         self.of_own_term(on_voters).min(self.last_meeting_scribes()).max(on_scribes)
     }
 
-    /// The voters for want of which this leader could commit nothing, though it were overruled.
+    /// The silent voters for want of which this leader could commit nothing, though it were overruled.
     pub fn unwaived_absentees(&self, env: &Env) -> Vec<&Member> {
         let has_scribes = self.fits_scribes() && self.do_scribes_answer(env);
-        // Every voter seems to stall while a winner sends no entries.
-        let is_absent = |&&Member { replica, .. }: &&Member| {
-            let is_behind = !self.is_victory_withheld() && self.misses(replica, env);
-            is_behind || self.is_cut_off(replica) || self.absence(replica, env).as_secs() >= 1
-        };
+        let is_absent = |it: &&Member| self.is_cut_off(it.replica) || self.absence(it.replica, env).as_secs() >= 1;
         self.kept_voters()
             .filter(|it| self.leads() && !has_scribes && it.replica != self.id())
             .filter(is_absent)

@@ -16,7 +16,7 @@ use server::{
     drill::{Faults, Nodes},
     local::Plan,
 };
-use wire::{Failpoint, Stage};
+use wire::{AdminOp, Answer, Failpoint, Op, Stage};
 
 use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, currency, eventually, run, top_up};
 
@@ -368,8 +368,10 @@ fn nor_does_a_founder_grow_once_another_boot_of_its_folder_has() {
     ]);
     let _joiner = Running::spawn(joiner.arg("--data").arg(data).arg("--archive").arg(archive).stderr(Stdio::null()));
     let founder = eventually(|| {
-        let replica = bench.cluster.nodes[0].remote().status().ok()?.replicas.pop()?;
-        (!replica.vouched || replica.roster.members().count() > 1).then_some(replica)
+        let status =
+            server::local::ask(&bench.cluster.nodes[0].addr, &bench.nodes_secret(), Op::Admin(AdminOp::Status));
+        let Ok(Answer::Status(mut status)) = status else { return None };
+        status.replicas.pop().filter(|it| !it.vouched || it.roster.members().count() > 1)
     });
     assert_eq!(founder.roster.members().count(), 1, "both boots have taken in other nodes");
 }

@@ -13,7 +13,7 @@ use crate::{
     archive_access::{leader, open_account},
     crews::{is_ready, pay_for},
     fixtures::{chosen_seeds, trace_level},
-    forks::pays_within,
+    forks::{isolate, pays_within},
     reverted_machines::{assert_spends_once, crash, has_spent_twice, pays},
 };
 
@@ -278,27 +278,38 @@ fn after_a_zone_has_gone_back_twice_a_shard_serves_by_itself_or_lacks_a_replica_
     assert!(failed.is_empty(), "it failed under the seeds {failed:?}");
 }
 
+fn run_until(world: &mut World, is_done: impl Fn(&World) -> bool) {
+    let deadline = world.now() + 20 * SECOND;
+    while !is_done(world) {
+        assert!(world.step(deadline).unwrap(), "the move does not go on");
+    }
+}
+
+fn four_nodes(seed: u64) -> Result<World, Failure> {
+    World::new(Shape::plain(4), seed, trace_level()).map(open_account)
+}
+
+/// Drains a follower until the spare has its copy. Gives the leader, the other follower, the drained one and the spare.
+fn begin_a_move(world: &mut World) -> Result<[usize; 4], Failure> {
+    let (first, spare) = (leader(world), world.nodes().find(|&node| world.replicas(node).is_empty()).unwrap());
+    let followers = Vec::from_iter(holders(world).into_iter().filter(|&node| node != first));
+    world.ask(0, Ask::Assign(Party::Node(followers[0]).addr(), Intent::Drain))?;
+    run_until(world, |world| world.replicas(spare).iter().any(|it| it.applied > 0));
+    Ok([first, followers[1], followers[0], spare])
+}
+
 /// Bug 2541. n3 is being replaced by n4. It fails, and so does n2 once it has the joint roster. n1 has proposed the end of that when it
 /// restarts, and the shard is rebuilt from it.
 #[test]
 fn a_survivor_whose_log_already_ends_a_joint_roster_has_its_rebuild_recorded() {
     assert_spends_once(|seed| {
-        let mut world = open_account(World::new(Shape::plain(4), seed, trace_level())?);
-        let (survivor, spare) = (leader(&world), world.nodes().find(|&node| world.replicas(node).is_empty()).unwrap());
-        let lost = Vec::from_iter(world.nodes().filter(|node| ![survivor, spare].contains(node)));
-        let run_until = |world: &mut World, is_done: &dyn Fn(&World) -> bool| {
-            let deadline = world.now() + 20 * SECOND;
-            while !is_done(world) {
-                assert!(world.step(deadline).unwrap(), "with seed {seed} the move does not go on");
-            }
-        };
-        world.ask(0, Ask::Assign(Party::Node(lost[0]).addr(), Intent::Drain))?;
-        run_until(&mut world, &|world| world.replicas(spare).iter().any(|it| it.applied > 0));
-        let mut absences = vec![world.inject(Fault::Lag(lost[0]))?];
-        run_until(&mut world, &|world| world.replicas(survivor)[0].roster.joint.is_some());
-        absences.push(world.inject(Fault::Lag(lost[1]))?);
+        let mut world = four_nodes(seed)?;
+        let [survivor, other, drained, spare] = begin_a_move(&mut world)?;
+        let mut absences = vec![world.inject(Fault::Lag(drained))?];
+        run_until(&mut world, |world| world.replicas(survivor)[0].roster.joint.is_some());
+        absences.push(world.inject(Fault::Lag(other))?);
         world.run_for(SECOND / 5)?;
-        absences.extend([crash(&mut world, lost[0])?, crash(&mut world, lost[1])?]);
+        absences.extend([crash(&mut world, drained)?, crash(&mut world, other)?]);
         crash(&mut world, survivor).and_then(|it| world.heal(it)).and_then(|()| world.run_for(2 * SECOND))?;
         let rebuilt = world.rebuild(&[survivor], [survivor, spare], 10 * SECOND)?;
         assert_eq!(rebuilt, [(Prefix::ROOT, Some(RebuildProgress::Done))], "with seed {seed}");
@@ -306,6 +317,31 @@ fn a_survivor_whose_log_already_ends_a_joint_roster_has_its_rebuild_recorded() {
         assert_eq!(world.recorded_rebuilds(), 1, "with seed {seed} nothing shuts the lost voters out");
         absences.into_iter().try_for_each(|it| world.heal(it))?;
         assert!(pays(&mut world)?, "with seed {seed} the lost voters stop the shard");
+        Ok(world)
+    });
+}
+
+/// Bug 2542. n3 is cut off with the joint roster in its log, and n2 with its end. n1 and n4 pay. n1 is then restored to before the move,
+/// while n4 is away. n2 wins, and finds that it lacks the last mark's entry. n3 returns after that.
+#[test]
+fn a_voter_that_renounces_keeps_the_roster_that_it_has_helped_to_commit() {
+    assert_spends_once(|seed| {
+        let mut world = four_nodes(seed)?;
+        let [first, other, drained, spare] = begin_a_move(&mut world)?;
+        run_until(&mut world, |world| world.replicas(first)[0].roster.joint.is_some());
+        let early = isolate(&mut world, drained);
+        run_until(&mut world, |world| world.replicas(first)[0].roster.joint.is_none());
+        let late = isolate(&mut world, other);
+        assert!(pays(&mut world)?, "with seed {seed} the new roster does not serve");
+        world.allow_forks();
+        let absence = crash(&mut world, spare)?;
+        world.revert_machine(first, four_nodes(seed)?)?;
+        crash(&mut world, first).and_then(|it| world.heal(it))?;
+        world.heal(late).and_then(|()| world.run_for(4 * SECOND))?;
+        world.heal(early).and_then(|()| world.run_for(4 * SECOND))?;
+        assert!(!pays(&mut world)?, "with seed {seed} the old voters have confirmed a payment");
+        world.heal(absence)?;
+        assert!(pays_within(30 * SECOND, &mut world), "with seed {seed} the shard does not serve again");
         Ok(world)
     });
 }

@@ -223,10 +223,10 @@ impl StandIn {
         let is_withheld = consensus.is_victory_withheld();
         let is_lacked = |voter: &Member| consensus.counts_on(voter.replica) && consensus.misses(voter.replica, env);
         let lacks_voter = || consensus.roster().voters.iter().any(is_lacked) && !consensus.do_scribes_serve(env);
+        let is_let_off = || self.is_waived(group) && consensus.unwaived_absentees(env).is_empty();
         consensus.leads()
-            && (!self.is_waived(group) || !consensus.unwaived_absentees(env).is_empty())
             && (self.is_stalled(env) && (is_withheld || self.failing_since.is_some())
-                || is_archive_failing && (is_withheld || lacks_voter()))
+                || is_archive_failing && (is_withheld || lacks_voter()) && !is_let_off())
     }
 
     fn is_wanted(&mut self, group: &Group, peers: &Peers, env: &mut Env) -> bool {
