@@ -31,6 +31,7 @@ Older entries also use these words:
 ## The design
 
 - [main-job.md](decisions/main-job.md): the job, and the one number that we chase. Start here.
+- [finer-points.md](decisions/finer-points.md): rules and numbers that are too fine for the manual.
 - [drill-verdict.md](decisions/drill-verdict.md): judging a run whose callers died, from its seed.
 - [fleet-by-total-load.md](decisions/fleet-by-total-load.md): finer shards and a measured capacity won in the simulator, and lost on real machines.
 - [the-rush-with-a-profile.md](measurements/the-rush-with-a-profile.md): what a profile-guided build gains at full size.
@@ -183,7 +184,7 @@ Older entries also use these words:
 
 [bugs/](bugs) has one file for each bug of `c61c1d0` (1 to 39, worst first), and for each that was found while those were fixed: how it showed, its cause, its fix, its test, and what was tried to break the fix.
 Those from 260 on are of `158f405f`, or were found while its bugs were fixed, and [their fixes did have a cost](measurements/what-the-fixes-cost.md).
-Those from 900 to 945 are of `7e23de0a`, and those from 1000 on were found while its bugs were fixed.
+Those from 900 to 945 are of `7e23de0a`, and those from 1000 on were found while its bugs were fixed. Those from 2000 on are of `0765af22`, or likewise.
 Many were first shown on real processes by a script, which these files name as `scripts/…`. No test ran those scripts, so they have been removed. Commit `7e23de0a` holds them all: `git archive 7e23de0a:journal/bugs/scripts | tar -x -C DIR`.
 Those that are still open are in [the known issues](../docs/reference/known-issues.md). A number with a K, such as K1, is a limit that `158f405f` had documented.
 
@@ -196,6 +197,7 @@ That includes zeroing the log's segments before each use.
 ## The evidence
 
 - [checker.md](verification/checker.md): checking every operation without a search, and what that cannot see.
+- [the-documents-checked.md](verification/the-documents-checked.md): which promises had been weakened, and what became of each.
 - [what-checks-each-promise.md](verification/what-checks-each-promise.md): the scripts, scenarios and tests behind each promise.
 - [drill.md](verification/drill.md): real processes, faults at a moment, and what excuses a stall.
 - [simulator.md](verification/simulator.md): seeds, planted bugs, and where they are too shallow.

@@ -62,7 +62,7 @@ connection has the HTTP API, where any node takes any request.
 The drill connects its clients beforehand, so neither design paid for new connections during a handoff. A real client that
 meets a new leader pays one handshake, which is not in these figures.
 
-## Round 2: gateways return, for callers that many nodes pace
+## Gateways return, for callers that many nodes pace
 
 **The problem.** On 64 machines of 2 cores, in a climb from 1,280 clients, the p99 passed 100 ms at about 550,000 a second, and `224d617` did no worse. The node's process
 took 0.37 of a core then, and its machine sent 11,500 packets a second. Pacing could not help: each client sent one leader 7 payments a second, so a pause of 100 ms gathered less than one.

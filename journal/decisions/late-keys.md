@@ -60,7 +60,7 @@ Eight planted bugs are aimed at this rule, and all are caught. The seeds catch f
 The eighth answers a look-up from a search that began before it was asked, and **survived 6,000 seeds**. It needs a key to leave a node, be paid
 and forgotten elsewhere, and come back while that node still searches. `many-seeds/look-up-outlasts-its-key` stages that.
 
-**An exhaustive model** (`crates/ledger/tests/rules/late_keys.rs`) was added by a reviewer. It runs the shard's own code through every order of payments,
+**An exhaustive model** (`crates/ledger/tests/rules/late_keys.rs`) was added by a second reader. It runs the shard's own code through every order of payments,
 look-ups, archiving by a slow leader, forgetting, opening the payer, and splits, merges and aborts, and checks each state again after a snapshot.
 It has one payer and at most three keys, and found no fault. Its first draft let `absence-of-a-remembered-id` survive, because no unused key's date
 was ever inside a span. So each run must now reach an outdated proof of an unused key. Of 20 planted bugs it catches 19, six of them new.

@@ -1,4 +1,4 @@
-# Round 2 on 64 to 863 small machines
+# A second series on 64 to 863 small machines
 
 Servers are virtual machines of 2 cores, one node each. Clients run on machines of 4 cores, three for every eight servers, and the archive is one `s3s-fs`
 on 8 cores. There is no TLS, and every answer was checked. Traffic goes through tunnels that use the machines' own cores. **Each row is one run**, and the same run differs

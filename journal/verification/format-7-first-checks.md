@@ -32,7 +32,7 @@ On the build before the fix of bug 2264, `bench/rolling-upgrade` from `0765af22`
 - `rebuild` may report that it is done for a survivor that is not vouched for.
 - Claims that a salvage loses let bug 2013 back, and a paused range may refuse the top-ups of others.
 - An unsealed merge's receiver cannot split or drain while its giver is down.
-- In the simulator, seed 80 of the notices, seed 47 of the replica counts, and seed 1376 of the reverts each failed on some build of this round. They pass now, perhaps only by a shift in timing.
+- In the simulator, seed 80 of the notices, seed 47 of the replica counts, and seed 1376 of the reverts each failed on some build of format 7. They pass now, perhaps only by a shift in timing.
 - Among 256 shards a cut is now and then not whole, with no fault.
 - Among mixed versions, an old node that is just over its limit may make a new leader refuse first freezes. A merge took two old nodes over their memory.
 - A stop took 3.38 s on starved cores. Its timeout is the promise's own 3 s.

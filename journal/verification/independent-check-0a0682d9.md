@@ -1,4 +1,4 @@
-# The round's last independent check
+# The last independent check of format 6
 
 A model that wrote none of the ledger tested it for 70 minutes on real processes. **On the final build, 0a0682d9, no payment was lost or paid twice, and no balance was stale.** Earlier runs used da12cf7d, 021ae1f5 and f615a933. Upgrades began at 7e23de0a.
 

@@ -22,7 +22,7 @@ The check had ten of 32 cores to itself, while the others were busy. Its folders
 | `b542a5d6` | 9 runs and 41 scenes | 4,314,396 | 294 | 47 held, and 3 did not |
 | `1b2a7902` | `hostility` and 65 scenes | 638,747 | 315 | 62 held, and 4 did not |
 
-The fixes of what those found, and of what their reviewers found, were then checked:
+The fixes of what those found, and of what their second readers found, were then checked:
 
 | commit | what | requests | faults | result |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The check from outside, second round
 
-**On `b54871f`, which has the round's last fixes, [five runs broke no promise](#after-the-last-fixes)**, in 1.5 million attempts at a transfer, through 1,215 splits and merges and 61 faults.
+**On `b54871f`, which has the last fixes of that time, [five runs broke no promise](#after-the-last-fixes)**, in 1.5 million attempts at a transfer, through 1,215 splits and merges and 61 faults.
 Each ran once, on a machine about half as crowded as before. Seed 1, which broke a promise earlier, was not run again.
 
 Before that, the commits checked were `29c2ac1`, `fcad82e`, `55b8b0a` and `4c593a0`. **No run gave a wrong answer about money**, in 5.0 million attempts at a transfer and

@@ -1,4 +1,4 @@
-"""The brief's hard handoffs, at the size that one machine can record singly."""
+"""The hardest handoffs, at the size that one machine can record singly."""
 
 import asyncio
 from asyncio import sleep
@@ -13,12 +13,10 @@ from scenes.stage import within
 LAG = 50_000  # transfers
 HANDOFF = 2  # seconds
 
-
 async def claim_all(stage, promise):
     await stage.close_books()
     broken = sorted(judge_scene(stage.lines()).broken())
     stage.claim(promise, "every other promise held in this scene", not broken, broken)
-
 
 async def lagging_merge(stage):
     """A follower of each child lags as they merge. A split is asked for all the while, and the giver's leader dies."""
@@ -50,7 +48,6 @@ async def lagging_merge(stage):
         node.flag("drag").unlink()
     await claim_all(stage, "B14")
 
-
 async def hot_prefix(stage):
     """A shard that is cut off commits payments to merchants whose prefix splits again and again. It splits too, with those receipts."""
     senders, receivers = await stage.found_two_shards_apart()
@@ -76,6 +73,5 @@ async def hot_prefix(stage):
         for depth in range(6, 2, -1):
             await stage.merge("1" * depth)
     await claim_all(stage, "B15")
-
 
 SCENES = [lagging_merge, hot_prefix]

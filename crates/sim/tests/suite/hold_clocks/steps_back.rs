@@ -93,3 +93,16 @@ fn a_hold_is_whole_though_a_node_was_cut_off_at_its_opening() {
 fn so_is_it_if_that_node_has_missed_a_small_step_back_of_most_clocks() {
     open_while_a_node_is_cut_off(-800, cluster(0, 3));
 }
+
+/// The log's time has passed the hold's date, though its lifetime is far from over.
+#[test]
+fn a_capture_waits_ten_minutes_at_most_once_every_node_has_restarted_behind_its_log() {
+    let mut world = cluster(0, 3);
+    let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 7200.try_into().unwrap() }));
+    set_clocks(&mut world, &[0, 1, 2], 3 * HOUR_MS);
+    world.run_for(660 * SECOND).unwrap();
+    restart_all(&mut world, |world| set_clocks(world, &[0, 1, 2], 0));
+    world.run_for(601 * SECOND).unwrap();
+    assert!(matches!(tap_out(&mut world, id), Outcome::Committed { .. }));
+}
