@@ -63,6 +63,8 @@ Each redirect waits for a check of the token too, which runs beside the election
 
 ## [Backups and leases](../../docs/internals/backups.md)
 
+A restore's first machine reads the whole backup, however many nodes there are.
+
 After a backup has lost 8 cuts, leaders begin no handoff. An audit that has lost two asks for a *lull* in seals, of 1.5 s.
 
 Every way into a store tests that it refuses a second write. Readers sync a link of the fence before they act on it, and mend damaged copies.

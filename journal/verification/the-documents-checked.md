@@ -44,7 +44,7 @@ Each change to the promises and the fault model since `0765af22` was compared wi
 
 | | between | outcome |
 | --- | --- | --- |
-| 1 | The README's one wrong answer, and bugs 1850 and K1 | 1850 is among the wrong answers. A salvage now uses the shipped log, and K1's row says what it may still lose. |
+| 1 | The README's one wrong answer, and bugs 1850 and K1 | Bug 1850 is fixed. A salvage now uses the shipped log, and K1's row says what it may still lose. |
 | 2 | Promise 30, and frozen clocks in case 5 | The promise stands. Case 5 is a known issue, under promises 23, 25 and 30. |
 | 3 | The feed's "nothing uncommitted", and a salvage | That takes harm beyond the fault model, as bug 636's row says. |
 | 4 | Promise 22, and a 503 with no finding | Bug 909 is listed under it. |
