@@ -11,4 +11,4 @@ With a store that held up the first file of history, it served beside a new mach
 
 **Cost.** Such a node asks the archive once more.
 
-**Test.** `a_node_that_another_cluster_has_welcomed_first_still_tells_its_archive_before_it_joins`, which fails without the fix. The case that found it no longer shows it.
+**Since then** the founder writes that note itself ([bug 2540](2540-two-boots-of-a-founders-image-both-serve.md)), so this fix and its test are gone. The model's `GrowthLeavesNoNote` has the mistake.

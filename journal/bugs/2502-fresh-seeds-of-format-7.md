@@ -4,7 +4,7 @@
 
 | bug | seeds | how it shows | cause, by the trace of the first |
 | --- | --- | --- | --- |
-| 2502 | `disaster` 91000561, 91000428, 91000699 | Restored shards never elect a leader, and keep empty replicas. | Their first machine was wiped while their rosters were joint, and a joint roster needs it. That step came with the fix of bug 2471. |
+| 2502 | `disaster` 91000561, 91000428, 91000699 | Restored shards never elect a leader, and keep empty replicas. | Their first machine was wiped while their rosters were joint, and a joint roster needs it. |
 | 2503 | `salvage` 91000609 | A cut has a record that is dated after the cut's time, so `roll --until` could keep it. | All clocks and the store's had stepped 79 minutes ahead, and then back. [It is fixed](2503-a-sealed-range-has-no-date.md). |
 
 These were not traced, and are not known to be new:
@@ -15,5 +15,11 @@ These were not traced, and are not known to be new:
 | `trust` 91000625 | A node keeps a replica of a group that never served. |
 | `leaps` 91000041 | A receipt is still undelivered at the end. |
 | `lasting` 91000119 | A payment was in no whole cut for 7 s. |
+
+**2502, traced.** The roster goes from n0 alone to all three, and the wipe comes 11 ms after that is committed, and 1.4 ms after its end is proposed. That step is older than the fix of bug 2471, which was blamed at first.
+n0 is still the whole of the old half, so this is the loss of a shard's only voter. The simulator allows it because it counts the three names in a joint roster.
+
+The other two could be let elect by themselves. But n0 tells of that commit before it has synced its commit index, so after a crash it can still win as the sole voter, beside them.
+A sync there would make it safe, and would move the end of the danger by one commit: the same wipe 12 ms earlier finds no other voter at all. So it was not built.
 
 **Tests.** `known_bug_2502_*` plays the first seed.

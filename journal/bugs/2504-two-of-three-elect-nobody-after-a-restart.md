@@ -1,11 +1,20 @@
-# 2504. After a restart of all nodes, two of three sometimes elect nobody
+# 2504. After a restart of all nodes, two of three sometimes elected nobody
 
-**Found by** `nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten`, which failed twice on busy cores, and then in 5 of 48 runs that shared 12 cores. **Open.** No fix has been tried.
+**Found by** `nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten`, on busy cores. **It was the test's mistake.** Nothing in the ledger has changed.
 
-**How it shows.** A cluster of three is a second old. All are killed and started again, n2 and n3 with a wrong archive. n2 is killed before the first election. n1 and n3 then elect nobody for a minute, though n1 reaches the archive.
+**How it showed.** A cluster of three is a second old. All are killed and started again, n2 and n3 with a wrong archive. n2 is killed before the first election. n1 and n3 then elect nobody for a minute.
 
-With a wait for the first leader, 1 run of 60 on 15 cores still had not ended after 35 s. There n2 had been recorded as out, and had returned. That may be another bug.
+**Cause.** The test killed its nodes one after another, and waited for each to end. On busy cores n2 and n3 outlived n1 by long enough to elect a leader, and to record n1 as out. When n2 was killed, n1 had not been taken back.
+That is [two outages in turn](../decisions/sound-majorities.md#two-outages-in-turn), which the guarantees exclude, and status asked for n2. The rules for a third voter, which were suspected, had no part in it.
 
-**Cause.** It is not traced, and it is not known whether `b3e6f29b` had it. The new rules for a shard's third voter (bugs 2421, 2471 and 2501) are the first suspects.
+The logs of 11 runs that hung, of about 120 on five cores, were read:
 
-**Test.** `known_bug_2504_*` is that test unchanged, and either result passes.
+| runs | what the logs have |
+| --- | --- |
+| 6 | n2 or n3 records n1 as out, 0.1 to 0.3 s before all start again. |
+| 2 | No such line, but the same stop at the same step. The mark was presumably stored just before its writer was killed. |
+| 3 | A second place. The test's last step kills n1 while n3, which has just been restarted, is still recorded as out. This is the failure that had remained with a wait for the first leader. |
+
+About 200 runs of a script with simultaneous kills, on an optimised program, had no stop.
+
+**Fix.** The test stops all three before it kills any, and waits for every replica before its last kill. It has its first form again, with no wait for a leader. [The change is recorded](../verification/test-changes.md#nodes-that-do-not-share-the-archive).

@@ -52,7 +52,7 @@ A leader also follows these rules for log marks:
 | --- | --- |
 | it has every vote, but one may be from an old copy | reads the last mark first, unless the archive fails or its scribes endorse it |
 | all of its voters may be old copies | only reads the last mark, until it has passed a comparison |
-| it is overruled, and the archive fails | commits with a bare majority and two of any scribes |
+| it is overruled, and the archive fails | commits with every voter whose disk was not given up, or with all three scribes |
 | the archive has failed it for 0.5 s | hands over to a voter that reaches it, or holds out for a unanimous election |
 
 A replacement on the same node takes a *head start* from the old replica's shard, if the entries that it lacks lead to the leader's digest. A rebooted node that has missed over 64 MiB of a shard's log is copied afresh.
@@ -152,3 +152,8 @@ A look-up of a host's name goes on after a call's timeout, and its answer is reu
 Among a hundred busy nodes, a payment to an account that is seldom paid waits 10 ms or more for its payee check. Several callers may also pick one gateway, and load it.
 
 Callers that each wait for an answer lose about 6% of their rate at a busy node, which tries longer beats now and then.
+
+## Founding
+
+A founder's group grows from one voter. Before it adds a second, its boot claims `leases/joined` in the archive, so two boots of one image cannot both grow. While there is no claim, a rebooted founder vouches for itself.
+Any other short roster is unanimous only if it is most of a full one, and the voter that its log adds agrees too.

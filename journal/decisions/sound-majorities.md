@@ -6,6 +6,7 @@
 ## After a power cut
 
 A rebooted voter is no worse than one that is restored with its memory, and marks bear that. What is left is an overruled leader, whose commits leave no mark.
+These verdicts are from before [an overruling was narrowed](overruling.md), and the model no longer has the first three rules.
 
 | rule | verdict |
 | --- | --- |

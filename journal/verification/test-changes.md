@@ -2550,7 +2550,14 @@ Its old form is the known bug's test again, and either result passes, since it i
 
 ## Nodes that do not share the archive
 
-`nodes_that_do_not_share_the_archive_*` sometimes shows [bug 2504](../bugs/2504-two-of-three-elect-nobody-after-a-restart.md), and is now that bug's test. A second form first waits for a leader, so it is **easier,** and keeps the checks of the archive in the default run. No second reader has checked this.
+`nodes_that_do_not_share_the_archive_*` made two outages in turn by accident, in two places ([bug 2504](../bugs/2504-two-of-three-elect-nobody-after-a-restart.md)). Its easier form is gone. It again kills n2 before the first election, and has every assertion.
+It now pauses all nodes before the first kills, and waits for every replica before those and before the last. No second reader has checked this.
+
+## Overruling
+
+Since [bug 2420](../bugs/2420-a-restored-machine-undoes-an-overruled-payment.md) an overruling needs `--lost` for a voter that is away. So the simulator's `waive`, and a script's `trust without_archive=true`, first give up the disks that the leader misses. That keeps those tests on their paths.
+`an_overruled_leader_needs_two_scribes_*` now asks for three. `known_bug_2420_*` is an ordinary test, under 20 seeds. `rebuild::*` on real processes reads a refusal from either stream, since a command that overrules nothing now fails.
+`no_more_waits_can_be_ended` in the model has lost three rules that only the old overruling refuted. No second reader has checked this.
 
 ## With the fixes of bugs 2171 and 2059
 

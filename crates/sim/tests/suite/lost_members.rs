@@ -328,9 +328,14 @@ fn a_voter_that_renounces_keeps_the_roster_that_it_has_helped_to_commit() {
     assert_spends_once(|seed| {
         let mut world = four_nodes(seed)?;
         let [first, other, drained, spare] = begin_a_move(&mut world)?;
-        run_until(&mut world, |world| world.replicas(first)[0].roster.joint.is_some());
+        // Each roster is proposed at the next tick, and then waits 12 ms for the voter that is not heard.
+        let muteness =
+            world.inject(Fault::Cut { from: Parties::node(drained), to: Parties::NODES, both_ways: false })?;
+        world.run_for(13 * MS)?;
         let early = isolate(&mut world, drained);
-        run_until(&mut world, |world| world.replicas(first)[0].roster.joint.is_none());
+        world.heal(muteness)?;
+        run_until(&mut world, |world| world.replicas(first)[0].roster.joint.is_some());
+        world.run_for(13 * MS)?;
         let late = isolate(&mut world, other);
         assert!(pays(&mut world)?, "with seed {seed} the new roster does not serve");
         world.allow_forks();
