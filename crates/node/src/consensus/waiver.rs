@@ -13,7 +13,7 @@ use super::Consensus;
 use crate::env::Env;
 
 impl Consensus {
-    fn kept_voters(&self) -> impl Iterator<Item = &Member> {
+    pub fn kept_voters(&self) -> impl Iterator<Item = &Member> {
         self.roster.voters.iter().filter(|voter| !self.is_written_off(voter.replica))
     }
 

@@ -343,10 +343,17 @@ pub fn crash(world: &mut World, node: usize) -> Result<FaultId, Failure> {
     world.inject(Fault::Crash { node, loses_power: false, damage: None })
 }
 
-/// [Overrules](overrule), with `--lost` for each voter that a leader misses.
+/// [Overrules](overrule), with `--lost` for each voter that a leader misses. It is repeated once if it has met an election.
 pub fn waive(world: &mut World) -> Result<(), Failure> {
-    Vec::from_iter(world.nodes()).into_iter().try_for_each(|node| world.give_up_absentees(node))?;
-    overrule(world)
+    let (may_fail, first) = (std::mem::replace(&mut world.may_overrulings_fail, true), world.calls().len());
+    let give = |world: &mut World| {
+        Vec::from_iter(world.nodes()).into_iter().try_for_each(|node| world.give_up_absentees(node))?;
+        overrule(world)
+    };
+    give(world)?;
+    world.may_overrulings_fail = may_fail;
+    let is_refused = world.calls()[first..].iter().any(|it| matches!(it.reply, Some((_, Reply::Trusted(Err(_))))));
+    if is_refused { give(world) } else { Ok(()) }
 }
 
 /// Gives `trust --without-archive` to the nodes that are running.

@@ -67,8 +67,8 @@ impl Replica {
 
     /// Whether it leads and waits for the archive, and an overruling would help only once one of these disks is given up.
     fn needs_given_up(&self, lost: &[DiskId], cx: &Context) -> bool {
-        self.awaits_archive(cx)
-            && self.group.consensus.unwaived_absentees(&cx.env).iter().any(|it| lost.contains(&it.disk))
+        let consensus = &self.group.consensus;
+        consensus.leads() && self.awaits_archive(cx) && consensus.kept_voters().any(|it| lost.contains(&it.disk))
     }
 }
 
