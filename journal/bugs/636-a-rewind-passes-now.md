@@ -67,3 +67,11 @@ A third way has neither price, and was not tried: a later page notes in the curs
 - Keep each range's term in the cursor, and give the tail to a consumer that has seen a later term. That decides, since inside the fault model such a tail is never used. But a cursor has room for 33 ranges, which are not the shards, so beyond those it would need the lowest term or the highest, and either is wrong for some.
 
 With today's cursor no fix is possible: the survivors, the archive and the cursor are the same whether the event was committed before the consumer began, or was overwritten. The shipped log tells them apart once the new leader has shipped anything, and the salvage already drops such a tail.
+
+**An attempt that failed** is in `c002cc79`: every event of a tail that the archive lacks is in doubt. The known bug's consumer then got 6,004 events where it is owed 2, since those of the cut's own millisecond came too.
+And `a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tail`, which is inside the fault model, got events from before its start.
+
+**The third way fails like that.** In both of those tests the archive is empty, so it has passed neither consumer's start, and their cursors would have the same note.
+
+**No cursor mends it whole.** Say that the archive is away, and each of 16,384 shards has a survivor with one event in its tail. Any subset of those was overwritten before a consumer began, and the rest were committed. The survivors and the archive are the same for every subset, and the consumer is owed just that subset.
+So its cursor needs 16,384 bits, and 2,000 printable characters hold under 13,200. A cursor with terms would mend small clusters, and has not been built.

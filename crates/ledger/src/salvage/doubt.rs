@@ -28,7 +28,6 @@ pub(super) fn find(pieces: &Pieces, cluster: u64, archived: &Archived) -> BTreeM
             *last = *time.max(last);
             proven.extend(record.event_id());
         }
-        last_archived.extend(shard.store.keyed_buckets().map(|(bucket, _)| (bucket, FeedTime(u64::MAX))));
         // The records of era 0 are in no order, and are before any consumer's start.
         let cut = shard.shared_with(cluster, *prefix).max(FeedTime::FIRST_ERA);
         for (bucket, last) in last_archived.into_iter().filter(|&(_, last)| last > cut) {
