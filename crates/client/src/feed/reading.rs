@@ -85,6 +85,8 @@ pub struct Reading {
     /// How many ranges of those it has placed.
     placed: usize,
     stage: Stage,
+    /// When it began to ask for the presents of this window.
+    probed_at: Option<Duration>,
     /// The parts that the last round asked about.
     asked: Vec<usize>,
     /// The cluster that has answered.
@@ -102,6 +104,8 @@ enum Stage {
     /// Asking where the next keys go on after a rewind.
     Placing,
     Probing,
+    /// Asking for the presents once more, since they have aged while a shard was awaited in vain. One that does not come keeps its last.
+    Refreshing,
     Measuring,
     Reading,
     Watching,
@@ -161,6 +165,7 @@ impl Reading {
         let parts = Vec::from_iter(placed.iter().map(part));
         Reading {
             stage: if parts.iter().any(Part::is_unread) { Stage::Reading } else { Stage::Resting },
+            probed_at: None,
             parts,
             unplaced,
             placed: 0,
@@ -212,6 +217,7 @@ impl Reading {
             return vec![Ask::Feed(Box::new(query))];
         }
         self.divide(routes);
+        self.probed_at.get_or_insert(elapsed);
         let places = |is_asked: fn(&Part) -> bool| {
             self.parts.iter().enumerate().filter(move |(_, part)| is_asked(part)).map(|(place, _)| place)
         };
@@ -223,6 +229,7 @@ impl Reading {
             Stage::Placing | Stage::Probing => {
                 (places(|part| part.present.is_none() && !part.is_left_out).collect(), Want::Present)
             }
+            Stage::Refreshing => (places(|part| !part.is_left_out).collect(), Want::Present),
             Stage::Measuring => {
                 let furthest_behind = places(has_events).min_by_key(|&place| self.parts[place].stretch.since);
                 (Vec::from_iter(furthest_behind), Want::Window)
@@ -252,7 +259,10 @@ impl Reading {
             match (stage, answer.map(|answer| *answer)) {
                 (Stage::Watching, Ok(FeedAnswer::News(is_news))) => has_news |= is_news,
                 (Stage::Watching, Err(Error::Unknown(_))) => has_news = true,
-                (Stage::Probing, Ok(FeedAnswer::Present(present))) => self.take_present(place, present)?,
+                (Stage::Probing | Stage::Refreshing, Ok(FeedAnswer::Present(present))) => {
+                    self.take_present(place, present)?
+                }
+                (Stage::Refreshing, Err(Error::Unknown(_))) => {}
                 (Stage::Measuring, Ok(FeedAnswer::Window(until))) => self.shorten_window(until),
                 (Stage::Reading, Ok(FeedAnswer::Events { events, rest })) => self.take_events(place, events, rest),
                 (Stage::Reading, Ok(FeedAnswer::EventsPastGap { events, rest })) => {
@@ -267,7 +277,10 @@ impl Reading {
         }
         match stage {
             _ if has_news => self.start_probing(),
-            Stage::Probing if self.parts.iter().all(|it| it.present.is_some() || it.is_left_out) => self.open_window(),
+            Stage::Probing if self.parts.iter().all(|it| it.present.is_some() || it.is_left_out) => {
+                if self.wants_fresh_presents(elapsed) { self.stage = Stage::Refreshing } else { self.open_window() }
+            }
+            Stage::Refreshing => self.open_window(),
             Stage::Measuring | Stage::Reading => self.pass_quiet_parts(),
             Stage::Resting | Stage::Placing | Stage::Probing | Stage::Watching => {}
         }
@@ -279,6 +292,13 @@ impl Reading {
             || has_waited
             || is_due && self.has_moved()
             || elapsed >= self.wait.saturating_add(self.timeout))
+    }
+
+    /// A window that ended at presents from before a timeout would leave that second's events to the next page, and its timeout.
+    fn wants_fresh_presents(&self, elapsed: Duration) -> bool {
+        let is_mixed = self.parts.iter().any(|it| it.is_left_out) && self.parts.iter().any(|it| !it.is_left_out);
+        let has_time = elapsed + Reading::ROUND_TIMEOUT < self.wait.saturating_add(self.timeout);
+        is_mixed && has_time && self.probed_at.is_some_and(|at| elapsed >= at + Reading::ROUND_TIMEOUT / 2)
     }
 
     /// Takes the answer about the first keys that are unplaced.
@@ -352,6 +372,7 @@ impl Reading {
     }
 
     fn start_probing(&mut self) {
+        self.probed_at = None;
         for part in &mut self.parts {
             (part.present, part.is_left_out) = (None, false);
             part.end_window_at(FeedTime::START);

@@ -400,6 +400,43 @@ fn rewound(ledger: &mut Ledger, mut events: Vec<Record>, mut rewind: RewindByRan
     by_account(events)
 }
 
+/// Bug 2520. Payments go on while each round waits for the shard that is down. In the second story, another then fails for one round.
+#[test]
+fn a_page_has_the_events_from_while_it_waited_for_a_shard_that_is_down() {
+    for has_second_failure in [false, true] {
+        let (mut ledger, mut cursor) = (Ledger::new(4, true), FeedCursor::beginning(Prefix::ROOT));
+        (0..2).for_each(|_| ledger.split_all());
+        let mut events = ledger.catch_up(&mut cursor, 1000);
+        let (shards, payer) = (Vec::from_iter(ledger.shards.keys().copied()), AccountId::from(1));
+        let mut others = shards.into_iter().filter(|&it| it != ledger.owner(payer.key()));
+        let (dead, second) = (others.next().unwrap(), others.next().unwrap());
+        ledger.down = [dead].into();
+        ledger.pay(payer, 0.into(), 1);
+        let (mut reading, mut elapsed) =
+            (Reading::new(cursor, 1000, Duration::ZERO, Duration::from_secs(5)), Duration::ZERO);
+        loop {
+            ledger.now.0 += 1;
+            let silences = ledger.silences;
+            let replies = reading.asks(&ledger.routes, elapsed).into_iter().map(|ask| ledger.answer(ask)).collect();
+            ledger.down = [dead].into();
+            if ledger.silences > silences {
+                ledger.down.extend(Some(second).filter(|_| has_second_failure && elapsed.is_zero()));
+                (elapsed, ledger.now) = (elapsed + Reading::ROUND_TIMEOUT, ledger.now.plus(Reading::ROUND_TIMEOUT));
+                ledger.pay(payer, 0.into(), 1);
+            }
+            if reading.absorb(replies, elapsed).unwrap() {
+                break;
+            }
+        }
+        let mut page = reading.finish().unwrap();
+        let paid = page.events.iter().filter(|it| it.account() == payer).count();
+        assert_eq!(paid, if has_second_failure { 1 } else { 2 }, "it has left out the events of its wait");
+        ledger.down.clear();
+        events.extend(page.events.into_iter().chain(ledger.catch_up(&mut page.cursor, 1000)));
+        assert!(by_account(events) == ledger.truth());
+    }
+}
+
 #[test]
 fn a_consumer_is_told_of_a_given_up_file_once_in_each_cluster_and_then_gets_every_other_event() {
     for limit in [7, 1000] {
