@@ -2556,6 +2556,7 @@ It now pauses all nodes before the first kills, and waits for every replica befo
 ## Overruling
 
 Since [bug 2420](../bugs/2420-a-restored-machine-undoes-an-overruled-payment.md) an overruling needs `--lost` for a voter that is away. So the simulator's `waive`, and a script's `trust without_archive=true`, first give up the disks that the leader misses. That keeps those tests on their paths.
+On real processes, `rollback::old_folders_whose_log_ends_*` give `--lost` in their set-up, and take that disk back.
 `an_overruled_leader_needs_two_scribes_*` now asks for three. `known_bug_2420_*` is an ordinary test, under 20 seeds. `rebuild::*` on real processes reads a refusal from either stream, since a command that overrules nothing now fails.
 `no_more_waits_can_be_ended` in the model has lost three rules that only the old overruling refuted. No second reader has checked this.
 
