@@ -20,6 +20,8 @@ In the overlay, a node probes its neighbours, and routes around one that is sile
 
 ## [Placement](../../docs/internals/placement.md)
 
+The signals are stalls for 20% of the time, 2% of packets lost, 40 ms to the nearest other zone, and syncs that trail the other replicas'.
+
 A node whose every instruction is slower only looks busier. Loss between a node and its clients is not seen, and if every voter is slow the lead stays.
 
 A split that cannot go to its own copyset goes to the emptiest, and a repair to a spare node. Many leaders may find the same room, so the receiving node reserves the memory or refuses. Sets that repairs have mixed stay mixed.
@@ -37,6 +39,8 @@ A slow leader is sent no copies of calls, because its followers report how far b
 A connection between nodes is closed once TCP has timed out twice in a row, in about 0.7 s, or once data has gone unacknowledged for 2 s. A node whose new dial fails uses a connection that the other has opened.
 
 ## [Vouching](../../docs/internals/vouching.md)
+
+Once a leader has asked its scribes, it asks them at once for each entry, until the late voter is quicker than they are. Otherwise it only checks on them every 3 s.
 
 A voter is made again only if its node still has its predecessor. A split waits until each new member has synced an entry, and has the giver confirm that it is not sealed yet.
 
@@ -79,6 +83,10 @@ Each `fence --move-to` raises the archive's `leases/generation`, and then notes 
 
 ## [The shipped log](../../docs/internals/shipping.md)
 
+If the first shard's leader stops polling for 1.5 seconds, as when its own write fails or hangs, a follower runs the rounds until it polls again.
+
+One shard at a time gets a fresh copy once its trail has 20,000 waybills, or eight times its own size and 512 MiB.
+
 Replicas keep up to 64 MiB of unshipped entries each, 256 MiB for a leader, and an eighth of the node's memory in all. A follower ships only up to the leader's cut. It takes over once the archive takes an empty segment from it and none from the leader. A leader that cannot write a fresh copy gives way to a voter that can.
 
 A standby's progress has create-only versions. Signs of life tell it a stopped log from an idle one.
@@ -86,6 +94,8 @@ A standby's progress has create-only versions. Signs of life tell it a stopped l
 A node with under 16 KiB of entries sends them for the waybill itself. An idle cluster only notes every 3 seconds that its last cut still holds.
 
 ## [Salvage](../../docs/internals/salvage.md)
+
+An exposed range's window starts 5 seconds before its last record, or the median date of the last 15 keys if that is earlier.
 
 A restore writes two objects to the new archive. `origin-links` has its backup's links, which lead to exactly the history from before the cut, so a range can be replayed from nothing if that backup is lost. `given-up` names the files that salvages have lacked. Such a file is still read if it is there. If not, a look-up ends as undecided instead of waiting. A lost list of older files is [remade from those](salvage.md#a-lost-file-that-held-a-fork). A file of formats 1 to 3 from before a restore then counts only if something intact proves that it precedes the cut.
 
@@ -97,6 +107,8 @@ In case a mark is lost, a tail is also dropped if any of these holds:
 - It starts before the backup's cut, by number and by date.
 
 ## [The edge](../../docs/internals/edge.md)
+
+The event loop runs the first worker itself. A thread is added whenever one is over 75% busy.
 
 At the leader, the event loop itself reads the other nodes' relay links and answers on them, up to 16,000 calls a second each.
 Among up to 32 nodes a busy relay keeps a link to each, so no handoff waits for a handshake.
@@ -112,6 +124,14 @@ A node's state on disk is 24 bytes for each account, 64 for each record or recei
 The log's last record is followed by *filler*, which is never zero. A gap is damage if a later record says that it had been synced, and may be if the filler is missing.
 
 ## [Flow control](../../docs/internals/flow-control.md)
+
+| backlog | soft limit | hard limit | holds back |
+| --- | --- | --- | --- |
+| receipts for one other shard | 62,500 | 2 million | transfers to that shard |
+| changes that a handoff has yet to copy | 163,840 | 1,310,720, and it aborts | the giver's commands |
+| unarchived records | three quarters of the budget | the budget | new transfers |
+
+While a node owes a caller answers, the caller's next calls wait up to 3 ms to share a frame, or 20 ms among more than 12 nodes. A caller with two open calls or fewer never waits.
 
 A node with long beats tries short ones now and then, and keeps them if they bring more requests, as they do from callers that wait for each answer.
 
