@@ -1016,6 +1016,25 @@ fn no_switch_over_begins_while_a_machine_has_the_previous_program() {
     assert_fails(&region.run(&["switch"]), "nothing has been changed");
 }
 
+/// Bug 2564.
+#[test]
+#[ignore = "long"]
+fn a_switch_over_does_not_finish_an_upgrade() {
+    let previous = format!("--formats={0}-{0}", wire::Formats::OF_THIS_BUILD.oldest);
+    let mut bench = Bench::start_founded_with(1, &format!("{previous} --lease=3s"));
+    protect(&archive(&bench));
+    bench.pay(3);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    region.await_all(&bench);
+    said(region.run(&["switch"]));
+    region.swap(&mut bench);
+    bench.pay(1);
+    let format = || bench.runtime.block_on(bench.client.status(None)).unwrap().format;
+    assert_eq!((format(), bench.balance()), (wire::Formats::OF_THIS_BUILD.oldest, 4));
+    said(bench.run(["upgrade", "--timeout=60s"]));
+    assert_eq!(format(), wire::Formats::OF_THIS_BUILD.newest);
+}
+
 /// Bug 2373. A backup is named for its cut.
 #[test]
 #[ignore = "long"]
