@@ -182,12 +182,14 @@ class Controller:
     def restart_pods(self, *flags: str) -> subprocess.Popen[bytes]:
         return subprocess.Popen([HERE / "restart-pods", "ledger", "default", *flags])
 
-    def assert_no_restart(self, values: str) -> None:
+    def assert_restarts_stop_at(self, count: int, values: str, *flags: str) -> None:
         self.upgrade(values)
-        restarting, looks = self.restart_pods(), self.looks
+        restarting = self.restart_pods(*flags)
+        until(f"it has restarted {count}", lambda: self.restarts >= count or self.has_failed)
+        looks = self.looks
         until("it has looked thrice", lambda: self.looks >= looks + 3 or self.has_failed)
         restarting.kill()
-        assert restarting.wait() and not self.has_failed and self.restarts == 0
+        assert restarting.wait() and not self.has_failed and self.restarts == count
 
 
 def install(controller: Controller) -> None:
@@ -204,7 +206,7 @@ def install(controller: Controller) -> None:
     # The guide's next commands come before the first pod has its volume and its image.
     for pod in pods[1:]:
         pod.start()
-    controller.assert_no_restart("found=false")
+    controller.assert_restarts_stop_at(0, "found=false")
     for pod in pods[1:]:
         pod.crash()
 
@@ -229,7 +231,7 @@ def rehearse(controller: Controller) -> None:
         for pod in (crashed := pods[1::3] + pods[2::3]):
             pod.crash()
             pod.is_waiting = True
-        controller.assert_no_restart("found=false")
+        controller.assert_restarts_stop_at(0, "found=false")
         for pod in crashed:
             pod.start()
         until("every pod is ready", lambda: all(pod.is_ready() for pod in pods))
@@ -244,11 +246,19 @@ def rehearse(controller: Controller) -> None:
         pod.start()
     assert restarting.wait(300) == 0 and controller.restarts == len(pods)
 
+    if not is_persistent:
+        # Nothing can be copied off it once the archive is away.
+        run("pennyrail", "drain", pods[-1].name, "--timeout=120s")
+        until("it is empty", lambda: any(it["state"] == "idle" and it["drained"] for it in json.loads(run("pennyrail", "nodes", "--json"))["nodes"]))
+    (controller.root / "archive").rename(controller.root / "away")
+    until("no pod is ready", lambda: not any(pod.is_ready() for pod in pods))
+    values = "found=false,nodeFlags={--log-level=info}"
     if is_persistent:
-        (controller.root / "archive").rename(controller.root / "away")
-        until("no pod is ready", lambda: not any(pod.is_ready() for pod in pods))
-        controller.upgrade("found=false,nodeFlags={--log-level=info}")
+        controller.upgrade(values)
         assert controller.restart_pods("--without-archive").wait(300) == 0 and controller.restarts == 2 * len(pods)
+    else:
+        # The first new pod cannot join.
+        controller.assert_restarts_stop_at(len(pods) + 1, values, "--without-archive")
     assert not controller.has_failed
     assert json.loads(run("pennyrail", "balance", "1", "--json"))["balance"] == controller.restarts
 

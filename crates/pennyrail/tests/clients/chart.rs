@@ -64,7 +64,7 @@ fn pods_found_a_cluster_and_are_replaced_in_turn() {
     rehearse("volume.persistent=true");
 }
 
-/// Bug 2561 too.
+/// Bugs 2561 and 2565 too.
 #[test]
 #[ignore = "needs Helm, Python and pip, and the right to make namespaces"]
 fn pods_whose_volumes_end_with_them_leave_first() {
