@@ -2561,3 +2561,8 @@ Its old form is the known bug's test again, and either result passes, since it i
 
 `dashboard::an_admin_splits_*` failed once on overloaded cores, in its wait for the question that "Drain" asks. The page then had three findings above the button, which come and go with each status. The driver aims at a point and clicks later, so the likely cause is a click beside the button.
 `Browser::click` still clicks with the mouse. It now swallows a click that hits anything else, and aims again. No assertion or limit has changed. No second reader has checked this.
+
+## An old folder and a node that missed a revocation
+
+`revocation::an_old_folder_and_a_node_*` failed 6 times in 80 on overloaded cores, while it set its scene. It stops n3 to copy its folder, starts it, and kills n2. If the copy was slow, n3 had been recorded as out and not yet taken back, so the shard waited for n2. Status said so. That is the fault model's "two outages in turn", which this test is not about.
+It now waits until n3 has been taken back. No assertion or limit has changed. No second reader has checked this.

@@ -609,6 +609,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "no room")]
+    fn known_bug_2430_tokens_that_were_revoked_and_have_expired_make_room() {
+        let limits = Limits { tokens: 1, ..Limits::default() };
+        let mut node = testing::start(Config { limits, ..testing::config("n1") }, joined()).unwrap();
+        let (env, mut revoked) = (&mut node.cx.env, token(1, true));
+        revoked.grant.expires = Some(Timestamp(1));
+        node.tokens.learn(revoked.into(), env);
+        node.tokens.next_lapse(Timestamp(2), env).into_iter().for_each(|until| node.tokens.learn_lapse(until, env));
+        assert!(!node.tokens.lacks_room_for(&token(2, false), env), "a new token has no room");
+    }
+
+    #[test]
     fn a_decoy_with_its_short_id_does_not_keep_an_admins_token_valid() {
         let (mut tokens, mut decoy) = (Tokens::default(), token(1, false));
         decoy.fingerprint.0[0] = 2;

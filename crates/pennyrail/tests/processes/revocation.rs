@@ -122,6 +122,7 @@ fn an_old_folder_and_a_node_that_missed_the_revocation_are_no_majority() {
     assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
     bench.cluster.nodes[2].start().unwrap();
     bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+    bench.await_every_replica();
     bench.cluster.nodes[1].kill();
     revoke_without(&bench, 0, id, &[1]);
     block_the_archives_list(&bench);
