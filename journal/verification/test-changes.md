@@ -2564,5 +2564,5 @@ Its old form is the known bug's test again, and either result passes, since it i
 
 ## An old folder and a node that missed a revocation
 
-`revocation::an_old_folder_and_a_node_*` failed 6 times in 80 on overloaded cores, while it set its scene. It stops n3 to copy its folder, starts it, and kills n2. If the copy was slow, n3 had been recorded as out and not yet taken back, so the shard waited for n2. Status said so. That is the fault model's "two outages in turn", which this test is not about.
+`revocation::an_old_folder_and_a_node_*` failed 8 times in 80 on overloaded cores, while it set its scene. It stops n3 to copy its folder, starts it, and kills n2. If the copy was slow, n3 had been recorded as out and not yet taken back, so the shard waited for n2. Status said so. That is the fault model's "two outages in turn", which this test is not about.
 It now waits until n3 has been taken back. No assertion or limit has changed. No second reader has checked this.
