@@ -408,6 +408,23 @@ fn assert_bears_a_revert_beside_a_sleeper(begin: fn(&mut World) -> Result<FaultI
     });
 }
 
+/// Bug 2680. Its winner has found the archive away, and then reads it.
+#[test]
+fn an_overruled_shard_that_has_lost_a_voter_serves_again_once_the_archive_is_back() {
+    assert_spends_once(|seed| {
+        let mut world = cluster(seed).0;
+        let outage = reboot_all(&mut world)?;
+        overrule(&mut world)?;
+        assert!(pays(&mut world)?, "an overruled shard does not serve");
+        let lost = (leader(&world) + seed as usize / 10) % 3;
+        crash(&mut world, lost)?;
+        assert!(!pays(&mut world)?, "a bare majority has confirmed a payment");
+        world.run_for(seed as u32 * 70 * MS).and_then(|()| world.heal(outage))?;
+        assert!(pays(&mut world)?, "with seed {seed} two replicas and the archive do not serve");
+        Ok(world)
+    });
+}
+
 /// Bug 610.
 #[test]
 fn a_laggard_that_is_still_overruled_waives_nothing() {
