@@ -18,3 +18,5 @@ The logs of 11 runs that hung, of about 120 on five cores, were read:
 About 200 runs of a script with simultaneous kills, on an optimised program, had no stop.
 
 **Fix.** The test stops all three before it kills any, and waits for every replica before its last kill. It has its first form again, with no wait for a leader. [The change is recorded](../verification/test-changes.md#nodes-that-do-not-share-the-archive).
+
+`rebuild::a_rebuild_under_load_*` had also failed once on overloaded cores, and its output was not kept. It passed 24 runs on five busy cores, so its cause is unknown. It too kills two nodes in turn, and would fail if its survivor were recorded as out in between.

@@ -14,4 +14,6 @@ To record only before it serves would leave a gap: if it crashes after that comm
 
 **Test.** `lost_members::a_survivor_whose_log_already_ends_*`.
 
+**A lead.** A winner that bypasses a crew on `trust --lost` can also commit an inherited end of a joint roster before its record is made. It makes the record straight afterwards, so that takes a crash too. It was not tried.
+
 **Cost.** None for other rebuilds. This one waits for the fence, as they do.

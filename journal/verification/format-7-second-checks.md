@@ -41,4 +41,4 @@ Open bugs 1157, 1952, 2035, 2042, 2146, 2321, 2377, 2430, 2441 and 2501 have no 
 - A token that is made from the dashboard's pass names no certificate, and so can be sent in the clear. Two machines that boot from one image of a founder's folder may both vouch for themselves.
 - A spoiled copy is packed again with no line in the log, so a deferral that spoiled some would not have shown.
 - Seeds 80000170 and 80000741 of `single-slow-store` had no whole cut for over 5 s.
-- These tests failed once on overloaded cores, and were not traced: `rebuild::a_rebuild_under_load_*`, `revocation::an_old_folder_and_a_node_*`, `archives::nodes_that_do_not_share_*`, `dashboard::an_admin_splits_*`, and the drills of a stutter, a stalling leader and simultaneous fares.
+- These tests failed once on overloaded cores, and were not traced: `rebuild::a_rebuild_under_load_*`, `revocation::an_old_folder_and_a_node_*`, `dashboard::an_admin_splits_*`, and the drills of a stutter, a stalling leader and simultaneous fares.
