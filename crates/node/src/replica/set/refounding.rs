@@ -23,7 +23,12 @@ impl Refounding {
             return;
         }
         let mut founders = replicas.values().map(|it| &it.group.consensus).filter(|it| it.awaits_claim(env)).peekable();
-        let is_joined = founders.peek().is_some() && hints.node_records().len() > 1;
+        if founders.peek().is_none() {
+            // A sole voter with learners has had its claim, and needs no other should it lose them.
+            env.is_founding_settled |= replicas.values().any(|it| it.group.consensus.roster().voters.len() == 1);
+            return;
+        }
+        let is_joined = hints.node_records().len() > 1;
         let task = match founders.any(|it| !it.is_vouched()) {
             true => ArchiveTask::FindClaim,
             false if is_joined => ArchiveTask::ClaimFounding(env.identity.boot),
