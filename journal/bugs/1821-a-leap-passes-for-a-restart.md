@@ -48,3 +48,5 @@ n1 and n2 each saw one leap of 20 s while the other was down, and then both saw 
 **Test.** `so_is_it_if_those_two_then_watch_a_third_together`, with a planted bug.
 
 **Cost.** A field in format 7, so the fix needs `pennyrail upgrade`. After several shared jumps and a restart of all nodes, holds are late by all but the longest jump, or by the outage if that is less.
+
+**Still open** is the watcher that dies before its note is stored. The first 500 ms of that window are a choice, as a second reading has said. A node that already hears no peer could skip them, at no cost. That has not been built, and the look and the write would remain.
