@@ -9,15 +9,19 @@ use std::time::Duration;
 
 use super::{
     Clock,
-    limits::MIN_LOOK_INTERVAL,
-    origin::{Running, lead},
+    limits::{MAX_JITTER, MIN_LOOK_INTERVAL},
+    origin::{Bounds, Running, lead},
 };
 use crate::env::Env;
 
 impl Clock {
     /// By how much the date may still be behind, while the counts give it. A call that needs a hold waits if this may take it past its end.
     pub fn hidden(&self) -> Duration {
-        if self.estimate.is_regaining() { self.estimate.loss.most } else { Duration::ZERO }
+        // The wall clocks still give the date if it is the store's that has gone back. Nothing then lowers the bound.
+        let date = self.estimate.date.at(self.own);
+        let is_counted = self.estimate.is_regaining() && !date.is_near(Bounds::exactly(self.own), MAX_JITTER);
+        let kept = self.estimate.kept(self.own).filter(|_| is_counted);
+        kept.map_or(Duration::ZERO, |kept| lead(kept.plus(self.estimate.loss.most), date.high))
     }
 
     /// Runs in each turn.

@@ -247,3 +247,18 @@ fn a_capture_that_waits_for_that_is_paid_once_the_store_shows_that_it_is_in_time
         assert!(matches!(tap_out(&mut world, hold), Outcome::Committed { .. }), "the hold is short, in phase {phase}");
     }
 }
+
+/// Bug 2662. Every node's clock is right, so the pause has hidden nothing from the dates.
+#[test]
+fn no_capture_waits_after_a_pause_if_only_the_stores_clock_is_wrong() {
+    for seed in 0..2 {
+        let mut world = cluster(seed, 3);
+        world.keep_fence_in_the_archive();
+        world.inject(Fault::StoreClock { skew_ms: -60_000 }).and_then(|_| world.run_for(8 * SECOND)).unwrap();
+        out_of_reach::pause_all(&mut world, 2500 * MS);
+        world.run_for(5 * SECOND).unwrap();
+        let hold = hold_all(&mut world, 2);
+        world.run_for(1900 * MS).unwrap();
+        assert!(matches!(tap_out(&mut world, hold), Outcome::Committed { .. }), "the hold is short, in seed {seed}");
+    }
+}
