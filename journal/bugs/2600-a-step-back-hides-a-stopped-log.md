@@ -1,4 +1,4 @@
-# 2600, and the rest of 2377. A step back of all clocks hid a standby's gap
+# 2600, 2661 and the rest of 2377. A step back of all clocks hid a standby's gap
 
 **Found by** independent testing of the standby, which left both as leads. **Fixed.**
 
@@ -31,3 +31,13 @@
 **Cost.** The standby reads one more object at each place. A node with no cover reads two and writes one every 5 s, and no lease waits for that. The objects are JSON, so there is no new format. With right clocks no count exceeds the dates.
 
 **What is left,** by reading. A node of 0.3.0 counts nothing. Nor has a node that has just started, so for 15 s a step of about the gap's own length can hide under 16 waybills, if that node signs last.
+
+## 2661. A node that took charge made an old cut new
+
+**Found by** independent testing of that fix, on real processes. It had the same loss: all 275 payments of a minute. `9d20bb0e` has it too. **Fixed.**
+
+**Cause.** While the log cannot be written, the first shard's nodes take charge in turn. Each read the newest waybill, and took its cut's age from dates, which after a step back gave zero. Its polls then told every node that the log was kept up, so none counted a stall. The test above gave its signer the covers, and so could not see that.
+
+**Fix.** Such a node keeps the age that the last poll has told of that cut, if that is greater. After a restart of all nodes only the dates are left, and the age then grows from what they show.
+
+**Test.** `a_node_that_takes_charge_keeps_the_age_of_a_cut_*`. **Cost.** None.

@@ -120,7 +120,8 @@ impl Node {
             ArchiveResult::SegmentWritten(segment, is_durable) => self.segment_written(segment, is_durable),
             ArchiveResult::WaybillWritten(is_ours) => self.rounds.written(is_ours, self.cx.env.now),
             ArchiveResult::WaybillRead(newest) => {
-                self.rounds.read(newest, &self.cx.clock, &mut self.cx.cut, self.cx.env.now)
+                let polled = self.polled_cut();
+                self.rounds.read(newest, polled, &self.cx.clock, &mut self.cx.cut, self.cx.env.now)
             }
             ArchiveResult::LogLacks(waybill) => self.rounds.note_loss(waybill),
             ArchiveResult::RevocationsWritten(result) => self.tokens.archived(result.ok(), &mut self.cx.env),

@@ -26,7 +26,7 @@ use crate::{
     ArchiveTask, Tokens,
     context::{Network, RpcTag},
     group::Groups,
-    time::Clock,
+    time::{Clock, lead},
 };
 
 /// The pause after a cut that was not whole, or a poll that has begun a copy. A handoff or an election is soon over.
@@ -156,14 +156,26 @@ impl Rounds {
     }
 
     /// The archive has given the highest number that is taken, and that waybill unless it is damaged.
-    pub fn read(&mut self, newest: Option<(u64, Option<Arc<Waybill>>)>, clock: &Clock, cut: &mut u64, now: Duration) {
+    /// `polled` is [what the last poll has said](crate::Node::polled_cut) of the newest cut.
+    pub fn read(
+        &mut self,
+        newest: Option<(u64, Option<Arc<Waybill>>)>,
+        polled: Option<(Duration, u64)>,
+        clock: &Clock,
+        cut: &mut u64,
+        now: Duration,
+    ) {
         self.stage = Stage::Resting;
         let Some((number, waybill)) = newest else { return };
         let head = waybill.map_or(Head { number, ..Head::default() }, |it| Head::of(&it, None));
         self.lost = self.lost.min(number);
         // No idle shard has logged that cut, so a restart of all nodes forgets it. Backups are ordered by theirs.
         *cut = head.newest_cut.map_or(0, |it| it.number).max(*cut);
-        let age = |cut: WholeCut| Duration::from_millis(passed(clock, now).0.saturating_sub(cut.began.0));
+        // By dates alone, a step back of the clocks would make an old cut new at each change of the node in charge.
+        let age = |cut: WholeCut| {
+            let counted = polled.filter(|&(_, next_waybill)| next_waybill > cut.waybill).map(|(age, _)| age);
+            lead(passed(clock, now), cut.began).max(counted.unwrap_or_default())
+        };
         self.newest_cut = head.newest_cut.map(|cut| Age { age: age(cut), as_of: now });
         // If the store was slow, so was the write that has kept the leader silent. That may be about to poll again.
         let is_late_deputy = now > self.next && self.charge.is_deputy();
@@ -444,6 +456,36 @@ impl Head {
                 self.tokens = Some((self.number + 1, tokens.version()));
                 TokenList::Here(tokens.all().cloned().collect())
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{CLUSTER, after_packets_at};
+
+    /// Bug 2661. The cut's date is an hour ahead of the clocks.
+    #[test]
+    fn a_node_that_takes_charge_keeps_the_age_of_a_cut_from_before_a_step_back() {
+        let (node, minute) = (after_packets_at(&[0, 1]), Duration::from_mins(1));
+        let (clock, now) = (&node.cx.clock, node.cx.env.now);
+        let began = clock.wall().plus(60 * minute);
+        let waybill = Arc::new(Waybill {
+            format: Format::V7,
+            number: 9,
+            time: began,
+            newest_cut: Some(WholeCut { waybill: 9, number: 1, began }),
+            trails: BTreeMap::new(),
+            cluster_config: CLUSTER,
+            policy: wire::Policy::default(),
+            tokens: TokenList::Here(Vec::new()),
+        });
+        // A poll for that very waybill has told of an earlier cut.
+        for (next_waybill, age) in [(10, minute), (9, Duration::ZERO)] {
+            let mut rounds = Rounds::default();
+            rounds.read(Some((9, Some(waybill.clone()))), Some((minute, next_waybill)), clock, &mut 0, now);
+            assert_eq!(rounds.newest_cut().unwrap().at(now), age);
         }
     }
 }
