@@ -116,7 +116,7 @@ impl Follow {
     fn run(self) -> Result<()> {
         let (place, config) = (&self.node.node, self.node.node.config()?);
         let folder = place.lock()?;
-        if folder.has_node(&config.addr)? {
+        if folder.has_member(&config.addr)? {
             drop(folder);
             crate::heap::keep_warm();
             return self.node.run();

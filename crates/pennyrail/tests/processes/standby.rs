@@ -1070,3 +1070,22 @@ fn the_standby_sees_its_gap_though_the_fences_clock_is_behind_the_logs_dates() {
     bench.runtime.block_on(bench.client.open(7.into(), currency())).unwrap();
     region.await_report(|report| report.gap.is_some());
 }
+
+/// Bug 2660. The standby's machine is lost, and another of its region gets its command.
+#[test]
+#[ignore = "long"]
+fn a_machine_whose_node_has_only_waited_can_become_the_standby() {
+    let (bench, _) = primary(1);
+    let places = ["copy", "successor"].map(|it| bench.dir.path().join(it));
+    let mut region = Region::follow_with(&bench, &archive(&bench), "b", 2, places, &["--lease=3s"]);
+    let successor = |region: &Region| {
+        let report = serde_json::from_slice::<StandbyReport>(&region.run(&["status", "--json"]).stdout).ok()?;
+        report.held.map(|_| report.successor)
+    };
+    let first = eventually(|| successor(&region).filter(|_| region.nodes[1].data.join("head").exists()));
+    region.nodes.iter_mut().for_each(Process::kill);
+    let follow = Vec::from_iter(region.nodes[0].command.iter().take_while(|word| *word != "--archive").cloned());
+    region.nodes[1].command.splice(..2, follow);
+    region.nodes[1].start().unwrap();
+    eventually(|| successor(&region).filter(|&it| it != first));
+}

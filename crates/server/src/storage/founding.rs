@@ -97,6 +97,11 @@ impl DataFolder {
         self.disk(node).has_head().with_context(|| self.unusable())
     }
 
+    /// The same, but for a node that has never found a cluster to join. A founding clears such a folder.
+    pub fn has_member(&self, node: &Addr) -> Result<bool> {
+        Ok(self.has_node(node)? && !startup::has_only_waited(&self.disk(node)))
+    }
+
     fn intended(&self, wishes: &str) -> Option<u64> {
         let noted = fs::read_to_string(self.path().join(NAME)).ok()?;
         u64::from_str_radix(noted.lines().find_map(|line| line.strip_suffix(wishes)?.strip_suffix(' '))?, 16).ok()
