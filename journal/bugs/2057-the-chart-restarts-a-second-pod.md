@@ -1,11 +1,10 @@
-# 2057 to 2059. The chart restarted a pod while a zone was down, and six lesser faults
+# 2057 and 2059. The chart restarted a pod while a zone was down, and five lesser faults
 
 **Found by** independent testing of ordinary use, on `0765af22`. **Fixed,** but for the last row's rest.
 
 | bug | how it showed | cause | fix |
 | --- | --- | --- | --- |
 | 2057 | `helm upgrade` deleted a pod while a zone was down, and payments stopped. | A parallel set replaces its highest outdated pod without looking at the others, and no disruption budget applies. | `OnDelete`. `deploy/restart-pods` evicts, so the budget decides. |
-| 2058 | A new key for the store never rolled out. | The first new pod is unready until the old ones reach the archive. | The script's `--without-archive` goes by status. |
 | 2059 | Three pods without volumes destroyed a voter's disk. | A replica moves only within its zone. | The chart refuses under six. |
 | | `kubectl port-forward` was refused. | Nodes listened only on the pod's address. | They listen on all. |
 | | `found: "false"` was true, 9000000 became `9e+06`, and a misspelt key was passed over. | No schema. | A schema. |

@@ -26,7 +26,7 @@ class Upkeep(Episodes):
             if status not in (0, 503):
                 break
             await sleep(0.25)
-        return status, reply
+        return status, reply or {}
 
     async def listed(self, node):
         _, reply = await self.ask("GET", "/v1/nodes", avoiding=node)

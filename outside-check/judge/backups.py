@@ -46,7 +46,7 @@ def judge_cut(backup, accounts, history, verdicts):
             else:
                 verdicts.expect("backups", backup["start"] < debit.commit["end"], "a confirmed payment is lost", backup, debit.commit)
         if exists:
-            judge_state(backup, restored, account, Versions(account, changes[name]), verdicts)
+            judge_state(backup, restored, account, Versions(account, changes[name], history.lines), verdicts)
     for name, restored in accounts.items():
         minted = bool(history.accounts.get(name, Account()).supply)
         listed = Counter((key, amount) for _, key, amount, _ in restored["entries"][minted:])

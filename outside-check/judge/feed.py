@@ -6,6 +6,7 @@ from itertools import pairwise
 from math import inf
 
 from ids import bits_of, key_of
+from judge.freezes import Versions
 from judge.history import History
 from judge.lifetimes import seconds
 from judge.verdicts import Verdicts
@@ -142,9 +143,10 @@ def judge_other_events(chain: dict, pages: list[dict], events: dict, history: Hi
         verdicts.expect("N23 N24", opened == [(0, account.currency)] or not (opened or is_due), f"{name} does not begin with its one opening", chain, opened)
 
         versions = [(event["version"], event["type"] == "frozen") for event in own if event["type"] in ("frozen", "thawed")]
-        asked = {(line["version"] + 1, line["frozen"]) for line in freezes[name]}
-        made = {(line["version"] + 1, line["frozen"]) for line in freezes[name] if line["status"] == 200 and upgraded < line["start"] and line["end"] < caught_up}
-        rises = all(a[0] + 1 == b[0] for a, b in pairwise(versions))
+        after = Versions(account, freezes[name], history.lines).after
+        asked = {(after(line["version"]), line["frozen"]) for line in freezes[name]}
+        made = {(after(line["version"]), line["frozen"]) for line in freezes[name] if line["status"] == 200 and upgraded < line["start"] and line["end"] < caught_up}
+        rises = all(after(a[0]) == b[0] for a, b in pairwise(versions))
         verdicts.expect("N23 N24", rises and made <= set(versions) <= asked, f"the freezes of {name} are not those that were made", chain, versions, made)
 
         seen = Counter()

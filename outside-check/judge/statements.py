@@ -6,15 +6,17 @@ That a first page is fresh is judged with the balances, as a read.
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-ALWAYS_FULL = 63  # docs/concepts/history.md lets a longer page be short, but none be empty
+ALWAYS_FULL = 63  # a longer page may be short, but none may be empty
+SLOW = 1  # seconds, after which any page may end short. A retry may get the page that an earlier attempt has begun
 
 
 def judge(history, verdicts):
     pages = [line for line in history.lines["page"] if line["status"] == 200]
     entries = defaultdict(dict)
     resumes_at = defaultdict(set)
+    slow = {(line["account"], line["cursor"]) for line in history.lines["page"] if line["end"] - line["start"] >= SLOW}
     for page in sorted(pages, key=lambda page: page["end"]):
-        judge_page(page, entries[page["account"]], resumes_at, verdicts)
+        judge_page(page, (page["account"], page["cursor"]) in slow, entries[page["account"]], resumes_at, verdicts)
     if history.lines["page"]:
         for name, account in history.accounts.items():
             judge_statement(name, account, entries[name], verdicts)
@@ -25,14 +27,14 @@ def judge(history, verdicts):
         judge_look_up(line, history.keys[line["payer"], line["key"]], verdicts)
 
 
-def judge_page(page, known, resumes_at, verdicts):
+def judge_page(page, was_slow, known, resumes_at, verdicts):
     listed, cursor = page["reply"]["entries"], page["reply"]["next"]
     numbers = [entry["sequence"] for entry in listed]
     in_order = len(listed) <= page["limit"] and all(a == b + 1 for a, b in pairwise(numbers))
     verdicts.expect("statements", in_order, "a page skips or repeats", page)
     expected = resumes_at[page["account"], page["cursor"]] if page["cursor"] else set()
     if cursor:
-        fewest = page["limit"] if page["limit"] <= ALWAYS_FULL else 1
+        fewest = page["limit"] if page["limit"] <= ALWAYS_FULL and not was_slow else 1
         verdicts.expect("statements", len(listed) >= fewest, "a page before the last is short", page)
     if page["cursor"]:
         follows = numbers and numbers[0] in expected

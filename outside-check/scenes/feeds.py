@@ -57,16 +57,13 @@ async def feed_through_handoffs(stage: Stage) -> None:
     async with following(chains), stage.rush(callers):
         midnight = datetime.fromtimestamp(int(time.time()) + 15, UTC).strftime("%FT%TZ")
         day = asyncio.create_task(stage.command("changes", "--cursor-file", stage.folder / "cursor", "--until", midnight))
-        for turn, node in enumerate(nodes):
+        for node in nodes:
             await sleep(3)
             with stage.pausing(stage.rng.choice(nodes)):
                 await sleep(2)
             await stage.kill(node)
-            if turn == len(nodes) - 1:
-                node.wipe()
             await sleep(1)
-            await stage.start(node)
-        await stage.rebuild_if_advised()
+            await (stage.wipe_and_restart if node is nodes[-1] else stage.start)(node)
         code, said = await day
     await read_to_the_end(stage, chains)
     stage.claim("N25", "`changes --until` ends once the day is closed", code == 0, said[-500:])

@@ -17,9 +17,7 @@ async def hand_everything_to(stage: Stage, heir: Node) -> int:
     await stage.kill(lagging)
     await sleep(2)
     await stage.kill(wiped, reboot=True)
-    wiped.wipe()
-    await stage.start(lagging, wiped)
-    await stage.rebuild_if_advised()
+    await stage.wipe_and_restart(wiped, lagging)
 
     async def leads() -> int:
         return sum(shard["leader"] == heir.name for shard in (await stage.listing("shards", at=heir)).values())

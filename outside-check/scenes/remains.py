@@ -86,6 +86,33 @@ async def trusted_old_copy(stage):
     await must_lose_no_more(stage, transfer)
 
 
+async def trust_beside_a_copy_from_before_the_crew(stage: Stage) -> None:
+    """Bug 2161. The same false word, but the archive names a crew of a term that the copy has not seen. So nothing may be lost."""
+    nodes = await stage.found(3)
+    payer, payee = await stage.accounts("", 2)
+    await stage.await_archive()
+    behind, restored, away = await stage.holders("")
+    with stage.with_log_marks_only():
+        with stage.pausing(restored):
+            restored.back_up()
+        await stage.kill(behind)
+        await stage.accounts("", 1)
+        await spend_unarchived(stage, payer, payee, away)
+        if not stage.has_served_in_a_crew(restored):
+            raise Unstaged("no crew was recorded")
+        await stage.kill(*nodes, reboot=True)
+    restored.roll_back()
+    await stage.start(restored, behind)
+    async with spending_again(stage, "B1 B17 B18", "`trust` passes over a copy that the archive shows to be old", payer, payee):
+        for _ in range(2):
+            await sleep(5)
+            await stage.trust(away)
+        await sleep(5)
+    await stage.start(away)
+    if await stage.has_stopped(away, 5):
+        await stage.take_back(away)
+
+
 async def clocks_behind_by_less_than_the_outage(stage):
     """Bug 33. Only the store's clock is right, and nothing tells that from a store which is ahead."""
     nodes = await stage.found(3)
@@ -199,3 +226,4 @@ async def clock_that_slips_back(stage):
 
 SCENES = [old_folders_that_nothing_outdates, trusted_old_copy, clocks_behind_by_less_than_the_outage, one_of_two_clocks_ahead]
 SCENES += [holds_while_half_the_nodes_are_down, old_copy_and_an_absent_node, keys_of_the_next_hour, clock_that_slips_back]
+SCENES += [trust_beside_a_copy_from_before_the_crew]

@@ -247,7 +247,20 @@ class Stage(Episodes):
     async def trust(self, lost: Node, *words: str) -> tuple[int, str]:
         return await self.command("trust", *words, "--lost", lost.name, token=self.secret)
 
-    async def rebuild_if_advised(self) -> None:
+    def has_served_in_a_crew(self, member: Node) -> bool:
+        """Whether the last word on some shard is that it commits without another node."""
+        notes = re.compile(r'^(\S+) .*event="(?:recorded_out|taken_back)" group=(\w+)(?: nodes="(.*)")?', re.M)
+        out = {group: nodes for _, group, nodes in sorted(note for node in self.nodes for note in notes.findall(Path(node.log).read_text()))}
+        return any(nodes and member.name not in nodes.split(",") for nodes in out.values())
+
+    async def wipe_and_restart(self, wiped: Node, *others: Node) -> None:
+        """Those nodes must be down. The first comes back with an empty disk."""
+        may_need_rebuild = self.has_served_in_a_crew(wiped)
+        wiped.wipe()
+        await self.start(*others, wiped)
+        await self.rebuild_if_advised(may_need_rebuild)
+
+    async def rebuild_if_advised(self, may_be_needed: bool) -> None:
         """A disk that is lost while another replica is on record as out stops its shard. This is the guide's cure for two outages in turn."""
 
         async def advice() -> re.Match | bool | None:
@@ -256,6 +269,7 @@ class Stage(Episodes):
             return survivors or (await self.ask("GET", "/v1/audit"))[0] == 200
 
         if isinstance(survivors := await within(WAIT / 2, advice), re.Match):
+            self.claim("G11", "a shard that has lost one disk needs no rebuild, unless a replica was out", may_be_needed, survivors.string)
             code, said = await self.command("rebuild", "--from", survivors[1], token=self.secret)
             self.claim("G11", "a shard that two outages in turn have stopped is freed as status says", not code, said)
 

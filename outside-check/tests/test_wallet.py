@@ -233,6 +233,25 @@ class Freezes(Wallet):
         self.capture("c", 60), self.freeze(False, 0, 409), self.freeze(False, 1), self.pay("d", 1)
         self.holds()
 
+    def leap(self, version):
+        self.shown["version"] += 10**9
+        self.freeze(not self.shown["frozen"], version)
+
+    def restore(self):
+        self.ledger.lines["command"].append({"words": ["init", "--restore"], "at": self.ledger.now})
+
+    def test_a_version_that_leaps_after_a_restore(self):
+        self.restore(), self.leap(0), self.pay("a", 1, "account_frozen"), self.freeze(False, 10**9 + 1), self.pay("b", 1)
+        self.holds()
+
+    def test_one_that_leaps_without_a_restore(self):
+        self.leap(0)
+        self.breaks("frozen")
+
+    def test_one_that_leaps_twice(self):
+        self.restore(), self.leap(0), self.leap(10**9 + 1)
+        self.breaks("frozen")
+
     def test_a_frozen_account_that_pays(self):
         self.freeze(True, 0), self.pay("a", 1)
         self.breaks("frozen")

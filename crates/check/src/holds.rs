@@ -95,7 +95,7 @@ impl<'a> Life<'a> {
             let stated = if let Some(Outcome::Held { expires }) = fate.outcome() { expires } else { start_date };
             Time(stated.0.saturating_sub(start_date.0).saturating_mul(1000))
         });
-        let expires = if run.owes_lifetimes { date.max(at.start.plus(lifetime)) } else { date };
+        let expires = date.max(at.start.plus(lifetime.saturating_sub(run.excused_shortfall)));
         let closers = moments.iter().filter_map(|&at| match at.by {
             Mention::Release(release) if release.id == id => {
                 Some(Closer { at, is_proven: matches!(release.answer, Some((_, true))) })

@@ -16,8 +16,8 @@ pub struct Run<'a> {
     /// The date at time zero, if most nodes' clocks were always right and none of those was ahead of it.
     /// Without it, a hold may expire before the date in its answer.
     pub start_date: Option<Timestamp>,
-    /// Whether each hold must last as long as it was asked to.
-    pub owes_lifetimes: bool,
+    /// By how much a hold may fall short of the lifetime that was asked for, by the clients' clocks.
+    pub excused_shortfall: Duration,
     /// When the clients stopped waiting.
     pub end: Time,
     /// The shards at the start.

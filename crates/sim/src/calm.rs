@@ -37,21 +37,23 @@ impl World {
     /// Heals every fault and runs until nothing is left to do.
     ///
     /// Shards that have gone cold merge by themselves meanwhile, one level after another. Work that appears after such
-    /// a merge began is timed from there. No merge gives more time to work that was left before it.
+    /// a merge began is timed from there. No merge gives more time to work that was left before it. The same goes for the
+    /// work of a call that has rightly [waited for a hold](World::may_await_hold).
     pub fn settle(&mut self) -> Result<(), Failure> {
         self.heal_all()?;
         let (start, mut operator_due) = (self.now(), self.now() + OPERATOR_WAITS);
         let (mut deadlines, mut trusts, mut rebuilds) = (FxHashMap::default(), Vec::new(), Vec::new());
+        let mut last_excused = start;
         while let unfinished @ [_, ..] = &self.unfinished()[..] {
             let merges = self.handoffs().iter().filter(|it| !it.handoff.is_split() && !it.aborted);
             let last_merge = merges.map(|it| it.begun.since(Time(0))).fold(start, Duration::max).min(start + 3 * BOUND);
-            let deadline = |work| deadlines.get(work).copied().unwrap_or(last_merge + BOUND);
+            let deadline = |work| deadlines.get(work).copied().unwrap_or(last_merge.max(last_excused) + BOUND);
             deadlines = unfinished.iter().map(|(work, _)| (*work, deadline(work))).collect();
             for (work, deadline) in
                 deadlines.iter_mut().filter(|(_, deadline)| self.now() + RETRIED_WITHIN > **deadline)
             {
                 if matches!(*work, Work::Call(call) if self.may_await_hold(call, start)) {
-                    *deadline = self.now() + RETRIED_WITHIN;
+                    (*deadline, last_excused) = (self.now() + RETRIED_WITHIN, self.now());
                 }
             }
             if let Some((_, overdue)) = unfinished.iter().find(|(work, _)| self.now() > deadlines[work]) {
@@ -98,7 +100,7 @@ impl World {
         self.lift_restrictions(&accounts)?;
         self.check_all_can_pay(&accounts, healed)?;
         // No hold is open any more, so the date may jump.
-        let (start_date, owes_lifetimes) = (self.start_date(), self.owes_lifetimes());
+        let (start_date, excused_shortfall) = (self.start_date(), self.excused_shortfall());
         self.retry_early_keys()?;
         self.settle()?;
         let mut history = self.history();
@@ -109,7 +111,7 @@ impl World {
             supplies,
             clock_error: Duration::ZERO,
             start_date,
-            owes_lifetimes,
+            excused_shortfall,
             end: self.now().into(),
             shards: vec![Prefix::ROOT],
             handoffs: self.handoffs().to_vec(),

@@ -117,17 +117,15 @@ impl World {
         asks.into_iter().map(|ask| self.ask(0, ask)).collect()
     }
 
-    /// Those that wait for a crew's lost member, by node and anchor, once a rebuild from each voter that is left has been refused, or finds
-    /// no scribe. All of those must be unharmed.
+    /// Those that wait for a crew's lost member, by node and anchor, once a rebuild from each voter that is left has rightly been refused, or
+    /// finds no scribe. All of those must be unharmed.
     fn winners_that_no_rebuild_helps(&self) -> Vec<(usize, Key)> {
         let census = self.census();
         let was_refused = |of: &ReplicaStatus| {
-            let mut asked = self.calls().iter().filter(|it| matches!(it.ask, Ask::Rebuild(_, id) if id == of.replica));
-            asked.any(|it| {
-                matches!(
-                    it.rebuild_progress(),
-                    Some(Refused(Incomplete::Late | Incomplete::Out) | wire::RebuildProgress::AwaitsScribe)
-                )
+            let asked = self.calls().iter().filter(|it| matches!(it.ask, Ask::Rebuild(_, id) if id == of.replica));
+            asked.filter_map(|it| it.rebuild_progress()).any(|it| {
+                matches!(it, Refused(Incomplete::Late | Incomplete::Out) | wire::RebuildProgress::AwaitsScribe)
+                    && self.bears_out(it, of.replica)
             })
         };
         let is_beyond_rebuilding = |winner: &ReplicaStatus| {

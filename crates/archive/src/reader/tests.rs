@@ -176,3 +176,24 @@ async fn a_summary_rules_out_a_whole_fork_in_one_request_and_never_an_id_that_is
     std::fs::write(&summary, bytes).unwrap();
     assert!(!rules_out(&cold(), MERCHANT, unused).await, "a damaged summary has been used");
 }
+
+/// Nothing has made a summary yet, as after an upgrade. With one, a look-up reads about 130 files at most.
+#[tokio::test]
+#[should_panic(expected = "it has to read")]
+async fn known_bug_2441_the_first_old_refund_reads_few_files_too() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = crate::search::tests::archive(folder.path()).await.store;
+    let mut links = vec![plant(&store, 3, &mut Vec::new()).await];
+    let (reader, unused) = (Reader::new(store, Ancestors::default()), TransferId::new(Timestamp(NOW - 29 * HOUR), 0));
+    let mut files = 0;
+    while let Some(link) = links.pop() {
+        if link.level == 0 {
+            files += usize::from(link.dates.is_some_and(|(first, last)| (first..=last).contains(&unused.date())));
+        } else if let Excerpt::Fork(below) =
+            reader.read(link.file, Wanted::ForkFor(BUCKET, MERCHANT.into(), unused)).await.unwrap()
+        {
+            links.extend(below);
+        }
+    }
+    assert!(files <= 130, "it has to read {files} files");
+}

@@ -141,6 +141,12 @@ async fn an_older_file_that_is_large_is_indexed_whole_from_its_pieces() {
     }
 }
 
+async fn assert_finds_all(archive: &Archive, files: impl Iterator<Item = u64>) {
+    for file in files {
+        assert_finds(archive, file).await;
+    }
+}
+
 /// Bug 2040. A backlog of older files once took a change of state for each 32.
 #[tokio::test]
 async fn older_files_that_are_small_share_a_change_of_state() {
@@ -151,9 +157,7 @@ async fn older_files_that_are_small_share_a_change_of_state() {
     }
     archive.complete_index().await.unwrap();
     assert_eq!(archive.index_state().await.unwrap().0, 2);
-    for file in 0..100 {
-        assert_finds(&archive, file).await;
-    }
+    assert_finds_all(&archive, 0..100).await;
 }
 
 /// Bug 2040. A change of state takes a dozen requests in turn.
@@ -168,9 +172,7 @@ async fn a_backlog_of_small_files_is_taken_in_by_one_change_of_state() {
     let (before, _) = archive.index_state().await.unwrap();
     archive.tend_index().await.unwrap();
     assert_eq!((archive.index_state().await.unwrap().0, archive.new_files().await.unwrap()), (before + 1, Vec::new()));
-    for file in 0..100 {
-        assert_finds(&archive, file).await;
-    }
+    assert_finds_all(&archive, 0..100).await;
 }
 
 #[tokio::test]
@@ -191,9 +193,7 @@ async fn older_files_are_reported_until_they_are_indexed_and_lost_ones_until_the
 
     write_old(&archive, 33).await;
     archive.complete_index().await.unwrap();
-    for file in 0..70 {
-        assert_finds(&archive, file).await;
-    }
+    assert_finds_all(&archive, 0..70).await;
 }
 
 /// Builds the index of these many files while some are away. A node misses the `noted` ones, and shards have the `linked`.
@@ -218,9 +218,7 @@ async fn assert_none_is_denied_while_away(count: u64, away: &[u64], noted: &[u64
         archive.note_found(name(file)).await.unwrap();
     }
     archive.complete_index().await.unwrap();
-    for &file in away {
-        assert_finds(&archive, file).await;
-    }
+    assert_finds_all(&archive, away.iter().copied()).await;
 }
 
 #[tokio::test]

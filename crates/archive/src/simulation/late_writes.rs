@@ -53,6 +53,13 @@ impl World {
         self.start_nodes(FOUNDER, &plan("first"), BTreeSet::new());
     }
 
+    async fn with_copy_of_primary(has_second_place: bool, place: &str) -> World {
+        let world = World::default();
+        world.start_primary(has_second_place).await;
+        store::copy(&archive_of(FOUNDER), place).await.unwrap();
+        world
+    }
+
     fn serving(&self) -> Option<u64> {
         self.0.borrow().ledgers.last().filter(|(_, end)| *end > Instant::now()).map(|(cluster, _)| *cluster)
     }
@@ -112,9 +119,7 @@ fn a_command_that_is_called_off_stops_nothing_later() {
 #[test]
 fn a_suspension_is_called_off_without_the_second_place_or_the_copy() {
     simulate(0, async {
-        let world = World::default();
-        world.start_primary(true).await;
-        store::copy(&archive_of(FOUNDER), "copy").await.unwrap();
+        let world = World::with_copy_of_primary(true, "copy").await;
         let mut fence = Fence::find_original(&Archive::open(at("copy")).await.unwrap()).await.unwrap();
         fence.drain().await.unwrap();
         cloud(|it| it.hung = ["second".into(), "copy".into()].into());
@@ -231,10 +236,8 @@ fn a_twin_that_is_stopped_leaves_no_hole_in_the_copys_history() {
 #[test]
 fn a_rehearsal_knows_what_was_revoked_after_a_promotion() {
     simulate(0, async {
-        let world = World::default();
-        world.start_primary(false).await;
         // A promotion fences a copy, and leaves the primary's archive as it is.
-        store::copy(&archive_of(FOUNDER), "primary").await.unwrap();
+        let _world = World::with_copy_of_primary(false, "primary").await;
         take_over(None).await.unwrap();
         let (new, token) = (Archive::open(at(&archive_of(SUCCESSOR))).await.unwrap(), Fingerprint([7; 32]));
         Fence::find(&new).await.unwrap().keep_revocations(&[token]).await.unwrap();

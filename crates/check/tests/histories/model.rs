@@ -83,7 +83,7 @@ pub fn run(opening: &(dyn Fn(AccountId) -> Option<Account> + Sync)) -> Run<'_> {
         opening,
         supplies: Vec::new(),
         clock_error: Duration::ZERO,
-        owes_lifetimes: true,
+        excused_shortfall: Duration::ZERO,
         start_date: Some(types::Timestamp(0)),
         end: Duration::from_secs(1_000).into(),
         shards: vec![Prefix::ROOT],

@@ -24,7 +24,7 @@ use crate::{
     load::{Book, Part, SUPPLY},
     outside::Outside,
     report::{Findings, Report, Tally},
-    scenario::{Action, Event, Fault, Source},
+    scenario::{Action, Comeback, Event, Fault, Source},
     watch::{self, Picture, Progress},
 };
 
@@ -79,6 +79,9 @@ pub fn judge(
     // Only the drill's own nodes are known to share its clock.
     let is_skew = |event: &Event| matches!(event.action, Action::Fault { fault: Fault::Clock { .. }, .. });
     let has_true_clocks = watched.usage.is_some() && !scenario.events.iter().any(is_skew);
+    // A folder has its machine's clock, so wrong clocks at a reboot may be all that there are.
+    let is_reboot = |event: &Event| matches!(event.action, Action::Fault { fault: Fault::Kill(back), .. } if back != Comeback::Intact);
+    let owes_lifetimes = has_true_clocks || watched.usage.is_some() && !scenario.events.iter().any(is_reboot);
     let tally = |batches: &[Packed]| {
         Tally::of(batches.iter().flat_map(Packed::unpack), &picture.handoffs, &watched.occurrences, scenario.end(), end)
     };
@@ -95,7 +98,7 @@ pub fn judge(
         opening: &opening,
         supplies: vec![(book.currency, SUPPLY.get())],
         clock_error,
-        owes_lifetimes: has_true_clocks,
+        excused_shortfall: if owes_lifetimes { Duration::ZERO } else { Duration::MAX },
         start_date: has_true_clocks.then(|| clock::date(start).plus(CLOCK_TOLERANCE)),
         end,
         shards: watched.markers.iter().map(|marker| marker.prefix).collect(),

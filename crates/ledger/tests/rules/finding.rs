@@ -29,6 +29,16 @@ fn find(shard: &Shard, files: &[(FileId, Contents)], query: FindQuery) -> (FindA
     }
 }
 
+fn archive_all(shard: &mut Shard, at: Timestamp, files: &mut Vec<(FileId, Contents)>) {
+    while shard.unarchived() > 0 {
+        let mut collecting = Collecting::default();
+        while collecting.step(shard, 50) {}
+        let file = FileId::new(collecting.day.unwrap(), mix(files.len() as u64));
+        collecting.steps.into_iter().for_each(|step| _ = shard.apply(at, Command::Archived(file, step)));
+        files.push((file, collecting.contents));
+    }
+}
+
 fn scan(at: Option<Timestamp>) -> AccountScan {
     let (from, filter) = (ListCursor::before(Key(0)), AccountFilter::default());
     AccountScan { from, last: Key(u64::MAX), slot: 0, filter, limit: AccountScan::MAX_LIMIT, at }
@@ -110,12 +120,8 @@ fn past_balances_are_those_of_the_newest_earlier_entries_whatever_the_clocks_hav
                 shard.apply(at, Command::pay(payment, Payee::Holds(pny()), Absence::default())).unwrap();
                 entries.extend([from, to].map(|id| (at, shard.account(id).unwrap().unwrap())));
             }
-            while step % 20 == 7 && shard.unarchived() > 0 {
-                let mut collecting = Collecting::default();
-                while collecting.step(&shard, 50) {}
-                let file = FileId::new(collecting.day.unwrap(), mix(files.len() as u64));
-                collecting.steps.into_iter().for_each(|step| _ = shard.apply(at, Command::Archived(file, step)));
-                files.push((file, collecting.contents));
+            if step % 20 == 7 {
+                archive_all(&mut shard, at, &mut files);
             }
         }
         // A rejection makes no entry.
@@ -143,4 +149,21 @@ fn past_balances_are_those_of_the_newest_earlier_entries_whatever_the_clocks_hav
         let future = FindQuery::Account(accounts[0], Some(Timestamp(shard.present().date().0 + 1)));
         assert!(matches!(shard.find(&future, &mut 0), FindProgress::NotYet(_)));
     }
+}
+
+/// Sixteen files are read at once, which takes about 140 ms beside a real store. So a call's 5 s allow for under 600.
+#[test]
+#[should_panic(expected = "one slice reads")]
+fn known_bug_1157_a_slice_of_past_balances_reads_no_more_than_a_call_has_time_for() {
+    let accounts = Vec::from_iter((1..=40).map(AccountId::from));
+    let (mut shard, mut files) = (funded(&accounts), Vec::new());
+    for step in 1..=1000 {
+        let (at, [from, to]) = (Timestamp(NOW.0 + 1000 * step), [step, step + 1].map(|it| accounts[it as usize % 40]));
+        shard
+            .apply(at, Command::pay(transfer(100 + step, from, to, 1), Payee::Holds(pny()), Absence::default()))
+            .unwrap();
+        archive_all(&mut shard, at, &mut files);
+    }
+    let (.., reads) = find(&shard, &files, FindQuery::Accounts(scan(Some(Timestamp(NOW.0 + 5000)))));
+    assert!(reads < 600, "one slice reads {reads} parts of files");
 }

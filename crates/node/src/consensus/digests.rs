@@ -83,10 +83,14 @@ impl Consensus {
     }
 
     /// Tells a member the digest of the snapshot that it is being sent, in the packet of the last slice. Its Raft rejects that append.
-    pub fn name_snapshot_end(&self, to: ReplicaId, end: Tip, env: &mut Env) {
+    pub fn name_snapshot_end(&self, to: ReplicaId, term: u64, end: Tip, env: &mut Env) {
+        // A copy outlasts its leader's term until the next tick, and only a leader may send an append.
+        if !self.leads() || self.term() != term {
+            return;
+        }
         // A log that has only empty entries has no digest.
         let reject_hint = end.digest.unwrap_or(0);
-        let (msg_type, from, term) = (MessageType::MsgAppend, self.id().0, self.term());
+        let (msg_type, from) = (MessageType::MsgAppend, self.id().0);
         let (log_term, index, commit) = (end.term, end.index, end.index);
         let mut append =
             Message { msg_type, from, to: to.0, term, log_term, index, commit, reject_hint, ..Message::default() };

@@ -4,6 +4,7 @@
 //! load, calls to other nodes or any other replica.
 
 pub(crate) mod disk_stall;
+pub(crate) mod inquiry;
 pub(crate) mod logged_time;
 pub(crate) mod metrics;
 pub(crate) mod output;

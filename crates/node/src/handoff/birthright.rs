@@ -6,8 +6,6 @@
 //!
 //! So no member is younger than the seal, and a machine that goes back later is shown up by the others' logs.
 
-use std::time::Duration;
-
 use ledger::Key;
 use rand::Rng;
 use routing::Target;
@@ -16,34 +14,24 @@ use wire::{Answer, Format, PeerOp};
 use super::timeouts::IDLE_INTERVAL;
 use crate::{
     context::{LeaderRpc, Network},
-    env::Env,
+    env::{Env, inquiry::Inquiry},
     group::Group,
 };
 
 /// What a new group's leader knows of its giver.
-pub(crate) enum Birthright {
-    /// It may ask from this time on.
-    Unproven(Duration),
-    Asking,
-    Proven,
-}
-
-impl Default for Birthright {
-    fn default() -> Birthright {
-        Birthright::Unproven(Duration::ZERO)
-    }
-}
+#[derive(Default)]
+pub(crate) struct Birthright(Inquiry);
 
 impl Birthright {
     /// Whether the giver's parcels must wait for the proof. Earlier formats have no such question.
     pub fn is_lacked(&self, group: &Group, env: &Env) -> bool {
         let is_empty = group.shard.taking().is_some_and(|it| it.handoff().is_split() && it.next() == 0);
-        is_empty && !matches!(self, Birthright::Proven) && env.format >= Format::V7
+        is_empty && !self.0.is_settled() && env.format >= Format::V7
     }
 
     /// Call it when the giver asks for consent, and while a parcel waits.
     pub fn ask(&mut self, group: &Group, net: &mut Network) {
-        if let (&mut Birthright::Unproven(due), Some(taking)) = (&mut *self, group.shard.taking())
+        if let (&Inquiry::Due(due), Some(taking)) = (&self.0, group.shard.taking())
             && self.is_lacked(group, net.env)
             && !group.consensus.may_lack_first_member()
             && net.env.is_due(due)
@@ -53,14 +41,11 @@ impl Birthright {
             let key = Key(net.env.rng.random_range(moving.first().0..=moving.last().0));
             let op = PeerOp::IsUnsealed { key, handoff: taking.handoff().into() };
             group.call(op, Target::Owner, LeaderRpc::IsUnsealed, net);
-            *self = Birthright::Asking;
+            self.0 = Inquiry::Asking;
         }
     }
 
     pub fn answered(&mut self, answer: &Answer, env: &Env) {
-        *self = match answer {
-            Answer::Done => Birthright::Proven,
-            _ => Birthright::Unproven(env.now + IDLE_INTERVAL),
-        };
+        self.0.end_attempt(matches!(answer, Answer::Done), env.now + IDLE_INTERVAL);
     }
 }

@@ -58,16 +58,7 @@ fn a_member_that_is_given_another_clusters_archive_takes_no_replica() {
         bench.cluster.nodes[2].start().unwrap();
     };
     restart(&mut bench, &archive(&other));
-    eventually(|| {
-        bench.cluster.nodes[2]
-            .remote()
-            .status()
-            .ok()
-            .filter(|it| it.archive.fails())?
-            .archive
-            .trouble()
-            .map(String::from)
-    });
+    bench.await_archive_failure(2);
     bench.pay(1);
     let split = bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(3)).split(Prefix::ROOT));
     assert!(bench.cluster.nodes.iter().all(|node| node.remote().status().unwrap().replicas.len() == 1), "{split:?}");
@@ -86,16 +77,7 @@ fn members_that_start_while_no_archive_answers_take_replicas_only_once_they_have
     fs::rename(&own, bench.dir.path().join("away")).unwrap();
     set_folder(&mut bench.cluster.nodes[2], "--archive", &other);
     bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
-    eventually(|| {
-        bench.cluster.nodes[2]
-            .remote()
-            .status()
-            .ok()
-            .filter(|it| it.archive.fails())?
-            .archive
-            .trouble()
-            .map(String::from)
-    });
+    bench.await_archive_failure(2);
     bench.pay(1);
     let split = bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(2)).split(Prefix::ROOT));
     assert_eq!(bench.cluster.nodes[2].remote().status().unwrap().replicas.len(), 1, "{split:?}");

@@ -40,9 +40,14 @@ impl Disk {
 
 /// Builds the library in `dir`, and returns its path.
 pub fn compile(dir: &Path) -> PathBuf {
-    let library = dir.join("faulty_disk.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/faulty_disk.c");
-    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
+    compile_library(dir, "faulty_disk")
+}
+
+/// The same for any C file beside this one.
+pub fn compile_library(dir: &Path, name: &str) -> PathBuf {
+    let library = dir.join(format!("{name}.so"));
+    let source = format!("{}/tests/processes/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library).status().unwrap().success());
     library
 }
 

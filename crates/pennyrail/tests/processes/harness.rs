@@ -93,13 +93,21 @@ impl Bench {
     /// With TLS. A pass of its door is then as long on any machine.
     pub fn start_with_one_thread_for_callers() -> Bench {
         let mut bench = Bench::start_with(1, true);
-        let node = &mut bench.cluster.nodes[0];
+        bench.restart_with_one_thread_for_callers();
+        bench
+    }
+
+    pub fn restart_with_one_thread_for_callers(&mut self) {
+        let node = &mut self.cluster.nodes[0];
         node.kill();
         let flag = node.command.iter().position(|word| word == "--http-threads").unwrap();
         node.command[flag + 1] = "1".into();
         node.start().unwrap();
-        bench.pay(1);
-        bench
+        self.pay(1);
+    }
+
+    pub fn await_archive_failure(&self, node: usize) {
+        eventually(|| self.cluster.nodes[node].remote().status().ok().filter(|it| it.archive.fails()));
     }
 
     /// Gives a cluster that serves an admin's client.

@@ -62,16 +62,7 @@ fn an_object_stores_error_body_is_repeated_nowhere_and_its_url_only_in_the_log()
     node.command[flag + 1] = url;
     node.command.splice(..0, ["env", "AWS_ACCESS_KEY_ID=id", "AWS_SECRET_ACCESS_KEY=key"].map(String::from));
     node.start().unwrap();
-    eventually(|| {
-        bench.cluster.nodes[0]
-            .remote()
-            .status()
-            .ok()
-            .filter(|it| it.archive.fails())?
-            .archive
-            .trouble()
-            .map(String::from)
-    });
+    bench.await_archive_failure(0);
 
     let health = eventually(|| Some(probe(&bench, 0, "/healthz")).filter(|(status, _)| *status == 200)).1;
     let status = bench.http(0, &bench.cluster.admin, "GET /v1/status", "").1;

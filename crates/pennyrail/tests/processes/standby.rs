@@ -346,6 +346,23 @@ fn an_idle_ledger_is_switched_over_with_its_last_payment() {
     assert_eq!(bench.balance(), 1);
 }
 
+/// Bug 1784. The fence is in a folder, whose clock is the kernel's.
+#[test]
+#[ignore = "long"]
+fn a_standby_whose_clock_is_ahead_is_switched_to() {
+    let (mut bench, _) = primary(3);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    let library = crate::faulty_disk::compile_library(bench.dir.path(), "clock_ahead");
+    region.nodes[0].command.splice(..0, ["env".into(), format!("LD_PRELOAD={}", library.display())]);
+    region.restart();
+    region.nodes[0].command.drain(..2);
+    region.await_all(&bench);
+    bench.pay(1);
+    said(region.run(&["switch"]));
+    region.swap(&mut bench);
+    assert_eq!(bench.balance(), 1);
+}
+
 #[test]
 #[ignore = "long"]
 fn either_place_gives_leases_and_a_promotion_waits_for_both() {

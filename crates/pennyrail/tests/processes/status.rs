@@ -499,12 +499,7 @@ fn it_names_an_archive_file_that_is_missing_or_misnamed_until_it_is_restored() {
 #[test]
 fn a_node_whose_http_thread_is_full_is_shown_as_busy() {
     let mut bench = Bench::start(1);
-    let node = &mut bench.cluster.nodes[0];
-    node.kill();
-    let flag = node.command.iter().position(|word| word == "--http-threads").unwrap();
-    node.command[flag + 1] = "1".into();
-    node.start().unwrap();
-    bench.pay(1);
+    bench.restart_with_one_thread_for_callers();
 
     // A batch whose last transfer is malformed is all parsing, and never reaches the ledger.
     let transfer = json!({"id": new_transfer_id().to_string(), "from": "1", "to": "2", "amount": 1});

@@ -32,3 +32,17 @@ pub(super) fn keep(folder: &Path, free_bytes: u64) -> io::Result<()> {
 pub(crate) fn release(folder: &Path) -> io::Result<()> {
     if_there(fs::remove_file(folder.join(NAME)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Something else takes all the room between two measurements.
+    #[test]
+    #[should_panic(expected = "there is no reserve")]
+    fn known_bug_2035_a_disk_that_fills_at_once_has_room_for_a_start() {
+        let folder = tempfile::tempdir().unwrap();
+        [MAX_FREE_BYTES + 1, 0].into_iter().for_each(|free_bytes| keep(folder.path(), free_bytes).unwrap());
+        assert!(fs::metadata(folder.path().join(NAME)).is_ok_and(|it| it.len() > 0), "there is no reserve");
+    }
+}

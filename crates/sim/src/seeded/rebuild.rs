@@ -10,7 +10,7 @@ use check::{Outage, Time};
 use client::Survivor;
 use ledger::Prefix;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
-use wire::{Failpoint, Policy, RebuildProgress, Role, Stage};
+use wire::{Failpoint, Policy, RebuildProgress, ReplicaId, Role, Stage};
 
 use super::{
     Adversary, Report, conclude, contend,
@@ -176,7 +176,7 @@ struct Operators {
     answering: Vec<usize>,
     /// The survivors whose rebuilds have not ended, each with the latest call about it.
     asked: Vec<(Survivor, usize)>,
-    refused: Vec<Survivor>,
+    refused: Vec<(ReplicaId, RebuildProgress)>,
     /// What keeps the lost nodes away.
     outages: Vec<FaultId>,
     /// The other faults in force. None if there are to be none.
@@ -184,9 +184,11 @@ struct Operators {
 }
 
 impl Operators {
-    /// A shard that has places may stay down only if each of its survivors has been refused.
+    /// A shard that has places may stay down only if each of its survivors has rightly been refused.
     fn judge(&self, world: &World, lost: &BTreeSet<usize>) -> Result<(), Failure> {
-        let is_refused = |survivor: &Survivor| self.refused.iter().any(|it| it.replica == survivor.replica);
+        let is_refused = |survivor: &Survivor| {
+            self.refused.iter().any(|&(replica, why)| replica == survivor.replica && world.bears_out(why, replica))
+        };
         // A new group that has imported nothing is not repaired. It waits for its giver to abort.
         let has_keys = |group| world.groups().get(&group).is_some_and(|it| it.serving.is_some());
         // Drains may have left too few nodes for a majority.
@@ -236,7 +238,7 @@ impl Adversary for Operators {
         for (survivor, call) in std::mem::take(&mut self.asked) {
             match world.calls()[call].rebuild_progress() {
                 _ if world.calls()[call].is_open() => self.asked.push((survivor, call)),
-                Some(RebuildProgress::Refused(_)) => self.refused.push(survivor),
+                Some(refusal @ RebuildProgress::Refused(_)) => self.refused.push((survivor.replica, refusal)),
                 Some(progress) if progress.has_ended() => {}
                 _ => self.asked.push((survivor.clone(), world.ask_survivor(&survivor)?)),
             }

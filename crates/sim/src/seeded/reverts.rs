@@ -53,6 +53,10 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     {
         run.world.revert_machine(node, at_snapshot(0)?.world)?;
         run.world.allow_for_revert(node);
+        // A real node does not repeat its draws. One that does is the harder case for all but its new ids.
+        if u64::is_multiple_of(seed, 2) {
+            run.world.stir(node);
+        }
     }
     run.world.heal(run.lag)?;
     run.go_on(span(rng, 1000, 6000))?;

@@ -82,6 +82,12 @@ impl Call {
     }
 }
 
+/// What is asked for, if it is a payment or a new hold.
+pub fn instruction(ask: &Ask) -> Option<ledger::Instruction> {
+    let payment = || ask.payment().map(|(transfer, terms, _)| ledger::Instruction { transfer, terms: terms.clone() });
+    ask.opening_of_hold().or_else(payment)
+}
+
 /// Each call's tag is its place in [`World::calls`].
 pub type Client = Session<usize>;
 

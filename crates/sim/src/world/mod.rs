@@ -42,7 +42,7 @@ use std::{
 use check::TimedHandoff;
 use client::Session;
 use disk::{Folder, Sizes};
-use ledger::{ArchiveMark, GroupId, Timestamp};
+use ledger::{Account, AccountId, ArchiveMark, GroupId, Shard, Timestamp};
 use node::{ClientId, Event, Limits};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHasher;
@@ -50,7 +50,6 @@ use wire::{
     Addr, ClusterConfig, ClusterId, Condition, Formats, Note, PeerMessage, Policy, ReplicaStatus, Request, TokenId,
 };
 
-pub(crate) use self::fence::Stray;
 pub use self::{
     capacity::Capacity,
     clients::Call,
@@ -68,6 +67,7 @@ use self::{
     invariants::Invariants,
     network::{Envelope, Message, Network},
 };
+pub(crate) use self::{clients::instruction, fence::Stray};
 use crate::{Coverage, Failure, Path};
 
 /// A crowd of clients shares this many tokens.
@@ -179,6 +179,8 @@ pub struct World {
     first_skip: Duration,
     /// Whether a zone may hold too many voters, until the world next settles.
     excuses_zones: bool,
+    /// When it last did.
+    settled_at: Duration,
     /// While an operator changes the number of replicas: the least that is asked for. The shape has the most.
     fewest_replicas: Option<u8>,
     harm: Harm,
@@ -187,7 +189,7 @@ pub struct World {
     open_calls: usize,
     consumers: Vec<Consumer>,
     /// The accounts and reserves that some call has been told that it created.
-    created: BTreeSet<ledger::AccountId>,
+    created: BTreeSet<AccountId>,
     notes: Vec<(usize, Note)>,
     last_ballot: Option<[usize; 2]>,
     coverage: Coverage,
@@ -259,6 +261,7 @@ impl World {
             has_rebooted_beside_it: false,
             first_skip: Duration::MAX,
             excuses_zones: false,
+            settled_at: Duration::ZERO,
             fewest_replicas: None,
             harm: Harm::default(),
             invariants: Invariants::default(),
@@ -373,6 +376,13 @@ impl World {
     pub fn date_of_last_entry(&self, node: usize) -> Timestamp {
         let shards = self.hosts[node].process.iter().flat_map(|process| process.node.shards());
         shards.map(|(.., shard)| shard.present().date()).max().unwrap_or_default()
+    }
+
+    /// The account as the running replica that has applied the most of its shard has it.
+    pub(crate) fn find_account(&self, id: AccountId) -> Option<(&Shard, Account)> {
+        let shards = self.hosts.iter().flat_map(|host| &host.process).flat_map(|process| process.node.shards());
+        let found = shards.filter_map(|(_, index, shard)| Some((index, shard, shard.account(id).ok()??)));
+        found.max_by_key(|(index, shard, _)| (shard.anchor().1, *index)).map(|(_, shard, account)| (shard, account))
     }
 
     pub fn status(&self, node: usize) -> Option<wire::NodeStatus> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, Reply, Survivor, Wreck};
 use ledger::Prefix;
-use wire::RebuildProgress;
+use wire::{Incomplete, RebuildProgress, ReplicaId};
 
 use super::{Party, World};
 use crate::Failure;
@@ -22,6 +22,30 @@ impl World {
     /// Begins its rebuild, or asks after that. Returns the call.
     pub fn ask_survivor(&mut self, survivor: &Survivor) -> Result<usize, Failure> {
         self.ask_within(0, Ask::Rebuild(survivor.addr.clone(), survivor.replica), ANSWER_TIMEOUT)
+    }
+
+    /// Whether the archive, the scribes or the other logs bear out this answer about a survivor. Only those that say that the shard
+    /// went on without it, or that no scribe is left, are judged.
+    pub(crate) fn bears_out(&self, progress: RebuildProgress, survivor: ReplicaId) -> bool {
+        let Some((node, replica)) = self.census().into_iter().find(|(_, it)| it.replica == survivor) else {
+            return true;
+        };
+        let posts = self.nodes().filter_map(|node| self.scribing(node)).flat_map(|it| it.posts);
+        let (mut posts, mark) = (posts.filter(|post| post.group == replica.group), self.log_mark(replica.group));
+        match progress {
+            RebuildProgress::Refused(Incomplete::Late) => {
+                let named = posts.map(|post| post.page.tip.index).chain(mark.map(|it| it.tip.index));
+                named.chain(self.groups().get(&replica.group).map(|it| it.applied)).any(|index| index > replica.applied)
+            }
+            RebuildProgress::Refused(Incomplete::Out) => {
+                mark.is_some_and(|it| it.crews.iter().any(|it| !it.has(survivor)))
+            }
+            RebuildProgress::AwaitsScribe => {
+                let scribing = self.scribing(node).unwrap_or_default();
+                !posts.any(|post| scribing.scribes_of(survivor).iter().any(|scribe| scribe.post == post.id))
+            }
+            _ => true,
+        }
     }
 
     /// Has every replica on these nodes rebuild its shard, if the nodes that answer show a wreck. All are asked at once, as if each

@@ -1,12 +1,12 @@
 //! Zones, and the invariant that none has too many of a group's voters. The rule is written out again here, to check the nodes' own.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use client::Ask;
+use client::{Ask, Reply};
 use ledger::GroupId;
 use wire::{FailureDomain, Intent, Note, ReplicaId, Roster};
 
-use super::{Parties, Party, World};
+use super::{Call, Parties, Party, World};
 use crate::Failure;
 
 impl World {
@@ -34,7 +34,7 @@ impl World {
     }
 
     pub(crate) fn enforce_zones(&mut self) {
-        self.excuses_zones = false;
+        (self.excuses_zones, self.settled_at) = (false, self.now);
     }
 
     pub(super) fn domain(&self, node: usize) -> FailureDomain {
@@ -79,11 +79,21 @@ impl World {
         }
     }
 
-    /// Whether an operator has asked to drain every node of the only other zone, which is allowed.
+    /// Whether an operator has asked to drain every node of the only other zone, which is allowed. A drain that has been taken back
+    /// counts until the world has next settled.
     fn is_last_of_two(&self, zone: usize) -> bool {
         let is_drained = |node| {
-            let addr = Party::Node(node).addr();
-            self.calls().iter().any(|call| matches!(&call.ask, Ask::Assign(it, Intent::Drain) if *it == addr))
+            let orders = |intent| {
+                let order = Ask::Assign(Party::Node(node).addr(), intent);
+                self.calls().iter().filter(move |call| call.ask == order)
+            };
+            // One that got no answer may take effect at any time.
+            let end = |call: &Call| match call.reply {
+                Some((at, Reply::Done(Ok(())))) => at,
+                _ => Duration::MAX,
+            };
+            let is_undone = |drain| orders(Intent::Serve).any(|it| it.start > end(drain) && end(it) < self.settled_at);
+            !orders(Intent::Drain).all(is_undone)
         };
         self.shape.zones == 2 && self.nodes_in(1 - zone).into_iter().all(is_drained)
     }

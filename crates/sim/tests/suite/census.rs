@@ -6,6 +6,7 @@ use client::{Ask, Reply};
 use ledger::{AccountId, Key, Prefix};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use sim::{Damage, Fault, Party, Shape, World};
+use wire::Formats;
 
 use crate::fixtures::both_formats;
 
@@ -116,23 +117,33 @@ fn nodes_that_all_ask_for_a_census_at_once_share_its_calls() {
     assert!(statuses >= 2 * shards && (0..nodes).all(|node| asked(node) <= 4 * leads(node)));
 }
 
+/// What one census of three nodes sends, where they have two to the power of `depth` shards: its bytes, and its messages.
+fn cost_of_a_census(formats: Formats, depth: u8) -> (u64, u64) {
+    let mut world = split(World::of_build(formats, with_room_for(depth, Shape::plain(3)), 0, 0).unwrap(), depth);
+    while !is_whole(&mut world, 0) {}
+    world.run_for(SECOND).unwrap();
+    world.count_traffic();
+    assert!(is_whole(&mut world, 0));
+    let sent = world.nodes().flat_map(|node| world.traffic(node).unwrap().clone());
+    let statuses = sent.filter(|(kind, _)| kind.contains("status"));
+    statuses.fold((0, 0), |(bytes, messages), (_, sent)| (bytes + sent.bytes, messages + sent.messages))
+}
+
 /// Bug 2042. Each shard's census asked for the status of all replicas on each of its nodes.
 #[test]
 fn the_bytes_of_a_census_grow_no_faster_than_the_shards_of_each_node() {
     for formats in both_formats() {
-        let bytes = |depth| {
-            let mut world =
-                split(World::of_build(formats, with_room_for(depth, Shape::plain(3)), 0, 0).unwrap(), depth);
-            while !is_whole(&mut world, 0) {}
-            world.run_for(SECOND).unwrap();
-            world.count_traffic();
-            assert!(is_whole(&mut world, 0));
-            let sent = world.nodes().flat_map(|node| world.traffic(node).unwrap().clone());
-            sent.filter(|(kind, _)| kind.contains("status")).map(|(_, sent)| sent.bytes).sum::<u64>()
-        };
-        let (few, many) = (bytes(3), bytes(6));
+        let [(few, _), (many, _)] = [3, 6].map(|depth| cost_of_a_census(formats, depth));
         assert!(many < 8 * 3 * few, "8 shards take {few} bytes, and 64 take {many}");
     }
+}
+
+/// A probe has the same time however many shards there are, so calls for each of them use that up on a machine that is slow enough.
+#[test]
+#[should_panic(expected = "and 64 take")]
+fn known_bug_2042_the_calls_of_a_census_do_not_grow_with_them() {
+    let [(_, few), (_, many)] = [3, 6].map(|depth| cost_of_a_census(Formats::OF_THIS_BUILD, depth));
+    assert!(many < 2 * few, "8 shards take {few} messages, and 64 take {many}");
 }
 
 /// A sync takes 10 ms, and a split or a merge begins every 20 ms, so there is hardly a moment without one.

@@ -389,6 +389,30 @@ fn so_is_it_if_the_note_is_stored_just_after_the_others_have_started() {
     assert_lasted(time_a_hold(&mut cluster(0, 4), Duration::ZERO, story), 60..=66);
 }
 
+/// The same, but the shard has a leader that has read the fence, and waits for most machines to boot. The watcher is cut off, and
+/// reaches the store late.
+#[test]
+fn so_is_it_if_the_note_is_stored_after_the_leader_has_looked_for_one() {
+    let story = |world: &mut World| {
+        world.keep_fence_in_the_archive();
+        let holders = holders(world);
+        let mut others = Vec::from_iter(world.nodes().filter(|node| !holders.contains(node)));
+        let watcher = others.remove(0);
+        let outages = Vec::from_iter(holders.iter().chain(&others).map(|&node| unplug(world, node)));
+        let (from, to) = (Parties::node(watcher), Parties::NODES.without(Parties::node(watcher)));
+        world.inject(Fault::Cut { from, to, both_ways: true }).unwrap();
+        let silence = world.inject(Fault::Archive { nodes: from, delay: MS, failing: 1.0 }).unwrap();
+        leap_all(world, 40 * SECOND);
+        outages[..3].iter().for_each(|&it| world.heal(it).unwrap());
+        world.run_for(4 * SECOND).and_then(|()| world.heal(silence)).and_then(|()| world.run_for(4 * SECOND)).unwrap();
+        world.inject(kill(watcher)).unwrap();
+        outages[3..].iter().for_each(|&it| world.heal(it).unwrap());
+    };
+    for seed in 0..4 {
+        assert_lasted(time_a_hold(&mut cluster(seed, 7), Duration::ZERO, story), 60..=66);
+    }
+}
+
 #[test]
 #[should_panic(expected = "the hold was closed before its date")]
 fn known_bug_1821_so_is_it_if_that_node_dies_before_its_note_is_stored() {

@@ -510,6 +510,22 @@ fn a_survivor_is_refused_if_a_scribe_has_more_and_waits_if_none_answers() {
     });
 }
 
+/// Bug 1762. Without scribes, only an old copy is behind the archive's levels and no log mark.
+#[test]
+fn a_survivor_that_is_behind_the_archive_is_called_late_and_no_old_copy() {
+    assert_spends_once(|seed| {
+        let limits = Limits { retry_window: SECOND, ..Limits::default() };
+        let (mut world, [first, second, late], scribes) = cluster_of(Shape { limits, ..Shape::plain(6) }, seed)?;
+        let lag = world.inject(Fault::Lag(late))?;
+        pay_for(5 * SECOND, &mut world)?;
+        scribes.into_iter().chain([first, second]).try_for_each(|node| crash(&mut world, node).map(drop))?;
+        world.heal(lag)?;
+        let refusal = world.rebuild(&[late], [late], 5 * SECOND)?;
+        assert_eq!(refusal, [(Prefix::ROOT, Some(RebuildProgress::Refused(Incomplete::Late)))], "with seed {seed}");
+        Ok(world)
+    });
+}
+
 /// The lost pair was only cut off, with two of the scribes. It then reaches the third, and still no store.
 #[test]
 fn a_rebuild_shuts_the_lost_pair_out_at_its_one_scribe() {

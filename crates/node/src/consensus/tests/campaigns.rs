@@ -10,7 +10,7 @@ use crate::{consensus::*, env::wal::Wal, testing};
 const TICKS: usize = 1000;
 
 /// The first of so many voters. None of its writes is ever synced.
-fn voter(replicas: usize) -> (Consensus, Env) {
+pub(super) fn voter(replicas: usize) -> (Consensus, Env) {
     let cluster_config = Some(ClusterConfig::new(ClusterId(0), replicas as u8, 0));
     let mut env = Env::new(testing::config("n"), testing::IDENTITY, cluster_config, Wal::new(0, 1), Duration::ZERO);
     let (roster, (hard_state, entries, boots, scribes)) =

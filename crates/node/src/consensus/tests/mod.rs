@@ -3,5 +3,6 @@
 mod boots;
 mod campaigns;
 mod caveats;
+mod digests;
 mod elections;
 mod interleavings;

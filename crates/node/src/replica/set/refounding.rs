@@ -5,29 +5,17 @@
 //! Its folder alone cannot show that, since a copy from that moment is the same a year later. It welcomes nobody until it knows, or
 //! the nodes that start beside it would spoil the answer.
 
-use std::time::Duration;
-
 use wire::Birth;
 
 use super::Replicas;
 use crate::{
     ArchiveTask,
-    env::Env,
+    env::{Env, inquiry::Inquiry},
     replica::{Replica, timeouts::SELF_CHECK_INTERVAL},
 };
 
-pub(crate) enum Refounding {
-    /// It may ask the archive from this time on.
-    Due(Duration),
-    Asking,
-    Ended,
-}
-
-impl Default for Refounding {
-    fn default() -> Refounding {
-        Refounding::Due(Duration::ZERO)
-    }
-}
+#[derive(Default)]
+pub(crate) struct Refounding(Inquiry);
 
 impl Replica {
     fn is_rebooted_founder(&self, env: &Env) -> bool {
@@ -41,22 +29,22 @@ impl Replica {
 
 impl Refounding {
     pub fn may_welcome(&self, replicas: &Replicas, env: &Env) -> bool {
-        matches!(self, Refounding::Ended) || !replicas.values().any(|it| it.is_rebooted_founder(env))
+        self.0.is_settled() || !replicas.values().any(|it| it.is_rebooted_founder(env))
     }
 
     pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
-        match *self {
-            Refounding::Due(_) if self.may_welcome(replicas, env) => *self = Refounding::Ended,
-            Refounding::Due(at) if env.now >= at => {
+        match self.0 {
+            Inquiry::Due(_) if self.may_welcome(replicas, env) => self.0 = Inquiry::Settled,
+            Inquiry::Due(at) if env.now >= at => {
                 env.use_archive(ArchiveTask::FindJoiner);
-                *self = Refounding::Asking;
+                self.0 = Inquiry::Asking;
             }
             _ => {}
         }
     }
 
     pub fn answered(&mut self, may_be_joined: Option<bool>, replicas: &mut Replicas, env: &Env) {
-        *self = may_be_joined.map_or(Refounding::Due(env.now + SELF_CHECK_INTERVAL), |_| Refounding::Ended);
+        self.0.end_attempt(may_be_joined.is_some(), env.now + SELF_CHECK_INTERVAL);
         if may_be_joined == Some(false) {
             replicas.values_mut().filter(|it| it.is_rebooted_founder(env)).for_each(|it| it.group.consensus.vouch());
         }

@@ -264,9 +264,7 @@ impl Sending {
 
     fn send(&mut self, Fragment { mut slice, kind }: Fragment, link: &mut CopyLink, group: &Group, env: &mut Env) {
         link.count(slice.contents.len(), env.now);
-        // A copy outlasts its leader's term until the next tick, and only a leader may send an append.
-        let leads = group.consensus.leads() && group.consensus.term() == self.term;
-        let (from, end) = (slice.from, self.end.filter(|_| leads && slice.end.is_some()));
+        let (from, end) = (slice.from, self.end.filter(|_| slice.end.is_some()));
         let scribes = slice.end.as_mut().map_or_else(Vec::new, |end| std::mem::take(&mut end.scribes));
         let (slice, holds_entries) = (Box::new(slice), kind == SliceKind::Entries);
         let message = match kind {
@@ -276,7 +274,7 @@ impl Sending {
             SliceKind::Fragment => PeerMessage::SnapshotFragment(slice),
         };
         env.output.send(&self.to.addr, message);
-        end.into_iter().for_each(|end| group.consensus.name_snapshot_end(self.to.replica, end, env));
+        end.into_iter().for_each(|end| group.consensus.name_snapshot_end(self.to.replica, self.term, end, env));
         (self.marker, self.resend_at) = (link.marker(), resend_time(env));
         self.ask(self.marker, from, env);
     }

@@ -1,7 +1,7 @@
 //! Follows the guide in a second cluster from the same salvage: lists the confirmed requests of the exposed ranges, and sends them
 //! again in any order during the pause.
 //!
-//! Each must pay what its caller was told, once, or be refused with its key left unused. The checker of histories cannot judge that,
+//! Each must pay what its caller was told, once, or be refused, for something that it lacks, with its key left unused. The checker of histories cannot judge that,
 //! since a reinstated request rightly passes freezes, closures and caps.
 
 use std::{
@@ -11,12 +11,13 @@ use std::{
 
 use client::{Ask, PayError, Reply};
 use ledger::{
-    AccountId, Fact, HoldEnd, Instruction, Outcome, Query, Refusal, SalvageReport, Told, Transfer, TransferId,
+    AccountId, Fact, Hold, HoldEnd, Instruction, Outcome, PocketName, Query, Refusal, SalvageReport, Told, Transfer,
+    TransferId,
 };
 use rand::{rngs::SmallRng, seq::SliceRandom};
 
-use super::verdict::{MAX_OPEN_CALLS, ask_all, check_statements, instruction, may_be_lost, resume, without_waiting};
-use crate::{Call, Failure, World, seeded::ARCHIVED_WITHIN};
+use super::verdict::{MAX_OPEN_CALLS, ask_all, check_statements, may_be_lost, resume, without_waiting};
+use crate::{Call, Failure, World, seeded::ARCHIVED_WITHIN, world::instruction};
 
 /// A leader forgets the list when its shard splits or merges, so the keys of open calls are listed again this often.
 const LISTED_EVERY: Duration = Duration::from_millis(500);
@@ -55,7 +56,7 @@ pub fn judge(
     // The retry of a rebuilt capture gets no answer until its hold is back, or the pause is over.
     let (mut captures, mut left): (Vec<_>, Vec<_>) =
         list(old, report).into_iter().partition(|it| it.captured().is_some() && is_rebuilt(it));
-    let (mut done, mut reinstated) = (Vec::<Lost>::new(), 0);
+    let (mut done, mut reinstated, mut unhindered) = (Vec::<Lost>::new(), 0, None);
     loop {
         left.extend(captures.extract_if(.., |it| done.iter().any(|hold| it.captured() == Some(key(hold.transfer)))));
         left.shuffle(rng);
@@ -70,8 +71,15 @@ pub fn judge(
                 done.push(lost);
             }
         }
-        if done.len() == before {
-            break;
+        if done.len() > before {
+            unhindered = None;
+        } else if let Some(call) = unhindered {
+            return Err(Failure::Stuck(format!("{call:?} is listed and refused, though nothing is in its way")));
+        } else {
+            unhindered = find_unhindered(&mut new, &left)?;
+            if unhindered.is_none() {
+                break;
+            }
         }
     }
     resume(&mut new)?;
@@ -160,6 +168,34 @@ fn send_listed(world: &mut World, requests: &[Lost]) -> Result<Vec<usize>, Failu
         }
     }
     Ok(calls)
+}
+
+/// The first call of one of these that has its money, its accounts and pockets, and the hold or the payment that it names.
+fn find_unhindered<'a>(world: &mut World, left: &[Lost<'a>]) -> Result<Option<&'a Call>, Failure> {
+    world.settle()?;
+    for Lost { first, transfer, told } in left {
+        let (terms, effects) = (instruction(&first.ask).expect("it is listed").terms, first.effects());
+        let named = terms.uses_hold().map(|id| (transfer.from, id)).or(terms.refund_of.map(|id| (transfer.to, id)));
+        let look_ups = ask_all(world, named.map(|(payer, id)| Ask::Search(Query::Outcome { payer, id })))?;
+        if world.calls()[look_ups].iter().any(|it| matches!(it.reply, Some((_, Reply::LookedUp(Ok(None)))))) {
+            continue;
+        }
+        let available = |id, name: PocketName| {
+            let (shard, account) = world.find_account(id)?;
+            let pocket = shard.pockets(&account).into_iter().find(|pocket| pocket.name == name);
+            pocket.map(|it| it.available).or((name == PocketName::MAIN).then_some(account.available()))
+        };
+        let total = terms.total(transfer.amount) - told.paid.map_or(0, |paid| transfer.amount.get() - paid);
+        let is_funded =
+            effects.drawn.or_main(total).iter().all(|(name, share)| available(transfer.from, name) >= Some(share));
+        let payees = terms.legs(*transfer).map(|leg| (leg.to, PocketName::MAIN));
+        let mut payees = payees.chain(effects.credited.names().map(|name| (transfer.to, name)));
+        let holds = world.find_account(transfer.from).map_or(0, |(shard, _)| shard.open_holds(transfer.from).len());
+        if is_funded && payees.all(|(id, name)| available(id, name).is_some()) && holds < Hold::MAX_OPEN {
+            return Ok(Some(first));
+        }
+    }
+    Ok(None)
 }
 
 fn key(transfer: Transfer) -> (AccountId, TransferId) {

@@ -16,6 +16,7 @@ use super::rebuilt;
 use crate::{
     Call, Failure, World,
     seeded::{ARCHIVED_WITHIN, Report, consumers},
+    world::instruction,
 };
 
 /// No more calls are made while this many are open.
@@ -211,7 +212,7 @@ fn check(
         opening: &|id| reserves.iter().copied().find(|reserve| reserve.id == id),
         supplies: reserves.iter().map(|reserve| (reserve.currency, reserve.balance)).collect(),
         clock_error: Duration::ZERO,
-        owes_lifetimes: old.start_date().is_some(),
+        excused_shortfall: old.excused_shortfall(),
         start_date: old.start_date(),
         end: (old.now() + new.now()).into(),
         shards: vec![Prefix::ROOT],
@@ -352,11 +353,6 @@ pub fn ask_all(world: &mut World, asks: impl IntoIterator<Item = Ask>) -> Result
         world.ask(0, ask)?;
     }
     world.settle().map(|()| first..world.calls().len())
-}
-
-pub fn instruction(ask: &Ask) -> Option<Instruction> {
-    ask.opening_of_hold()
-        .or_else(|| ask.payment().map(|(transfer, terms, _)| Instruction { transfer, terms: terms.clone() }))
 }
 
 pub fn without_waiting(ask: &Ask) -> Ask {
