@@ -12,4 +12,4 @@ A page of a search or a list ends after 2 s likewise, and so do the statements o
 
 **Cost.** Such pages are short. A slice of past balances that needs over 5 s still gets 503, and its retry joins the same work: to cut it short would leave its accounts to statements, which are far slower.
 
-**Test.** `a_page_of_a_statement_ends_in_time_and_its_cursor_leads_on` took 8.6 s for one page without the fix.
+**Test.** `a_page_of_a_statement_ends_in_time_and_its_cursor_leads_on` took 8.6 s for one page without the fix. `known_bug_1157_*` counts the reads of a slice.

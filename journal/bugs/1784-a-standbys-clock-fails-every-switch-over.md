@@ -8,4 +8,4 @@
 
 **Fixed.** It goes by the clock of the fence's store, against which the primary's nodes check theirs. A store whose clock is far ahead stops new transfers anyway.
 
-**Test.** None with a wrong clock. The tests of switch-overs run the new path.
+**Test.** `a_standby_whose_clock_is_ahead_is_switched_to`, with the planted bug `a-standby-goes-by-its-own-clock`.

@@ -22,15 +22,15 @@ A ballot with no digest also no longer tells a voter of a commit.
 
 **What is left.** A snapshot from the version before has no such append. One could also lose it alone, if its packet is full at 1,024 messages and the connection breaks just there. It is also passed over if an earlier append of that term named a later commit, as a leader's can whose applying lags. The digest then comes as late as it did.
 
-**The first form of the fix** sent that append with every last slice. A second reader saw that a leader which has just been deposed goes on sending until its next tick, and would have sent it in its successor's term. Only the leader of the copy's term sends it now. That has no test.
+**The first form of the fix** sent that append with every last slice. A second reader saw that a leader which has just been deposed goes on sending until its next tick, and would have sent it in its successor's term. Only the leader of the copy's term sends it now.
 
 **Test.** `crews::a_leader_that_has_just_taken_a_snapshot_*`, and the planted bug `snapshot-has-no-digest`. That bug first left out the sender's append, and survived: in this story the leader's probe has named the same entry already. It now leaves out the receiver's part.
-So the append, which a busy shard needs since its snapshot ends after the probe, has no test. The rule for ballots has no test of its own, since the first fix keeps any story from reaching it.
+So the append, which a busy shard needs since its snapshot ends after the probe, has no test. No story reaches the rule for ballots, so it has a unit test.
 
 **Cost.** One small message and its answer for each snapshot.
 
 ## The rest
 
 A receiver now installs a snapshot only once an append has named that very copy's end, and the sender always sends one. So a lost append costs one resent slice, and an earlier append cannot hide it.
-Whether a log already reaches the snapshot is judged by that digest too, so rival entries no longer pass for it. That part has no test of its own.
+Whether a log already reaches the snapshot is judged by that digest too, so rival entries no longer pass for it. `crates/node/src/consensus/tests/digests.rs` tests that, the ballots and the deposed leader, each with a planted bug.
 `catching_up::a_snapshot_waits_until_its_sender_has_named_its_end` breaks each packet off after the last slice, and fails with the planted bug `snapshot-does-not-await-its-digest`.

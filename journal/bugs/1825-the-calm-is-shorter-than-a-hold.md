@@ -9,5 +9,6 @@ No node can tell either from time that has passed, so promise 25 has the payer w
 
 The first run that was allowed to go on found [bug 1821](1821-a-leap-passes-for-a-restart.md).
 
-**What is left.** If such a payment is paid in the end and writes a receipt, that is overdue at once, since only the call's deadline has moved. `leaps` 70000049 fails so at `fbaa00f3`: its payment was paid at 64.8 s, and the run ended as stuck with that receipt just written.
-In `settle`, work that appears after an excused wait should be timed from the end of that wait, as it is after a merge. That has not been done.
+**The rest.** If such a payment was paid in the end and wrote a receipt, that was overdue at once, since only the call's deadline had moved. `leaps` 70000049 failed so at `fbaa00f3`. Work that appears after an excused wait is now timed from the end of that wait, as it is after a merge. That seed has since been dealt afresh, so this has no test.
+
+The excuse also covered every call of such a payer. It now covers only one that names the overdue hold, closes the account, lacks room for another hold, or may need held money beside the payer's other calls.

@@ -17,4 +17,4 @@ A receiver says that it is short of disk even if it is also slow or out of memor
 **A node that is leaving** did not also say that it was short of disk, since a packet has room for one condition. From format 7 on, a packet ends with all the ways in which its node is unfit, if the condition hides any. Before that, a node that a handoff is filling names only its disk.
 The test is `so_is_one_onto_a_node_that_is_leaving`, with the planted bug `a-leaving-node-hides-its-full-disk`. A survey's answer still has one condition, so such a merge begins, and is aborted with nothing copied.
 
-**What stays open.** A disk that something else fills within two seconds, from over 1 GiB, has no reserve.
+**What stays open.** A disk that something else fills within two seconds, from over 1 GiB, has no reserve, as `known_bug_2035_*` shows.

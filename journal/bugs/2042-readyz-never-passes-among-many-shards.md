@@ -11,3 +11,4 @@
 **Cost.** A census that fails now visits every shard, where it used to stop at the first that fell short.
 
 **What is left.** Three nodes of a debug build shared three cores with compilers. With 512 shards, 16 probes of 17 passed. With 1,000, ten passed in 0.4 to 1.4 s, and the next ten ran into the limit of 1.5 s. In a second run 13 of 20 passed. Each node took 65% of a core while idle, and about 80% while it was probed, so a census costs it some 0.3 s there. That cost has not been profiled, and no optimised build has been tried.
+`known_bug_2042_*` shows only that a census makes calls for each shard, and not the timeout.

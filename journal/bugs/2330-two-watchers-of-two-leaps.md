@@ -19,4 +19,4 @@ That was [bug 2442](2442-a-start-passes-for-a-step.md), but any stall would have
 
 **What was left.** Two watchers still passed for one if both then saw a third jump. [That is fixed](1821-a-leap-passes-for-a-restart.md#two-watchers-and-a-third-leap-that-both-see).
 
-**Tests.** `so_is_it_if_another_node_watches_a_second_leap` and `so_is_it_if_the_note_is_stored_just_after_*` each have a planted bug. `a_note_that_has_reached_one_place_is_never_missed_at_the_other` is of the archive alone. On real processes, the hold of bug 2330 now lasts 90.2 s. `known_bug_2481_*` shows the read that fails.
+**Tests.** `so_is_it_if_another_node_watches_a_second_leap` and `so_is_it_if_the_note_is_stored_after_the_leader_*` each have a planted bug. The first story for 2333 passed without its fix, since a node now first reads the notes when it leads. `a_note_that_has_reached_one_place_is_never_missed_at_the_other` is of the archive alone. On real processes, the hold of bug 2330 now lasts 90.2 s. `known_bug_2481_*` shows the read that fails.

@@ -18,4 +18,4 @@ So a look-up reads up to seven for each level of the catalogue, and about 130 of
 
 **What is left.** The first look-up after the upgrade, or after `index/` is deleted, still reads every file. A summary holds a million ids, so beyond that many refunds there is one more read for each million or so.
 
-**Test.** `a_summary_rules_out_a_whole_fork_in_one_request_*`. The simulator has no summaries.
+**Test.** `a_summary_rules_out_a_whole_fork_in_one_request_*`. The simulator has no summaries. `known_bug_2441_*` counts the files of the first look-up.

@@ -39,13 +39,16 @@ Every log and clock is the same in both, unless the leader has asked after the c
 | fault model | "Most clocks are wrong" needs "alike", and the store. A pause of all nodes is no exception, and is bug 55. | wider |
 | fault model | Clocks also decide whether a new key must wait. | a correction: it was so before |
 
-**What is left.** These checks still ask less than the promises:
+**The later mends.**
 
-- The judge of lifetimes excuses a run that has skipped time. Those of a salvage and of a drill excuse wrong clocks.
-- `is_last_of_two` excuses a crowded zone for the rest of a run, once a drain of the other has been asked for.
-- The outside scenes of leaps try a payment 120 times, which hides bug 55. `known_bug_55_*` asserts that promise.
-- The seeds' operator sets tied clocks, and nothing judges whether the tie was needed.
+| judge | it excused | it now excuses |
+| --- | --- | --- |
+| lifetimes, in the seeds | any short hold in a run that had skipped time | a shortfall of the time that was skipped |
+| lifetimes, in a salvage | any, once most clocks had been wrong | the same as in other seeds |
+| lifetimes, in a drill | any, beside a wrong clock | any, beside a wrong clock and a reboot |
+| `is_last_of_two` | a crowded zone for the rest of a run, after a drain of the other | that, until the drain has been taken back and the world has settled |
+| ties | any, since the operator set every clock | those with a clock that is over a second from the store's |
+| a listed request that stays refused | one in eleven | one that lacks its money, an account, a pocket, room, or the hold or payment that it names |
+| a survivor that is called late or out | any | one that the marks, the scribes or the other logs bear out |
 
-`known_bug_396_*` shows the first, and is expected to fail.
-
-**The nine planted bugs** that no test caught in format 5 [are all caught now](../decisions/planted-bugs.md#the-third).
+**What is left.** The seeds judge no lifetime in a restored world, nor does a drill on nodes that are not its own. A late survivor is judged by what it has applied, so a wrong refusal can hide behind entries that it only holds.

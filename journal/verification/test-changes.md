@@ -2561,3 +2561,20 @@ Its old form is the known bug's test again, and either result passes, since it i
 
 `dashboard::an_admin_splits_*` failed once on overloaded cores, in its wait for the question that "Drain" asks. The page then had three findings above the button, which come and go with each status. The driver aims at a point and clicks later, so the likely cause is a click beside the button.
 `Browser::click` still clicks with the mouse. It now swallows a click that hits anything else, and aims again. No assertion or limit has changed. No second reader has checked this.
+
+## With the stricter judges
+
+No second reader has checked these yet. [Bug 396](../bugs/396-checks-ask-less-than-the-promises.md) has the simulator's and the drill's judges that became stricter.
+
+| test | change | why |
+| --- | --- | --- |
+| The calm | **Looser:** work that appears after an excused wait for a hold has its 30 s from then. Stricter: fewer calls are excused. | [Bug 1825](../bugs/1825-the-calm-is-shorter-than-a-hold.md) |
+| `known_bug_396_*` | It is an ordinary test. | A skip excuses only its own length. |
+| The seeds of `reverts` | In half of them a reverted node draws other numbers than it first did. | A real one does (bug 1976). |
+| The outside judge of statements | **Looser:** a small page may be short if some attempt at it took a second. None may be empty. | That is the fix of bug 1157, and the manual lets any page be short. |
+| The outside judges of freezes and the feed | **Looser:** an account's version may leap once for each restore before it. Three doctored records test that. | That is the fix of bug 2242. |
+| `feed_through_handoffs`, `reboots_*` | Stricter: advice to rebuild is a breach unless the logs show a crew with the wiped node. The first now follows that advice at once. | They accepted needless advice. |
+| `rules_through_handoffs`, `pockets_through_handoffs` | **Looser:** they follow such advice too, on the same condition. | Their wipe can follow a pause at once, which is two outages in turn. |
+| The outside judge of rules | Stricter: a rebuilt debit counts against its caps at once, and not from its retry. | That is the fix of bug 1451. |
+| `trust_beside_a_copy_from_before_the_crew` | It is new, and lets no payment be lost. | `trusted_old_copy` stages only the copy that nothing can expose. |
+| A run's requests for status | One with no answer counts as unhealthy. | It ended the run with no verdict. |

@@ -127,10 +127,6 @@ class Books:
         self.lines, self.expect = lines, verdicts.expect
         self.rebuilt = {key for cut in lines["cut"] for key in cut["rebuilt"]}
         self.losses = {key for cut in lines["cut"] for key in cut["losses"]}
-        self.resent = {}  # when each key was first sent after the cut
-        for line in sorted(lines["transfer"], key=lambda line: -line["start"]):
-            if lines["cut"] and line["end"] > lines["cut"][0]["until"]:
-                self.resent[line["key"]] = line["start"]
         self.requests, self.chains = {}, defaultdict(lambda: defaultdict(list))
         for line in sorted(lines["transfer"] + lines["hold"], key=lambda line: line["end"]):
             request = self.requests.setdefault(line["key"], Request(*map(line.get, ("key", "payer", "payee", "amount", "terms", "start"))))
@@ -195,7 +191,9 @@ class Books:
             if event["type"] == "held" and not self.rebuilt:
                 due = states[-1].pockets.draw(event["amount"], {"draw": event.get("draw", ["main"])})
                 self.expect("N52", event.get("drawn", {"main": event["amount"]}) == due, f"a hold should have reserved {due}", event)
-            states.append(after(states[-1], event, key in self.rebuilt))
+            # No event shows a rebuilt debit's caps, but they count it.
+            caps = {"caps": caps_of(self.requests[key].terms)} if key in self.rebuilt and key in self.requests else {}
+            states.append(after(states[-1], event | caps, key in self.rebuilt))
             self.expect("G2 N52", min(states[-1].pockets.balances.values()) >= 0, "a pocket is negative", event)
             if event["type"] == "entry":
                 self.expect("G2", (event["sequence"], event["balance"]) == (states[-1].sequence, states[-1].balance) and event["balance"] >= 0, "entries do not add up", event)
@@ -217,26 +215,10 @@ class Books:
             possible = states[-1:] if line.get("last") else between(line["start"], line["end"])
             is_true = any(told == [one.sequence, one.balance, one.balance - sum(one.holds.values()), one.frozen, one.closed] and one.pockets.are_shown_by(line["reply"]) for one in possible)
             self.expect("G4 N42", is_true, "a read shows no state of its time", line, *possible[:3])
-        def with_retries(state: State, request: Request) -> list[State]:
-            """No event shows a rebuilt debit's caps. They count it from some moment of its first retry on."""
-            variants = [state]
-            for key in self.rebuilt & debits.keys() - {request.key}:
-                retry, entry = self.requests[key], debits[key][1]
-                if caps_of(retry.terms) and entry["sequence"] <= state.sequence and retry.answers and retry.answers[0]["status"] == 201:
-                    late = [counted(one, retry.terms, -entry["amount"]) for one in variants]
-                    if retry.answers[0]["end"] < request.sent:
-                        variants = late
-                    elif self.resent.get(key, inf) < request.answers[0]["end"]:
-                        variants += late
-            return variants
 
         for request in requests:
             if self.expect("N43", request.answers, "a key got no outcome", request):
-                if debit := debits.get(request.key):
-                    variants, paid = with_retries(debit[0], request), -debit[1]["amount"] - request.fees
-                    debit = next((one for one in variants if rule(one, request, inf) == (set(), paid)), variants[0]), debit[1]
-                possible = [one for state in between(request.sent, request.answers[0]["end"]) for one in with_retries(state, request)]
-                self.judge_request(request, debit, possible)
+                self.judge_request(request, debits.get(request.key), between(request.sent, request.answers[0]["end"]))
         places = [place for place, event in enumerate(events) if event["type"] == "closed"]
         sweeps = [place for place, event in enumerate(events) if is_debit(event) and event.get("closes")]
         in_place = all(states[place].balance == 0 and place <= min(sweeps, default=inf) + 1 for place in places)

@@ -48,10 +48,8 @@ async def rules_through_handoffs(stage: Stage, kind: type[Commuters] = Commuters
             with stage.pausing(stage.rng.choice(nodes)):
                 await sleep(3)
             await stage.kill(node)
-            if node is nodes[-1]:
-                node.wipe()
             await sleep(1)
-            await stage.start(node)
+            await (stage.wipe_and_restart if node is nodes[-1] else stage.start)(node)
         await sleep(4)
 
 

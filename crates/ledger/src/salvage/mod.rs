@@ -133,8 +133,8 @@ pub trait Evidence {
     /// groups' survivors have applied, since the first of two that rank alike is taken.
     fn remnants(&mut self) -> Result<Vec<Remnant>, Self::Error>;
 
-    /// The other states of the shipped log. They are asked for only if no remnant has some keys: a surviving giver may have handed
-    /// those to a group that was lost before it had shipped them.
+    /// The other states of the shipped log. They are asked for only if no remnant may have the last state of some keys: a surviving giver
+    /// may have handed those to a group that was lost before it had shipped them.
     fn older_states(&mut self) -> Result<Vec<Shard>, Self::Error> {
         Ok(Vec::new())
     }

@@ -100,9 +100,8 @@ impl Pieces {
         let mut pieces = Pieces::default();
         let committed = remnants.iter_mut().enumerate().map(|(source, it)| pieces.apply_tail(source, it, baseline));
         let mut committed = committed.collect::<Result<Vec<_>, _>>()?;
-        let offered = Vec::from_iter(offers(&remnants).iter().map(|it| it.prefix));
-        let lacks_keys = !Prefix::ROOT.without(&offered).is_empty();
-        let mut older = if lacks_keys { evidence.older_states().map_err(Setback::Failed)? } else { Vec::new() };
+        let may_gain = may_a_giver_have_more(&offers(&remnants));
+        let mut older = if may_gain { evidence.older_states().map_err(Setback::Failed)? } else { Vec::new() };
         older.iter_mut().for_each(|shard| baseline.pass_cut_on(shard, false));
         let replicas = remnants.len() + older.len();
         for shard in older.into_iter().chain(past_states(&remnants, evidence, max_depth).map_err(Setback::Failed)?) {
@@ -338,6 +337,17 @@ fn past_states<E: Evidence>(remnants: &[Remnant], evidence: &mut E, max_depth: u
         shards.push(Shard::root(GroupId(0), max_depth, secret));
     }
     Ok(shards)
+}
+
+/// Whether some keys have no offer, or only one from an earlier epoch than a neighbour's. That neighbour may have had them since, and
+/// split them off again: a group that was merged away can leave a trail that ends before its seal.
+fn may_a_giver_have_more(offers: &BTreeSet<Offer>) -> bool {
+    let offered = |is_such: &dyn Fn(&&Offer) -> bool| Vec::from_iter(offers.iter().filter(is_such).map(|it| it.prefix));
+    Prefix::ROOT.without(&offered(&|it| it.is_current)).into_iter().any(|keys| {
+        let around = keys.parent().unwrap_or(keys);
+        let latest = offers.iter().filter(|it| it.prefix.overlaps(around)).map(|it| it.epoch).max();
+        !keys.without(&offered(&|it| Some(it.epoch) >= latest)).is_empty()
+    })
 }
 
 fn offers(remnants: &[Remnant]) -> BTreeSet<Offer> {

@@ -157,6 +157,7 @@ fn past_balances_are_those_of_the_newest_earlier_entries_whatever_the_clocks_hav
 fn known_bug_1157_a_slice_of_past_balances_reads_no_more_than_a_call_has_time_for() {
     let accounts = Vec::from_iter((1..=40).map(AccountId::from));
     let (mut shard, mut files) = (funded(&accounts), Vec::new());
+    shard.run(Command::BeginEra(1)).unwrap();
     for step in 1..=1000 {
         let (at, [from, to]) = (Timestamp(NOW.0 + 1000 * step), [step, step + 1].map(|it| accounts[it as usize % 40]));
         shard

@@ -38,6 +38,8 @@ struct Cluster {
     remnants: Vec<(usize, usize, Tail, Provenance)>,
     /// Further remnants, which can be read only once.
     restored: Vec<Remnant>,
+    /// Likewise: what the surviving groups have shipped.
+    shipped: Vec<Shard>,
 }
 
 type Tail = Vec<(Timestamp, Command)>;
@@ -81,6 +83,7 @@ impl Cluster {
             sent: vec![],
             remnants: vec![],
             restored: vec![],
+            shipped: vec![],
         };
         cluster.commit(0, Command::Issue { currency: pny(), supply: supply.try_into().unwrap() }).unwrap();
         for account in (1..=ACCOUNTS).map(AccountId::from) {
@@ -301,6 +304,10 @@ impl Evidence for Cluster {
     fn remnants(&mut self) -> Result<Vec<Remnant>, Invalid> {
         let restored = std::mem::take(&mut self.restored);
         Ok(self.copies().filter(|it| it.provenance != Provenance::Past).chain(restored).collect())
+    }
+
+    fn older_states(&mut self) -> Result<Vec<Shard>, Invalid> {
+        Ok(std::mem::take(&mut self.shipped))
     }
 
     fn has_whole_history(&self) -> bool {
@@ -1468,4 +1475,22 @@ fn lost_payments_are_put_in_order_with_memory_that_does_not_grow_with_their_numb
     given.extend(order.finish());
     assert!(given.into_iter().eq((0..PAYMENTS).map(|number| record(number, number < PAYMENTS - 1))));
     assert!(heaviest < 1000, "it has held {heaviest}");
+}
+
+/// Bug 2640. The upper half is merged, pays, and is split off again to a group that is lost before it has shipped anything.
+#[test]
+fn the_trail_of_a_group_that_was_merged_away_hides_no_later_one() {
+    let (payer, payee) = (under("1", 0), under("1", 1));
+    let mut giver = funded(&[payer, payee]);
+    let mut upper = split(&mut giver, 2);
+    let stale = Remnant { shard: upper.duplicate(), tail: vec![], provenance: Provenance::Past };
+    merge(upper, &mut giver);
+    giver.pay(transfer(100, payer, payee, 7)).unwrap();
+    let shipped = vec![giver.duplicate()];
+    split(&mut giver, 3);
+
+    let restored = vec![stale, Remnant { shard: giver, tail: vec![], provenance: Provenance::Majority }];
+    let mut cluster = Cluster { remnants: vec![], restored, shipped, ..Cluster::new(0, SUPPLY) };
+    let Salvaged { ledger, .. } = cluster.salvage().unwrap();
+    assert_eq!(ledger.owner(payer).balance(payer), 93, "a payment that was shipped is lost");
 }
