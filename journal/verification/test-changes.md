@@ -2575,6 +2575,7 @@ No second reader has checked these yet. [Bug 396](../bugs/396-checks-ask-less-th
 | The outside judges of freezes and the feed | **Looser:** an account's version may leap once for each restore before it. Three doctored records test that. | That is the fix of bug 2242. |
 | `feed_through_handoffs`, `reboots_*` | Stricter: advice to rebuild is a breach unless the logs show a crew with the wiped node. The first now follows that advice at once. | They accepted needless advice. |
 | `rules_through_handoffs`, `pockets_through_handoffs` | **Looser:** they follow such advice too, on the same condition. | Their wipe can follow a pause at once, which is two outages in turn. |
+| All of those | **Looser:** the fault lasts until the shard serves again, if a crew was on record. | `reboots_on_damaged_disks` read three holds that had fallen due while their shard waited for its rebuild. |
 | The outside judge of rules | Stricter: a rebuilt debit counts against its caps at once, and not from its retry. | That is the fix of bug 1451. |
 | `trust_beside_a_copy_from_before_the_crew` | It is new, and lets no payment be lost. | `trusted_old_copy` stages only the copy that nothing can expose. |
 | A run's requests for status | One with no answer counts as unhealthy. | It ended the run with no verdict. |

@@ -13,7 +13,7 @@ from asyncio import sleep
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, nullcontext
 from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
@@ -258,7 +258,8 @@ class Stage(Episodes):
         may_need_rebuild = self.has_served_in_a_crew(wiped)
         wiped.wipe()
         await self.start(*others, wiped)
-        await self.rebuild_if_advised(may_need_rebuild)
+        with self.fault("two_outages_in_turn", "all", []) if may_need_rebuild else nullcontext():
+            await self.rebuild_if_advised(may_need_rebuild)
 
     async def rebuild_if_advised(self, may_be_needed: bool) -> None:
         """A disk that is lost while another replica is on record as out stops its shard. This is the guide's cure for two outages in turn."""
