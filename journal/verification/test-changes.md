@@ -2578,4 +2578,5 @@ No second reader has checked these yet. [Bug 396](../bugs/396-checks-ask-less-th
 | All of those | **Looser:** the fault lasts until the shard serves again, if a crew was on record. | `reboots_on_damaged_disks` read three holds that had fallen due while their shard waited for its rebuild. |
 | The outside judge of rules | Stricter: a rebuilt debit counts against its caps at once, and not from its retry. | That is the fix of bug 1451. |
 | `trust_beside_a_copy_from_before_the_crew` | It is new, and lets no payment be lost. | `trusted_old_copy` stages only the copy that nothing can expose. |
+| A run's client of top-ups | It waits 2 minutes for a request of its set-up, as the guests do. | It gave up after 5 s if the first fault had begun, and the run had no verdict. |
 | A run's requests for status | One with no answer counts as unhealthy. | It ended the run with no verdict. |

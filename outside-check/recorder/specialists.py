@@ -55,7 +55,7 @@ async def top_ups(api, _, stop):
     code, payees = f"C{rng.randrange(10**5):05}", [new_account(rng) for _ in range(100)]
 
     def surely(kind, method, path, body=None, **about):
-        return insist(lambda: api.call(kind, method, path, body, patience=10, **about), (200, 201))
+        return insist(lambda: api.call(kind, method, path, body, patience=10, **about), (200, 201), tries=480)  # the faults may have begun
 
     def refill(balance):
         return api.operate("refill", "PUT", f"/v1/currencies/{code}/cashiers", {"balance": balance}, patience=10)
