@@ -17,5 +17,5 @@ Two live groups shared an id in 5 runs of 10. Without the memory there were none
 
 On real processes, 84 such reverts of `0a0682d9` repeated no id.
 
-**Tests.** `a_node_that_is_restored_with_its_memory_draws_other_ids` tests the node, and `a_restored_machine_gives_a_new_group_no_id_that_lives` a cluster, with the planted bug `a-restored-machine-repeats-its-draws`.
+**Tests.** `a_node_that_is_restored_with_its_memory_draws_other_ids` tests the node, with the planted bug `a-restored-machine-repeats-its-draws`. A story of two splits around a revert passed with that bug too, and was not kept.
 Half of the seeds of `reverts` stir their reverted nodes. No test in the project shows that the server calls it.

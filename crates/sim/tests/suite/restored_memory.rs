@@ -256,35 +256,3 @@ fn if_their_clocks_are_not_set_it_stops_at_the_next_look_at_the_fence() {
         Ok(world)
     });
 }
-
-/// Bug 1976. The node leads two idle shards, and splits one before it is restored and the other after.
-#[test]
-fn a_restored_machine_gives_a_new_group_no_id_that_lives() {
-    let at_snapshot = |seed| {
-        let mut world = World::new(Shape::plain(3), seed, trace_level())?;
-        (0..3).for_each(|node| world.stir(node));
-        world.settle()?;
-        for prefix in ["", "0", "1"] {
-            world.ask(0, Ask::Split(prefix.parse().unwrap())).and_then(|_| world.settle())?;
-        }
-        world.run_for(5 * SECOND).map(|()| world)
-    };
-    let play = |seed| {
-        let mut world = at_snapshot(seed)?;
-        let led = |node| {
-            let led = world.replicas(node).into_iter().filter(|it| it.role == Role::Leader);
-            Vec::from_iter(led.filter_map(|it| Some(it.marker?.prefix)))
-        };
-        let (node, shards) = world.nodes().map(|node| (node, led(node))).max_by_key(|(_, led)| led.len()).unwrap();
-        world.ask(0, Ask::Split(shards[0])).and_then(|_| world.run_for(20 * MS))?;
-        world.revert_machine(node, at_snapshot(seed)?)?;
-        world.allow_for_revert(node);
-        world.ask(0, Ask::Split(shards[1])).and_then(|_| world.run_for(20 * MS))?;
-        let [.., first, second] = world.handoffs() else { unreachable!() };
-        let [first, second] = [first, second].map(|it| it.handoff.receiving_group());
-        assert_ne!(first, second, "with seed {seed} two new groups have one id");
-        assert_eq!(world.handoffs().len(), 5, "with seed {seed} a split has not begun");
-        Ok::<_, Failure>(())
-    };
-    (0..10).for_each(|seed| play(seed).unwrap());
-}
