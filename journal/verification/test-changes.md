@@ -2580,3 +2580,7 @@ No second reader has checked these yet. [Bug 396](../bugs/396-checks-ask-less-th
 | `trust_beside_a_copy_from_before_the_crew` | It is new, and lets no payment be lost. | `trusted_old_copy` stages only the copy that nothing can expose. |
 | A run's client of top-ups | It waits 2 minutes for a request of its set-up, as the guests do. | It gave up after 5 s if the first fault had begun, and the run had no verdict. |
 | A run's requests for status | One with no answer counts as unhealthy. | It ended the run with no verdict. |
+## An old folder and a node that missed a revocation
+
+`revocation::an_old_folder_and_a_node_*` failed 8 times in 80 on overloaded cores, while it set its scene. It stops n3 to copy its folder, starts it, and kills n2. If the copy was slow, n3 had been recorded as out and not yet taken back, so the shard waited for n2. Status said so. That is the fault model's "two outages in turn", which this test is not about.
+It now waits until n3 has been taken back. No assertion or limit has changed. No second reader has checked this.
