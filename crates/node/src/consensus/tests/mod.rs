@@ -5,4 +5,5 @@ mod campaigns;
 mod caveats;
 mod digests;
 mod elections;
+mod growth;
 mod interleavings;
