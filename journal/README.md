@@ -236,6 +236,7 @@ That includes zeroing the log's segments before each use.
 - [the-last-check-of-format-6.md](verification/the-last-check-of-format-6.md): what ran on the final code, and each promise's verdict.
 - [what-format-6-has-left-open.md](verification/what-format-6-has-left-open.md): the work and the checks that remain.
 - [outside-check-format-6.md](verification/outside-check-format-6.md): the upgrade, the scenes, some runs, the scripts of earlier bugs and later dates, on format 6.
+- [outside-check-format-7.md](verification/outside-check-format-7.md): the scenes and some runs on format 7, and the check's own faults.
 - [the-last-check.md](verification/the-last-check.md): every check on the final code of format 5, and what failed.
 - [what-no-design-can-cover.md](verification/what-no-design-can-cover.md): an attempt to refute each case of the fault model.
 - [test-changes-format-6/](verification/test-changes-format-6): the tests that changed with format 6, and [a second reading](verification/test-changes-format-6/second-reading.md) of them.
