@@ -346,6 +346,23 @@ fn an_idle_ledger_is_switched_over_with_its_last_payment() {
     assert_eq!(bench.balance(), 1);
 }
 
+/// Bug 1784. The fence is in a folder, whose clock is the kernel's.
+#[test]
+#[ignore = "long"]
+fn a_standby_whose_clock_is_ahead_is_switched_to() {
+    let (mut bench, _) = primary(3);
+    let mut region = Region::follow(&bench, &archive(&bench), "b");
+    let library = crate::faulty_disk::compile_library(bench.dir.path(), "clock_ahead");
+    region.nodes[0].command.splice(..0, ["env".into(), format!("LD_PRELOAD={}", library.display())]);
+    region.restart();
+    region.nodes[0].command.drain(..2);
+    region.await_all(&bench);
+    bench.pay(1);
+    said(region.run(&["switch"]));
+    region.swap(&mut bench);
+    assert_eq!(bench.balance(), 1);
+}
+
 #[test]
 #[ignore = "long"]
 fn either_place_gives_leases_and_a_promotion_waits_for_both() {
@@ -1069,4 +1086,23 @@ fn the_standby_sees_its_gap_though_the_fences_clock_is_behind_the_logs_dates() {
     region.restart();
     bench.runtime.block_on(bench.client.open(7.into(), currency())).unwrap();
     region.await_report(|report| report.gap.is_some());
+}
+
+/// Bug 2660. The standby's machine is lost, and another of its region gets its command.
+#[test]
+#[ignore = "long"]
+fn a_machine_whose_node_has_only_waited_can_become_the_standby() {
+    let (bench, _) = primary(1);
+    let places = ["copy", "successor"].map(|it| bench.dir.path().join(it));
+    let mut region = Region::follow_with(&bench, &archive(&bench), "b", 2, places, &["--lease=3s"]);
+    let successor = |region: &Region| {
+        let report = serde_json::from_slice::<StandbyReport>(&region.run(&["status", "--json"]).stdout).ok()?;
+        report.held.map(|_| report.successor)
+    };
+    let first = eventually(|| successor(&region).filter(|_| region.nodes[1].data.join("head").exists()));
+    region.nodes.iter_mut().for_each(Process::kill);
+    let follow = Vec::from_iter(region.nodes[0].command.iter().take_while(|word| *word != "--archive").cloned());
+    region.nodes[1].command.splice(..2, follow);
+    region.nodes[1].start().unwrap();
+    eventually(|| successor(&region).filter(|&it| it != first));
 }

@@ -3,6 +3,7 @@
 mod boots;
 mod campaigns;
 mod caveats;
+mod digests;
 mod elections;
 mod growth;
 mod interleavings;
