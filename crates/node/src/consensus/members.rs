@@ -140,6 +140,10 @@ impl Consensus {
         assert!(roster.voters.iter().any(|voter| voter.replica == self.id()), "a leader proposed its own demotion");
         assert!(!self.is_in_doubt() || self.is_doubt_deferred(), "a leader in doubt proposed a roster");
         assert!(self.keeps_crew(roster), "a roster was to drop a member of a recorded crew");
+        // A machine that was restored with its memory may draw the id of a member again. Its next attempt draws another.
+        if roster.learners.iter().any(|new| roster.members().filter(|it| it.replica == new.replica).count() > 1) {
+            return;
+        }
         // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
         let contents = self.chain(&crate::env::wal::encode(roster), 0);
         let proposed = match self.roster.joint {

@@ -735,6 +735,12 @@ fn a_rival_log_gives_way_to_a_crews_commits() {
     assert!(revert_at_random(1872, true).unwrap());
 }
 
+/// Bug 2581.
+#[test]
+fn a_reverted_leader_that_draws_a_members_id_again_stops_no_node() {
+    assert!(revert_at_random(2271, true).unwrap());
+}
+
 fn search(seeds: std::ops::Range<u64>, with_reboots: bool) {
     let seeds: Vec<u64> = crate::fixtures::chosen_seeds().unwrap_or(seeds).collect();
     let play = |seed| revert_at_random(seed, with_reboots).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
