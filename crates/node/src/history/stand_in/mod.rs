@@ -225,7 +225,7 @@ impl StandIn {
         let lacks_voter = || consensus.roster().voters.iter().any(is_lacked) && !consensus.do_scribes_serve(env);
         let is_let_off = || self.is_waived(group) && consensus.unwaived_absentees(env).is_empty();
         consensus.leads()
-            && (self.is_stalled(env) && (is_withheld || self.failing_since.is_some())
+            && (self.is_stalled(env) && (is_withheld || self.failing_since.is_some() || self.is_waived(group))
                 || is_archive_failing && (is_withheld || lacks_voter()) && !is_let_off())
     }
 
