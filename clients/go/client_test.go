@@ -5,6 +5,7 @@ package pennyrail
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -153,4 +154,30 @@ func TestCallsThatAreStuckAtOneShardHoldUpNoneForAnother(t *testing.T) {
 			return
 		}
 	}
+}
+
+// Bug 2566. The token may have one connection, which a statement has left idle.
+func TestAnIdleConnectionOfAnotherLaneGivesWayToAPayment(t *testing.T) {
+	var holder atomic.Pointer[string]
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if own := holder.Load(); own == nil && holder.CompareAndSwap(nil, &request.RemoteAddr) || own != nil && *own == request.RemoteAddr {
+			forbid(response, request)
+			return
+		}
+		response.WriteHeader(http.StatusTooManyRequests)
+		io.WriteString(response, `{"status": 429, "code": "over_limit", "detail": "`+tooManyConnections+`"}`)
+	}))
+	server.Config.ConnState = func(connection net.Conn, state http.ConnState) {
+		if own := holder.Load(); state == http.StateClosed && own != nil && *own == connection.RemoteAddr().String() {
+			holder.Store(nil)
+		}
+	}
+	server.Start()
+	client := clientOf(t, server, Options{Timeout: time.Minute})
+	n := client.nodes.order[0]
+	response, err := client.nodes.send(t.Context(), n, n.connections[history], &call{method: http.MethodGet, path: "/v1/audit"})
+	if err != nil || discard(response) != nil {
+		t.Fatal(err)
+	}
+	requireAnswer(t, client)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -18,6 +19,9 @@ const (
 
 // No attempt is given longer, so that no sum or double of its time overflows.
 const maxAttempt = 24 * time.Hour
+
+// A node says this of a connection that it refuses, under the same code as for a token's rate.
+const tooManyConnections = "as many connections"
 
 type attempts struct {
 	// Gives a success, a [*Refused] or a [*failure].
@@ -74,6 +78,10 @@ func (c *Client) retry(ctx context.Context, all *attempts) (answer, error) {
 				reason, retryAfter = n.url+": "+failed.reason, max(retryAfter, failed.retryAfter)
 				isUnsure = isUnsure || !failed.wasNotSent
 				all.isRetry = all.isRetry || isUnsure
+				if strings.Contains(failed.reason, tooManyConnections) {
+					// They may be this client's own, and idle in another lane.
+					n.closeIdle()
+				}
 				if failed.isFromNode {
 					excuse = "; a node had said: " + failed.reason
 				} else if ctx.Err() != context.Canceled {
