@@ -15,6 +15,7 @@
 | A revoked token | It is never forgotten, so nothing about revocations has changed. |
 
 **Not changed.** Revoked tokens count for ever. To forget one needs a generation on every token, and `revoked/` in the archive would still grow, which every restore copies while nothing serves. To raise the limit instead would have put up to 100 MB on every node, and the whole list in a waybill at each change.
+`known_bug_2430_*` shows it. To forget a revoked token once it has expired was weighed, and not built: a revocation may travel without its expiry, the archiving of revocations goes by their count, and a confirmation under way expects its token to stay.
 
 **Tests.** `expired_tokens_make_room_and_neither_they_nor_revoked_ones_come_back`, `nodes_agree_whether_they_hear_of_a_lapse_*` and `a_request_that_another_node_let_in_is_not_taken_if_its_token_may_have_lapsed`.
 

@@ -30,6 +30,16 @@ A caller whose last news is of a long queue cannot tell the failure from more of
 Both crowds then never recover (8 s or more, and 17 s or more): their inquiries keep the nodes overloaded. That is worse, so it was not kept.
 `known_bug_34_so_does_one_whose_last_news_is_of_a_long_queue` shows what is left.
 
+A second attempt, `110b6814`, gives the inquiry back once the reported queue has had time to pass. That test then passes, as do the crowds of `routing` and of the simulator. With twice that time it still fails.
+But the model's thin crowd recovers later, and it already misses the 10 s of promise 12 (bug 37). These are seconds, under five seeds:
+
+| slow nodes of 32 | before | with it |
+| --- | --- | --- |
+| 1 | 1.1, 3.6, 0.9, 3.0, 1.9 | 1.1, 3.9, 0.9, 3.2, 1.9 |
+| 16 | 10.7, 6.1, 7.7, 8.9, 8.0 | 11.5, 6.2, 7.9, 9.8, 8.6 |
+
+So it was not kept. No real crowd was tried, for want of idle cores. If one recovers as fast with it, it should come back.
+
 ## What was tried to break it
 
 In the simulator, with 2,000 callers and two shards, one node, two or all three were paused for 20 or 70 s, with their clocks running or stopped. Ten seconds later no payment took over 3 ms, and a failover just then took 0.61 s at most.

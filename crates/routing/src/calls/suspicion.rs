@@ -291,12 +291,8 @@ impl<T> Calls<T> {
         self.health.note_lag(now, pause);
         let Some((which, _)) = inquiry else { return };
         self.note_leader(now, routes, self.suspicions[&which].key);
-        let leader = self.suspicions[&which].leader().clone();
         if 2 * queueing < SILENCE {
-            self.return_early_inquiry(now, &leader);
-        } else if self.slow_leader == Some(leader) {
-            // That queue explains no later silence. The longer it is, the less often a crowd asks.
-            self.next_early_inquiry = self.next_early_inquiry.min(now + queueing);
+            self.return_early_inquiry(now, &self.suspicions[&which].leader().clone());
         }
         let Some(suspicion) = self.suspicions.get_mut(&which) else { return };
         suspicion.excused_until = now + pause;
