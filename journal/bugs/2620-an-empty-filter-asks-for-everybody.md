@@ -15,4 +15,4 @@
 
 **Cost.** A Go program that sets one of those fields no longer compiles until it uses `Ptr` or `&`. To add pointer fields beside the old ones would have kept the mistake in each such program.
 
-**Not changed.** `None`, `undefined` and nil leave a filter out, as each language expects. An empty prefix is every key, and Go's zero time is no bound. Rust's `PaymentSearch::accounts` is empty by default and then means everybody, as its comment says: it is a message of the frozen format.
+**Not changed.** A node of 0.3.0 takes an empty `account` for none. `None`, `undefined` and nil leave a filter out, as each language expects. An empty prefix is every key, and Go's zero time is no bound. Rust's `PaymentSearch::accounts` is empty by default and then means everybody, as its comment says: it is a message of the frozen format.
