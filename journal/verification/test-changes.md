@@ -2570,6 +2570,24 @@ On real processes, `rollback::old_folders_whose_log_ends_*` give `--lost` in the
 `dashboard::an_admin_splits_*` failed once on overloaded cores, in its wait for the question that "Drain" asks. The page then had three findings above the button, which come and go with each status. The driver aims at a point and clicks later, so the likely cause is a click beside the button.
 `Browser::click` still clicks with the mouse. It now swallows a click that hits anything else, and aims again. No assertion or limit has changed. No second reader has checked this.
 
+## With the stricter judges
+
+No second reader has checked these yet. [Bug 396](../bugs/396-checks-ask-less-than-the-promises.md) has the simulator's and the drill's judges that became stricter.
+
+| test | change | why |
+| --- | --- | --- |
+| The calm | **Looser:** work that appears after an excused wait for a hold has its 30 s from then. Stricter: fewer calls are excused. | [Bug 1825](../bugs/1825-the-calm-is-shorter-than-a-hold.md) |
+| `known_bug_396_*` | It is an ordinary test. | A skip excuses only its own length. |
+| The seeds of `reverts` | In half of them a reverted node draws other numbers than it first did. | A real one does (bug 1976). |
+| The outside judge of statements | **Looser:** a small page may be short if some attempt at it took a second. None may be empty. | That is the fix of bug 1157, and the manual lets any page be short. |
+| The outside judges of freezes and the feed | **Looser:** an account's version may leap once for each restore before it. Three doctored records test that. | That is the fix of bug 2242. |
+| `feed_through_handoffs`, `reboots_*` | Stricter: advice to rebuild is a breach unless the logs show a crew with the wiped node. The first now follows that advice at once. | They accepted needless advice. |
+| `rules_through_handoffs`, `pockets_through_handoffs` | **Looser:** they follow such advice too, on the same condition. | Their wipe can follow a pause at once, which is two outages in turn. |
+| All of those | **Looser:** the fault lasts until the shard serves again, if a crew was on record. | `reboots_on_damaged_disks` read three holds that had fallen due while their shard waited for its rebuild. |
+| The outside judge of rules | Stricter: a rebuilt debit counts against its caps at once, and not from its retry. | That is the fix of bug 1451. |
+| `trust_beside_a_copy_from_before_the_crew` | It is new, and lets no payment be lost. | `trusted_old_copy` stages only the copy that nothing can expose. |
+| A run's client of top-ups | It waits 2 minutes for a request of its set-up, as the guests do. | It gave up after 5 s if the first fault had begun, and the run had no verdict. |
+| A run's requests for status | One with no answer counts as unhealthy. | It ended the run with no verdict. |
 ## An old folder and a node that missed a revocation
 
 `revocation::an_old_folder_and_a_node_*` failed 8 times in 80 on overloaded cores, while it set its scene. It stops n3 to copy its folder, starts it, and kills n2. If the copy was slow, n3 had been recorded as out and not yet taken back, so the shard waited for n2. Status said so. That is the fault model's "two outages in turn", which this test is not about.
