@@ -8,6 +8,6 @@
 
 **Fix.** A leader on a waiver is blocked whenever its commits stall.
 
-**Test.** It has none in the repository, since the simulator cannot fail the comparison alone.
+**Test.** It has none in the repository. Only the case that found it has been run again.
 
 **Cost.** None.

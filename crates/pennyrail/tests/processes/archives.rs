@@ -89,6 +89,14 @@ fn members_that_start_while_no_archive_answers_take_replicas_only_once_they_have
     bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
 }
 
+/// A leader misses no voter in its first second, and may then still record one as out that has yet to speak to it.
+fn await_return(bench: &Bench) {
+    let applied = || Vec::from_iter(bench.cluster.statuses().iter().flat_map(|it| &it.replicas).map(|it| it.applied));
+    let latest = applied().into_iter().max().unwrap();
+    eventually(|| Some(applied()).filter(|all| all.len() == 3 && all.iter().all(|&it| it >= latest)));
+    bench.await_every_replica();
+}
+
 #[test]
 fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
     let mut bench = Bench::start(3);
@@ -112,7 +120,7 @@ fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
     bench.cluster.nodes[1].kill();
     bench.pay(10);
     bench.cluster.nodes[1].start().unwrap();
-    bench.await_every_replica();
+    await_return(&bench);
     bench.cluster.nodes[2].kill();
     bench.pay(10);
     thread::sleep(Duration::from_millis(500));
@@ -128,7 +136,7 @@ fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
     }
     let is_forgotten = |status: &NodeStatus| status.replicas.iter().all(|replica| replica.records == 0);
     eventually(|| Some(bench.cluster.statuses()).filter(|all| all.len() == 3 && all.iter().all(is_forgotten)));
-    bench.await_every_replica();
+    await_return(&bench);
     bench.cluster.nodes[0].kill();
     let page = bench.runtime.block_on(bench.client.statement(wallet(), 100, None)).unwrap().unwrap();
     assert!(page.entries.iter().map(|record| record.entry().unwrap().balance).eq((1..=20).rev()));
