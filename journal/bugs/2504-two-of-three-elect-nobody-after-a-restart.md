@@ -16,9 +16,10 @@ The logs of 11 runs that hung, of about 120 on five cores, were read:
 | 3 | A second place. The test's last step kills n1 while n3, which has just been restarted, is still recorded as out. This is the failure that had remained with a wait for the first leader. |
 
 With those two mended, 1 run of 40 showed a third place: the wait for n2's return ended before n2 had started, since a new leader misses nobody for a second.
+Then 3 of 64 showed a fourth: n3 started late, and n1 and n2 recorded it as out just before n2 was killed.
 
 About 200 runs of a script with simultaneous kills, on an optimised program, had no stop.
 
-**Fix.** The test stops all three before it kills any, and waits until a restarted node has caught up and counts again before it kills the next. It has its first form again, with no wait for a leader. [The change is recorded](../verification/test-changes.md#nodes-that-do-not-share-the-archive).
+**Fix.** The test stops all three before it kills any, and waits until a restarted node has caught up and counts again before it kills the next. It has its first form again, with no wait for a leader, but starts n1 only once n2 is dead. So n2 always dies before the first election. [The change is recorded](../verification/test-changes.md#nodes-that-do-not-share-the-archive).
 
 `rebuild::a_rebuild_under_load_*` had also failed once on overloaded cores, and its output was not kept. It passed 24 runs on five busy cores, so its cause is unknown. It too kills two nodes in turn, and would fail if its survivor were recorded as out in between.

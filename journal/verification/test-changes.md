@@ -2550,8 +2550,8 @@ Its old form is the known bug's test again, and either result passes, since it i
 
 ## Nodes that do not share the archive
 
-`nodes_that_do_not_share_the_archive_*` made two outages in turn by accident, in three places ([bug 2504](../bugs/2504-two-of-three-elect-nobody-after-a-restart.md)). Its easier form is gone. It again kills n2 before the first election, and has every assertion.
-It now pauses all nodes before the first kills, and waits before each later one until the restarted node has caught up and counts again. No second reader has checked this.
+`nodes_that_do_not_share_the_archive_*` made two outages in turn by accident, in four places ([bug 2504](../bugs/2504-two-of-three-elect-nobody-after-a-restart.md)). Its easier form is gone. It again kills n2 before the first election, and has every assertion.
+It now starts n1 only after that kill, pauses all nodes before the first kills, and waits before each later one until the restarted node has caught up and counts again. No second reader has checked this.
 
 ## Overruling
 

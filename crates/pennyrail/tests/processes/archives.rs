@@ -108,16 +108,18 @@ fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
         let flag = node.command.iter().position(|word| word == "--archive").unwrap();
         node.command[flag + 1] += &"-own".repeat(index);
         node.command.extend(["--retry-window".into(), "60ms".into()]);
-        node.start().unwrap();
     }
-    for node in &bench.cluster.nodes[1..] {
+    for node in &mut bench.cluster.nodes[1..] {
+        node.start().unwrap();
         eventually(|| {
             fs::read_to_string(&node.log).unwrap().contains("a folder that all the machines share").then_some(())
         });
     }
 
     // The founder does find the archive, and must still not write to it. It leads, since no other node finds that.
+    // It starts last, or it and n2 might record n3 as out.
     bench.cluster.nodes[1].kill();
+    bench.cluster.nodes[0].start().unwrap();
     bench.pay(10);
     bench.cluster.nodes[1].start().unwrap();
     await_return(&bench);
