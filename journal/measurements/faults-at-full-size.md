@@ -78,3 +78,7 @@ The same `zone-out`, in format 7, now that the drill's `reboot` closes no socket
 - **The first run collapsed at second 16, before any fault, and never recovered.** Its generator lagged by 31 s at the median, and the nodes used less CPU than in the others. So a starved host still brings a collapse (bug 716), which may be the drill's own.
 - **The longest waits** of 7 s are not traced. The longest gap of any shard was 104 and 179 ms, so they are probably callers at the silent zone's nodes.
 - **Every second's p99 is about 130,** with no fault. That is [the look for each hold](../bugs/1321-a-large-clusters-last-holds-are-late.md).
+
+### Whose are the 7 s?
+
+**The question** needs 32 idle cores. The drill's plain callers give up after 1, 2 and 4 s, which makes 7. If those waits are three silent nodes in turn, callers that route as the packages do will not have them.
