@@ -11,7 +11,7 @@ The drill's `reboot` now stops the process, and kills it only when the machine r
 
 **What is left.** Without scribes a second of silence is still needed. A shorter one would turn each stall into the first of two outages in turn.
 
-At full size the scenario [now fails](../measurements/faults-at-full-size.md#with-a-silent-power-cut), since some writes wait 7 s. That is not traced, and has no test but the scenario.
+At full size the scenario [now fails](../measurements/faults-at-full-size.md#with-a-silent-power-cut), since some writes wait 7 s. Those are [plain callers' own timeouts](../measurements/faults-at-full-size.md#whose-are-the-7-s) at three silent nodes in turn, which no node can shorten. It has no test but the scenario.
 
 **Test.** `scribes::a_zone_that_falls_silent_*` failed without it. On a busy host the case that first showed it now makes 0.19, 0.23 and 0.42 seconds' worth late. So a silent zone still costs the time that it takes to notice.
 

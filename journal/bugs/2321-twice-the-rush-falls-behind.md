@@ -7,4 +7,4 @@ An overloaded ledger should keep nine tenths of its best rate.
 
 **Cause.** It is not traced, and may be the drill's. Its callers took 9.5 of their 11 cores and ran 20 to 50 s late, while the nodes' cores were a fifth idle.
 
-**Test.** None: it needs 32 cores. The next step is the same run with the callers on another machine.
+**Test.** None: it needs 32 cores. With [callers on other machines](../measurements/a-zones-loss-with-room.md), an overloaded ledger of 48 nodes kept 85% or more of what it was offered after a fault's first second, and recovered within 7 s. That was another scenario, so it does not settle this one.

@@ -82,3 +82,17 @@ The same `zone-out`, in format 7, now that the drill's `reboot` closes no socket
 ### Whose are the 7 s?
 
 **The question** needs 32 idle cores. The drill's plain callers give up after 1, 2 and 4 s, which makes 7. If those waits are three silent nodes in turn, callers that route as the packages do will not have them.
+
+These are single runs of `9d20bb0e` on another virtual machine of 32 cores, whose host was busy.
+
+| callers | `--scale` | host | verdict | commit p50, p99 | longest gap | longest wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--routed` | 1 | 574 | **failed**: it fell behind at second 24, before any fault | 15,655, 56,754 | 37 | 98,673 |
+| `--routed` | 0.4 | 165 | passed | 9, 217 | 91 | 1,169 |
+| plain | 0.4 | 594 | **failed**: 687 late writes | 16, 186 | 85 | 3,249 |
+
+**They are the plain callers' own timeouts.** In 13 of the 20 seconds without the zone, the longest wait was 1,019 to 1,037 ms, and in two others 3,035 and 3,049: one timeout, or two. A call that waits for its credit allows 2 s at first, so one silent node already makes it late.
+A machine without power sends nothing, so no change to the nodes can shorten that. The packages leave a silent node after 150 ms, and the routed callers had no such waits.
+The scenario and its plain callers are unchanged, and still fail.
+
+In the first run the generator lagged by 13 s at the median, which is five sixths of the median wait. So that collapse too is mostly the drill's own.
