@@ -91,7 +91,7 @@ These are single runs of `9d20bb0e` on another virtual machine of 32 cores, whos
 | `--routed` | 0.4 | 165 | passed | 9, 217 | 91 | 1,169 |
 | plain | 0.4 | 594 | **failed**: 687 late writes | 16, 186 | 85 | 3,249 |
 
-**They are the plain callers' own timeouts.** In 13 of the 20 seconds without the zone, the longest wait was 1,019 to 1,037 ms, and in two others 3,035 and 3,049: one timeout, or two. A call that waits for its credit allows 2 s at first, so one silent node already makes it late.
+**They are the plain callers' own timeouts.** In 15 of the 20 seconds without the zone, the longest wait was 1,019 to 1,037 ms, and in two others 3,035 and 3,049: one timeout, or two. A call that waits for its credit allows 2 s at first, so one silent node already makes it late.
 A machine without power sends nothing, so no change to the nodes can shorten that. The packages leave a silent node after 150 ms, and the routed callers had no such waits.
 The scenario and its plain callers are unchanged, and still fail.
 
