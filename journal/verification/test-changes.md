@@ -2550,7 +2550,15 @@ Its old form is the known bug's test again, and either result passes, since it i
 
 ## Nodes that do not share the archive
 
-`nodes_that_do_not_share_the_archive_*` sometimes shows [bug 2504](../bugs/2504-two-of-three-elect-nobody-after-a-restart.md), and is now that bug's test. A second form first waits for a leader, so it is **easier,** and keeps the checks of the archive in the default run. No second reader has checked this.
+`nodes_that_do_not_share_the_archive_*` made two outages in turn by accident, in two places ([bug 2504](../bugs/2504-two-of-three-elect-nobody-after-a-restart.md)). Its easier form is gone. It again kills n2 before the first election, and has every assertion.
+It now pauses all nodes before the first kills, and waits for every replica before those and before the last. No second reader has checked this.
+
+## Overruling
+
+Since [bug 2420](../bugs/2420-a-restored-machine-undoes-an-overruled-payment.md) an overruling needs `--lost` for a voter that is away. So the simulator's `waive`, and a script's `trust without_archive=true`, first give up the disks that the leader misses. That keeps those tests on their paths.
+On real processes, `rollback::old_folders_whose_log_ends_*` give `--lost` in their set-up, and take that disk back.
+`an_overruled_leader_needs_two_scribes_*` now asks for three. `known_bug_2420_*` is an ordinary test, under 20 seeds. `rebuild::*` on real processes reads a refusal from either stream, since a command that overrules nothing now fails.
+`no_more_waits_can_be_ended` in the model has lost three rules that only the old overruling refuted. No second reader has checked this.
 
 ## With the fixes of bugs 2171 and 2059
 
@@ -2561,3 +2569,8 @@ Its old form is the known bug's test again, and either result passes, since it i
 
 `dashboard::an_admin_splits_*` failed once on overloaded cores, in its wait for the question that "Drain" asks. The page then had three findings above the button, which come and go with each status. The driver aims at a point and clicks later, so the likely cause is a click beside the button.
 `Browser::click` still clicks with the mouse. It now swallows a click that hits anything else, and aims again. No assertion or limit has changed. No second reader has checked this.
+
+## An old folder and a node that missed a revocation
+
+`revocation::an_old_folder_and_a_node_*` failed 8 times in 80 on overloaded cores, while it set its scene. It stops n3 to copy its folder, starts it, and kills n2. If the copy was slow, n3 had been recorded as out and not yet taken back, so the shard waited for n2. Status said so. That is the fault model's "two outages in turn", which this test is not about.
+It now waits until n3 has been taken back. No assertion or limit has changed. No second reader has checked this.

@@ -16,7 +16,7 @@ use server::{
     drill::{Faults, Nodes},
     local::Plan,
 };
-use wire::{Failpoint, Stage};
+use wire::{AdminOp, Answer, Failpoint, Op, Stage};
 
 use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, currency, eventually, run, top_up};
 
@@ -343,6 +343,37 @@ fn reboot_a_founder(has_had_joiner: bool) -> (Bench, Running) {
 fn a_founder_that_has_rebooted_before_others_joined_needs_no_trust() {
     let (bench, _founder) = reboot_a_founder(false);
     expect(&bench, &["too_few_nodes"]);
+}
+
+/// Bug 2540. Two machines have booted one image of the founder's folder, and have both found the founding unclaimed. The other is joined first.
+#[test]
+fn nor_does_a_founder_grow_once_another_boot_of_its_folder_has() {
+    let (bench, _founder) = reboot_a_founder(false);
+    expect(&bench, &["too_few_nodes"]);
+    let (archive, data) = (bench.dir.path().join("archive"), bench.dir.path().join("joiner"));
+    fs::write(archive.join("leases/joined"), "0123456789abcdef\n").unwrap();
+    let (port, _reservation) = server::local::reserve_any(2).unwrap();
+    let [addr, http] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
+    let mut joiner = Command::new(PROGRAM);
+    joiner.args([
+        "node",
+        "--machine",
+        "other",
+        "--listen",
+        &addr,
+        "--http",
+        &http,
+        "--join",
+        bench.cluster.nodes[0].addr.as_str(),
+    ]);
+    let _joiner = Running::spawn(joiner.arg("--data").arg(data).arg("--archive").arg(archive).stderr(Stdio::null()));
+    let founder = eventually(|| {
+        let status =
+            server::local::ask(&bench.cluster.nodes[0].addr, &bench.nodes_secret(), Op::Admin(AdminOp::Status));
+        let Ok(Answer::Status(mut status)) = status else { return None };
+        status.replicas.pop().filter(|it| !it.vouched || it.roster.members().count() > 1)
+    });
+    assert_eq!(founder.roster.members().count(), 1, "both boots have taken in other nodes");
 }
 
 #[test]
