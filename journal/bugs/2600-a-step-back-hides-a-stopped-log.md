@@ -38,6 +38,7 @@
 
 **Cause.** While the log cannot be written, the first shard's nodes take charge in turn. Each read the newest waybill, and took its cut's age from dates, which after a step back gave zero. Its polls then told every node that the log was kept up, so none counted a stall. The test above gave its signer the covers, and so could not see that.
 
-**Fix.** Such a node keeps the age that the last poll has told of that cut, if that is greater. After a restart of all nodes only the dates are left, and the age then grows from what they show.
+**Fix.** Such a node keeps the age that the last poll has told of that cut, if that is greater. A second reading found that one restart was enough to undo this, since that node has had no poll. So the age of a cut that is dated ahead of its clock is unknown to it, and its polls leave the other nodes' counts alone.
+Once the clocks have passed the cut's date again, a restarted node goes by the dates, which are short by the step. That part was not tried on real processes.
 
 **Test.** `a_node_that_takes_charge_keeps_the_age_of_a_cut_*`. **Cost.** None.

@@ -172,11 +172,13 @@ impl Rounds {
         // No idle shard has logged that cut, so a restart of all nodes forgets it. Backups are ordered by theirs.
         *cut = head.newest_cut.map_or(0, |it| it.number).max(*cut);
         // By dates alone, a step back of the clocks would make an old cut new at each change of the node in charge.
+        // If no poll has told of a cut that is dated ahead, its age is unknown, and the other nodes keep their own counts.
         let age = |cut: WholeCut| {
             let counted = polled.filter(|&(_, next_waybill)| next_waybill > cut.waybill).map(|(age, _)| age);
-            lead(passed(clock, now), cut.began).max(counted.unwrap_or_default())
+            let passed = passed(clock, now);
+            (cut.began <= passed).then(|| lead(passed, cut.began)).max(counted)
         };
-        self.newest_cut = head.newest_cut.map(|cut| Age { age: age(cut), as_of: now });
+        self.newest_cut = head.newest_cut.and_then(age).map(|age| Age { age, as_of: now });
         // If the store was slow, so was the write that has kept the leader silent. That may be about to poll again.
         let is_late_deputy = now > self.next && self.charge.is_deputy();
         (self.head, self.next) = (Some(head), if is_late_deputy { now + HURRIED_INTERVAL } else { Duration::ZERO });
@@ -481,11 +483,11 @@ mod tests {
             policy: wire::Policy::default(),
             tokens: TokenList::Here(Vec::new()),
         });
-        // A poll for that very waybill has told of an earlier cut.
-        for (next_waybill, age) in [(10, minute), (9, Duration::ZERO)] {
+        // A poll for that very waybill has told of an earlier cut, and a node that has restarted has had no poll.
+        for (polled, age) in [(Some((minute, 10)), Some(minute)), (Some((minute, 9)), None), (None, None)] {
             let mut rounds = Rounds::default();
-            rounds.read(Some((9, Some(waybill.clone()))), Some((minute, next_waybill)), clock, &mut 0, now);
-            assert_eq!(rounds.newest_cut().unwrap().at(now), age);
+            rounds.read(Some((9, Some(waybill.clone()))), polled, clock, &mut 0, now);
+            assert_eq!(rounds.newest_cut().map(|it| it.at(now)), age);
         }
     }
 }
