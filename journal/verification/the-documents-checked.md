@@ -20,7 +20,7 @@ A review of `0765af22` listed 15 promises that were weaker than at `7e23de0a`, 1
 | W12 | Outcomes keep 8 digits of a token's id. | **Stands.** The id is no secret. |
 | W13 | Usual expiry went from 60 to 100 ms. | **Stands.** No promise names it, and it was not measured again. |
 | W14 | "No page is empty while entries remain" was dropped. | **Restored,** in promise 14. `Search::hurry` never ends a page at its first file, and the outside check demands it. Only a statement between two times may have an empty page. |
-| W15 | The limit of ten minutes after a restart behind the log was dropped. | **Restored,** in the known issues. The kept time still follows a step back after `STEP_TIMEOUT`, which `a_capture_waits_ten_minutes_at_most_*` shows. |
+| W15 | The limit of ten minutes after a restart behind the log was dropped. | **Restored,** in the known issues. The kept time still follows a step back after `STEP_TIMEOUT`, which `a_capture_waits_ten_minutes_at_most_*` shows. In that story a capture still waited after 580 s, and was paid after 601. |
 
 The cases that were moved to the fault model are unchanged there, except that case 1 is smaller: machines that go back with their memory are now caught. Cases 5, 6 and 8 have rows in the known issues too.
 
@@ -73,8 +73,8 @@ The review's list of what was untested is about checks, and this reading ran non
 
 ## The rest of the manual
 
-Every flag and default of `--help`, every path and code of `/openapi.json`, every metric and every name in backticks was compared with the code, as was each constant that has changed since `0765af22`. Limits that had not changed were not all traced to their constants.
+Every flag and default of `--help`, every path and code of `/openapi.json`, every metric and every name in backticks was compared with the code, as was each constant that has changed since `0765af22`. The other limits were compared with a list of the constants, and not each traced to its use.
 
-These were false or missing: the nodes' state `off`, the default of `up --nodes`, `PENNYRAIL_COPY`, the size of packs on small nodes, the format in the sample of status, and the changelog's list of empty parameters that get 400.
+These were false or missing: the nodes' state `off`, the default of `up --nodes`, `PENNYRAIL_COPY`, the size of packs on small nodes, the format in the sample of status, the changelog's list of empty parameters that get 400, and its step for `--despite-credentials`.
 
 The manual had 51,954 words. Rules that only a reader of the code needs moved to [the finer points](../decisions/finer-points.md), and what differs in old data moved to [the changelog](../../CHANGELOG.md#data-of-earlier-formats).
