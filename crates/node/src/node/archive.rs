@@ -44,7 +44,7 @@ impl Node {
             ArchiveResult::KeptLease(_) if self.awaits_inheritance() => {}
             ArchiveResult::KeptLease(lease) => self.cx.lease.recall(lease),
             ArchiveResult::Foreign(reason) => self.cx.archive.found_foreign(reason, &self.cx.env),
-            ArchiveResult::Joiner(found) => self.refounding.answered(found, &mut self.replicas, &self.cx.env),
+            ArchiveResult::Founding(found) => self.refounding.answered(found, &mut self.replicas, &mut self.cx.env),
             ArchiveResult::Owner(owner) => {
                 self.cx.archive.found_owner(owner);
                 self.joining.found_owner(owner, &mut self.cx.env)
@@ -120,7 +120,8 @@ impl Node {
             ArchiveResult::SegmentWritten(segment, is_durable) => self.segment_written(segment, is_durable),
             ArchiveResult::WaybillWritten(is_ours) => self.rounds.written(is_ours, self.cx.env.now),
             ArchiveResult::WaybillRead(newest) => {
-                self.rounds.read(newest, &self.cx.clock, &mut self.cx.cut, self.cx.env.now)
+                let polled = self.polled_cut();
+                self.rounds.read(newest, polled, &self.cx.clock, &mut self.cx.cut, self.cx.env.now)
             }
             ArchiveResult::LogLacks(waybill) => self.rounds.note_loss(waybill),
             ArchiveResult::RevocationsWritten(result) => self.tokens.archived(result.ok(), &mut self.cx.env),

@@ -129,7 +129,7 @@ impl StandIn {
             || comparison == Comparison::Behind && !may_store && consensus.has_archives_vote();
         let need = match () {
             _ if is_condemned => Need::Nothing,
-            _ if is_waived => Need::Scribes,
+            _ if is_waived => Need::Waiver,
             _ => Need::Backing,
         };
         if !std::mem::replace(&mut self.has_won, true) {
@@ -184,7 +184,7 @@ impl StandIn {
         self.latest.as_ref()?.as_ref()
     }
 
-    /// Whether a majority goes on alone. That takes an operator's word, which a majority has logged, and an archive that is away.
+    /// Whether it does without the archive. That takes an operator's word, which a majority has logged, and an archive that is away.
     fn is_waived(&self, group: &Group) -> bool {
         let consensus = &group.consensus;
         self.is_away && consensus.is_overruled() && !consensus.is_in_doubt() && !consensus.leads_alone()
@@ -223,14 +223,17 @@ impl StandIn {
         let is_withheld = consensus.is_victory_withheld();
         let is_lacked = |voter: &Member| consensus.counts_on(voter.replica) && consensus.misses(voter.replica, env);
         let lacks_voter = || consensus.roster().voters.iter().any(is_lacked) && !consensus.do_scribes_serve(env);
+        let is_let_off = || self.is_waived(group) && consensus.unwaived_absentees(env).is_empty();
         consensus.leads()
-            && !self.is_waived(group)
             && (self.is_stalled(env) && (is_withheld || self.failing_since.is_some())
-                || is_archive_failing && (is_withheld || lacks_voter()))
+                || is_archive_failing && (is_withheld || lacks_voter()) && !is_let_off())
     }
 
     fn is_wanted(&mut self, group: &Group, peers: &Peers, env: &mut Env) -> bool {
         let consensus = &group.consensus;
+        if consensus.unrecorded_first_entry().is_some() {
+            return false;
+        }
         // Old copies may all endorse each other.
         let owes_reading = (consensus.is_in_doubt() || consensus.is_overruled()) && !consensus.has_archives_vote();
         if owes_reading || self.owes_check(group) || self.ruined.is_some() {
