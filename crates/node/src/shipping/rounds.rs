@@ -149,10 +149,18 @@ impl Rounds {
                 net.env.use_archive(ArchiveTask::ReadWaybill);
             }
             Stage::Resting => {
+                let Some(began) = self.start_time(clock, net.env.now) else { return };
                 (self.began, self.next) = (net.env.now, net.env.now + interval);
-                self.stage = Stage::Due(Round { began: passed(clock, net.env.now), ..Round::default() }.into());
+                self.stage = Stage::Due(Round { began, ..Round::default() }.into());
             }
         }
+    }
+
+    /// A time that has passed, for a new round to name. With neither a count nor the store's clock, a node has only wall clocks, which
+    /// may have leapt. It then names what the log has named already.
+    fn start_time(&self, clock: &Clock, now: Duration) -> Option<Timestamp> {
+        let witnessed = clock.kept().or(clock.by_store()).map(|_| passed(clock, now));
+        witnessed.or(self.head().idle_until).or(self.head().newest_cut.map(|cut| cut.began))
     }
 
     /// The archive has given the highest number that is taken, and that waybill unless it is damaged.

@@ -107,10 +107,10 @@ fn known_bug_2502_a_restored_shard_outlasts_its_first_machine_once_three_are_nam
     seed_may_fail_with(&["keeps an orphan"], Faults::Disaster, 91_000_561);
 }
 
+/// Bug 2641.
 #[test]
-#[ignore = "long"]
-fn known_bug_2641_no_cut_names_a_time_to_come_though_the_nodes_clocks_leap() {
-    seed_may_fail_with(&["it names a time that has not come"], Faults::WitnessedLeaps, 83);
+fn no_cut_names_a_time_to_come_though_the_nodes_clocks_leap() {
+    seeded::run(Faults::WitnessedLeaps, 83, 0).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 /// Bug 2503.
