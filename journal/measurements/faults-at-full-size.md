@@ -78,3 +78,21 @@ The same `zone-out`, in format 7, now that the drill's `reboot` closes no socket
 - **The first run collapsed at second 16, before any fault, and never recovered.** Its generator lagged by 31 s at the median, and the nodes used less CPU than in the others. So a starved host still brings a collapse (bug 716), which may be the drill's own.
 - **The longest waits** of 7 s are not traced. The longest gap of any shard was 104 and 179 ms, so they are probably callers at the silent zone's nodes.
 - **Every second's p99 is about 130,** with no fault. That is [the look for each hold](../bugs/1321-a-large-clusters-last-holds-are-late.md).
+
+### Whose are the 7 s?
+
+**The question** needs 32 idle cores. The drill's plain callers give up after 1, 2 and 4 s, which makes 7. If those waits are three silent nodes in turn, callers that route as the packages do will not have them.
+
+These are single runs of `9d20bb0e` on another virtual machine of 32 cores, whose host was busy.
+
+| callers | `--scale` | host | verdict | commit p50, p99 | longest gap | longest wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--routed` | 1 | 574 | **failed**: it fell behind at second 24, before any fault | 15,655, 56,754 | 37 | 98,673 |
+| `--routed` | 0.4 | 165 | passed | 9, 217 | 91 | 1,169 |
+| plain | 0.4 | 594 | **failed**: 687 late writes | 16, 186 | 85 | 3,249 |
+
+**They are the plain callers' own timeouts.** In 15 of the 20 seconds without the zone, the longest wait was 1,019 to 1,037 ms, and in two others 3,035 and 3,049: one timeout, or two. A call that waits for its credit allows 2 s at first, so one silent node already makes it late.
+A machine without power sends nothing, so no change to the nodes can shorten that. The packages leave a silent node after 150 ms, and the routed callers had no such waits.
+The scenario and its plain callers are unchanged, and still fail.
+
+In the first run the generator lagged by 13 s at the median, which is five sixths of the median wait. So that collapse too is mostly the drill's own.
