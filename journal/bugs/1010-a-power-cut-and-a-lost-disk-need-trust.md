@@ -20,7 +20,7 @@ To tell them apart, an overruling would have to be recorded outside its own repl
 
 ## With scribes
 
-**Fixed for a shard that has scribes,** from format 7 on, also if the machine never returns. After 10 s the other two elect with all three scribes and the archive. An overruled leader now needs two scribes, so that those know of its payments.
-[The decision](../decisions/sound-majorities.md) has the rules that the model refuted, and the price. Without scribes the two histories above still stand.
+**Fixed for a shard that has scribes,** from format 7 on, also if the machine never returns. After 10 s the other two elect with all three scribes and the archive. An overruled leader then needed two scribes, so that those knew of its payments.
+[The decision](../decisions/sound-majorities.md) has the rules that the model refuted, and the price. **Since [bug 2420's fix](2420-a-restored-machine-undoes-an-overruled-payment.md) the second history above is beyond the fault model,** since B's disk must be given up. So this is no proof any more, and [a fix is left to try](../decisions/overruling.md).
 
-**Tests.** `power_cuts::a_shard_with_scribes_serves_*`, `so_it_does_if_that_disk_was_in_a_crew` and `an_overruled_leader_needs_two_scribes_*` failed without it. In a drill of six nodes with one disk wiped, the shards served 11 s after the machines.
+**Tests.** `power_cuts::a_shard_with_scribes_serves_*`, `so_it_does_if_that_disk_was_in_a_crew` and `an_overruled_leader_needs_every_scribe_*` failed without it. In a drill of six nodes with one disk wiped, the shards served 11 s after the machines.

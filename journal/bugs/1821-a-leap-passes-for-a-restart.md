@@ -25,7 +25,7 @@ A first version read it at every start. That one more event dealt runs without a
 
 **Its cost.** One read of the fence after a restart. A starved node whose check takes over 500 ms after a stall writes a note, and if it is down after an outage within the minute, holds are late by its stalls.
 
-**What stays open.** A watcher may die before its note is stored. The fix first put that in case 6 of the fault model, which would have narrowed it, so it is a known issue instead. No fix is left for that. Until n1 has told anybody, n2 and n3 see just what they would after a true outage in which n1 died, and there they owe the hold's end. A note that is written at once would only shorten the window, at a write for every stall.
+**What stays open.** A watcher may die before its note is stored. The fix first put that in case 6 of the fault model, which would have narrowed it, so it is a known issue instead. No fix closes that window, though one could shorten it. Until n1 has told anybody, n2 and n3 see just what they would after a true outage in which n1 died, and there they owe the hold's end. A note that is written at once would only shorten the window, at a write for every stall.
 [Three other gaps](2330-two-watchers-of-two-leaps.md) have been closed.
 
 **On real processes,** among four nodes, a hold of 40 s lasted 20.5 s on `0765af22` after a leap of 20, and 40.5 s with the fix.

@@ -20,6 +20,6 @@ Then 3 of 64 showed a fourth: n3 started late, and n1 and n2 recorded it as out 
 
 About 200 runs of a script with simultaneous kills, on an optimised program, had no stop.
 
-**Fix.** The test stops all three before it kills any, and waits until a restarted node has caught up and counts again before it kills the next. It has its first form again, with no wait for a leader, but starts n1 only once n2 is dead. So n2 always dies before the first election. [The change is recorded](../verification/test-changes.md#nodes-that-do-not-share-the-archive).
+**Fix.** The test stops all three before it kills any, and waits until a restarted node has caught up and counts again before it kills the next. It starts n1 only once n2 is dead, so n2 no longer dies during the first election. Only the script's 200 runs tried that. This last form passed 72 of 72 runs on busy cores. [The change is recorded](../verification/test-changes.md#nodes-that-do-not-share-the-archive).
 
 `rebuild::a_rebuild_under_load_*` had also failed once on overloaded cores, and its output was not kept. It passed 24 runs on five busy cores, so its cause is unknown. It too kills two nodes in turn, and would fail if its survivor were recorded as out in between.

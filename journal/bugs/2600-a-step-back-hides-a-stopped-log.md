@@ -1,6 +1,6 @@
 # 2600, 2661 and the rest of 2377. A step back of all clocks hid a standby's gap
 
-**Found by** independent testing of the standby, which left both as leads. **Fixed.**
+**Found by** independent testing of the standby, which left both as leads. **Fixed,** but for the seconds after a restart.
 
 **How they showed.** `promote` went ahead without `--despite-gap`, though the primary had served for over 20 s beyond the cut. The time that it named was right.
 
@@ -30,7 +30,7 @@
 
 **Cost.** The standby reads one more object at each place. A node with no cover reads two and writes one every 5 s, and no lease waits for that. The objects are JSON, so there is no new format. With right clocks no count exceeds the dates.
 
-**What is left,** by reading. A node of 0.3.0 counts nothing. Nor has a node that has just started, so for 15 s a step of about the gap's own length can hide under 16 waybills, if that node signs last.
+**What is left,** by reading. A node of 0.3.0 counts nothing. Nor has a node that has just started, so for 15 s a step of about the gap's own length can hide under 16 waybills, if that node signs last. `known_bug_2600_*` shows that.
 
 ## 2661. A node that took charge made an old cut new
 

@@ -75,3 +75,5 @@ And `a_consumer_from_now_rewinds_no_further_than_its_start_after_a_minoritys_tai
 
 **No cursor mends it whole.** Say that the archive is away, and each of 16,384 shards has a survivor with one event in its tail. Any subset of those was overwritten before a consumer began, and the rest were committed. The survivors and the archive are the same for every subset, and the consumer is owed just that subset.
 So its cursor needs 16,384 bits, and 2,000 printable characters hold under 13,200. A cursor with terms would mend small clusters, and has not been built.
+
+**A second reading** upheld that count, but only for a `now` that never waits. One with terms, which awaits the archive only if they do not fit, would be exact. So what is left is a price, and no proof.

@@ -2551,14 +2551,14 @@ Its old form is the known bug's test again, and either result passes, since it i
 ## Nodes that do not share the archive
 
 `nodes_that_do_not_share_the_archive_*` made two outages in turn by accident, in four places ([bug 2504](../bugs/2504-two-of-three-elect-nobody-after-a-restart.md)). Its easier form is gone. It again kills n2 before the first election, and has every assertion.
-It now starts n1 only after that kill, pauses all nodes before the first kills, and waits before each later one until the restarted node has caught up and counts again. No second reader has checked this.
+It now starts n1 only after that kill, pauses all nodes before the first kills, and waits before each later one until the restarted node has caught up and counts again.
 
 ## Overruling
 
 Since [bug 2420](../bugs/2420-a-restored-machine-undoes-an-overruled-payment.md) an overruling needs `--lost` for a voter that is away. So the simulator's `waive`, and a script's `trust without_archive=true`, first give up the disks that the leader misses. That keeps those tests on their paths.
 On real processes, `rollback::old_folders_whose_log_ends_*` give `--lost` in their set-up, and take that disk back.
 `an_overruled_leader_needs_two_scribes_*` now asks for three. `known_bug_2420_*` is an ordinary test, under 20 seeds. `rebuild::*` on real processes reads a refusal from either stream, since a command that overrules nothing now fails.
-`no_more_waits_can_be_ended` in the model has lost three rules that only the old overruling refuted. No second reader has checked this.
+`no_more_waits_can_be_ended` in the model has lost three rules that only the old overruling refuted.
 
 ## With the fixes of bugs 2171 and 2059
 
@@ -2568,11 +2568,11 @@ On real processes, `rollback::old_folders_whose_log_ends_*` give `--lost` in the
 ## A click on a page that moves
 
 `dashboard::an_admin_splits_*` failed once on overloaded cores, in its wait for the question that "Drain" asks. The page then had three findings above the button, which come and go with each status. The driver aims at a point and clicks later, so the likely cause is a click beside the button.
-`Browser::click` still clicks with the mouse. It now swallows a click that hits anything else, and aims again. No assertion or limit has changed. No second reader has checked this.
+`Browser::click` still clicks with the mouse. It now swallows a click that hits anything else, and aims again. No assertion or limit has changed.
 
 ## With the stricter judges
 
-No second reader has checked these yet. [Bug 396](../bugs/396-checks-ask-less-than-the-promises.md) has the simulator's and the drill's judges that became stricter.
+ [Bug 396](../bugs/396-checks-ask-less-than-the-promises.md) has the simulator's and the drill's judges that became stricter.
 
 | test | change | why |
 | --- | --- | --- |
@@ -2591,4 +2591,52 @@ No second reader has checked these yet. [Bug 396](../bugs/396-checks-ask-less-th
 ## An old folder and a node that missed a revocation
 
 `revocation::an_old_folder_and_a_node_*` failed 8 times in 80 on overloaded cores, while it set its scene. It stops n3 to copy its folder, starts it, and kills n2. If the copy was slow, n3 had been recorded as out and not yet taken back, so the shard waited for n2. Status said so. That is the fault model's "two outages in turn", which this test is not about.
-It now waits until n3 has been taken back. No assertion or limit has changed. No second reader has checked this.
+It now waits until n3 has been taken back. No assertion or limit has changed.
+
+## A second reading, from `769a9a4b` to `5d5d92e6`
+
+A second reader, who wrote none of them, compared these changes with the code, and ran nothing. It covers every section from "Nodes that do not share the archive" on. No change hides a wrong answer.
+
+| change | verdict |
+| --- | --- |
+| `nodes_that_do_not_share_the_archive_*` | It asserts as much, but is **narrower:** n2 can no longer die during the first election. Its other waits rule out only two outages in turn, which `0765af22` excluded too. Logs show that cause in 9 of the first 11 hangs, and the other two are inferred. |
+| The tests of overruling | Looser, and justified: they demanded the commits of bug 2420. Their rules of safety are unchanged. The simulator gives up disks whose nodes still run, which the command does not. |
+| The simulator's `waive` | **Looser:** it repeats a refused command once. The second answer is judged as before. |
+| `no_more_waits_can_be_ended` | Looser, and justified. But two of its three lost rules were the proof that bug 1010 has no fix. |
+| The test of bug 2420 | Stricter. It no longer demands the payment that the fix refuses. |
+| The tests of 2171 and 2059, and the judges of bug 396 | Stricter. |
+| The click, and the wait before a revocation | As strict. |
+| The calm | Looser, and justified. The extra time goes to any new work, and not only to that call's. |
+| The outside judge of statements | Looser, and wider than its row says: one slow first page excuses every first page of that account. |
+| The outside judges of versions | Looser, and justified. They take any jump after a restore for a leap, however small. |
+| The other changes of the outside check | As their rows say. |
+
+These were not listed until now:
+
+| change | verdict |
+| --- | --- |
+| The former known bugs 1850 and 2641 | Stricter. They are unchanged, and must now pass. |
+| The test of bug 2661 | Stricter. It had demanded the age of zero that hid a gap. |
+| The former known bug 2503 | Stricter, for the same reason. But readings have grown, so its seed may have taken another course, and only the seed tests the caller of `latest_date`. |
+| `a_sign_from_a_clock_that_was_ahead_*` (2376) | **Looser:** it no longer compared the cover's waybill. It compares that again. |
+| The first test of bug 1952 | As strict. It shares its steps with two new ones. |
+| The test of bug 2500, and `a-joiner-leaves-no-note` | **Removed** with their code. `founder-grows-without-its-claim` and the model have the rule that replaced it. |
+| The simulator's claim of a founding | **Looser:** a sound store answers it at once, so no fault falls within it. The old note took time. |
+| The model | Stricter: it has reboots, and more harm. Its rule for stranded voters now counts a newcomer, which is looser, and follows bug 2580. Its walks are dealt afresh. |
+| `notes-are-read-once` | It names a new story, since the old one passed with that bug. |
+| `captures-go-by-the-count`, `unvouched-majority`, `founder-ignores-joiners`, `overruled-leader-ignores-scribes` | They follow their lines. The first now keeps the new wait of bug 1850, so only a run can show that it is still caught. |
+| The unit tests' joining, shared helpers, the chart's rehearsal and the rolling upgrade | As strict, or stricter. |
+
+### The arguments and the last fixes
+
+| subject | verdict |
+| --- | --- |
+| 636 | **Not a proof,** but an attempt has failed. The count holds only for a `now` that never waits. One with terms, which awaits the archive if they do not fit, would be exact. |
+| 17 | No proof and no attempt, as its file says. It is beyond the fault model. |
+| Case 5 | Upheld while the store is away. Otherwise it is a price, and two attempts have lost. |
+| The rest of 1821 | Upheld for a watcher that dies or is cut off before any write can land. The first 500 ms are still a choice. |
+| 1010 | **Its proof has fallen,** since an overruling no longer lets two of three pay while the third's disk is kept. |
+| The fix of 2661 | Safe, since it only raises an age, or tells none. One restarted voter undid its first form, which has been mended. What is left is a known issue. |
+| The fix of 2662 | Upheld. It ends the wait only where the node's wall clock gives the date, and a gap hides nothing from that. |
+| The fix of 2680 | Upheld. Each commit meets either the archive's rule or the overruling's, and the model allows both at once. |
+| The fixes of 2581, 2641 and 2681 | No harm was found in them. That of 2681 has no test. |

@@ -38,7 +38,7 @@ impl World {
     ///
     /// Shards that have gone cold merge by themselves meanwhile, one level after another. Work that appears after such
     /// a merge began is timed from there. No merge gives more time to work that was left before it. The same goes for the
-    /// work of a call that has rightly [waited for a hold](World::may_await_hold).
+    /// work of a call that has rightly waited for a hold.
     pub fn settle(&mut self) -> Result<(), Failure> {
         self.heal_all()?;
         let (start, mut operator_due) = (self.now(), self.now() + OPERATOR_WAITS);

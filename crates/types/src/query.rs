@@ -34,8 +34,8 @@ pub enum QueryResult {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    /// By falling sequence number. A page of over 63 may be short even when more follow, but never empty.
-    /// If the period leaves entries out, any page may be short or empty.
+    /// By falling sequence number. A page may be short even when more follow.
+    /// It is then empty only if the period leaves entries out.
     pub entries: Vec<Record>,
     pub next: Option<Bookmark>,
 }

@@ -295,7 +295,8 @@ fn a_sign_from_a_clock_that_was_ahead_is_replaced_once_that_is_mended() {
             lookout.leave_sign(SignOfLife { at: Timestamp(at), cover, secrets: None }, Format::V7).await.unwrap();
             sleep(Duration::from_secs(5)).await;
             let sign = lookout.fence().unwrap().sign_of_life().await.unwrap();
-            assert_eq!((sign.at, sign.cover.map(|it| it.until)), (Timestamp(at), cover.map(|it| it.until)));
+            let told = |cover: Option<LogCover>| cover.map(|it| (it.next_waybill, it.until));
+            assert_eq!((sign.at, told(sign.cover)), (Timestamp(at), told(cover)));
         }
     });
 }
@@ -352,6 +353,14 @@ fn a_log_that_has_stopped_is_a_gap_though_all_clocks_step_back() {
         assert!(has_gap_after((1..=2).map(idle).chain((3..=6).map(|it| sign(it, None, false)))), "{step} s, idle");
         assert!(!has_gap_after((1..=6).map(|it| sign(it, None, false)).chain((7..=8).map(idle))), "{step} s, mended");
     }
+}
+
+/// Its node has just started, and the step is as long as the gap.
+#[test]
+#[should_panic(expected = "the gap is hidden")]
+fn known_bug_2600_a_gap_is_seen_though_a_node_restarts_after_a_step_back() {
+    let signs = (1..=6).map(|it| (NOON + 5 * it - 30, Some(10 + it), it == 6));
+    assert!(has_gap_after(signs), "the gap is hidden");
 }
 
 /// A node's first look takes three requests in turn, and is given up after the time of two.
