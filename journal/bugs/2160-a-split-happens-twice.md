@@ -8,7 +8,8 @@
 
 **Fix.** A new group's leader asks the giver's, through that one's log, whether the split is still unsealed, before it takes its first parcel (`handoff/birthright.rs`). **The question is new in format 7,** so the gap stays open until the upgrade.
 
-**Test.** `restored_memory::nor_do_all_three_*`, which failed under 20 seeds of 20.
+**Test.** `restored_memory::nor_do_all_three_*`, which failed under 20 seeds of 20. `known_bug_2160_*` is the same story in format 6, and is expected to fail.
+There the revived group answers a read with an old balance, if it cannot reach the archive. If it can, its comparison stops it.
 
 **Cost.** One call and one entry of the giver's, while that packs its first parcel. The seal is no longer.
 

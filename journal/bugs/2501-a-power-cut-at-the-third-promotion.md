@@ -9,6 +9,6 @@
 **Fix.** The candidate also asks the voter that its log adds, and the election is unanimous once that one has agreed too. It then follows the winner, as any rebooted voter does. The model has the rule.
 A joint roster for that step would have done as well, but would have changed the course of every seed.
 
-**Test.** `founding::nor_does_a_roster_whose_last_voter_is_being_promoted` cuts the power at 14 moments, with three replicas and with five.
+**Test.** `founding::nor_does_a_roster_whose_last_voter_is_being_promoted` cuts the power at 14 moments, with three replicas and with five. It was seen to fail once the candidate no longer asked that voter.
 
 **Cost.** One more ballot in such an election.

@@ -12,7 +12,7 @@ Long afterwards n2 and n3 return. With an old copy of n1, or with `trust --witho
 **What lost,** on paper. To record before it leads would shut out every leader for good, if the lost voters returned in that moment and overwrote the entry.
 To record only before it serves would leave a gap: if it crashes after that commit, it and n4 win an ordinary election.
 
-**Test.** `lost_members::a_survivor_whose_log_already_ends_*`.
+**Test.** `lost_members::a_survivor_whose_log_already_ends_*`, which was seen to fail without the fix.
 
 **A lead.** A winner that bypasses a crew on `trust --lost` can also commit an inherited end of a joint roster before its record is made. It makes the record straight afterwards, so that takes a crash too. It was not tried.
 

@@ -9,6 +9,6 @@ That did no harm while an overruling allowed all that the archive does.
 
 **Fix.** It commits whatever either of them allows.
 
-**Test.** `reverted_machines::an_overruled_shard_that_has_lost_a_voter_*`.
+**Test.** `reverted_machines::an_overruled_shard_that_has_lost_a_voter_*`, which was seen to fail without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A leader on a waiver is blocked whenever its commits stall.
 
-**Test.** It has none in the repository. Only the case that found it has been run again.
+**Test.** `reverted_machines::an_overruled_shard_takes_back_a_rebooted_voter_*`. Without the fix it failed under the 3 seeds of 20 that meet that moment.
 
 **Cost.** None.

@@ -2,6 +2,8 @@
 
 **Moved to [the fault model](../../docs/concepts/fault-model.md#what-no-design-can-cover),** since no node can tell it from a run without the fault. Its expected failures now [assert the most that is possible](../verification/test-changes-format-6/time.md).
 
+**Test of what is open.** `known_bug_342_*` is expected to fail.
+
 The rest is as it stood before.
 
 **Found by** an independent reading of the known limits, on real processes.

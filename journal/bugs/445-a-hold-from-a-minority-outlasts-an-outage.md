@@ -2,6 +2,8 @@
 
 **Fixed in format 6** by [logged time](../decisions/logged-time.md) for a restart, and for a reboot once most nodes are back. The test is now an ordinary one. A reboot of the minority alone is in the fault model.
 
+**Test of what is open.** `known_bug_445_*` is expected to fail. It plays the reboot of the minority alone.
+
 The rest is as it stood before.
 
 **Found by** the author of the fix of bug 260, of which it is the rest.

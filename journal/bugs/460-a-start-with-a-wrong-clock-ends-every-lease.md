@@ -2,6 +2,8 @@
 
 **Moved to [the fault model](../../docs/concepts/fault-model.md#what-no-design-can-cover),** since no node can tell it from a run without the fault. Its expected failures now [assert the most that is possible](../verification/test-changes-format-6/time.md).
 
+**Test of what is open.** `known_bug_460_*` is expected to fail. It plays the reboot.
+
 The rest is as it stood before.
 
 **Found by** the author of the fix of bug 447, whose price it is. `158f405f` has it too.

@@ -2,6 +2,8 @@
 
 **Moved to [the fault model](../../docs/concepts/fault-model.md#what-no-design-can-cover),** since no node can tell it from a run without the fault. Its expected failures now [assert the most that is possible](../verification/test-changes-format-6/time.md).
 
+**Test of what is open.** `known_bug_55_*` is expected to fail. Three nodes of seven return from a power cut, and a payment waits for an overdue hold.
+
 The rest is as it stood before.
 
 **Found by** the simulator's seeds.

@@ -2,6 +2,8 @@
 
 **Reads are fixed.** One that has waited 600 ms for a date gets an entry with none. Its test is now an ordinary one. The wait of payments is in the fault model.
 
+**Test of what is open.** `known_bug_822_*` is expected to fail. It plays the wait of a payment after a pause.
+
 The rest is as it stood before.
 
 **Open in part:** payments and reads still wait beside a store that hangs.

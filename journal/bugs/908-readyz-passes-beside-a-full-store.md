@@ -21,4 +21,4 @@ and a versioned bucket keeps a version and a marker for each trial until a lifec
 
 **Test.** `readyz_fails_while_the_store_refuses_any_request_that_a_log_mark_takes` failed on `7e23de0a`.
 
-**What remains.** The word is up to 3 s old, as the deploy guide says. No check reads each group's own newest mark, so damage to one shows only at that group's next election or outage.
+**What remains.** The word is up to 3 s old, as the deploy guide says. No check reads each group's own newest mark, so damage to one shows only at that group's next election or outage. `known_bug_908_*` shows that, and is expected to fail.

@@ -8,7 +8,12 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use sim::{Damage, Fault, Party, Shape, World};
 use wire::Formats;
 
-use crate::fixtures::both_formats;
+use crate::{
+    archive_access::leader,
+    fixtures::both_formats,
+    forks::isolate,
+    reverted_machines::{self, crash, pays},
+};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -173,5 +178,26 @@ fn every_census_of_seven_replicas_passes_though_some_are_distant() {
         world.run_for(5 * SECOND).unwrap();
         let failed = Vec::from_iter((0..90).filter(|turn| !is_whole(&mut world, turn % 9)));
         assert!(failed.is_empty(), "with a delay of {delay_ms} ms, these failed: {failed:?}");
+    }
+}
+
+/// No check reads a shard's own newest mark. The followers restart first, and so forget what they were told of it.
+#[test]
+#[should_panic(expected = "a census has passed, and the next machine has stopped the shard")]
+fn known_bug_908_any_machine_may_be_taken_after_a_census_though_a_mark_is_damaged() {
+    let (mut world, [.., laggard]) = reverted_machines::cluster(0);
+    let lag = isolate(&mut world, laggard);
+    assert!(pays(&mut world).unwrap());
+    world.heal(lag).and_then(|()| world.run_for(5 * SECOND)).unwrap();
+    let first = leader(&world);
+    for node in (0..3).filter(|&node| node != first) {
+        crash(&mut world, node).and_then(|it| world.heal(it)).and_then(|()| world.run_for(5 * SECOND)).unwrap();
+    }
+    assert!(is_whole(&mut world, first));
+    world.damage_log_marks();
+    world.run_for(10 * SECOND).unwrap();
+    if is_whole(&mut world, first) {
+        crash(&mut world, first).unwrap();
+        assert!(pays(&mut world).unwrap(), "a census has passed, and the next machine has stopped the shard");
     }
 }

@@ -423,6 +423,29 @@ fn a_node_that_starts_with_its_clock_ahead_stops_the_cluster_only_while_the_fenc
     }
 }
 
+/// While the fence is away, the clock of n2 steps an hour ahead, during its `absence` if it has one. Most of the lease is left.
+fn assert_one_clock_stops_nothing(absence: Option<Fault>) {
+    let mut world = cluster();
+    world.inject(cut(Parties::NODES)).unwrap();
+    assert!(pays_within(SECOND, &mut world), "the fence's outage alone has stopped the cluster");
+    let absence = absence.map(|it| world.inject(it).unwrap());
+    world.inject(Fault::Clock { node: 2, skew_ms: 3_600_000, rate: 100 }).unwrap();
+    absence.into_iter().try_for_each(|it| world.heal(it)).and_then(|()| world.run_for(SECOND)).unwrap();
+    assert!(pays_within(3 * SECOND, &mut world), "one clock has stopped the cluster");
+}
+
+#[test]
+#[should_panic(expected = "one clock has stopped the cluster")]
+fn known_bug_342_one_clock_that_steps_ahead_stops_nothing_while_the_fence_is_away() {
+    assert_one_clock_stops_nothing(None);
+}
+
+#[test]
+#[should_panic(expected = "one clock has stopped the cluster")]
+fn known_bug_460_nor_does_a_machine_that_boots_with_its_clock_ahead() {
+    assert_one_clock_stops_nothing(Some(Fault::Crash { node: 2, loses_power: true, damage: None }));
+}
+
 /// To the nodes, that is just like a run in which no time has passed.
 #[test]
 fn a_quorum_that_was_frozen_with_all_its_clocks_serves_no_longer_than_its_lease_had_left() {

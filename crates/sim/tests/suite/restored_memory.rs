@@ -5,10 +5,10 @@ use std::time::Duration;
 use client::Ask;
 use ledger::{AccountId, Prefix};
 use sim::{Failure, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Intent, Note, Role, Stage};
+use wire::{Format, Formats, Intent, Note, Role, Stage};
 
 use crate::{
-    archive_access::{leader, open_account},
+    archive_access::{cut, leader, open_account},
     fixtures::trace_level,
     forks::{isolate, pays_within},
     reverted_machines::{assert_spends_once, crash, pays},
@@ -57,7 +57,7 @@ fn confine_callers(world: &mut World, nodes: &[usize]) -> Result<[FaultId; 2], F
 /// The sleeper, which is the first of the spares, wakes among the others. They were idle when they were saved, and its shard has long
 /// gone on elsewhere. The `faults` end then.
 fn wake_among_restored(mut world: World, seed: u64, spares: &[usize], faults: &[FaultId]) -> Result<World, Failure> {
-    await_idle(&mut world, &spares[1..]).and_then(|()| restore(&mut world, seed, &spares[1..]))?;
+    await_idle(&mut world, &spares[1..]).and_then(|()| restore(&mut world, || cluster(6, seed), &spares[1..]))?;
     faults.iter().try_for_each(|&fault| world.heal(fault))?;
     let cuts = confine_callers(&mut world, spares)?;
     world.run_for(3 * SECOND)?;
@@ -67,11 +67,9 @@ fn wake_among_restored(mut world: World, seed: u64, spares: &[usize], faults: &[
     await_idle(&mut world, spares).map(|()| world)
 }
 
-/// To the beginning of a cluster of six.
-fn restore(world: &mut World, seed: u64, nodes: &[usize]) -> Result<(), Failure> {
-    nodes
-        .iter()
-        .try_for_each(|&node| world.revert_machine(node, cluster(6, seed)?).map(|()| world.allow_for_revert(node)))
+/// To the beginning of their cluster.
+fn restore(world: &mut World, start: impl Fn() -> Result<World, Failure>, nodes: &[usize]) -> Result<(), Failure> {
+    nodes.iter().try_for_each(|&node| world.revert_machine(node, start()?).map(|()| world.allow_for_revert(node)))
 }
 
 /// Bug 2000.
@@ -134,20 +132,46 @@ fn nor_do_they_if_the_split_invites_them_again() {
 }
 
 /// Bug 2160. Every first member goes back to before the split, and hears all of it again.
-#[test]
-fn nor_do_all_three_if_the_whole_split_is_repeated() {
+fn assert_a_repeated_split_revives_nothing(formats: Formats, is_archive_away: bool) {
     assert_spends_once(|seed| {
-        let mut world = cluster(6, seed)?;
+        let start = || World::of_build(formats, Shape::plain(6), seed, trace_level()).map(open_account);
+        let mut world = start()?;
         let spares = holders_and_spares(&world).1;
         let (upper, faults) = split_with_echo(&mut world, &spares, Stage::Activated)?;
         assert!(pays(&mut world)?);
         world.ask(0, Ask::Merge(upper)).and_then(|_| await_idle(&mut world, &spares))?;
-        restore(&mut world, seed, &spares)?;
+        restore(&mut world, start, &spares)?;
+        if is_archive_away {
+            // The judges would end the run before a caller could be answered.
+            world.allow_forks();
+            world.inject(cut(parties(&spares)))?;
+        }
         faults.into_iter().try_for_each(|fault| world.heal(fault))?;
         confine_callers(&mut world, &spares).and_then(|_| world.run_for(SECOND))?;
         assert!(!pays(&mut world)?, "a group that has ended has paid");
+        let read = world.ask(0, Ask::Read(AccountId::reserve("PNY".parse().unwrap())))?;
+        world.run_for(5 * SECOND)?;
+        let reply = &world.calls()[read].reply;
+        assert!(
+            !matches!(reply, Some((_, client::Reply::Read(Ok(_))))),
+            "a group that has ended has answered {reply:?}"
+        );
         Ok(world)
     });
+}
+
+#[test]
+fn nor_do_all_three_if_the_whole_split_is_repeated() {
+    for is_archive_away in [false, true] {
+        assert_a_repeated_split_revives_nothing(Formats::OF_THIS_BUILD, is_archive_away);
+    }
+}
+
+/// Format 6 has no way to ask the giver whether its split is still under way. Only the archive would then stop the revived group.
+#[test]
+#[should_panic(expected = "a group that has ended has answered")]
+fn known_bug_2160_nor_do_they_before_the_upgrade() {
+    assert_a_repeated_split_revives_nothing(Formats { newest: Format::V6, ..Formats::OF_THIS_BUILD }, true);
 }
 
 /// Two of the three holders are down, and so is the only spare. The survivor has been asked to rebuild for so long.

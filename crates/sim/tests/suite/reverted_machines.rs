@@ -425,6 +425,25 @@ fn an_overruled_shard_that_has_lost_a_voter_serves_again_once_the_archive_is_bac
     });
 }
 
+/// Bug 2681. The archive is back for a moment. The leader reads its log mark and makes its comparison once a second each, so under some
+/// seeds it gets only the first, and then has nothing more to ask for.
+#[test]
+fn an_overruled_shard_takes_back_a_rebooted_voter_after_a_glimpse_of_the_archive() {
+    assert_spends_once(|seed| {
+        let mut world = cluster(seed).0;
+        let outage = reboot_all(&mut world)?;
+        overrule(&mut world)?;
+        assert!(pays(&mut world)?, "an overruled shard does not serve");
+        world.run_for(3 * SECOND + seed as u32 / 2 * 100 * MS).and_then(|()| world.heal(outage))?;
+        world.run_for(100 * MS).and_then(|()| world.inject(cut(Parties::NODES))).and_then(|_| world.run_for(SECOND))?;
+        assert!(pays(&mut world)?, "with seed {seed} the shard does not serve after the glimpse");
+        let node = (leader(&world) + 1) % 3;
+        world.inject(Fault::Crash { node, loses_power: true, damage: None }).and_then(|it| world.heal(it))?;
+        assert!(pays(&mut world)?, "with seed {seed} all three replicas are up, and do not serve");
+        Ok(world)
+    });
+}
+
 /// Bug 610.
 #[test]
 fn a_laggard_that_is_still_overruled_waives_nothing() {

@@ -105,17 +105,42 @@ fn a_hold_from_just_before_a_restart_with_clocks_ahead_keeps_no_payment_waiting(
     restart_with_clocks_ahead(Duration::ZERO);
 }
 
-/// To those three, that is just like a short power cut after which their clocks and the store's are ahead.
-#[test]
-fn a_payment_waits_no_longer_than_a_hold_had_left_after_a_power_cut_that_most_nodes_do_not_outlast() {
+/// The machines that hold the shard are off for a minute.
+fn cut_the_holders_power(world: &mut World) {
+    let unplug = |node| Fault::Crash { node, loses_power: true, damage: None };
+    let outages = Vec::from_iter(holders(world).into_iter().map(|node| world.inject(unplug(node)).unwrap()));
+    world.run_for(60 * SECOND).unwrap();
+    outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+}
+
+fn assert_paid_after_a_power_cut_that_most_nodes_do_not_outlast(limit: Duration) {
     let mut world = cluster(0, 7);
     let hold = hold_all(&mut world, 30);
     destroy_most_nodes(&mut world);
-    let unplug = |node| Fault::Crash { node, loses_power: true, damage: None };
-    let outages = Vec::from_iter(holders(&world).into_iter().map(|node| world.inject(unplug(node)).unwrap()));
-    world.run_for(60 * SECOND).unwrap();
-    outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
-    assert_paid_within(&mut world, hold, 35 * SECOND);
+    cut_the_holders_power(&mut world);
+    assert_paid_within(&mut world, hold, limit);
+}
+
+/// To those three, that is just like a short power cut after which their clocks and the store's are ahead.
+#[test]
+fn a_payment_waits_no_longer_than_a_hold_had_left_after_a_power_cut_that_most_nodes_do_not_outlast() {
+    assert_paid_after_a_power_cut_that_most_nodes_do_not_outlast(35 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the payment waited for an overdue hold")]
+fn known_bug_55_a_hold_is_on_time_after_a_power_cut_that_most_nodes_do_not_outlast() {
+    assert_paid_after_a_power_cut_that_most_nodes_do_not_outlast(5 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the payment waited for an overdue hold")]
+fn known_bug_445_a_hold_that_was_opened_without_most_nodes_is_on_time_after_a_power_cut() {
+    let mut world = cluster(0, 7);
+    destroy_most_nodes(&mut world);
+    let hold = hold_all(&mut world, 30);
+    cut_the_holders_power(&mut world);
+    assert_paid_within(&mut world, hold, 5 * SECOND);
 }
 
 #[test]

@@ -158,6 +158,14 @@ fn payments_go_on_once_a_look_at_a_store_that_hangs_has_timed_out() {
 }
 
 #[test]
+#[should_panic(expected = "the payment waits for the store")]
+fn known_bug_822_payments_go_on_after_a_pause_of_every_node_beside_a_store_that_hangs() {
+    let mut world = pause_beside_a_store_that_hangs();
+    keep_paying(&mut world, 1, 3 * SECOND);
+    assert!(is_paid(&world, world.calls().len() - 1), "the payment waits for the store");
+}
+
+#[test]
 fn payments_go_on_as_soon_as_that_look_ends() {
     let mut world = cluster(0, 3);
     world.keep_fence_in_the_archive();
