@@ -2,7 +2,7 @@
 
 use disk::{Disk, Memory, Opened, Sizes};
 use ledger::Timestamp;
-use node::{ArchiveResult, ArchiveTask, ClientId, Config, Effect, Event, Lease, Limits, Node, Now};
+use node::{ArchiveResult, ArchiveTask, ClientId, Config, Effect, Event, Founding, Lease, Limits, Node, Now};
 use wire::{ClusterConfig, ClusterId, Op, Policy, Request};
 
 pub const MAX_DEPTH: u8 = 3;
@@ -90,6 +90,9 @@ impl Rig {
             }
             Effect::Archive(cluster, ArchiveTask::FindOwner) => {
                 node.handle(self.now, Event::Archive(ArchiveResult::Owner(Some(cluster))))
+            }
+            Effect::Archive(_, ArchiveTask::ClaimFounding(_)) => {
+                node.handle(self.now, Event::Archive(ArchiveResult::Founding(Some(Founding::Claimed))))
             }
             Effect::Archive(_, ArchiveTask::Check) => {
                 node.handle(self.now, Event::Archive(ArchiveResult::Checked(Ok(()))))
