@@ -1,4 +1,4 @@
-# 2564. A switch-over finished an upgrade that nobody had finished
+# 2564. A switch-over finishes an upgrade that nobody has finished (open)
 
 **Found by** independent testing of the guides.
 
@@ -6,8 +6,6 @@
 
 **Cause.** Every restore founds its cluster in the program's newest format.
 
-**Fix.** A promotion that has the primary's last cut keeps that cut's format. Any other still takes the newest, since it needs format 7 to hold back lost keys and to leap past lost versions. The guide to upgrades now says so.
+**What was tried.** In `9b927d3a`, a promotion that had the primary's last cut kept that cut's format. That caused [bug 2700](2700-the-release-grows-a-switch-overs-founder.md), which is worse, so it was undone. The guide to upgrades now says that the way back ends.
 
-**Test.** `a_switch_over_does_not_finish_an_upgrade`.
-
-**Cost.** None. The standby's machines must still support its program's newest format.
+**Test.** `known_bug_2564_*`.

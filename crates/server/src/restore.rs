@@ -165,12 +165,7 @@ impl Successor<'_> {
                     siblings.prepare(shard);
                 }
             };
-            // A switch-over loses nothing, and so needs nothing of a later format. It keeps the way back from an upgrade.
-            let mut config = config.clone();
-            if drained_link.is_some() && opening == Opening::ToAll {
-                config.formats.newest = manifest.format.max(config.formats.oldest);
-            }
-            let found = || startup::found_restored(disk, &config, cluster_config, &manifest, outlines, nodes, prepare);
+            let found = || startup::found_restored(disk, config, cluster_config, &manifest, outlines, nodes, prepare);
             self.folder.write_founding(cluster, found)
         };
         found_folder.await.with_context(|| succession.half_done()).map(|()| wait)

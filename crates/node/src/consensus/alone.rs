@@ -57,6 +57,11 @@ impl Consensus {
         self.since = env.now;
         self.retract_uncommitted();
         self.solitude = Solitude::Claimed;
+        self.note_inherited_change();
+    }
+
+    /// For a winner that goes on by an operator's word, before it commits anything.
+    pub(super) fn note_inherited_change(&mut self) {
         let next = self.last_roster();
         self.backing_mut().inherits_change =
             next.joint.is_none() && (self.roster.joint.is_some() || next.voters != self.roster.voters);
@@ -67,6 +72,11 @@ impl Consensus {
     pub fn unrecorded_first_entry(&self) -> Option<Tip> {
         let backing = self.backing().filter(|it| it.inherits_change)?;
         (backing.archive.acknowledged() > backing.won_with.index).then(|| self.tip_at(backing.won_with.index + 1))
+    }
+
+    /// Whether that entry waits for its mark. It needs one even if a crew could commit it.
+    pub fn awaits_mark_of_first_entry(&self) -> bool {
+        self.backing().is_some_and(|it| it.inherits_change && self.last_offerable() > it.won_with.index)
     }
 
     pub fn note_record_of_first_entry(&mut self) {

@@ -240,7 +240,7 @@ pub(super) struct Backing {
     pub term: u64,
     pub duty: Duty,
     pub bypass: Bypass,
-    /// Whether it leads alone, and has won with a change of voters in its log that the fence has yet to record.
+    /// Whether it leads alone or bypasses its scribes, and has won with a change of voters in its log that the fence has yet to record.
     pub inherits_change: bool,
     /// The voters whose nodes have refused it since they last spoke, and those of them that an operator lets it do without.
     pub refusers: Vec<ReplicaId>,

@@ -1033,10 +1033,10 @@ fn no_switch_over_begins_while_a_machine_has_the_previous_program() {
     assert_fails(&region.run(&["switch"]), "nothing has been changed");
 }
 
-/// Bug 2564.
 #[test]
 #[ignore = "long"]
-fn a_switch_over_does_not_finish_an_upgrade() {
+#[should_panic(expected = "the way back is gone")]
+fn known_bug_2564_a_switch_over_does_not_finish_an_upgrade() {
     let previous = format!("--formats={0}-{0}", wire::Formats::OF_THIS_BUILD.oldest);
     let mut bench = Bench::start_founded_with(1, &format!("{previous} --lease=3s"));
     protect(&archive(&bench));
@@ -1047,7 +1047,8 @@ fn a_switch_over_does_not_finish_an_upgrade() {
     region.swap(&mut bench);
     bench.pay(1);
     let format = || bench.runtime.block_on(bench.client.status(None)).unwrap().format;
-    assert_eq!((format(), bench.balance()), (wire::Formats::OF_THIS_BUILD.oldest, 4));
+    assert_eq!(bench.balance(), 4);
+    assert_eq!(format(), wire::Formats::OF_THIS_BUILD.oldest, "the way back is gone");
     said(bench.run(["upgrade", "--timeout=60s"]));
     assert_eq!(format(), wire::Formats::OF_THIS_BUILD.newest);
 }

@@ -278,7 +278,7 @@ fn after_a_zone_has_gone_back_twice_a_shard_serves_by_itself_or_lacks_a_replica_
     assert!(failed.is_empty(), "it failed under the seeds {failed:?}");
 }
 
-fn run_until(world: &mut World, is_done: impl Fn(&World) -> bool) {
+pub fn run_until(world: &mut World, is_done: impl Fn(&World) -> bool) {
     let deadline = world.now() + 20 * SECOND;
     while !is_done(world) {
         assert!(world.step(deadline).unwrap(), "the move does not go on");

@@ -14,6 +14,7 @@ use crate::{
     archive_access::{cut, leader, open_account, pay},
     crews::{is_ready, pay_for, records},
     forks::{isolate, pays_within},
+    lost_members::run_until,
     placement::{Cluster, shape},
     reverted_machines::{assert_spends_once, crash, has_spent_twice, pays},
 };
@@ -426,6 +427,27 @@ fn or_for_an_operator() {
         assert!(pays_within(5 * SECOND, &mut world), "with seed {seed} the shard does not serve again");
         world.run_for(5 * SECOND)?;
         assert_eq!(scribes_at(&world, nodes[0]), [], "with seed {seed}");
+        Ok(world)
+    });
+}
+
+/// Bug 2701. The scribes and the drained voter fail in a joint roster. The winner's first commit ends that, and leaves no voter lost.
+#[test]
+fn a_winner_that_bypasses_its_scribes_is_recorded_though_it_inherits_the_end_of_a_move() {
+    assert_spends_once(|seed| {
+        let (mut world, [first, other, drained], _) = cluster_of(Shape::plain(9), seed)?;
+        world.ask(0, Ask::Assign(Party::Node(drained).addr(), Intent::Drain))?;
+        run_until(&mut world, |world| world.replicas(first)[0].roster.joint.is_some());
+        let scribes = scribes_at(&world, first).into_iter().filter(|&node| world.replicas(node).is_empty());
+        for node in Vec::from_iter(scribes.chain([drained])) {
+            crash(&mut world, node)?;
+        }
+        world.run_for(4 * SECOND)?;
+        for node in [first, other] {
+            world.ask(0, world.trust(node, Prefix::ROOT, false))?;
+        }
+        assert!(pays_within(10 * SECOND, &mut world), "with seed {seed} the shard does not serve again");
+        assert_eq!(world.recorded_rebuilds(), 1, "with seed {seed} nothing shuts the lost voter out");
         Ok(world)
     });
 }

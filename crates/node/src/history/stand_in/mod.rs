@@ -247,6 +247,9 @@ impl StandIn {
         if !consensus.is_endorsed() {
             return env.is_due(self.won_at + VOTER_TIMEOUT);
         }
+        if consensus.awaits_mark_of_first_entry() && !consensus.leads_alone() {
+            return true;
+        }
         let (shared, on_quorum) = (consensus.last_on_duty(), consensus.last_offerable());
         self.probe.take_if(|(index, _)| *index <= shared);
         let is_slow = |voter: &Member| {

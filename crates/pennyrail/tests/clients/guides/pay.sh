@@ -30,14 +30,14 @@ import asyncio, datetime, os, types
 from pennyrail import AsyncClient, models, new_key
 token, order = os.environ["PENNYRAIL_TOKEN"], types.SimpleNamespace(number="1", created=datetime.datetime.now(datetime.UTC))
 END
-    example README 'from pennyrail import' s/http:/https:/g
+    example README 'from pennyrail import' "s,ca.pem,$CURL_CA_BUNDLE,"
     echo "nodes, orders = ['$NODE'], [(new_key(), {'from': '1001', 'to': '1002', 'amount': 1})]"
     echo 'async def main():'
     example README 'async with' 's/^/    /'
     echo 'asyncio.run(main())'
 } > pay.py
 says 'paid, leaving 9595' "$PACKAGES/python/bin/python" pay.py
-script=$(echo 'const token = process.env.PENNYRAIL_TOKEN, order = { number: "2", created: new Date() };'; example README keyFor s/http:/https:/g)
+script=$(echo 'const token = process.env.PENNYRAIL_TOKEN, order = { number: "2", created: new Date() };'; example README keyFor)
 (cd "$PACKAGES/node" && says 'paid, leaving 9344' node --input-type=module --eval "$script")
 {
     cat <<END
