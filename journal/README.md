@@ -149,6 +149,8 @@ Older entries also use these words:
 - [long-beats.md](decisions/long-beats.md): a node that is short of CPU proposes half as often.
 - [busy-loops.md](decisions/busy-loops.md): why taking work off the loops gained nothing, and what holds, seals and full cores add to the p99.
 - [where-the-time-goes.md](measurements/where-the-time-goes.md): the rush by stage and by thread, and at twice its rate.
+- [a-zones-loss-with-room.md](measurements/a-zones-loss-with-room.md): 48 machines lose a zone, with CPU to spare and without.
+- [the-final-build-of-format-7.md](measurements/the-final-build-of-format-7.md): faults at the peak, and the rush in turn with `0765af22`.
 - [moving-payers.md](decisions/moving-payers.md): what a payment waits for during a split, at full size, and what each change gains.
 - [cpu-of-a-call.md](decisions/cpu-of-a-call.md): where an event loop spends its time among twelve nodes, code in huge pages, the allocator, and builds that follow a profile.
 - [commit-path.md](decisions/commit-path.md): what each step of a commit costs, and why the beat matters most.
