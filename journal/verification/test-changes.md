@@ -2639,4 +2639,15 @@ These were not listed until now:
 | The fix of 2661 | Safe, since it only raises an age, or tells none. One restarted voter undid its first form, which has been mended. What is left is a known issue. |
 | The fix of 2662 | Upheld. It ends the wait only where the node's wall clock gives the date, and a gap hides nothing from that. |
 | The fix of 2680 | Upheld. Each commit meets either the archive's rule or the overruling's, and the model allows both at once. |
-| The fixes of 2581, 2641 and 2681 | No harm was found in them. That of 2681 has no test. |
+| The fixes of 2581, 2641 and 2681 | No harm was found in them. That of 2681 had no test, and has one now. |
+
+## After that reading
+
+No second reader has checked these.
+
+| change | why |
+| --- | --- |
+| The test of bug 2160 | Stricter. It keeps its checks, and adds a read and a run without the archive. |
+| `a_switch_over_does_not_finish_an_upgrade` | It is a known bug now, since its fix was undone (bugs 2564 and 2700). It asserts the same. |
+| The fuzzer's rig | It answers a founder's claim. Without that its shard never grew, and it had no snapshot to start from. |
+| The walk `pay` | It names its own authority in the packages' example, which now has `https` and `ca`. |

@@ -8,7 +8,7 @@ use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use rayon::prelude::*;
 use sim::{Damage, Failure, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Incomplete, Intent, Note, RebuildProgress, Role};
+use wire::{Incomplete, Intent, Note, RebuildProgress, Role, Stage};
 
 use crate::{
     archive_access::{cut, leader, open_account, pay},
@@ -82,6 +82,27 @@ fn a_shard_serves_without_one_node_and_the_archive() {
         assert!(pays_within(SECOND, &mut world), "with seed {seed} the shard waits");
         assert_pays_fast(&mut world, seed).map(|()| world)
     });
+}
+
+/// The split's new group has no scribes yet.
+#[test]
+#[should_panic(expected = "the range is still sealed")]
+fn known_bug_2720_a_split_ends_without_one_node_and_the_archive() {
+    let (mut world, [first, ..], _) = cluster(0).unwrap();
+    let reaches = |world: &mut World, wanted| {
+        let deadline = world.now() + 2 * SECOND;
+        while world.step(deadline).unwrap() {
+            if world.take_notes().iter().any(|(_, it)| matches!(it, Note::Handoff { stage, .. } if *stage == wanted)) {
+                return true;
+            }
+        }
+        false
+    };
+    world.inject(cut(Parties::NODES)).unwrap();
+    world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
+    assert!(reaches(&mut world, Stage::Sealed), "the split does not begin");
+    world.inject(Fault::Pause { node: first, suspended: false }).unwrap();
+    assert!(reaches(&mut world, Stage::Activated), "the range is still sealed after 2 s");
 }
 
 /// Without scribes these are bugs 621 and 931.

@@ -107,6 +107,18 @@ fn known_bug_2502_a_restored_shard_outlasts_its_first_machine_once_three_are_nam
     seed_may_fail_with(&["keeps an orphan"], Faults::Disaster, 91_000_561);
 }
 
+#[test]
+#[ignore = "long"]
+fn known_bug_2750_a_hold_lasts_its_lifetime_though_some_clocks_leap_before_the_others() {
+    seed_may_fail_with(&["spent money that was held"], Faults::Leaps, 120_000_437);
+}
+
+#[test]
+#[ignore = "long"]
+fn known_bug_2751_a_salvage_rebuilds_a_holds_captures_in_their_order() {
+    seed_may_fail_with(&["captured a part of a hold twice"], Faults::UnarchivedSalvage, 120_000_565);
+}
+
 /// Bug 2641.
 #[test]
 fn no_cut_names_a_time_to_come_though_the_nodes_clocks_leap() {
