@@ -35,3 +35,39 @@ fn left_at(kept: Timestamp, account: AccountId, hold: &OpenHold, shard: &Shard, 
     let opened = shard.remembered_outcome(account, hold.id).map_or(hold.id.date().minus(FUTURE_TOLERANCE), |it| it.at);
     lead(hold.deadline(), counted).min(lead(hold.expires, opened))
 }
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Command, GroupId, HashSecret, Hold, Manner, Payee};
+    use wire::Jumps;
+
+    use super::*;
+    use crate::testing::{after_packets_at, at};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Of a hold of 30 seconds that is dated a minute ago, if the clocks have jumped by so much since.
+    fn left(is_timed_hold: bool, jumped: Duration) -> Duration {
+        let (opened, currency) = (at(0).wall.minus(60 * SECOND), "PNY".parse().unwrap());
+        let (id, account, amount) = (TransferId::new(opened, 1), AccountId::reserve(currency), 5.try_into().unwrap());
+        let hold = Hold { id, account, amount, expires_in: 30.try_into().unwrap() };
+        let manner = Manner { is_timed_hold, ..Manner::default() };
+        let opening = Command::pay_with(hold.into(), Payee::Unchecked, Default::default(), Default::default(), manner);
+        let mut shard = Shard::root(GroupId(1), 8, HashSecret::new(0));
+        shard.apply_all(opened, vec![Command::Issue { currency, supply: amount }, opening], |it| _ = it.unwrap());
+        let mut node = after_packets_at(&[0, 20]);
+        node.cx.clock.hear_jumps(Jumps { last: opened.plus(SECOND), sum: jumped, has_gone_back: false });
+        time_left(account, &shard.open_holds(account)[0], &shard, &node.cx.clock).unwrap()
+    }
+
+    #[test]
+    fn a_hold_with_a_timer_goes_by_that_and_not_by_its_date() {
+        assert_eq!([false, true].map(|is_timed| left(is_timed, Duration::ZERO)), [Duration::ZERO, 30 * SECOND]);
+    }
+
+    #[test]
+    fn a_jump_since_a_hold_was_opened_takes_nothing_off_its_lifetime() {
+        let left = left(false, 50 * SECOND);
+        assert!((19 * SECOND..=21 * SECOND).contains(&left), "{left:?}");
+    }
+}

@@ -62,3 +62,40 @@ pub(crate) fn with_revocations(mut messages: Vec<PeerMessage>, to: &Addr, tokens
 fn tells_of_first_copy(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Response(Response { answer: Answer::Copy { serves, .. }, .. }) if serves.contains(Key(0)))
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::{Fingerprint, Grant, ReplicaId, Token};
+
+    use super::*;
+
+    /// A leader that lacked it could go on to replace the voters that have it.
+    #[test]
+    fn a_follower_acknowledges_no_entry_without_the_revocations_that_its_leader_has_not_shown() {
+        let (mut tokens, grant) = (Tokens::default(), Grant::unlimited("stolen"));
+        let stolen = Token { fingerprint: Fingerprint([7; 32]), grant, revoked: true }.into();
+        tokens.merge(&stolen);
+        let acknowledgement = RaftMessage {
+            from: ReplicaId(1),
+            to: ReplicaId(2),
+            kind: 1,
+            term: 1,
+            log_term: 0,
+            index: 2,
+            commit: 1,
+            commit_term: 0,
+            reject: false,
+            reject_hint: 0,
+            context: Default::default(),
+            entries: Vec::new(),
+            vouched: true,
+            run: None,
+            echo: None,
+            replicated: 0,
+            unapplied: 0,
+        };
+        assert!(is_acknowledgement(&acknowledgement));
+        let sent = with_revocations(vec![PeerMessage::Raft(acknowledgement)], &"n2".into(), &tokens);
+        assert!(matches!(&sent[..], [PeerMessage::Tokens { tokens, .. }, _] if *tokens == [stolen]), "{sent:?}");
+    }
+}

@@ -739,4 +739,28 @@ mod tests {
         assert!(date < now.wall, "the answer has not held the date back");
         assert!(date.plus(clock.wait()) >= now.wall, "a call that comes now would be dated early");
     }
+
+    #[test]
+    fn a_node_takes_up_the_jumps_that_another_has_followed_and_never_forgets_them() {
+        let jumps = wire::Jumps { last: at(0).wall, sum: Duration::from_secs(3600), has_gone_back: false };
+        let mut node = after_packets_at(&[0, 20]);
+        for told in [jumps, wire::Jumps::default()] {
+            node.handle(at(20), Event::Packet("n2".into(), testing::packet(vec![PeerMessage::Jumps(told)])));
+            assert_eq!(node.cx.clock.jumps(), Some(jumps));
+        }
+    }
+
+    /// A kept time that it has only inherited may be from a fast clock.
+    #[test]
+    fn a_kept_time_that_is_ahead_of_most_clocks_has_passed_only_if_the_node_saw_them_step_back() {
+        let (mut node, hour) = (after_packets_at(&[0, 20]), Duration::from_secs(3600));
+        let clock = &mut node.cx.clock;
+        clock.estimate.kept.iter_mut().for_each(|time| time.origin = time.origin.plus(hour));
+        clock.peers.values_mut().for_each(|peer| peer.shown = peer.shown.plus(hour));
+        clock.estimate.standing = super::Standing::SteppedBack;
+        for has_seen_step in [false, true] {
+            clock.estimate.has_seen_step = has_seen_step;
+            assert_eq!(clock.earliest().unwrap() > at(20).wall, has_seen_step);
+        }
+    }
 }

@@ -236,7 +236,18 @@ mod tests {
         salvage_from_a_deposed_leader(Shape { zones: 3, ..Shape::plain(6) });
     }
 
+    /// The shipped log shows the successor too, so each story is also told without that.
     fn salvage_from_a_deposed_leader(shape: Shape) {
+        for has_shipped_log in [true, false] {
+            let mut world = with_only_a_deposed_leader(shape.clone());
+            if !has_shipped_log {
+                world.hide_shipped_log();
+            }
+            world.salvage(&mut SmallRng::seed_from_u64(0)).unwrap();
+        }
+    }
+
+    fn with_only_a_deposed_leader(shape: Shape) -> World {
         let mut world = World::new(Shape { clients: 2, ..shape }, 0, 0).unwrap();
         let (currency, [card, shop]) = ("PNY".parse().unwrap(), [1, 2].map(AccountId::from));
         let pay = |world: &World, from, to| {
@@ -271,7 +282,19 @@ mod tests {
             world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap();
         }
         world.heal(down).and_then(|()| world.run_for(Duration::from_secs(1))).unwrap();
-        world.salvage(&mut SmallRng::seed_from_u64(0)).unwrap();
+        world
+    }
+
+    #[test]
+    fn the_shipped_log_is_needed_if_it_has_an_entry_that_the_survivors_lack_or_cannot_prove() {
+        let mut latest = settled().survivors(false).unwrap().latest_replicas().remove(0);
+        let own = wire::Tip { term: latest.term, index: latest.index, digest: None };
+        let later = [wire::Tip { index: own.index + 1, ..own }, wire::Tip { term: own.term + 1, index: 1, ..own }];
+        assert!(later.into_iter().all(|tip| latest.needs_shipped(tip)));
+        for (has_majority, unapplied, is_needed) in [(true, 1, false), (false, 0, false), (false, 1, true)] {
+            (latest.has_majority, latest.applied) = (has_majority, own.index - unapplied);
+            assert_eq!(latest.needs_shipped(own), is_needed);
+        }
     }
 
     #[test]

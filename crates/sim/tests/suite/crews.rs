@@ -358,6 +358,7 @@ fn a_crew_that_was_bypassed_on_an_operators_word_commits_nothing_more() {
         }
         assert!(pays(&mut world)?, "with seed {seed} the operator has no way out");
         world.run_for(10 * SECOND)?;
+        assert!(world.recorded_rebuilds() > 0, "with seed {seed} the fence has not heard of the bypass");
         isolate(&mut world, out);
         world.allow_forks();
         world.revert_machine(survivor, with_crew()?.0).and_then(|()| world.heal(sleep))?;

@@ -7,3 +7,4 @@ mod digests;
 mod elections;
 mod growth;
 mod interleavings;
+mod withheld;

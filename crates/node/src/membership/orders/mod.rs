@@ -62,3 +62,24 @@ impl Drains {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::{ClusterConfig, Policy, PolicyEdit};
+
+    use super::*;
+    use crate::{Recovery, found, testing};
+
+    #[test]
+    fn a_leaders_first_edit_of_the_policy_outranks_any_number_of_its_predecessors() {
+        let (config, mut recovery) = (testing::config("n1"), Recovery::default());
+        let cluster = ClusterConfig::new(testing::CLUSTER.cluster, 1, 0);
+        recovery.replay(&found(&config, testing::IDENTITY, cluster, Policy::default())).unwrap();
+        let mut node = testing::start(config, recovery).unwrap();
+        let (group, first) = (&mut node.replicas.values_mut().next().unwrap().group, node.cx.hints.settings());
+        let edit = |nodes| PolicyEdit { min_nodes: Some(nodes), ..PolicyEdit::default() };
+        let deposed = (4..100).fold(first, |it, nodes| it.edited(&edit(nodes), None, least_version(group)));
+        group.consensus.step_down_to(group.consensus.term() + 1);
+        assert!(first.edited(&edit(100), None, least_version(group)).version > deposed.version);
+    }
+}

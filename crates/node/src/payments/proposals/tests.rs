@@ -138,6 +138,32 @@ fn a_payer_with_an_overdue_hold_is_judged_in_constant_time_however_long_the_queu
     }
 }
 
+/// The ledger would refuse it too, but at the cost of an entry for each attempt.
+#[test]
+fn a_payment_beyond_the_balance_waits_for_an_overdue_hold_if_it_may_pay_less() {
+    let mut node = leader_beside_a_clock(Duration::ZERO);
+    let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
+    let transfer = Transfer { amount: 2_000_000.try_into().unwrap(), ..payment(lead_with_a_hold(group, OPENED), 2) };
+    for up_to in [false, true] {
+        let terms = Terms::default().with(ledger::Rules { up_to, ..Default::default() });
+        assert_eq!(awaits_expiry(transfer, &terms, &mut Proposals::default(), &group.shard, &cx.clock), up_to);
+    }
+}
+
+#[test]
+fn so_does_it_if_a_credit_that_is_ahead_of_it_makes_up_the_rest() {
+    let mut node = leader_beside_a_clock(Duration::ZERO);
+    let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
+    let (hold, mut proposals) = (lead_with_a_hold(group, OPENED), Proposals::default());
+    let waits = |amount: u64, proposals: &mut Proposals| {
+        let transfer = Transfer { amount: amount.try_into().unwrap(), ..payment(hold, 2) };
+        awaits_expiry(transfer, Terms::NONE, proposals, &group.shard, &cx.clock)
+    };
+    assert!(!waits(1_000_005, &mut proposals));
+    push_payment(Transfer { from: 1.into(), to: hold.account, ..payment(hold, 3) }.into(), &mut proposals);
+    assert_eq!([1_000_005, 1_000_006].map(|amount| waits(amount, &mut proposals)), [true, false]);
+}
+
 #[test]
 fn a_hold_whose_opening_is_not_applied_by_its_date_decides_no_payment() {
     let mut node = leader_beside_a_clock(Duration::ZERO);
