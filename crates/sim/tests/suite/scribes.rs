@@ -8,11 +8,12 @@ use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use rayon::prelude::*;
 use sim::{Damage, Failure, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Incomplete, Intent, Note, RebuildProgress, Role, Stage};
+use wire::{Failpoint, Incomplete, Intent, Note, RebuildProgress, Role, Stage};
 
 use crate::{
     archive_access::{cut, leader, open_account, pay},
     crews::{is_ready, pay_for, records},
+    fixtures::account,
     forks::{isolate, pays_within},
     lost_members::run_until,
     placement::{Cluster, shape},
@@ -89,20 +90,17 @@ fn a_shard_serves_without_one_node_and_the_archive() {
 #[should_panic(expected = "the range is still sealed")]
 fn known_bug_2720_a_split_ends_without_one_node_and_the_archive() {
     let (mut world, [first, ..], _) = cluster(0).unwrap();
-    let reaches = |world: &mut World, wanted| {
-        let deadline = world.now() + 2 * SECOND;
-        while world.step(deadline).unwrap() {
-            if world.take_notes().iter().any(|(_, it)| matches!(it, Note::Handoff { stage, .. } if *stage == wanted)) {
-                return true;
-            }
-        }
-        false
-    };
     world.inject(cut(Parties::NODES)).unwrap();
-    world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
-    assert!(reaches(&mut world, Stage::Sealed), "the split does not begin");
-    world.inject(Fault::Pause { node: first, suspended: false }).unwrap();
-    assert!(reaches(&mut world, Stage::Activated), "the range is still sealed after 2 s");
+    let seal = world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed })).unwrap();
+    world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.run_for(SECOND)).unwrap();
+    world.inject(Fault::Pause { node: first, suspended: false }).and_then(|_| world.heal(seal)).unwrap();
+    world.run_for(2 * SECOND).unwrap();
+    let call = world.ask(0, Ask::Read(account("1", 0))).unwrap();
+    world.run_for(SECOND).unwrap();
+    let is_served = !world.calls()[call].is_open();
+    let call = world.ask(0, Ask::Read(account("0", 0))).unwrap();
+    world.run_for(SECOND).unwrap();
+    assert!(is_served && !world.calls()[call].is_open(), "the range is still sealed after 3 s");
 }
 
 /// Without scribes these are bugs 621 and 931.
