@@ -13,7 +13,6 @@ use wire::{Failpoint, Incomplete, Intent, Note, RebuildProgress, Role, Stage};
 use crate::{
     archive_access::{cut, leader, open_account, pay},
     crews::{is_ready, pay_for, records},
-    fixtures::account,
     forks::{isolate, pays_within},
     lost_members::run_until,
     placement::{Cluster, shape},
@@ -95,12 +94,10 @@ fn known_bug_2720_a_split_ends_without_one_node_and_the_archive() {
     world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.run_for(SECOND)).unwrap();
     world.inject(Fault::Pause { node: first, suspended: false }).and_then(|_| world.heal(seal)).unwrap();
     world.run_for(2 * SECOND).unwrap();
-    let call = world.ask(0, Ask::Read(account("1", 0))).unwrap();
+    // These accounts are in both halves.
+    let reads = Vec::from_iter((1..=16).map(|id| world.ask(0, Ask::Read(id.into())).unwrap()));
     world.run_for(SECOND).unwrap();
-    let is_served = !world.calls()[call].is_open();
-    let call = world.ask(0, Ask::Read(account("0", 0))).unwrap();
-    world.run_for(SECOND).unwrap();
-    assert!(is_served && !world.calls()[call].is_open(), "the range is still sealed after 3 s");
+    assert!(reads.into_iter().all(|call| !world.calls()[call].is_open()), "the range is still sealed after 3 s");
 }
 
 /// Without scribes these are bugs 621 and 931.
