@@ -88,11 +88,12 @@ fn a_shard_serves_without_one_node_and_the_archive() {
 #[test]
 #[should_panic(expected = "the range is still sealed")]
 fn known_bug_2720_a_split_ends_without_one_node_and_the_archive() {
-    let (mut world, [first, ..], _) = cluster(0).unwrap();
+    let (mut world, ..) = cluster(0).unwrap();
     world.inject(cut(Parties::NODES)).unwrap();
     let seal = world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed })).unwrap();
     world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.run_for(SECOND)).unwrap();
-    world.inject(Fault::Pause { node: first, suspended: false }).and_then(|_| world.heal(seal)).unwrap();
+    let node = world.nodes().find(|&node| world.replicas(node).iter().any(|it| it.marker.is_none())).unwrap();
+    world.inject(Fault::Pause { node, suspended: false }).and_then(|_| world.heal(seal)).unwrap();
     world.run_for(2 * SECOND).unwrap();
     // These accounts are in both halves.
     let reads = Vec::from_iter((1..=16).map(|id| world.ask(0, Ask::Read(id.into())).unwrap()));
