@@ -3,6 +3,37 @@
 Each set of runs had a fresh virtual machine of 32 AMD EPYC cores, which ran nothing else, and binaries from `cargo build --release`. Every run is here.
 Times are in ms. *Host* is the seconds for which the cores waited for their host, which is under 20 on a quiet one. *Lag* is the generator's own lateness, and is part of every wait.
 
+## The rush
+
+`production-rush.toml --tls --http --client-cores 21-31` ran in this order, with a folder as its archive. `5d5d92e6` is this version's final code, and `0765af22` is 0.3.0. Each played its own drill, of 12,616,091 transfers.
+
+**No promise about money or answers was broken, and every call was answered.**
+
+| build | host | verdict | moving p99 | commit p50, p99 | settle p99 | longest wait | nodes' CPU, s | peak MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `0765af22` | 212 | **failed**: 3 late writes | 50.9 | 23.8, 327 | 424 | 2,136 | 1,828 | 13,913 |
+| `5d5d92e6` | 361 | passed | 313 | 39.2, 415 | 630 | 1,838 | 1,838 | 12,964 |
+| `0765af22` | 2 | passed | 53.6 | 12.7, 26.9 | 48 | 448 | 1,771 | 13,832 |
+| `5d5d92e6` | 4 | passed | 56.4 | 13.3, 36.5 | 69 | 279 | 1,858 | 13,402 |
+| `0765af22` | 10 | passed | 39.3 | 13.6, 29.2 | 54 | 164 | 1,844 | 13,216 |
+| `5d5d92e6` | 3 | passed | 40.9 | 13.9, 50.1 | 109 | 419 | 1,888 | 13,570 |
+| target | | | 15 | p50 9 | 30 | 100 | 1,790 | 11,200 |
+
+| build | a median second's p99 | p99 near a seal | longest gap | missed taps a million | splits, merges | lag p99, longest |
+| --- | --- | --- | --- | --- | --- | --- |
+| `0765af22` | 38.1 | 50.9 | 42 | 13,938 | 15, 12 | 5.4, 96 |
+| `5d5d92e6` | 43.5 | 310 | 45 | 23,517 | 15, 11 | 12.3, 106 |
+| `0765af22` | 21.9 | 27.2 | 208 | 24 | 15, 13 | 0.9, 53 |
+| `5d5d92e6` | 29.3 | 31.7 | 45 | 0 | 15, 11 | 0.9, 99 |
+| `0765af22` | 22.6 | 38.6 | 49 | 0 | 15, 10 | 1.0, 111 |
+| `5d5d92e6` | 30.5 | 35.1 | 33 | 2 | 15, 12 | 1.0, 68 |
+
+- **Every target is missed,** in each run of the new build.
+- **The host starved the first pair,** and unequally, so it compares nothing.
+- **No gain is shown.** Over all three runs, the two builds' ranges overlap in every column of the first table. The 5% of memory that [`18d95d7e` saved](where-the-time-goes.md#again-on-a-quieter-host) did not show in the quiet pairs.
+- **The p99 of all commits has probably become worse.** In the quiet pairs it was 37 and 50 against 27 and 29, the settle p99 69 and 109 against 48 and 54, and a median second's p99 about 8 higher. The CPU was 5 and 2% higher.
+  Two pairs do not prove that, and it was not traced. [Each hold's look at the store](../bugs/1321-a-large-clusters-last-holds-are-late.md) is the first thing to try, since 2% of the writes are holds.
+
 ## Faults at the peak
 
 These are single runs of `9b2ef527`, in this order, beside the slow store. That build lacks the version's last fixes, among them those of overrulings and rosters (`3e4f592c`), of salvages, and of a cut's age. The faults were not played again after those.
