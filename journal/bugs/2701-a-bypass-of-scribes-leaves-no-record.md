@@ -10,6 +10,8 @@ Over a lease later n1 was restored with its memory. It, n3 and the scribes elect
 **Fix.** Such a winner does as a survivor does since bug 2541: it commits nothing until a mark has made its first entry final, and the fence has recorded that.
 The first form of this stalled the shard, in the simulator and on real processes: the winner recorded a crew, which needs no marks, so that mark never came. It now asks for one.
 
-**Test.** `scribes::a_winner_that_bypasses_its_scribes_*`.
+**Test.** `scribes::a_winner_that_bypasses_its_scribes_*`. The case that found it no longer shows, in one run. Nobody else has attacked this fix.
 
 **Cost.** That winner waits for the fence before its first commit, and not after it. No other winner is affected.
+
+**A lead.** By reading, an overruled winner has the same gap. It has no archive to take a mark, so this fix leaves it out. That was not tried.
