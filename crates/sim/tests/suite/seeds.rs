@@ -119,6 +119,12 @@ fn known_bug_2751_a_salvage_rebuilds_a_holds_captures_in_their_order() {
     seed_may_fail_with(&["captured a part of a hold twice"], Faults::UnarchivedSalvage, 120_000_565);
 }
 
+#[test]
+#[ignore = "long"]
+fn known_bug_2752_a_rebuilt_closing_of_several_pockets_can_be_sent_again() {
+    seed_may_fail_with(&["has reported a payment that it has not made"], Faults::MisdatedSalvage, 120_000_716);
+}
+
 /// Bug 2641.
 #[test]
 fn no_cut_names_a_time_to_come_though_the_nodes_clocks_leap() {
