@@ -246,6 +246,7 @@ That includes zeroing the log's segments before each use.
 - [format-6-rebuilds-and-clocks.md](verification/format-6-rebuilds-and-clocks.md): rebuilds, logged time, orders and the upgrade, checked from outside.
 - [format-7-first-checks.md](verification/format-7-first-checks.md): 0.3.0 and the first fixes of format 7, checked from outside, and the leads that are left.
 - [format-7-second-checks.md](verification/format-7-second-checks.md): the work on speed and the later fixes of format 7, checked from outside, and the leads that are left.
+- [the-last-check-of-format-7.md](verification/the-last-check-of-format-7.md): the final code against each promise, and what is left to try.
 - [single-faults-with-credentials.md](verification/single-faults-with-credentials.md): whether the checks of tokens delay anyone.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.

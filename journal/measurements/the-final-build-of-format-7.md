@@ -5,7 +5,7 @@ Times are in ms. *Host* is the seconds for which the cores waited for their host
 
 ## The rush
 
-`production-rush.toml --tls --http --client-cores 21-31` ran in this order, with a folder as its archive. `5d5d92e6` is this version's final code, and `0765af22` is 0.3.0. Each played its own drill, of 12,616,091 transfers.
+`production-rush.toml --tls --http --client-cores 21-31` ran in this order, with a folder as its archive. `5d5d92e6` is this version, but for [two last changes](../verification/the-last-check-of-format-7.md) that the rush does not reach, and `0765af22` is 0.3.0. Each played its own drill, of 12,616,091 transfers.
 
 **No promise about money or answers was broken, and every call was answered.**
 
@@ -36,7 +36,7 @@ Times are in ms. *Host* is the seconds for which the cores waited for their host
 
 ## Faults at the peak
 
-These are single runs of `9b2ef527`, in this order, beside the slow store. That build lacks the version's last fixes, among them those of overrulings and rosters (`3e4f592c`), of salvages, and of a cut's age. The faults were not played again after those.
+These are single runs of `9b2ef527`, in this order, beside the slow store. That build lacks the version's last fixes, among them those of overrulings and rosters (`3e4f592c`), of salvages, and of a cut's age.
 The first three had `--tls --http --client-cores 21-31`, and the others `--client-cores 24-31`.
 
 **No promise about money or answers was broken, no node stopped, and every call was answered.** Both failures are of the limit of 2 s.
@@ -68,6 +68,20 @@ The first three had `--tls --http --client-cores 21-31`, and the others `--clien
 - **`hot-prefix`** had a slowest settlement of 3,228. The scenario holds receipts up on purpose.
 
 [The runs of format 6](faults-at-full-size.md) were on another machine and did not take turns with these, so no gain or loss is shown.
+
+### Again, on the final code
+
+These are single runs of `6f5b8a61`, whose product is the final code's, with the same flags. No other promise was broken, and every call was answered.
+
+| | host | verdict | commit p50, p99 | moving p99 | settle p99 | longest wait | longest gap | missed taps a million | splits, merges |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `zone-out` | 232 | **failed**: 2,494 late writes | 23, 524 | 643 | 764 | 5,058 | 211 | 37,718 | 15, 12 |
+| `peak-stall` | 1 | passed | 14, 175 | | 184 | 466 | | 268 | 0, 0 |
+| `sleeping-leader` | 2 | passed | 6, 170 | 654 | 312 | 1,229 | 609 | 4,791 | 5, 0 |
+| `lagging-merge` | 1 | passed | 4, 227 | 338 | 387 | 611 | 359 | 3,211 | 0, 4 |
+| `hot-prefix` | 2 | passed | 4, 153 | 22 | 470 | 1,162 | 15 | 0 | 20, 18 |
+
+`peak-stall` had 0.413 seconds' worth of late payments, for a target of 0.4.
 
 ## Not measured again
 
